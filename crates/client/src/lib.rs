@@ -1,0 +1,1 @@
+//! The epochfs client library.

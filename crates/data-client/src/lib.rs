@@ -1,0 +1,1 @@
+//! Routing, retries and deduplication of requests to storage servers.

@@ -1,0 +1,3 @@
+//! The `epochfs` command.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! The replicated service that owns the cluster map.

@@ -1,0 +1,183 @@
+//! The map that the map service commits and the storage servers follow.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use epochfs_types::{Epoch, GroupIndex, Incarnation, Revision, ServerId, SessionId};
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::{Group, Route, RoutingDelta, RoutingServer};
+
+/// The administrative state of a storage server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ServerState {
+    /// Has registered, and has not been added.
+    Standby,
+    /// Holds its share of the groups.
+    Active,
+    /// Is leaving, and is still a member, former member or proposed member of a group.
+    Draining,
+    /// Is in no group. Its disks may be destroyed.
+    Drained,
+    /// Its data is permanently gone.
+    Lost,
+}
+
+/// One row of the server table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Server {
+    /// Name that operators use.
+    pub name: String,
+    /// `host:port` at which clients and servers reach it.
+    pub address: String,
+    /// Failure domain. A group's members are in distinct ones.
+    pub failure_domain: String,
+    /// Share of the groups, relative to the other servers' weights.
+    pub weight: u32,
+    /// Bytes of file data that it can store.
+    pub capacity_bytes: u64,
+    /// Administrative state.
+    pub state: ServerState,
+    /// Its latest registration.
+    pub incarnation: Incarnation,
+    /// `None` while the server is up; otherwise the map service's wall time when it marked the server down.
+    pub down_since: Option<SystemTime>,
+}
+
+/// Controls the pace of backfill.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MigrationSettings {
+    /// Stops the backfill of drains and rebalancing. Repair continues.
+    pub is_paused: bool,
+    /// Time within which a server finishes its backfill, even under uninterrupted client load.
+    pub deadline: Duration,
+    /// Limit on the backfill that each server receives.
+    pub max_bytes_per_second: Option<u64>,
+    /// Time for which a failed server may return before its data is copied, unless only one complete copy is left.
+    pub repair_delay: Duration,
+}
+
+impl Default for MigrationSettings {
+    fn default() -> Self {
+        Self {
+            is_paused: false,
+            deadline: Duration::from_secs(4 * 3600),
+            max_bytes_per_second: None,
+            repair_delay: Duration::from_secs(60),
+        }
+    }
+}
+
+/// The servers, the group table and the ended sessions at one revision.
+///
+/// The map has no history. Each part records the revision of its last change, so the delta from any earlier revision
+/// is computed from the current map.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// Incremented by server changes, activations and evictions.
+    pub epoch: Epoch,
+    /// Incremented by every change.
+    pub revision: Revision,
+    /// The server table.
+    pub servers: BTreeMap<ServerId, Server>,
+    /// Revision of the last change to `servers`.
+    pub servers_revision: Revision,
+    /// The group table, by group index. Its length is fixed at format time.
+    pub groups: Vec<Group>,
+    /// IDs of the sessions that have closed or were evicted. The range count is at most the live sessions plus one.
+    pub ended_sessions: RangeSet<u64>,
+    /// Revision of the last change to `ended_sessions`.
+    pub ended_sessions_revision: Revision,
+    /// The pace of backfill.
+    pub migration: MigrationSettings,
+}
+
+/// The parts of a [`ClusterMap`] that changed after `base_revision`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapDelta {
+    /// The delta applies to a map with this revision or a later one.
+    pub base_revision: Revision,
+    /// Revision of the resulting map.
+    pub revision: Revision,
+    /// Epoch of the resulting map.
+    pub epoch: Epoch,
+    /// Length of the group table.
+    pub group_count: u32,
+    /// The changed groups.
+    pub groups: Vec<(GroupIndex, Group)>,
+    /// The server table and its revision, if it changed.
+    pub servers: Option<(Revision, BTreeMap<ServerId, Server>)>,
+    /// The ended sessions and their revision, if they changed.
+    pub ended_sessions: Option<(Revision, RangeSet<u64>)>,
+    /// The pace of backfill.
+    pub migration: MigrationSettings,
+}
+
+impl ClusterMap {
+    /// Returns the groups with their indexes.
+    pub fn iter_groups(&self) -> impl Iterator<Item = (GroupIndex, &Group)> {
+        (0..).map(GroupIndex).zip(&self.groups)
+    }
+
+    /// Returns whether `session_id` has closed or was evicted.
+    pub fn has_session_ended(&self, session_id: SessionId) -> bool {
+        self.ended_sessions.contains(&session_id.0)
+    }
+
+    /// Returns the changes after `base_revision`. The delta from revision 0 is the whole map.
+    pub fn compute_delta(&self, base_revision: Revision) -> MapDelta {
+        let changed_groups = self.iter_groups().filter(|(_, group)| group.changed_revision > base_revision);
+        MapDelta {
+            base_revision,
+            revision: self.revision,
+            epoch: self.epoch,
+            group_count: self.groups.len() as u32,
+            groups: changed_groups.map(|(index, group)| (index, group.clone())).collect(),
+            servers: (self.servers_revision > base_revision).then(|| (self.servers_revision, self.servers.clone())),
+            ended_sessions: (self.ended_sessions_revision > base_revision)
+                .then(|| (self.ended_sessions_revision, self.ended_sessions.clone())),
+            migration: self.migration.clone(),
+        }
+    }
+
+    /// Applies `delta`, and returns `false` without a change if it is not newer or does not start early enough.
+    pub fn apply_delta(&mut self, delta: MapDelta) -> bool {
+        if delta.revision <= self.revision || delta.base_revision > self.revision {
+            return false;
+        }
+        (self.revision, self.epoch, self.migration) = (delta.revision, delta.epoch, delta.migration);
+        self.groups.resize(delta.group_count as usize, Group::default());
+        for (index, group) in delta.groups {
+            self.groups[index.to_usize()] = group;
+        }
+        if let Some(servers) = delta.servers {
+            (self.servers_revision, self.servers) = servers;
+        }
+        if let Some(ended_sessions) = delta.ended_sessions {
+            (self.ended_sessions_revision, self.ended_sessions) = ended_sessions;
+        }
+        true
+    }
+
+    /// Returns what a client at `base_epoch` needs to reach this map's epoch.
+    pub fn compute_routing_delta(&self, base_epoch: Epoch) -> RoutingDelta {
+        let routes = self.iter_groups().filter_map(|(index, group)| {
+            let configuration =
+                group.configuration.as_ref().filter(|configuration| configuration.epoch > base_epoch)?;
+            let members = configuration.members.map(|member| member.server_id);
+            Some((index, Route { epoch: configuration.epoch, members }))
+        });
+        let servers = self.servers.iter().map(|(server_id, server)| {
+            let (name, address) = (server.name.clone(), server.address.clone());
+            (*server_id, RoutingServer { name, address, is_up: server.down_since.is_none() })
+        });
+        RoutingDelta {
+            base_epoch,
+            epoch: self.epoch,
+            group_count: self.groups.len() as u32,
+            routes: routes.collect(),
+            servers: servers.collect(),
+        }
+    }
+}

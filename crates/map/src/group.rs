@@ -1,0 +1,74 @@
+//! One row of the group table.
+
+use epochfs_types::{Epoch, Incarnation, REPLICA_COUNT, Revision, ServerId, Version};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// One run of a storage server. A server that has restarted is a different member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Member {
+    /// The server.
+    pub server_id: ServerId,
+    /// The only incarnation that may coordinate, stage or serve.
+    pub incarnation: Incarnation,
+}
+
+/// The members that order and store a group's writes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Configuration {
+    /// Epoch at which the configuration became active.
+    pub epoch: Epoch,
+    /// Revision of the proposal that was activated. The members staged their tail under it.
+    pub proposal_revision: Revision,
+    /// The coordinator's durable version. Every member has all records above it.
+    pub base_version: Version,
+    /// The members, primary first.
+    pub members: [Member; REPLICA_COUNT],
+    /// For each member, whether it has reported that it covers every version.
+    pub is_complete: [bool; REPLICA_COUNT],
+}
+
+impl Configuration {
+    /// Returns the index of `server_id` in `members`.
+    pub fn find_member(&self, server_id: ServerId) -> Option<usize> {
+        self.members.iter().position(|member| member.server_id == server_id)
+    }
+}
+
+/// A request to seal the active configuration and to replace it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// Revision that committed the proposal. It identifies the proposal within its group.
+    pub revision: Revision,
+    /// Members of the active configuration, with their current incarnations. All of them seal, and the one with the
+    /// longest log (the first, among equals) coordinates. There are several only if all of them have restarted.
+    /// For a group's first configuration, the only candidate is the proposed primary.
+    pub coordinator_candidates: SmallVec<[Member; 1]>,
+    /// The proposed members, primary first. `None` if no configuration can be formed: the coordinator then serves
+    /// reads alone, and writes wait.
+    pub members: Option<[Member; REPLICA_COUNT]>,
+}
+
+/// A server that has left the group, and keeps its copy until the map releases it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerMember {
+    /// The server.
+    pub server_id: ServerId,
+    /// `base_version` of the first configuration without the server. It discards its records above that.
+    pub last_version: Version,
+    /// Whether it was complete in its last configuration, and so covers everything up to `last_version`.
+    pub was_complete: bool,
+}
+
+/// The state of one placement group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    /// Revision of the last change to this row.
+    pub changed_revision: Revision,
+    /// The active configuration. `None` until the first one activates.
+    pub configuration: Option<Configuration>,
+    /// The unfinished configuration change.
+    pub proposal: Option<Box<Proposal>>,
+    /// Servers that hold older data and are not in `configuration`.
+    pub former_members: Vec<FormerMember>,
+}

@@ -1,0 +1,13 @@
+//! The cluster map, the placement function and the planner.
+//!
+//! Invariant: this crate uses no clock, random source or I/O.
+
+mod cluster_map;
+mod group;
+mod placement;
+mod routing;
+
+pub use cluster_map::{ClusterMap, MapDelta, MigrationSettings, Server, ServerState};
+pub use group::{Configuration, FormerMember, Group, Member, Proposal};
+pub use placement::Layout;
+pub use routing::{Route, RoutingDelta, RoutingMap, RoutingServer};

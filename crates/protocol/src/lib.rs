@@ -1,0 +1,24 @@
+//! Messages of the epochfs wire protocol.
+//!
+//! A message is encoded with postcard, so the order of fields and variants is part of the protocol. File data travels
+//! beside a message as its payload, and never passes through serde.
+//!
+//! | Method IDs | Module |
+//! |---|---|
+//! | 100 to 199 | [`storage`]: clients to storage servers |
+//! | 200 to 299 | [`peer`]: storage servers to each other |
+//! | 300 to 399 | [`map`]: nodes and clients to the map service |
+//! | 400 to 499 | [`admin`]: operators to the map service |
+//! | 500 to 599 | [`metadata`]: clients and operators to the metadata service |
+//! | 600 to 699 | [`reclamation`]: storage servers to the metadata service |
+//! | 700 to 799 | Raft members to each other, and their administration |
+
+pub mod admin;
+pub mod map;
+pub mod metadata;
+mod method;
+pub mod peer;
+pub mod reclamation;
+pub mod storage;
+
+pub use method::{LeaderResponse, Method, NotLeader, Role};

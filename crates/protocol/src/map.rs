@@ -1,0 +1,174 @@
+//! Requests of storage servers, the metadata service and clients to the map service.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_map::{MapDelta, Member};
+use epochfs_types::{Epoch, GroupIndex, Incarnation, REPLICA_COUNT, Revision, ServerId, SessionId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::LeaderResponse;
+
+crate::define_methods! {
+    300, Server: RegisterServer => LeaderResponse<Result<Registration, String>>;
+    301, Server: WatchMap => LeaderResponse<Arc<MapDelta>>;
+    302, Server: Heartbeat => LeaderResponse<HeartbeatResponse>;
+    303, Server: ActivateProposals => LeaderResponse<()>;
+    304, Server: ReportComplete => LeaderResponse<()>;
+    305, Server: GetRevision => LeaderResponse<Revision>;
+    306, Server: EndSessions => LeaderResponse<Epoch>;
+    307, Client: GetCapacity => LeaderResponse<Capacity>;
+}
+
+/// Time between two heartbeats of a storage server.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Starts a new incarnation of a storage server. The error text tells the operator why the server may not join.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RegisterServer {
+    /// Random number that was written to the store when it was formatted. A new value is a new server.
+    pub store_id: u64,
+    /// Random number of this process. A retry has the same value, and gets the same incarnation.
+    pub start_id: u64,
+    /// The last incarnation that the store has recorded, or 0.
+    pub stored_incarnation: Incarnation,
+    /// The store's log position after recovery.
+    pub log_position: u64,
+    /// Name that operators use.
+    pub name: String,
+    /// `host:port` at which clients and servers reach the server.
+    pub address: String,
+    /// Failure domain from the node's configuration file.
+    pub failure_domain: Option<String>,
+    /// Bytes of file data that the server can store.
+    pub capacity_bytes: u64,
+}
+
+/// The identity of a storage server's process.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Registration {
+    /// The server's ID and new incarnation.
+    pub member: Member,
+    /// Revision that committed the registration. The server uses no older map.
+    pub revision: Revision,
+}
+
+/// Returns the changes after `known_revision`. It waits up to 2 s for one, and then returns an empty delta.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchMap {
+    /// The server's revision.
+    pub known_revision: Revision,
+}
+
+/// Reports that a storage server is running. A server keeps one connection for its heartbeats alone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The sender.
+    pub member: Member,
+    /// The sender's revision.
+    pub revision: Revision,
+    /// The store's synced log position. It never decreases, unless the disk is replaced by an older copy.
+    pub log_position: u64,
+    /// Counters and gauges.
+    pub statistics: ServerStatistics,
+    /// Servers that currently fail to answer the sender's requests.
+    pub unreachable_peers: Vec<PeerFailure>,
+    /// For each server that synced records of the sender since the last heartbeat, the mean time that they took.
+    pub peer_latencies: Vec<(ServerId, Duration)>,
+}
+
+/// A storage server's report about another one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerFailure {
+    /// The server that does not answer.
+    pub server_id: ServerId,
+    /// Whether its machine refused the connection, which means that the process has ended.
+    pub is_refused: bool,
+}
+
+/// A storage server's gauges, and its counters since the start of its incarnation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerStatistics {
+    /// Bytes of file data in the store.
+    pub stored_bytes: u64,
+    /// Bytes of new file data that the store can accept.
+    pub available_bytes: u64,
+    /// Bytes that the server has yet to receive by backfill.
+    pub backfill_remaining_bytes: u64,
+    /// Bytes that the server has received by backfill.
+    pub backfill_moved_bytes: u64,
+    /// Bytes that the server has accepted from clients as a primary.
+    pub client_written_bytes: u64,
+    /// Bytes that the server has returned to clients.
+    pub client_read_bytes: u64,
+    /// Client requests that the server has refused for an old epoch.
+    pub stale_request_count: u64,
+    /// Extents that failed their checksums.
+    pub corrupt_extent_count: u64,
+    /// Corrupt extents that were replaced with a valid copy.
+    pub repaired_extent_count: u64,
+}
+
+/// The reply to a [`Heartbeat`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HeartbeatResponse {
+    /// The leader's revision.
+    pub revision: Revision,
+}
+
+/// Reports that all proposed members have durably staged the tails. Proposals that are no longer current are ignored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ActivateProposals {
+    /// The coordinator.
+    pub coordinator: Member,
+    /// One entry for each group.
+    pub activations: Vec<Activation>,
+}
+
+/// The result of one group's tail transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Activation {
+    /// The group.
+    pub group: GroupIndex,
+    /// Identifies the proposal.
+    pub proposal_revision: Revision,
+    /// The coordinator's durable version.
+    pub base_version: Version,
+    /// For each proposed member, whether it durably covers everything up to `base_version`.
+    pub is_complete: [bool; REPLICA_COUNT],
+}
+
+/// Reports that a member has finished its backfill. Entries that name another configuration are ignored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportComplete {
+    /// The sender.
+    pub member: Member,
+    /// Each group, with the epoch of the configuration in which the sender is complete.
+    pub groups: Vec<(GroupIndex, Epoch)>,
+}
+
+/// Returns a revision at least as high as every one that was committed before the request arrived.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRevision;
+
+/// Records sessions as ended, and returns an epoch at which servers refuse the evicted ones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndSessions {
+    /// Sessions that closed with no unsaved write. They increment only the revision.
+    pub closed: Vec<SessionId>,
+    /// Sessions that timed out or that an operator evicted. They increment the epoch.
+    pub evicted: Vec<SessionId>,
+}
+
+/// Returns the pool's capacity. The metadata service caches it for `statfs`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCapacity;
+
+/// The pool's capacity in bytes of file data, so a third of the servers' bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capacity {
+    /// Size of the pool.
+    pub total_bytes: u64,
+    /// Bytes that can still be written.
+    pub available_bytes: u64,
+}

@@ -1,0 +1,1 @@
+//! Requests of clients and operators to the metadata service.

@@ -1,0 +1,1 @@
+//! Requests of storage servers to each other.

@@ -1,0 +1,46 @@
+//! Requests by which storage servers learn which file contents to delete.
+
+use epochfs_types::{DataId, Epoch};
+use serde::{Deserialize, Serialize};
+
+use crate::LeaderResponse;
+
+crate::define_methods! {
+    600, Server: GetDeletions => LeaderResponse<Deletions>;
+    601, Server: FindDeletedData => LeaderResponse<DeletedData>;
+}
+
+/// Returns entries of the metadata service's deletion log. It waits up to 5 s for the first one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetDeletions {
+    /// `next_cursor` of the previous reply, or 0.
+    pub cursor: u64,
+}
+
+/// Consecutive entries of the deletion log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deletions {
+    /// The entries.
+    pub deleted: DeletedData,
+    /// The cursor for the next request.
+    pub next_cursor: u64,
+    /// Whether the log no longer has the entries at `cursor`. The server then checks all that it stores with
+    /// [`FindDeletedData`].
+    pub has_skipped_entries: bool,
+}
+
+/// Returns those of `data_ids` that the metadata service has issued and has since deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindDeletedData {
+    /// At most 65,536 IDs.
+    pub data_ids: Vec<DataId>,
+}
+
+/// File contents that no session can read or write any more.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeletedData {
+    /// The contents.
+    pub data_ids: Vec<DataId>,
+    /// Epoch of the latest eviction. A server reaches it before it deletes, so an evicted client cannot read zeros.
+    pub minimum_epoch: Epoch,
+}

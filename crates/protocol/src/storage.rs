@@ -1,0 +1,223 @@
+//! Requests of clients to storage servers.
+
+use std::sync::Arc;
+
+use epochfs_map::{Layout, RoutingDelta};
+use epochfs_types::{Checksums, DataId, Epoch, Generation, GroupIndex, RequestId, ServerId, SessionId, Version};
+use serde::{Deserialize, Serialize};
+
+crate::define_methods! {
+    100, Client: Write => Result<WriteStage, Refusal>;
+    101, Client: Read => Result<ReadResponse, Refusal>;
+    102, Client: GetRouting => Arc<RoutingDelta>;
+    103, Server: Truncate => Result<(), Refusal>;
+    104, Client: GetEndOffset => Result<u64, Refusal>;
+    105, Administrator: VerifyGroups => Result<Vec<GroupDigest>, Refusal>;
+}
+
+/// Names the map that the sender used, and the server that it chose from that map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// The sender's epoch. A server refuses an older one, and catches up to a newer one.
+    pub epoch: Epoch,
+    /// The intended receiver. Another server may have taken over its address.
+    pub server_id: ServerId,
+    /// The sender's session, which must not have ended. `None` for services and operators.
+    pub session_id: Option<SessionId>,
+}
+
+/// The reason why a server did not complete a request. A refused write may still take effect, unless noted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The request's epoch is old. Retry with the new map.
+    #[error("the request's epoch is older than server_epoch {server_epoch}")]
+    StaleEpoch {
+        /// The server's epoch.
+        server_epoch: Epoch,
+        /// Omitted if the server has already sent this epoch to the session. [`GetRouting`] then returns it.
+        delta: Option<Arc<RoutingDelta>>,
+    },
+    /// The group cannot serve the request now. Retry after a delay or with a newer map; a read may try another member.
+    #[error("the placement group is changing its configuration or has too few servers")]
+    Unavailable,
+    /// This member would first have to copy the data. Retry the read on `server_id`.
+    #[error("the data is on server {server_id}")]
+    Redirect {
+        /// A complete member.
+        server_id: ServerId,
+    },
+    /// The session has ended.
+    #[error("the session was evicted")]
+    Evicted,
+    /// The write does not fit on all members. This attempt had no effect, and the group has no earlier one.
+    #[error("a storage server is full")]
+    NoSpace,
+    /// The file was shrunk. Retry with the generation that the metadata service issues. This attempt had no effect.
+    #[error("the file's generation is {generation}")]
+    StaleGeneration {
+        /// The group's generation of the file.
+        generation: Generation,
+    },
+    /// The reply to [`WriteContent::Acknowledged`] if the group does not have the write.
+    #[error("an acknowledged write is not in the group's history")]
+    WriteLost,
+    /// The request ID is below the session's `lowest_unsaved_request_id`, so the request is a delayed duplicate.
+    #[error("the request is a delayed duplicate")]
+    Duplicate,
+    /// The payload does not match its checksums. Send it again.
+    #[error("the payload does not match its checksums")]
+    ChecksumMismatch,
+    /// No reachable server has a valid copy of the data.
+    #[error("no reachable server has a valid copy")]
+    DataUnreadable,
+    /// The request violates the protocol. The text names the values.
+    #[error("invalid request: {0}")]
+    Invalid(String),
+}
+
+/// Writes a byte range. It is sent to the primary of the group that stores `offset`.
+///
+/// The replies are [`WriteStage::Acknowledged`], which may be omitted, and then [`WriteStage::Saved`] or a refusal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    /// Must name a session.
+    pub fence: Fence,
+    /// The group applies each request ID of a session at most once.
+    pub request_id: RequestId,
+    /// The session will never send a lower request ID again, to any server.
+    pub lowest_unsaved_request_id: RequestId,
+    /// The file's placement.
+    pub layout: Layout,
+    /// The file's generation, as the metadata service issued it.
+    pub generation: Generation,
+    /// Whether the writer has no exclusive lease. The group then records the end offset, for [`GetEndOffset`].
+    pub is_shared: bool,
+    /// File offset of the first byte.
+    pub offset: u64,
+    /// What to write.
+    pub content: WriteContent,
+}
+
+/// What a [`Write`] stores.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum WriteContent {
+    /// The payload, which lies within one stripe and has these checksums.
+    Data(Checksums),
+    /// A tombstone. It may span stripes, and applies to all those that this group stores.
+    Zeros {
+        /// Number of bytes.
+        length: u64,
+    },
+    /// Nothing: the write was acknowledged earlier, and the client only waits until it is saved.
+    Acknowledged,
+}
+
+/// The progress of a [`Write`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteStage {
+    /// All members have received the write, so every later read returns it.
+    Acknowledged,
+    /// All members have synced the write. This reply is the last.
+    Saved,
+}
+
+/// Reads a byte range within one stripe, from any member. The reply's payload has `length` bytes; holes are zeros.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    /// The sender's map.
+    pub fence: Fence,
+    /// The file's placement.
+    pub layout: Layout,
+    /// File offset of the first byte.
+    pub offset: u64,
+    /// Number of bytes, from 1 to `MAX_EXTENT_BYTES`.
+    pub length: u32,
+    /// Whether the member may answer with [`Refusal::Redirect`].
+    pub may_redirect: bool,
+}
+
+/// Describes the payload of the reply to a [`Read`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadResponse {
+    /// Checksums of the payload.
+    pub checksums: Checksums,
+    /// File offset after the last byte of the range that a write stored, or `offset` if the range is one hole.
+    pub data_end_offset: u64,
+    /// The group's generation of the file. A value above the reader's means that the file was shrunk.
+    pub generation: Generation,
+}
+
+/// Returns the routing changes after `known_epoch`. Storage servers and the map service answer it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRouting {
+    /// The client's epoch.
+    pub known_epoch: Epoch,
+    /// Longest time, in milliseconds, for which the receiver waits for an epoch above `known_epoch`.
+    pub wait_milliseconds: u32,
+}
+
+/// Discards a file's bytes from `size` on, and refuses writes of older generations, in each of `groups`.
+///
+/// It is sent to the groups' primary, is idempotent, and returns when it is durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Truncate {
+    /// The sender's map.
+    pub fence: Fence,
+    /// The groups in which to truncate.
+    pub groups: Vec<GroupIndex>,
+    /// The file's contents.
+    pub data_id: DataId,
+    /// The new generation. A group that has reached it does not truncate again.
+    pub generation: Generation,
+    /// The new size.
+    pub size: u64,
+}
+
+/// Returns the highest end offset of the file's shared writes, over the groups whose primary is the receiver.
+///
+/// A server refuses while any of its groups is sealed. The maximum is therefore confirmed once *every* server that is a
+/// member of any group has answered for the same epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetEndOffset {
+    /// The sender's map.
+    pub fence: Fence,
+    /// The file's contents.
+    pub data_id: DataId,
+}
+
+/// Reads the receiver's copies of `groups`, verifies their checksums, and repairs corrupt extents.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifyGroups {
+    /// The sender's map.
+    pub fence: Fence,
+    /// Groups of which the receiver is a member.
+    pub groups: Vec<GroupIndex>,
+}
+
+/// A summary of one copy of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupDigest {
+    /// The group.
+    pub group: GroupIndex,
+    /// Whether the copy covers every version.
+    pub is_complete: bool,
+    /// The files, ordered by `data_id`.
+    pub files: Vec<FileDigest>,
+    /// Number of extents that failed their checksums and were repaired.
+    pub repaired_extent_count: u64,
+    /// Number of extents that failed their checksums and are still corrupt.
+    pub corrupt_extent_count: u64,
+}
+
+/// A summary of one file in one copy of a group. Equal copies have equal summaries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileDigest {
+    /// The file's contents.
+    pub data_id: DataId,
+    /// Highest version of the file's extents. Copies that differ in it were read during a write.
+    pub last_version: Version,
+    /// Bytes of data that a read would return.
+    pub data_bytes: u64,
+    /// Hash of the ranges, versions and bytes that a read would return.
+    pub digest: u64,
+}

@@ -1,0 +1,139 @@
+//! A flat directory of files. Every method may block, so call it within [`crate::run_blocking`].
+
+use std::fs::{self, File};
+use std::io::{self, IoSlice};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+/// Size and free space of the file system that holds a [`Disk`].
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpace {
+    /// Size of the file system.
+    pub total_bytes: u64,
+    /// Bytes that this process can still allocate.
+    pub available_bytes: u64,
+}
+
+/// A flat directory that one node owns. Creation, renaming and removal are durable after [`Disk::sync_directory`].
+pub trait Disk: Send + Sync + std::fmt::Debug {
+    /// Opens the file `name` for reading and writing, and creates it if it is missing.
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Returns the names of all files, sorted.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    /// Renames a file atomically, replacing `new_name`.
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+    /// Removes the file `name`.
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    /// Makes earlier creations, renames and removals durable.
+    fn sync_directory(&self) -> io::Result<()>;
+    /// Returns the size and free space of the underlying file system.
+    fn get_space(&self) -> io::Result<DiskSpace>;
+}
+
+/// An open file. Writes and length changes are durable after [`DiskFile::sync_data`].
+pub trait DiskFile: Send + Sync + std::fmt::Debug {
+    /// Fills `buffer` from `offset`, or fails with `UnexpectedEof`.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `buffers`, consecutively, at `offset`.
+    fn write_at(&self, offset: u64, buffers: &mut [IoSlice<'_>]) -> io::Result<()>;
+    /// Returns the file's length.
+    fn get_length(&self) -> io::Result<u64>;
+    /// Truncates the file, or extends it with zeros.
+    fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Makes earlier writes durable. After an error, their state is unknown.
+    fn sync_data(&self) -> io::Result<()>;
+}
+
+/// A [`Disk`] in a directory of the local file system.
+#[derive(Debug)]
+pub struct DirectoryDisk {
+    path: PathBuf,
+    /// Holds an exclusive `flock`, so that two nodes cannot use one directory.
+    directory: File,
+}
+
+impl DirectoryDisk {
+    /// Opens and locks the directory `path`, and creates it if it is missing.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let add_path =
+            |error: io::Error| io::Error::new(error.kind(), format!("directory {}: {error}", path.display()));
+        fs::create_dir_all(path).map_err(add_path)?;
+        let path = path.canonicalize().map_err(add_path)?;
+        if let Some(parent) = path.parent() {
+            File::open(parent).and_then(|parent| parent.sync_all()).map_err(add_path)?;
+        }
+        let directory = File::open(&path).map_err(add_path)?;
+        directory.try_lock().map_err(|error| match error {
+            fs::TryLockError::WouldBlock => add_path(io::Error::other("another process is using it")),
+            fs::TryLockError::Error(error) => add_path(error),
+        })?;
+        Ok(Self { path, directory })
+    }
+}
+
+impl Disk for DirectoryDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false).mode(0o600);
+        Ok(Arc::new(options.open(self.path.join(name))?))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(&self.path)?;
+        let mut names = entries
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        fs::rename(self.path.join(old_name), self.path.join(new_name))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+
+    fn get_space(&self) -> io::Result<DiskSpace> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(DiskSpace {
+            total_bytes: statistics.f_blocks * statistics.f_frsize,
+            available_bytes: statistics.f_bavail * statistics.f_frsize,
+        })
+    }
+}
+
+impl DiskFile for File {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, mut offset: u64, mut buffers: &mut [IoSlice<'_>]) -> io::Result<()> {
+        // Removes leading empty buffers, for which `pwritev` would return 0.
+        IoSlice::advance_slices(&mut buffers, 0);
+        while !buffers.is_empty() {
+            let written_bytes = rustix::io::retry_on_intr(|| rustix::io::pwritev(self, buffers, offset))?;
+            offset += written_bytes as u64;
+            IoSlice::advance_slices(&mut buffers, written_bytes);
+        }
+        Ok(())
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.set_len(length)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        File::sync_data(self)
+    }
+}

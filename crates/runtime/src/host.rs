@@ -1,0 +1,59 @@
+//! The simulated machine of a task, and the clocks and random source that depend on it.
+
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, SystemTime};
+
+use futures::future::BoxFuture;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::task::AbortHandle;
+
+use crate::{Listener, Stream};
+
+/// A simulated machine. Tasks inherit the host of the task that spawns them; production tasks have none.
+pub trait Host: Send + Sync {
+    /// Records a new task, so that a crash can abort it.
+    fn register_task(&self, task: AbortHandle);
+    /// Returns `Pending` while the host is paused.
+    fn poll_runnable(&self, context: &mut Context<'_>) -> Poll<()>;
+    /// Returns the time that the next blocking operation takes.
+    fn get_blocking_delay(&self) -> Duration;
+    /// See [`get_random_u64`].
+    fn get_random_u64(&self) -> u64;
+    /// See [`get_wall_time`].
+    fn get_wall_time(&self) -> SystemTime;
+    /// See [`get_boot_time`].
+    fn get_boot_time(&self) -> Duration;
+    /// See [`crate::connect`].
+    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>>;
+    /// See [`crate::listen`].
+    fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+}
+
+tokio::task_local! {
+    pub(crate) static HOST: Arc<dyn Host>;
+}
+
+pub(crate) fn get_host() -> Option<Arc<dyn Host>> {
+    HOST.try_with(Arc::clone).ok()
+}
+
+/// Returns a uniformly distributed random number.
+pub fn get_random_u64() -> u64 {
+    get_host().map_or_else(rand::random, |host| host.get_random_u64())
+}
+
+/// Returns the wall clock time. It can jump, so no safety property may depend on it.
+pub fn get_wall_time() -> SystemTime {
+    get_host().map_or_else(SystemTime::now, |host| host.get_wall_time())
+}
+
+/// Returns `CLOCK_BOOTTIME`, which is monotonic and also advances while the machine is suspended.
+pub fn get_boot_time() -> Duration {
+    if let Some(host) = get_host() {
+        return host.get_boot_time();
+    }
+    let time = clock_gettime(ClockId::Boottime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}

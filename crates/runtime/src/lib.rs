@@ -1,0 +1,14 @@
+//! Seams for tasks, clocks, randomness, sockets and disks.
+//!
+//! Invariant: node code uses only this crate, `tokio::time` and `tokio::sync` for these things. The simulator can
+//! then run the production code on one thread, deterministically, by providing a [`Host`] and a [`Disk`].
+
+mod disk;
+mod host;
+mod network;
+mod task;
+
+pub use disk::{DirectoryDisk, Disk, DiskFile, DiskSpace};
+pub use host::{Host, get_boot_time, get_random_u64, get_wall_time};
+pub use network::{Listener, Stream, connect, listen};
+pub use task::{Task, run_blocking, spawn, spawn_isolated, spawn_on_host, spawn_owned};

@@ -1,0 +1,92 @@
+//! Spawning of tasks and of blocking work.
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use tokio::task::JoinHandle;
+
+use crate::host::{HOST, Host, get_host};
+
+/// Spawns `future` as a detached task on the current host.
+pub fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
+    match get_host() {
+        Some(host) => spawn_on_host(host, Box::pin(future)),
+        None => tokio::spawn(future),
+    }
+}
+
+/// Spawns `future` on the simulated machine `host`.
+pub fn spawn_on_host<T: Send + 'static>(
+    host: Arc<dyn Host>,
+    future: impl Future<Output = T> + Send + 'static,
+) -> JoinHandle<T> {
+    let polled_host = host.clone();
+    let handle = tokio::spawn(HOST.scope(host.clone(), async move {
+        let mut future = pin!(future);
+        std::future::poll_fn(|context| {
+            ready!(polled_host.poll_runnable(context));
+            future.as_mut().poll(context)
+        })
+        .await
+    }));
+    host.register_task(handle.abort_handle());
+    handle
+}
+
+/// A task that is aborted when this handle is dropped. Awaiting the handle returns the task's result.
+#[must_use = "dropping the handle aborts the task"]
+pub struct Task<T = ()>(JoinHandle<T>);
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl<T> Future for Task<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        match ready!(Pin::new(&mut self.0).poll(context)) {
+            Ok(result) => Poll::Ready(result),
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down or the host has crashed, which also ends the awaiting task.
+            Err(_) => Poll::Pending,
+        }
+    }
+}
+
+/// Spawns `future` as a task that lives as long as the returned handle.
+pub fn spawn_owned<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> Task<T> {
+    Task(spawn(future))
+}
+
+/// Like [`spawn_owned`], but on a dedicated thread, so that bulk I/O cannot delay `future`.
+///
+/// Tasks that `future` spawns, and sockets that it opens, use the same thread.
+pub fn spawn_isolated(thread_name: &str, future: impl Future<Output = ()> + Send + 'static) -> Task {
+    if get_host().is_some() {
+        return spawn_owned(future);
+    }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().expect("cannot create a runtime");
+    let (running_guard, task_ended) = tokio::sync::oneshot::channel::<()>();
+    let handle = runtime.spawn(async move {
+        let _running_guard = running_guard;
+        future.await;
+    });
+    let thread = std::thread::Builder::new().name(thread_name.to_owned());
+    thread.spawn(move || runtime.block_on(task_ended)).expect("cannot create a thread");
+    Task(handle)
+}
+
+/// Runs `operation`, which may block on a disk, outside the threads that run tasks.
+pub async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> T + Send + 'static) -> T {
+    match get_host() {
+        Some(host) => {
+            tokio::time::sleep(host.get_blocking_delay()).await;
+            operation()
+        }
+        None => Task(tokio::task::spawn_blocking(operation)).await,
+    }
+}

@@ -1,0 +1,1 @@
+//! The log-structured, checksummed extent store.

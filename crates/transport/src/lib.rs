@@ -1,0 +1,1 @@
+//! Authenticated, multiplexed remote procedure calls.

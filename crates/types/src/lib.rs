@@ -1,0 +1,21 @@
+//! Identifiers, extents and checksums that every epochfs crate shares.
+
+mod checksum;
+mod extent;
+mod identifiers;
+
+pub use checksum::{Checksums, compute_checksum, compute_checksums, split_into_blocks};
+pub use extent::{Extent, ExtentKind, Version, VersionRange};
+pub use identifiers::*;
+
+/// Number of members of a placement group, and of copies of every saved byte.
+pub const REPLICA_COUNT: usize = 3;
+
+/// Unit of write atomicity and of checksums. Blocks are aligned to file offsets.
+pub const BLOCK_SIZE_BYTES: u64 = 64 * 1024;
+
+/// Upper limit of the data in one extent, one write request and one read request.
+pub const MAX_EXTENT_BYTES: u64 = 4 * 1024 * 1024;
+
+/// Upper limit of a file's size, and of every extent's end offset.
+pub const MAX_FILE_SIZE_BYTES: u64 = i64::MAX as u64;
