@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::AbortHandle;
 
-use crate::{Listener, Stream};
+use crate::{Listener, Safeguard, Stream};
 
 /// A simulated machine. Tasks inherit the host of the task that spawns them; production tasks have none.
 pub trait Host: Send + Sync {
@@ -25,6 +25,10 @@ pub trait Host: Send + Sync {
     fn get_wall_time(&self) -> SystemTime;
     /// See [`get_boot_time`].
     fn get_boot_time(&self) -> Duration;
+    /// See [`crate::is_safeguard_enabled`].
+    fn is_safeguard_enabled(&self, safeguard: Safeguard) -> bool;
+    /// See [`crate::record_coverage`].
+    fn record_coverage(&self, name: &'static str);
     /// See [`crate::connect`].
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>>;
     /// See [`crate::listen`].

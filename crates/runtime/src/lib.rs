@@ -5,10 +5,12 @@
 
 mod disk;
 mod host;
+mod instrumentation;
 mod network;
 mod task;
 
 pub use disk::{DirectoryDisk, Disk, DiskFile, DiskSpace};
 pub use host::{Host, get_boot_time, get_random_u64, get_wall_time};
+pub use instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
 pub use network::{Listener, Stream, connect, listen};
 pub use task::{Task, run_blocking, spawn, spawn_isolated, spawn_on_host, spawn_owned};

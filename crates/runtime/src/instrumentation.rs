@@ -1,0 +1,36 @@
+//! Hooks for the simulator. Without the `simulation` feature they compile to nothing.
+
+/// A protocol rule that the simulator can disable, to show that its checks detect the resulting violation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Safeguard {
+    /// A server refuses a request with an old epoch, or from an ended session.
+    EpochCheck,
+    /// A coordinator stops the active configuration before it transfers the tail.
+    Seal,
+    /// A member confirms its configuration with the others before it answers a read.
+    ReadConfirmation,
+    /// A write is saved only when all three members have synced it.
+    ThirdSync,
+    /// A group applies each request ID at most once.
+    Deduplication,
+    /// A former member is released only when three members are complete.
+    ReleaseRule,
+    /// A group refuses a write from before a truncation.
+    TruncateGeneration,
+}
+
+/// Returns `true`, except in a simulation that disables `safeguard`.
+#[inline]
+pub fn is_safeguard_enabled(safeguard: Safeguard) -> bool {
+    !cfg!(feature = "simulation") || crate::host::get_host().is_none_or(|host| host.is_safeguard_enabled(safeguard))
+}
+
+/// Counts, in a simulation, that the rare code path `name` was reached.
+#[inline]
+pub fn record_coverage(name: &'static str) {
+    if cfg!(feature = "simulation")
+        && let Some(host) = crate::host::get_host()
+    {
+        host.record_coverage(name);
+    }
+}
