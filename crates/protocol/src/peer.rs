@@ -1,1 +1,253 @@
 //! Requests of storage servers to each other.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use epochfs_map::{MapDelta, Member};
+use epochfs_types::{
+    Checksums, DataId, Epoch, Extent, Generation, GroupIndex, RequestId, Revision, ServerId, SessionId, Version,
+    VersionRange,
+};
+use serde::{Deserialize, Serialize};
+
+crate::define_methods! {
+    200, Server: Append => Result<AppendResponse, PeerRefusal>;
+    201, Server: AdvanceDurable => ();
+    202, Server: ConfirmConfigurations => Result<Vec<Option<Version>>, PeerRefusal>;
+    203, Server: GetLogEnds => Result<Vec<Option<Version>>, PeerRefusal>;
+    204, Server: StageTails => Result<Vec<Option<StagedCopy>>, PeerRefusal>;
+    205, Server: ListExtents => Result<ExtentList, PeerRefusal>;
+    206, Server: FetchExtents => Result<Vec<(Extent, Checksums)>, PeerRefusal>;
+    207, Server: Ping => Result<PingResponse, PeerRefusal>;
+    208, Server: GetMapDelta => MapDelta;
+}
+
+/// The reason why a server did not complete another server's request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum PeerRefusal {
+    /// Another server has taken over the address.
+    #[error("the receiver is not the intended server")]
+    WrongServer,
+    /// The receiver could not catch up to the sender's map in time.
+    #[error("the receiver's map is too old")]
+    MapBehind,
+    /// The configuration or proposal that the request names is sealed or replaced.
+    #[error("the group has another configuration or proposal")]
+    WrongConfiguration,
+    /// An earlier record has not arrived.
+    #[error("an earlier record is missing")]
+    OutOfSequence,
+    /// The payload or the stored copy fails its checksums.
+    #[error("the data does not match its checksums")]
+    Corrupt,
+    /// The receiver does not cover the requested versions.
+    #[error("the receiver does not cover the versions")]
+    NotCovered,
+    /// The receiver's store is full or has failed.
+    #[error("the receiver's store accepts no data")]
+    StoreUnavailable,
+    /// The receiver is serving clients, and the request is not urgent.
+    #[error("the receiver is serving clients")]
+    Busy,
+    /// The request exceeds a limit of the protocol.
+    #[error("the request is invalid")]
+    Invalid,
+}
+
+/// Names a group's configuration on the intended receiver, which catches up to `epoch` and refuses any other one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupFence {
+    /// The intended receiver.
+    pub server_id: ServerId,
+    /// The group.
+    pub group: GroupIndex,
+    /// Epoch at which the configuration became active.
+    pub epoch: Epoch,
+}
+
+/// One entry of a group's history. The payload of a data extent travels beside it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The byte range and its version.
+    pub extent: Extent,
+    /// The request that caused the record.
+    pub origin: RecordOrigin,
+}
+
+/// The request that caused a [`Record`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordOrigin {
+    /// A client's write.
+    Write {
+        /// The writer.
+        session_id: SessionId,
+        /// The key for deduplication.
+        request_id: RequestId,
+        /// The session's lower requests need no deduplication entry.
+        lowest_unsaved_request_id: RequestId,
+        /// Whether the group records the end offset.
+        is_shared: bool,
+    },
+    /// A truncation to the extent's offset.
+    Truncate {
+        /// The file's new generation.
+        generation: Generation,
+    },
+}
+
+/// Sends a record from the primary to another member, which replies once it has received it and once it has synced it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    /// The configuration that ordered the record.
+    pub fence: GroupFence,
+    /// The record's sequence number. 0 stands for the tail that the configuration started with.
+    pub sequence: u64,
+    /// `None` if the record has been sent before, and the sender only waits for the replies.
+    pub record: Option<(Record, Checksums)>,
+}
+
+/// A reply to an [`Append`]. It covers all earlier records of the group too.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AppendResponse {
+    /// Whether the record is synced. If so, this reply is the last.
+    pub is_synced: bool,
+    /// Bytes of new file data that the member can accept.
+    pub available_bytes: u64,
+}
+
+/// Tells a member which versions all three members have synced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdvanceDurable {
+    /// Each group's durable version. Its epoch names the configuration.
+    pub versions: Vec<(GroupIndex, Version)>,
+}
+
+/// Returns, for each group, the receiver's last version if it serves that configuration, unsealed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmConfigurations {
+    /// The intended receiver.
+    pub server_id: ServerId,
+    /// At least the epoch of every waiting reader. The receiver catches up to it first.
+    pub epoch: Epoch,
+    /// Each group, with the epoch of its configuration.
+    pub groups: Vec<(GroupIndex, Epoch)>,
+}
+
+/// Returns, for each group, the last version of a sealed coordinator candidate.
+///
+/// It is [`Version::ZERO`] if the candidate's disk does not hold the active configuration, and `None` if the proposal
+/// was replaced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLogEnds {
+    /// The intended receiver.
+    pub member: Member,
+    /// Each group, with the revision of its proposal.
+    pub proposals: Vec<(GroupIndex, Revision)>,
+}
+
+/// What a group knows about a file that has shared writers or was shrunk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileState {
+    /// Writes of an older generation are refused.
+    pub generation: Generation,
+    /// Highest end offset of a shared write, limited by later truncations.
+    pub end_offset: u64,
+    /// Version of the last record that changed this state.
+    pub version: Version,
+}
+
+/// The state that a group's history implies, apart from its extents.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupTables {
+    /// The version of each write that its session may send again.
+    pub requests: BTreeMap<(SessionId, RequestId), Version>,
+    /// The files that have shared writers or were shrunk.
+    pub files: BTreeMap<DataId, FileState>,
+}
+
+/// The part of a sealed coordinator's history that is not known to be durable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tail {
+    /// Identifies the proposal.
+    pub proposal_revision: Revision,
+    /// From the coordinator's durable version to its last record. It is empty if there is no such record.
+    pub versions: VersionRange,
+    /// The coordinator's tables.
+    pub tables: GroupTables,
+}
+
+/// Asks a proposed member to store tails durably. It fetches the records that it lacks from `coordinator`.
+///
+/// The reply has one entry for each tail, which is `None` if that tail could not be staged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StageTails {
+    /// The intended receiver.
+    pub member: Member,
+    /// The sender.
+    pub coordinator: ServerId,
+    /// Each group, with its tail.
+    pub tails: Vec<(GroupIndex, Tail)>,
+}
+
+/// A proposed member has synced a tail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StagedCopy {
+    /// Whether the member also covers every version below the tail.
+    pub is_complete: bool,
+}
+
+/// Lists the lowest extents that the receiver holds within `versions`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListExtents {
+    /// The group's active configuration.
+    pub fence: GroupFence,
+    /// Disjoint ranges, in ascending order.
+    pub versions: Vec<VersionRange>,
+    /// Restricts the list to the extents that overlap these offsets of one file.
+    pub file_range: Option<(DataId, Range<u64>)>,
+}
+
+/// The reply to [`ListExtents`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ExtentList {
+    /// The versions for which `extents` is exhaustive. It is empty if the receiver covers none of the requested ones.
+    pub versions: Vec<VersionRange>,
+    /// The extents, lowest version first.
+    pub extents: Vec<Extent>,
+    /// Bytes that the receiver stores for the group, if the list was cut off. It serves progress estimates.
+    pub stored_bytes: Option<u64>,
+}
+
+/// Returns the fragments of `extents` that the receiver still holds. Their payloads are concatenated in the reply's.
+///
+/// A missing fragment belongs to a deleted file, or is superseded by a durable record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchExtents {
+    /// The group's active configuration.
+    pub fence: GroupFence,
+    /// Extents with at most `MAX_EXTENT_BYTES` of payload in all.
+    pub extents: Vec<Extent>,
+    /// Whether the request may compete with client I/O.
+    pub is_urgent: bool,
+}
+
+/// Checks that the receiver answers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ping {
+    /// The intended receiver.
+    pub server_id: ServerId,
+}
+
+/// The reply to a [`Ping`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PingResponse {
+    /// Bytes of new file data that the receiver can accept.
+    pub available_bytes: u64,
+}
+
+/// Returns the receiver's map changes after `known_revision`, so that a server can catch up without the map service.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMapDelta {
+    /// The sender's revision.
+    pub known_revision: Revision,
+}

@@ -1,1 +1,23 @@
 //! The replication protocol of one placement group, without I/O.
+//!
+//! A [`Replica`] is one server's view of one group. Its methods decide, and return an [`Update`]; the caller logs the
+//! update together with the extents that it concerns, and applies it with [`Replica::apply_update`]. Replaying the log
+//! applies the same updates. `docs/protocol.md` has the safety argument.
+//!
+//! Invariant: this crate uses no clock, random source or I/O.
+
+mod history;
+mod ordering;
+mod reconfiguration;
+mod replica;
+mod sessions;
+#[cfg(test)]
+mod tests;
+mod version_set;
+
+pub use history::Update;
+pub use ordering::{Acceptance, Assignment};
+pub use reconfiguration::select_coordinator;
+pub use replica::{Phase, Replica};
+pub use sessions::SessionState;
+pub use version_set::VersionSet;

@@ -1,0 +1,38 @@
+//! What a server remembers about a session, across all of its groups.
+
+use std::collections::BTreeSet;
+
+use epochfs_types::{Epoch, RequestId};
+
+/// A server's memory of one session.
+///
+/// It is neither stored nor transferred. It only has to stop delayed copies of requests that the session has finished
+/// with, and such a copy is older than every later configuration, so its epoch is refused there.
+#[derive(Debug, Default)]
+pub struct SessionState {
+    lowest_unsaved_request_id: RequestId,
+    /// Requests that got `NoSpace`. The client abandons them, so a delayed copy must not overwrite a later write.
+    pub(crate) no_space_request_ids: BTreeSet<RequestId>,
+    /// Highest epoch whose delta the server has sent to the session.
+    notified_epoch: Epoch,
+}
+
+impl SessionState {
+    /// Records that the session will never again send a request ID below `lowest_unsaved_request_id`.
+    pub fn raise_bound(&mut self, lowest_unsaved_request_id: RequestId) {
+        self.lowest_unsaved_request_id = self.lowest_unsaved_request_id.max(lowest_unsaved_request_id);
+        self.no_space_request_ids.extract_if(..self.lowest_unsaved_request_id, |_| true).for_each(drop);
+    }
+
+    /// Returns whether `request_id` can only belong to a delayed duplicate.
+    pub fn is_finished(&self, request_id: RequestId) -> bool {
+        request_id < self.lowest_unsaved_request_id
+    }
+
+    /// Returns `true` once for each epoch, so that a burst of refusals carries the delta only once.
+    pub fn take_notification(&mut self, epoch: Epoch) -> bool {
+        let is_new = epoch > self.notified_epoch;
+        self.notified_epoch = self.notified_epoch.max(epoch);
+        is_new
+    }
+}
