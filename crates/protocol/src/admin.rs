@@ -1,1 +1,318 @@
 //! Requests of operators to the map service.
+//!
+//! Every request is idempotent. A refused request changes nothing.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use epochfs_map::{MapDelta, MigrationSettings, Server};
+use epochfs_types::{Epoch, GroupIndex, Revision, ServerId};
+use serde::{Deserialize, Serialize};
+
+use crate::LeaderResponse;
+use crate::map::{Capacity, ServerStatistics};
+
+crate::define_methods! {
+    400, Administrator: GetStatus => LeaderResponse<Status>;
+    401, Administrator: GetHistory => LeaderResponse<History>;
+    402, Client: GetMap => LeaderResponse<Arc<MapDelta>>;
+    403, Administrator: ChangeServers => LeaderResponse<Result<ChangeReport, AdminRefusal>>;
+    404, Administrator: CheckStop => LeaderResponse<Result<(), AdminRefusal>>;
+    405, Administrator: SetMigration => LeaderResponse<Result<MigrationSettings, AdminRefusal>>;
+    406, Administrator: ListDamagedGroups => LeaderResponse<Vec<DamagedGroup>>;
+}
+
+/// The reason for a refusal. The text names the values and the remedy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{0}")]
+pub struct AdminRefusal(pub String);
+
+/// Returns the state of the cluster, as of a time after the request arrived.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStatus;
+
+/// Whether the data is accessible and fully redundant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    /// Every group accepts writes, and all data has three copies on servers that are up. A migration may be running.
+    Ok,
+    /// Every group accepts reads and writes, but a server is down or some data has fewer than three copies.
+    Degraded,
+    /// Some group does not accept writes, or some data has no copy on a server that is up.
+    Unavailable,
+}
+
+/// The reply to [`GetStatus`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The map's epoch.
+    pub epoch: Epoch,
+    /// The map's revision.
+    pub revision: Revision,
+    /// Summary of `groups` and `servers`.
+    pub health: Health,
+    /// The pool's capacity.
+    pub capacity: Capacity,
+    /// Every server of the map, by ascending ID.
+    pub servers: Vec<ServerStatus>,
+    /// Number of groups in each condition.
+    pub groups: GroupCounts,
+    /// Progress of backfill.
+    pub migration: MigrationStatus,
+    /// Client requests that servers have refused for an old epoch since the cluster was formatted.
+    pub stale_request_count: u64,
+    /// Requests for the map that this leader has received from clients since its process started.
+    pub client_request_count: u64,
+    /// Whatever is degraded or stalled, most severe first.
+    pub diagnoses: Vec<Diagnosis>,
+}
+
+/// One storage server in a [`Status`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// The server's ID.
+    pub server_id: ServerId,
+    /// Its row of the map. It is up while `down_since` is `None`.
+    pub server: Server,
+    /// Its last reported gauges, and the counters of its current incarnation.
+    pub statistics: ServerStatistics,
+    /// Why the server, which is running, receives no new writes: it is slow, flapping or cut off from other servers.
+    pub exclusion_reason: Option<String>,
+    /// Groups of which it is a member.
+    pub member_group_count: u32,
+    /// Groups of which it is the primary.
+    pub primary_group_count: u32,
+    /// Groups of which it is a member that is not complete.
+    pub incomplete_group_count: u32,
+    /// Groups of which it is a former member.
+    pub former_group_count: u32,
+    /// Groups of which it will be a member when the migration is complete.
+    pub target_group_count: u32,
+}
+
+/// Number of groups in each condition. A group can be in several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupCounts {
+    /// All groups.
+    pub total: u32,
+    /// Groups with three complete members in their final placement, no former member and no proposal.
+    pub clean: u32,
+    /// Groups with a proposal that can activate.
+    pub changing: u32,
+    /// Groups with an incomplete member or a former member.
+    pub backfilling: u32,
+    /// Groups in which some data has fewer than three copies on servers that are up.
+    pub degraded: u32,
+    /// Groups for which no configuration can be formed, so that writes wait.
+    pub unwritable: u32,
+    /// Groups in which some data has no copy on a server that is up.
+    pub unreadable: u32,
+}
+
+/// Progress of backfill, for drains, rebalancing and repair together.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MigrationStatus {
+    /// Whether every group is clean: `migration wait` returns.
+    pub is_complete: bool,
+    /// Estimate of the bytes that servers have yet to receive.
+    pub remaining_bytes: u64,
+    /// Bytes that servers have received by backfill since the cluster was formatted.
+    pub moved_bytes: u64,
+    /// Mean rate of the current migration.
+    pub bytes_per_second: u64,
+    /// `Some(0)` if complete; `None` while there is no rate, or while the migration is paused or blocked.
+    pub eta_seconds: Option<u64>,
+    /// The pace of backfill.
+    pub settings: MigrationSettings,
+}
+
+/// A condition that needs, or may need, the operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Diagnosis {
+    /// The kind of condition.
+    pub kind: DiagnosisKind,
+    /// Names of the servers concerned.
+    pub server_names: Vec<String>,
+    /// One sentence that names the values.
+    pub message: String,
+    /// One sentence that says what to do.
+    pub remedy: String,
+}
+
+/// The kinds of [`Diagnosis`], most severe first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiagnosisKind {
+    /// Some data has no copy on a server that is up.
+    DataUnreadable,
+    /// Fewer than three failure domains have a usable server, or a group has no eligible coordinator.
+    WritesBlocked,
+    /// A server is down.
+    ServerDown,
+    /// A server restarted with a disk that is older than what it had reported.
+    OldDisk,
+    /// A drain cannot finish.
+    DrainBlocked,
+    /// A server has almost no space left.
+    ServerFull,
+    /// A running server is slow, flapping or cut off from other servers.
+    ServerExcluded,
+    /// A server does not answer another one.
+    PeerUnreachable,
+    /// A server has corrupt extents that were not repaired.
+    CorruptExtents,
+    /// Backfill is paused, and has work to do.
+    MigrationPaused,
+    /// Backfill has work to do, and makes no progress.
+    MigrationStalled,
+    /// A server has registered, and has not been added.
+    ServerStandby,
+}
+
+/// Returns the recent epochs and bandwidths.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetHistory;
+
+/// The reply to [`GetHistory`]. Both lists are bounded, and ordered oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    /// The latest epochs.
+    pub epochs: Vec<EpochRecord>,
+    /// One sample per second. They start when the current leader was elected.
+    pub samples: Vec<BandwidthSample>,
+}
+
+/// The cause of one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochRecord {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The leader's wall time.
+    pub time: SystemTime,
+    /// For example, `added storage-6, storage-7`. It can contain names that users chose.
+    pub description: String,
+}
+
+/// The cluster's bandwidths since the previous sample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BandwidthSample {
+    /// The leader's wall time.
+    pub time: SystemTime,
+    /// The map's epoch.
+    pub epoch: Epoch,
+    /// File data that clients wrote, without its copies.
+    pub client_write_bytes_per_second: u64,
+    /// File data that clients read.
+    pub client_read_bytes_per_second: u64,
+    /// Data that servers received by backfill.
+    pub migration_bytes_per_second: u64,
+    /// See [`MigrationStatus::remaining_bytes`].
+    pub migration_remaining_bytes: u64,
+}
+
+/// Returns the whole map, as a delta from revision 0 for [`epochfs_map::ClusterMap::apply_delta`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMap;
+
+/// Changes the administrative state of servers in one epoch. All of it takes effect, or none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ChangeServers {
+    /// Each server's name, with its change. A name appears at most once.
+    pub changes: Vec<(String, ServerChange)>,
+    /// Whether to report the effect without committing it.
+    pub is_dry_run: bool,
+}
+
+/// A change to one server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ServerChange {
+    /// Puts a registered server into service.
+    Add,
+    /// Moves the server's data to the others. Its state is `Drained` once its disks may be destroyed.
+    Drain,
+    /// Returns a draining or drained server to service.
+    CancelDrain,
+    /// Forgets a server that is in no group. An unknown name is not an error, so that the request is idempotent.
+    Remove,
+    /// Declares that the data of a server that is down is permanently gone, and forgets the server.
+    RemoveLost,
+    /// Sets the attributes that are `Some`.
+    Configure {
+        /// Share of the groups, relative to the other servers' weights. A new server has weight 100.
+        weight: Option<u32>,
+        /// The rack, or another unit that can fail as a whole.
+        failure_domain: Option<String>,
+    },
+}
+
+/// The effect of a [`ChangeServers`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeReport {
+    /// Whether the map differed, or would differ, from before.
+    pub is_changed: bool,
+    /// The epoch after the change; for a dry run, the current one.
+    pub epoch: Epoch,
+    /// Copies of groups that get another server.
+    pub moved_replica_count: u32,
+    /// Three times the group count.
+    pub total_replica_count: u32,
+    /// Estimate of the bytes that the change moves.
+    pub move_bytes: u64,
+    /// Estimate of the migration's duration. `None` if the cluster has not yet measured a rate.
+    pub estimated_seconds: Option<u64>,
+    /// Groups that have data whose last copy is on a server that the change declares lost.
+    pub damaged_group_count: u32,
+    /// Every server that has groups before or after the change.
+    pub servers: Vec<ServerForecast>,
+}
+
+/// One server before a change, and after its migration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerForecast {
+    /// The server's name.
+    pub name: String,
+    /// Bytes of file data that it can store.
+    pub capacity_bytes: u64,
+    /// Bytes that it stores now.
+    pub stored_bytes: u64,
+    /// Estimate of the bytes that it will store.
+    pub resulting_stored_bytes: u64,
+    /// Groups that were assigned to it.
+    pub group_count: u32,
+    /// Groups that will be assigned to it.
+    pub resulting_group_count: u32,
+}
+
+/// Succeeds if stopping the named servers now keeps all data readable and writable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckStop {
+    /// Names of the servers.
+    pub names: Vec<String>,
+}
+
+/// Sets the fields of [`MigrationSettings`] that are `Some`, and returns the resulting settings.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetMigration {
+    /// See [`MigrationSettings::is_paused`].
+    pub is_paused: Option<bool>,
+    /// See [`MigrationSettings::deadline`].
+    pub deadline: Option<Duration>,
+    /// See [`MigrationSettings::max_bytes_per_second`]. `Some(None)` removes the limit.
+    pub max_bytes_per_second: Option<Option<u64>>,
+    /// See [`MigrationSettings::repair_delay`].
+    pub repair_delay: Option<Duration>,
+}
+
+/// Returns the groups in which some data has no copy on a server that is up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDamagedGroups;
+
+/// A group in which some data has no copy on a server that is up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DamagedGroup {
+    /// The group.
+    pub group: GroupIndex,
+    /// Names of the servers that are down and may have the data. If it is empty, the data is permanently lost.
+    pub down_server_names: Vec<String>,
+}
