@@ -1,1 +1,119 @@
 //! Requests of clients and operators to the metadata service.
+//!
+//! Every method goes to the leader and is linearizable. The service does not check permissions: the kernel of each
+//! mount does, from the attributes.
+//!
+//! # Retries
+//!
+//! Every request may be sent again, unchanged, after a timeout or a leader change. The leader holds a request for at
+//! most [`MAX_WAIT`], and then answers [`MetadataError::Pending`]; the client sends the same request again at once.
+//!
+//! A [`Mutate`] takes effect exactly once. Each session has [`SLOT_COUNT`] slots, and the service stores the request ID
+//! and the result of each slot's last request. The client takes its lowest free slot and a new, higher request ID, and
+//! frees the slot only after a reply other than `Pending`. It finishes a request even if the caller has gone.
+//!
+//! # Sessions
+//!
+//! A client keeps one [`PollSession`] in flight at all times. Each reply extends the session's validity to `timeout`
+//! after the moment at which the client first *sent* that request, on `CLOCK_BOOTTIME`. The client uses its leases only
+//! while the session is valid. A new leader restarts all timeouts.
+//!
+//! After the timeout the service refuses the session's requests, evicts it through the map service, and only then
+//! releases its handles and locks. Every later grant has a `minimum_epoch` at which storage servers refuse the evicted
+//! session; the receiver reaches that epoch before its next read or write.
+//!
+//! # Handles and leases
+//!
+//! Each open creates a handle, whose ID is the request ID of the open. A handle keeps its file alive after the last
+//! unlink, and has one [`Lease`]. A client's lease on a file is the strongest among its handles.
+//!
+//! | Open | Lease | Condition |
+//! |---|---|---|
+//! | For writing | `Exclusive` | All handles belong to this session, and none is `Uncached` |
+//! | For reading | `Read` | No other session is `Exclusive`, and no handle for writing is `Uncached` |
+//! | Any other | `Uncached` | |
+//!
+//! An `Uncached` handle recalls every `Exclusive` lease; if it is for writing, also every `Read` lease, in its own
+//! session too. Its open returns when those are gone, so concurrent opens share one recall. A client must therefore be
+//! able to answer a [`Notification::Recall`] while one of its own opens of that file is in flight.
+//!
+//! # Size and times
+//!
+//! A writer sends a [`SizeCommit`] once its writes are saved: at `fsync`, at `close`, and when it returns an `Exclusive`
+//! lease. Except in directory listings, the service returns current [`Attributes`]: it asks another session's
+//! `Exclusive` holder with [`Notification::QuerySize`], and asks the storage servers if a writer is `Uncached`. A client
+//! that is itself `Exclusive` merges its own uncommitted state into them.
+//!
+//! All times come from the service's clock. A client estimates that clock as the latest `service_time` or `change_time`
+//! that it has received plus the `CLOCK_BOOTTIME` since, and stamps each write with the estimate. The modification time
+//! is the stamp of the last write, so it is the same before and after `close`, and on every client.
+//!
+//! # Appends
+//!
+//! Under an `Exclusive` lease the client knows the size. Otherwise it takes the [`LockKind::Append`] lock, gets the
+//! attributes, writes at their size until the write is acknowledged, and unlocks.
+
+mod administration;
+mod attributes;
+mod error;
+mod locks;
+mod mutation;
+mod query;
+mod session;
+
+use std::time::Duration;
+
+pub use administration::*;
+pub use attributes::*;
+pub use error::MetadataError;
+pub use locks::*;
+pub use mutation::*;
+pub use query::*;
+pub use session::*;
+
+use crate::LeaderResponse;
+
+/// The response of a metadata method.
+pub type MetadataResponse<T> = LeaderResponse<Result<T, MetadataError>>;
+
+crate::define_methods! {
+    500, Client: OpenSession => MetadataResponse<SessionGrant>;
+    501, Client: PollSession => MetadataResponse<SessionRenewal>;
+    502, Client: CloseSession => MetadataResponse<()>;
+    503, Client: ReportSize => MetadataResponse<()>;
+    510, Client: Mutate => MetadataResponse<Outcome>;
+    520, Client: Lookup => MetadataResponse<Attributes>;
+    521, Client: ResolvePath => MetadataResponse<ResolvedPath>;
+    522, Client: GetAttributes => MetadataResponse<Attributes>;
+    523, Client: ReadDirectory => MetadataResponse<DirectoryPage>;
+    524, Client: ReadLink => MetadataResponse<Vec<u8>>;
+    525, Client: GetExtendedAttribute => MetadataResponse<Vec<u8>>;
+    526, Client: ListExtendedAttributes => MetadataResponse<Vec<Name>>;
+    527, Client: GetStatistics => MetadataResponse<Statistics>;
+    530, Client: FindConflictingLock => MetadataResponse<Option<HeldLock>>;
+    531, Client: WaitForLock => MetadataResponse<LockStatus>;
+    550, Administrator: ListClients => MetadataResponse<Vec<ClientStatus>>;
+    551, Administrator: EvictClient => MetadataResponse<()>;
+    552, Administrator: ListFiles => MetadataResponse<FilePage>;
+}
+
+/// Longest time for which the leader holds a request that waits for an event.
+pub const MAX_WAIT: Duration = Duration::from_secs(2);
+
+/// Timeout for one attempt of any metadata method.
+pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Number of mutations that a session may have in flight.
+pub const SLOT_COUNT: u16 = 1024;
+
+/// Upper limit of the name of a directory entry or an extended attribute.
+pub const MAX_NAME_BYTES: usize = 255;
+
+/// Upper limit of a symbolic link's target.
+pub const MAX_LINK_TARGET_BYTES: usize = 4095;
+
+/// Upper limit of one extended attribute's value.
+pub const MAX_EXTENDED_ATTRIBUTE_BYTES: usize = 64 * 1024;
+
+/// Upper limit of the entries in one [`DirectoryPage`] or [`FilePage`].
+pub const MAX_PAGE_ENTRY_COUNT: u32 = 1024;

@@ -1,0 +1,77 @@
+//! Requests of operators.
+
+use std::time::Duration;
+
+use epochfs_map::Layout;
+use epochfs_types::SessionId;
+use serde::{Deserialize, Serialize};
+
+use super::InodeId;
+
+/// Returns all sessions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListClients;
+
+/// One session.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientStatus {
+    /// The session.
+    pub session_id: SessionId,
+    /// The name that the client chose.
+    pub client_name: String,
+    /// Time since the last renewal or leader change. A running client stays below about `MAX_WAIT`.
+    pub idle_time: Duration,
+    /// Number of files of which it has a handle.
+    pub open_file_count: u64,
+    /// Number of its leases that other clients wait for.
+    pub recalled_lease_count: u64,
+    /// Whether its eviction has started.
+    pub is_evicting: bool,
+}
+
+/// Evicts a session, and returns when its handles and locks are released. It also succeeds if the session has ended.
+///
+/// The client's unsaved writes fail. Until it learns of the eviction, it can still read from its cache.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EvictClient {
+    /// The session.
+    pub session_id: SessionId,
+}
+
+/// Returns the regular files of the whole namespace, one page at a time, once for each hard link.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListFiles {
+    /// `next_cursor` of the previous page, or the default.
+    pub cursor: FileCursor,
+}
+
+/// A position in the list of all directory entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileCursor {
+    /// The directory.
+    pub directory_id: InodeId,
+    /// Cookie of the last entry that was examined.
+    pub cookie: u64,
+}
+
+/// The reply to a [`ListFiles`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FilePage {
+    /// The files. A page other than the last can be empty.
+    pub files: Vec<ListedFile>,
+    /// `None` on the last page.
+    pub next_cursor: Option<FileCursor>,
+}
+
+/// One entry of a [`FilePage`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedFile {
+    /// Path from the root directory, with a leading `/`.
+    pub path: Vec<u8>,
+    /// The inode.
+    pub inode_id: InodeId,
+    /// The committed size.
+    pub size: u64,
+    /// The placement.
+    pub layout: Layout,
+}

@@ -1,0 +1,77 @@
+//! The errors of metadata methods.
+
+use serde::{Deserialize, Serialize};
+
+/// The reason why a request failed. Unless noted, it had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum MetadataError {
+    /// The request waits for an event, or the leader is overloaded. It may have taken effect. Send it again.
+    #[error("the request has not completed yet")]
+    Pending,
+    /// The session has closed or was evicted; its handles and locks are gone. `EIO`.
+    #[error("the session has ended")]
+    SessionEnded,
+    /// The slot has a higher request ID, so the request is a delayed duplicate.
+    #[error("the request is a delayed duplicate")]
+    Duplicate,
+    /// The directory has no such entry. `ENOENT`.
+    #[error("no such file or directory")]
+    NotFound,
+    /// The inode has been deleted. `ESTALE`, or `ENOENT` where no path can be resolved again.
+    #[error("the inode has been deleted")]
+    StaleInode,
+    /// `EEXIST`.
+    #[error("the name exists")]
+    AlreadyExists,
+    /// `ENOTDIR`.
+    #[error("not a directory")]
+    NotDirectory,
+    /// `EISDIR`.
+    #[error("is a directory")]
+    IsDirectory,
+    /// `ENOTEMPTY`.
+    #[error("the directory is not empty")]
+    NotEmpty,
+    /// The inode to open is a symbolic link or a special file.
+    #[error("not a regular file")]
+    NotRegularFile,
+    /// `ENAMETOOLONG`.
+    #[error("the name or the link target is too long")]
+    NameTooLong,
+    /// A hard link to a directory. `EPERM`.
+    #[error("the operation is not permitted on this file type")]
+    NotPermitted,
+    /// `EMLINK`.
+    #[error("too many links")]
+    TooManyLinks,
+    /// The namespace has reached its limit, or the inode's extended attributes have. `ENOSPC`.
+    #[error("the limit of files or of extended attributes is reached")]
+    NoSpace,
+    /// `EFBIG`.
+    #[error("the size exceeds the maximum file size")]
+    FileTooLarge,
+    /// `ENODATA`.
+    #[error("no such extended attribute")]
+    NoAttribute,
+    /// `E2BIG`.
+    #[error("the extended attribute's value is too large")]
+    ValueTooLarge,
+    /// The session has no such handle, or none for writing. `EBADF`.
+    #[error("the session has no suitable handle of the file")]
+    BadHandle,
+    /// The session has too many handles. `ENFILE`.
+    #[error("the session has too many open files")]
+    TooManyHandles,
+    /// `EAGAIN`.
+    #[error("a conflicting lock is held")]
+    WouldBlock,
+    /// `EDEADLK`.
+    #[error("waiting for the lock would deadlock")]
+    Deadlock,
+    /// `ENOLCK`.
+    #[error("the file has too many locks")]
+    TooManyLocks,
+    /// `EINVAL`. The text names the values.
+    #[error("invalid request: {0}")]
+    Invalid(String),
+}

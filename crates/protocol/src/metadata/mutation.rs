@@ -1,0 +1,287 @@
+//! Requests that change the namespace, handles or locks.
+
+use epochfs_types::{Epoch, RequestId, SessionId};
+use serde::{Deserialize, Serialize};
+
+use super::{Attributes, FileType, InodeId, Lock, LockStatus, Name, SizeCommit, Timestamp};
+
+/// Applies `operation` exactly once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mutate {
+    /// The caller.
+    pub session_id: SessionId,
+    /// A slot below `SLOT_COUNT` that no other request of the session is using.
+    pub slot: u16,
+    /// Unique in the session, and higher than the ID of the slot's previous request.
+    pub request_id: RequestId,
+    /// What to do.
+    pub operation: Operation,
+}
+
+/// A mutation. Each variant names its [`Outcome`], unless that is `Done`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Creates an inode. Returns `Attributes`.
+    Create {
+        /// The new entry.
+        entry: EntryName,
+        /// The type.
+        node: NewNode,
+        /// Owner and mode.
+        permissions: Permissions,
+    },
+    /// Opens a regular file by name, and creates it if requested. Returns `Opened`.
+    OpenEntry {
+        /// The entry.
+        entry: EntryName,
+        /// `O_CREAT`, with the owner and mode of a new file.
+        create: Option<Permissions>,
+        /// `O_EXCL`.
+        is_exclusive: bool,
+        /// The access mode.
+        access: Access,
+    },
+    /// Opens a regular file. Returns `Opened`.
+    Open {
+        /// The file.
+        inode_id: InodeId,
+        /// The access mode.
+        access: Access,
+    },
+    /// Commits saved writes. It needs a handle for writing.
+    Commit {
+        /// The file.
+        inode_id: InodeId,
+        /// The writes.
+        commit: SizeCommit,
+    },
+    /// Commits, and closes a handle. Before its last `Exclusive` or writing handle closes, a client saves all writes.
+    Close {
+        /// The file.
+        inode_id: InodeId,
+        /// The handle.
+        handle_id: RequestId,
+        /// Uncommitted writes.
+        commit: Option<SizeCommit>,
+    },
+    /// Commits, and makes a handle `Uncached`. The client has stopped using the lease, and has saved its writes.
+    ReturnLease {
+        /// The file.
+        inode_id: InodeId,
+        /// The handle.
+        handle_id: RequestId,
+        /// Uncommitted writes.
+        commit: Option<SizeCommit>,
+    },
+    /// Gives an `Uncached` handle the lease that it would get if it were opened now. Returns `Opened`.
+    ///
+    /// It is never in flight together with a `ReturnLease` or `Close` of the same handle.
+    UpgradeLease {
+        /// The file.
+        inode_id: InodeId,
+        /// The handle.
+        handle_id: RequestId,
+    },
+    /// Sets a file's size. It needs a handle for writing, so `truncate` by path opens the file. Returns `Attributes`.
+    ///
+    /// The client first waits until its writes are saved, and starts no read or write until the reply. Keeping or
+    /// growing the size involves no storage server, and an `Exclusive` holder may instead grow the file by a commit.
+    /// Shrinking changes the file's `Contents`. A writer that a storage server then refuses with `StaleGeneration` gets
+    /// the attributes and retries.
+    Resize {
+        /// The file.
+        inode_id: InodeId,
+        /// The new size.
+        size: u64,
+        /// Whether to keep a larger size, as `fallocate` does.
+        is_grow_only: bool,
+        /// Uncommitted writes, which are committed first.
+        commit: Option<SizeCommit>,
+    },
+    /// Changes owner, mode or times. Uncommitted earlier writes never override the new times. Returns `Attributes`.
+    SetAttributes {
+        /// The inode.
+        inode_id: InodeId,
+        /// The changes.
+        changes: AttributeChanges,
+    },
+    /// Adds a hard link. Returns `Attributes`.
+    Link {
+        /// An inode that has a name and is not a directory.
+        inode_id: InodeId,
+        /// The new entry.
+        entry: EntryName,
+    },
+    /// Removes an entry that is not a directory.
+    Unlink(EntryName),
+    /// Removes an empty directory.
+    RemoveDirectory(EntryName),
+    /// `renameat2`.
+    Rename {
+        /// The existing entry.
+        source: EntryName,
+        /// The new entry.
+        target: EntryName,
+        /// What to do if `target` exists.
+        mode: RenameMode,
+    },
+    /// `setxattr`.
+    SetExtendedAttribute {
+        /// The inode.
+        inode_id: InodeId,
+        /// The attribute.
+        name: Name,
+        /// The value.
+        value: Vec<u8>,
+        /// `Some(false)` for `XATTR_CREATE`, `Some(true)` for `XATTR_REPLACE`.
+        must_exist: Option<bool>,
+    },
+    /// `removexattr`.
+    RemoveExtendedAttribute {
+        /// The inode.
+        inode_id: InodeId,
+        /// The attribute.
+        name: Name,
+    },
+    /// Acquires, converts or releases a lock. Returns `Lock`, with `Granted` or `Queued`.
+    SetLock {
+        /// The file.
+        inode_id: InodeId,
+        /// The request.
+        lock: Lock,
+        /// Whether a conflicting request is queued. Otherwise it fails with `WouldBlock`.
+        is_blocking: bool,
+    },
+    /// Removes a `Queued` request. Returns `Lock`, with `Cancelled`, or with `Granted` if the owner already has the lock.
+    CancelLock {
+        /// The file.
+        inode_id: InodeId,
+        /// Request ID of the `SetLock`.
+        lock_request_id: RequestId,
+    },
+}
+
+/// The result of an [`Operation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The operation returns no value.
+    Done,
+    /// The inode's attributes, from the operation or later.
+    Attributes(Attributes),
+    /// A handle.
+    Opened(Opened),
+    /// The state of a lock request.
+    Lock(LockStatus),
+}
+
+/// A handle and its lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opened {
+    /// The request ID of the open.
+    pub handle_id: RequestId,
+    /// The lease.
+    pub lease: Lease,
+    /// The file's attributes, which have `contents`. With an `Uncached` lease, the size is only a lower bound.
+    pub attributes: Attributes,
+    /// Whether the request created the file. Otherwise the kernel has not checked permissions for a FUSE `CREATE`.
+    pub is_created: bool,
+    /// Whether [`Access::Truncate`] was left undone because the file was open. The client then sends `Resize`.
+    pub needs_truncation: bool,
+    /// The client reaches this epoch before its next read or write.
+    pub minimum_epoch: Epoch,
+}
+
+/// What a client may cache. The order is from weakest to strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lease {
+    /// Nothing. Each write has `is_shared` set and returns when it is acknowledged.
+    Uncached,
+    /// No other session writes, so data and size may be cached. The session's own writes are as for `Uncached`.
+    Read,
+    /// No other session reads or writes, so writes may be buffered too.
+    Exclusive,
+}
+
+/// The access mode of an open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Access {
+    /// `O_RDONLY`.
+    Read,
+    /// `O_WRONLY` or `O_RDWR`.
+    Write,
+    /// Like `Write`, with `O_TRUNC`.
+    Truncate,
+}
+
+/// A name in a directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryName {
+    /// The directory.
+    pub parent_id: InodeId,
+    /// The name, which is not `.` or `..` and contains no `/` or NUL.
+    pub name: Name,
+}
+
+/// The type of a new inode.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NewNode {
+    /// An empty regular file.
+    Regular,
+    /// An empty directory.
+    Directory,
+    /// A symbolic link with this target.
+    SymbolicLink(Vec<u8>),
+    /// A FIFO, socket or device.
+    Special {
+        /// The type.
+        file_type: FileType,
+        /// `st_rdev`.
+        device: u32,
+    },
+}
+
+/// Owner and mode of a new inode. A setgid parent overrides the group, and passes that bit on to a directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permissions {
+    /// The low 12 bits of `st_mode`, after the umask.
+    pub mode: u16,
+    /// Owner.
+    pub user_id: u32,
+    /// Group.
+    pub group_id: u32,
+}
+
+/// The attributes to set. The change time is always set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttributeChanges {
+    /// The low 12 bits of `st_mode`.
+    pub mode: Option<u16>,
+    /// Owner.
+    pub user_id: Option<u32>,
+    /// Group.
+    pub group_id: Option<u32>,
+    /// `st_atime`.
+    pub access_time: Option<NewTime>,
+    /// `st_mtime`.
+    pub modification_time: Option<NewTime>,
+}
+
+/// A time for `utimensat`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NewTime {
+    /// The service's current time.
+    Now,
+    /// This time.
+    At(Timestamp),
+}
+
+/// The flags of `renameat2`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RenameMode {
+    /// Replaces the target.
+    Replace,
+    /// `RENAME_NOREPLACE`.
+    NoReplace,
+    /// `RENAME_EXCHANGE`.
+    Exchange,
+}

@@ -1,0 +1,124 @@
+//! Requests that change nothing.
+
+use epochfs_types::SessionId;
+use serde::{Deserialize, Serialize};
+
+use super::{Attributes, InodeId, Name};
+use crate::map::Capacity;
+
+/// Returns the attributes of a directory entry. `.` and `..` are valid names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lookup {
+    /// The caller, which is never asked for a size. `None` for operators.
+    pub session_id: Option<SessionId>,
+    /// The directory.
+    pub parent_id: InodeId,
+    /// The entry.
+    pub name: Name,
+}
+
+/// Looks up each of `names` in turn, and stops early at a symbolic link.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResolvePath {
+    /// The caller, which is never asked for a size. `None` for operators.
+    pub session_id: Option<SessionId>,
+    /// The directory that contains the first name.
+    pub start_id: InodeId,
+    /// At most 2,048 path components.
+    pub names: Vec<Name>,
+}
+
+/// The reply to a [`ResolvePath`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResolvedPath {
+    /// Number of names that were looked up.
+    pub resolved_count: u32,
+    /// The directory in which the last of them was looked up, or `start_id` if there is none.
+    pub parent_id: InodeId,
+    /// The inode that was reached.
+    pub attributes: Attributes,
+}
+
+/// Returns an inode's attributes. It waits for a running truncation, so it also gets a writer its new generation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetAttributes {
+    /// The caller, which is never asked for a size. `None` for operators.
+    pub session_id: Option<SessionId>,
+    /// The inode.
+    pub inode_id: InodeId,
+}
+
+/// Returns a directory's entries in cookie order, without `.` and `..`.
+///
+/// An entry keeps its cookie for as long as it exists, so a listing returns each such entry exactly once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDirectory {
+    /// The directory.
+    pub inode_id: InodeId,
+    /// Returns entries with higher cookies. Cookies are from 3 to `i64::MAX`, so 0, 1 and 2 start a listing.
+    pub after_cookie: u64,
+    /// Clamped to the range from 1 to `MAX_PAGE_ENTRY_COUNT`.
+    pub max_entry_count: u32,
+}
+
+/// The reply to a [`ReadDirectory`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryPage {
+    /// The inode of `..`.
+    pub parent_id: InodeId,
+    /// The entries.
+    pub entries: Vec<DirectoryEntry>,
+    /// Whether no entry follows these.
+    pub is_last: bool,
+}
+
+/// One entry of a [`DirectoryPage`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryEntry {
+    /// The position after this entry.
+    pub cookie: u64,
+    /// The name.
+    pub name: Name,
+    /// The committed attributes.
+    pub attributes: Attributes,
+}
+
+/// Returns a symbolic link's target.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLink {
+    /// The link.
+    pub inode_id: InodeId,
+}
+
+/// Returns an extended attribute's value.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetExtendedAttribute {
+    /// The inode.
+    pub inode_id: InodeId,
+    /// The attribute, with its namespace prefix.
+    pub name: Name,
+}
+
+/// Returns the names of an inode's extended attributes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListExtendedAttributes {
+    /// The inode.
+    pub inode_id: InodeId,
+}
+
+/// Returns the figures for `statfs`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStatistics;
+
+/// The reply to a [`GetStatistics`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statistics {
+    /// The pool's capacity, about a second old.
+    pub capacity: Capacity,
+    /// Number of inodes.
+    pub inode_count: u64,
+    /// Number of inodes at which creation fails.
+    pub max_inode_count: u64,
+    /// Stripe size of new files.
+    pub stripe_size_bytes: u32,
+}

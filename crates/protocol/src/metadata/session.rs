@@ -1,0 +1,108 @@
+//! Sessions, and the notifications that the service sends to them.
+
+use std::time::Duration;
+
+use epochfs_types::{Epoch, RequestId, SessionId};
+use serde::{Deserialize, Serialize};
+
+use super::{InodeId, SizeCommit, Timestamp};
+
+/// Starts a session. The reply counts as its first renewal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenSession {
+    /// Random number. A retry has the same value, and gets the same session.
+    pub nonce: u64,
+    /// Tells operators which client this is, for example `host:mount_point`. At most 1,024 bytes.
+    pub client_name: String,
+}
+
+/// A new session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionGrant {
+    /// The session.
+    pub session_id: SessionId,
+    /// Time without a renewal after which the service evicts the session.
+    pub timeout: Duration,
+    /// The service's clock.
+    pub service_time: Timestamp,
+}
+
+/// Renews a session. It returns when there are notifications after `cursor`, or after `MAX_WAIT`; never `Pending`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PollSession {
+    /// The session.
+    pub session_id: SessionId,
+    /// `cursor` of the previous reply, or the default.
+    pub cursor: NotificationCursor,
+}
+
+/// Acknowledges the receipt of notifications.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NotificationCursor {
+    /// Raft term of the leader that sent them.
+    pub term: u64,
+    /// Number of notifications that this leader has sent to the session.
+    pub sequence: u64,
+}
+
+/// The reply to a [`PollSession`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionRenewal {
+    /// The client handles these concurrently with its next poll. One can be repeated or out of date.
+    pub notifications: Vec<Notification>,
+    /// The cursor for the next poll.
+    pub cursor: NotificationCursor,
+    /// The service's clock.
+    pub service_time: Timestamp,
+    /// Epoch of the latest eviction or size commit.
+    pub minimum_epoch: Epoch,
+}
+
+/// A request of the service to a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notification {
+    /// The client must send `ReturnLease` or `Close` for the handle.
+    ///
+    /// The recall can overtake the grant. If the request `granted_by` is still in flight, the client first processes
+    /// its reply. If the handle is then closed or `Uncached`, it does nothing.
+    Recall {
+        /// The file.
+        inode_id: InodeId,
+        /// The handle.
+        handle_id: RequestId,
+        /// The open or `UpgradeLease` that granted the lease.
+        granted_by: RequestId,
+    },
+    /// The client must send [`ReportSize`], without waiting for its writes, also if it does not know the file.
+    QuerySize {
+        /// The file.
+        inode_id: InodeId,
+        /// Identifies the query.
+        query_id: u64,
+    },
+    /// A hint that `UpgradeLease` would now succeed. The client may ignore it.
+    LeaseAvailable {
+        /// The file.
+        inode_id: InodeId,
+        /// An `Uncached` handle.
+        handle_id: RequestId,
+    },
+}
+
+/// Answers a [`Notification::QuerySize`]. It changes no stored state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportSize {
+    /// From the notification.
+    pub query_id: u64,
+    /// The effect of all returned writes whose commit has not been confirmed yet, or `None` if there are none.
+    pub uncommitted: Option<SizeCommit>,
+}
+
+/// Ends a session, and releases its handles and locks. It also succeeds if the session has already ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CloseSession {
+    /// The session.
+    pub session_id: SessionId,
+    /// Whether a write is unsaved or uncommitted. The service then evicts the session.
+    pub has_unsaved_writes: bool,
+}
