@@ -19,7 +19,7 @@ impl Layout {
     pub fn get_group(&self, offset: u64, group_count: u32) -> GroupIndex {
         let group_count = u64::from(group_count);
         let stripe_index = offset / u64::from(self.stripe_size_bytes);
-        GroupIndex(((hash_data_id(self.data_id) % group_count + stripe_index % group_count) % group_count) as u32)
+        GroupIndex(((hash_u64(self.data_id.0) % group_count + stripe_index % group_count) % group_count) as u32)
     }
 
     /// Returns the file offsets of the stripe that contains `offset`.
@@ -31,8 +31,8 @@ impl Layout {
 }
 
 /// The SplitMix64 output function. Stored data depends on it, so it can never change.
-fn hash_data_id(data_id: DataId) -> u64 {
-    let mut value = data_id.0.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+pub(crate) fn hash_u64(input: u64) -> u64 {
+    let mut value = input.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ (value >> 31)
