@@ -3,12 +3,14 @@
 //! Invariant: node code uses only this crate, `tokio::time` and `tokio::sync` for these things. The simulator can
 //! then run the production code on one thread, deterministically, by providing a [`Host`] and a [`Disk`].
 
+mod buffer;
 mod disk;
 mod host;
 mod instrumentation;
 mod network;
 mod task;
 
+pub use buffer::Buffer;
 pub use disk::{DirectoryDisk, Disk, DiskFile, DiskSpace};
 pub use host::{Host, get_boot_time, get_random_u64, get_wall_time};
 pub use instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};

@@ -1,12 +1,20 @@
 //! Byte streams: TCP in production, and the host's network in a simulation.
 
 use std::io;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::host::get_host;
+
+/// The kernel reduces it to `net.core.somaxconn`.
+const LISTEN_BACKLOG: i32 = 65_535;
+/// Time after which the kernel probes an idle connection, to free it if the peer's machine is gone.
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(120);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A reliable, ordered, bidirectional byte stream.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -33,6 +41,8 @@ impl Listener for TcpListener {
 
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL);
+    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
     Ok(Box::new(stream))
 }
 
@@ -48,6 +58,10 @@ pub async fn connect(address: &str) -> io::Result<Box<dyn Stream>> {
 pub async fn listen(address: &str) -> io::Result<Box<dyn Listener>> {
     match get_host() {
         Some(host) => host.listen(address),
-        None => Ok(Box::new(TcpListener::bind(address).await?)),
+        None => {
+            let listener = TcpListener::bind(address).await?;
+            SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+            Ok(Box::new(listener))
+        }
     }
 }

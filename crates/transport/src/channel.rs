@@ -1,0 +1,280 @@
+//! The calling side of a connection.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_protocol::Method;
+use epochfs_runtime::{Task, record_coverage, spawn_owned};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tokio::sync::Notify;
+
+use crate::endpoint::Settings;
+use crate::frame::{Frame, FrameKind, decode_body};
+use crate::liveness::{Activity, CHECK_INTERVAL, MAX_SILENT_CHECK_COUNT};
+use crate::outbox::Outbox;
+use crate::wire::{FrameReader, Wire, yield_after_large_frame};
+use crate::{Payload, TransportError, handshake};
+
+/// One reply to a call.
+#[derive(Debug)]
+pub struct Reply<T> {
+    /// The decoded body.
+    pub response: T,
+    /// Empty if the reply has no payload.
+    pub payload: Bytes,
+}
+
+struct ReceivedFrame {
+    kind: FrameKind,
+    body: Bytes,
+    payload: Bytes,
+}
+
+#[derive(Default)]
+struct CallState {
+    replies: SmallVec<[ReceivedFrame; 2]>,
+    waker: Option<Waker>,
+}
+
+#[derive(Default)]
+struct CallTable {
+    calls: FxHashMap<u64, CallState>,
+    last_call_id: u64,
+    /// Requests without a final reply, including those that were abandoned after they were sent.
+    unanswered_count: usize,
+    error: Option<TransportError>,
+}
+
+/// The state that a connection's task shares with its calls.
+#[derive(Default)]
+struct ConnectionState {
+    table: Mutex<CallTable>,
+    outbox: Outbox,
+    first_call_started: Notify,
+}
+
+impl ConnectionState {
+    /// Queues the request `frame` and returns its call ID, or returns the frame if the connection has failed.
+    fn add_call(&self, mut frame: Frame) -> Result<u64, Frame> {
+        let mut table = self.table.lock();
+        if table.error.is_some() {
+            return Err(frame);
+        }
+        table.last_call_id += 1;
+        let call_id = table.last_call_id;
+        table.calls.insert(call_id, CallState::default());
+        table.unanswered_count += 1;
+        if table.unanswered_count == 1 {
+            self.first_call_started.notify_one();
+        }
+        frame.header.call_id = call_id.into();
+        self.outbox.push(frame);
+        Ok(call_id)
+    }
+
+    fn abandon_call(&self, call_id: u64) {
+        let unsent_frame = self.outbox.remove_request(call_id);
+        let mut table = self.table.lock();
+        table.unanswered_count = table.unanswered_count.saturating_sub(unsent_frame.is_some().into());
+        table.calls.remove(&call_id);
+    }
+
+    fn poll_reply(&self, call_id: u64, context: &Context<'_>) -> Poll<Result<ReceivedFrame, TransportError>> {
+        let CallTable { calls, error, .. } = &mut *self.table.lock();
+        let call = calls.get_mut(&call_id).expect("a call is in the table until its final reply is taken");
+        if !call.replies.is_empty() {
+            let reply = call.replies.remove(0);
+            if reply.kind != FrameKind::Progress {
+                calls.remove(&call_id);
+            }
+            return Poll::Ready(Ok(reply));
+        }
+        if let Some(error) = error {
+            return Poll::Ready(Err(error.clone()));
+        }
+        call.waker = Some(context.waker().clone());
+        Poll::Pending
+    }
+
+    fn deliver_reply(&self, call_id: u64, reply: ReceivedFrame) {
+        let mut table = self.table.lock();
+        table.unanswered_count = table.unanswered_count.saturating_sub((reply.kind != FrameKind::Progress).into());
+        let Some(call) = table.calls.get_mut(&call_id) else { return };
+        call.replies.push(reply);
+        let waker = call.waker.take();
+        drop(table);
+        waker.into_iter().for_each(Waker::wake);
+    }
+
+    fn fail_calls(&self, error: TransportError) {
+        let mut table = self.table.lock();
+        table.error.get_or_insert(error);
+        let wakers: Vec<_> = table.calls.values_mut().filter_map(|call| call.waker.take()).collect();
+        drop(table);
+        self.outbox.close();
+        wakers.into_iter().for_each(Waker::wake);
+    }
+
+    async fn receive_replies(&self, reader: &mut FrameReader) -> Result<Infallible, TransportError> {
+        loop {
+            reader.wait_for_frame().await?;
+            let header = reader.read_header().await?;
+            let body = reader.read_body(&header).await?;
+            let payload = reader.read_payload(&header).await?.into_bytes();
+            match header.kind {
+                FrameKind::Request => return Err(header.create_unexpected_kind_error()),
+                FrameKind::KeepAlive => {}
+                kind => self.deliver_reply(header.call_id.get(), ReceivedFrame { kind, body, payload }),
+            }
+            yield_after_large_frame(&header).await;
+        }
+    }
+
+    /// Returns an error when the server, which sends keepalive frames while it has requests, has been silent too long.
+    async fn detect_silence(&self, input: &Activity) -> Result<Infallible, TransportError> {
+        let mut silent_check_count = 0;
+        while silent_check_count < MAX_SILENT_CHECK_COUNT {
+            while self.table.lock().unanswered_count == 0 {
+                silent_check_count = 0;
+                self.first_call_started.notified().await;
+            }
+            let byte_count = input.get_byte_count();
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            silent_check_count = if input.get_byte_count() == byte_count { silent_check_count + 1 } else { 0 };
+        }
+        record_coverage("transport_closed_silent_connection");
+        Err(TransportError::TimedOut)
+    }
+
+    async fn run(&self, address: &str, settings: &Settings) -> Result<Infallible, TransportError> {
+        // The handshake's state is large, and an established connection does not need it.
+        let Wire { mut reader, mut writer } =
+            Box::pin(handshake::connect(address, &settings.credentials, &settings.hello)).await?;
+        let input = reader.activity.clone();
+        tokio::select! {
+            biased;
+            result = self.outbox.send_frames(&mut writer) => result,
+            result = self.receive_replies(&mut reader) => result,
+            result = self.detect_silence(&input) => result,
+        }
+    }
+}
+
+/// Fails the calls if the connection's task is dropped by the shutdown of its runtime.
+struct TaskGuard(Arc<ConnectionState>);
+
+impl Drop for TaskGuard {
+    fn drop(&mut self) {
+        self.0.fail_calls(TransportError::Disconnected);
+    }
+}
+
+/// It is closed when its channel and all its calls have been dropped.
+struct Connection {
+    state: Arc<ConnectionState>,
+    _task: Task,
+}
+
+struct ChannelState {
+    address: Arc<str>,
+    settings: Arc<Settings>,
+    connection: Mutex<Option<Arc<Connection>>>,
+}
+
+/// A connection to one address. The first call opens it, and the first call after a failure opens it again.
+#[derive(Clone)]
+pub struct Channel(Arc<ChannelState>);
+
+impl Channel {
+    pub(crate) fn new(address: &str, settings: Arc<Settings>) -> Self {
+        Self(Arc::new(ChannelState { address: address.into(), settings, connection: Mutex::new(None) }))
+    }
+
+    /// Returns the peer's address.
+    pub fn get_address(&self) -> &str {
+        &self.0.address
+    }
+
+    /// Queues `request`, so that requests arrive in call order. The caller bounds the amount that it queues.
+    ///
+    /// It must be called within a tokio runtime, on which a new connection then runs.
+    pub fn start_call<M: Method>(&self, request: &M, payload: Payload) -> Call<M> {
+        let state = Frame::encode(FrameKind::Request, 0, request, payload).map(|mut frame| {
+            frame.header.method_id = M::ID.into();
+            self.queue_request(frame)
+        });
+        Call { state, method: PhantomData }
+    }
+
+    /// Sends `request` without a payload, and returns the first reply.
+    pub async fn call<M: Method>(&self, request: &M, timeout: Duration) -> Result<M::Response, TransportError> {
+        let mut call = self.start_call(request, Payload::default());
+        let reply =
+            tokio::time::timeout(timeout, call.receive_reply()).await.map_err(|_| TransportError::TimedOut)??;
+        Ok(reply.response)
+    }
+
+    fn queue_request(&self, mut frame: Frame) -> (Arc<Connection>, u64) {
+        let mut current_connection = self.0.connection.lock();
+        if let Some(connection) = &*current_connection {
+            match connection.state.add_call(frame) {
+                Ok(call_id) => return (connection.clone(), call_id),
+                Err(returned_frame) => frame = returned_frame,
+            }
+        }
+        let state = Arc::new(ConnectionState::default());
+        let Ok(call_id) = state.add_call(frame) else { unreachable!("a connection cannot fail before it is started") };
+        let (guard, address, settings) = (TaskGuard(state.clone()), self.0.address.clone(), self.0.settings.clone());
+        let task = spawn_owned(async move {
+            let Err(error) = guard.0.run(&address, &settings).await;
+            tracing::debug!(%address, %error, "outgoing connection ended");
+            guard.0.fail_calls(error);
+        });
+        (current_connection.insert(Arc::new(Connection { state, _task: task })).clone(), call_id)
+    }
+}
+
+/// A request in progress. Dropping it abandons the request, which is then not sent if it is still queued.
+#[must_use = "dropping the call abandons the request"]
+pub struct Call<M> {
+    /// The connection and the call ID, or the result of all further `receive_reply` calls.
+    state: Result<(Arc<Connection>, u64), TransportError>,
+    method: PhantomData<fn() -> M>,
+}
+
+impl<M: Method> Call<M> {
+    /// Waits for the next reply, without a timeout. It is cancel-safe.
+    ///
+    /// After the final reply it returns [`TransportError::Abandoned`].
+    pub async fn receive_reply(&mut self) -> Result<Reply<M::Response>, TransportError> {
+        poll_fn(|context| self.poll_reply(context)).await
+    }
+
+    /// The polling form of [`Self::receive_reply`].
+    pub fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<Result<Reply<M::Response>, TransportError>> {
+        let (connection, call_id) = self.state.as_ref().map_err(Clone::clone)?;
+        let reply = std::task::ready!(connection.state.poll_reply(*call_id, context))?;
+        if reply.kind != FrameKind::Progress {
+            self.state = Err(TransportError::Abandoned);
+        }
+        Poll::Ready(match reply.kind {
+            FrameKind::Failure => Err(decode_body(&reply.body)?),
+            _ => Ok(Reply { response: decode_body(&reply.body)?, payload: reply.payload }),
+        })
+    }
+}
+
+impl<M> Drop for Call<M> {
+    fn drop(&mut self) {
+        if let Ok((connection, call_id)) = &self.state {
+            connection.state.abandon_call(*call_id);
+        }
+    }
+}

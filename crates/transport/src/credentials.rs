@@ -1,0 +1,229 @@
+//! The cluster's certificate authority, and the certificates that it issues.
+//!
+//! A certificate has one DNS name, `ROLE.CLUSTER_ID.epochfs.invalid`. It names no host, so that nodes can change their
+//! addresses, and it does not expire, so that no connection depends on a clock.
+
+use std::sync::Arc;
+
+use epochfs_protocol::Role;
+use epochfs_types::ClusterId;
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+const NAME_SUFFIX: &str = ".epochfs.invalid";
+const AUTHORITY_LABEL: &str = "authority";
+
+/// Credentials cannot be created or loaded.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{context}: {cause}")]
+pub struct CredentialsError {
+    context: &'static str,
+    cause: String,
+}
+
+fn add_context<E: ToString>(context: &'static str) -> impl Fn(E) -> CredentialsError {
+    move |cause| CredentialsError { context, cause: cause.to_string() }
+}
+
+pub(crate) const ROLES: [Role; 3] = [Role::Client, Role::Server, Role::Administrator];
+
+fn get_role_label(role: Role) -> &'static str {
+    match role {
+        Role::Client => "client",
+        Role::Server => "server",
+        Role::Administrator => "administrator",
+    }
+}
+
+fn format_name(label: &str, cluster_id: ClusterId) -> String {
+    format!("{label}.{cluster_id}{NAME_SUFFIX}")
+}
+
+fn parse_name(certificate: &CertificateDer<'_>) -> Option<(String, ClusterId)> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    let (label, cluster_id) = certificate.valid_dns_names().next()?.strip_suffix(NAME_SUFFIX)?.split_once('.')?;
+    Some((label.to_owned(), ClusterId(cluster_id.parse().ok()?)))
+}
+
+/// Returns what `certificate` grants, without verifying its signature.
+pub(crate) fn parse_identity(certificate: &CertificateDer<'_>) -> Option<(Role, ClusterId)> {
+    let (label, cluster_id) = parse_name(certificate)?;
+    Some((ROLES.into_iter().find(|role| get_role_label(*role) == label)?, cluster_id))
+}
+
+fn create_parameters(label: &str, cluster_id: ClusterId) -> Result<CertificateParams, rcgen::Error> {
+    let mut parameters = CertificateParams::new([format_name(label, cluster_id)])?;
+    parameters.distinguished_name.push(DnType::CommonName, format!("epochfs {label} of cluster {cluster_id}"));
+    if label == AUTHORITY_LABEL {
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    }
+    Ok(parameters)
+}
+
+/// A cluster's certificate authority, with its private key.
+pub struct Authority {
+    cluster_id: ClusterId,
+    certificate_pem: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// Creates an authority with a new key.
+    pub fn generate(cluster_id: ClusterId) -> Result<Self, CredentialsError> {
+        let generate = || {
+            let key = KeyPair::generate()?;
+            let parameters = create_parameters(AUTHORITY_LABEL, cluster_id)?;
+            let certificate_pem = parameters.self_signed(&key)?.pem();
+            Ok(Self { cluster_id, certificate_pem, issuer: Issuer::new(parameters, key) })
+        };
+        generate().map_err(add_context::<rcgen::Error>("cannot create the certificate authority"))
+    }
+
+    /// Loads the results of [`Self::get_certificate_pem`] and [`Self::get_key_pem`].
+    pub fn from_pem(certificate_pem: &str, key_pem: &str) -> Result<Self, CredentialsError> {
+        let (_, cluster_id) = load_authority_certificate(certificate_pem.as_bytes())?;
+        let load_issuer =
+            || Ok(Issuer::new(create_parameters(AUTHORITY_LABEL, cluster_id)?, KeyPair::from_pem(key_pem)?));
+        let issuer = load_issuer().map_err(add_context::<rcgen::Error>("cannot load the authority's private key"))?;
+        let authority = Self { cluster_id, certificate_pem: certificate_pem.to_owned(), issuer };
+        authority
+            .issue_credentials(Role::Client)
+            .map_err(add_context("the authority's key does not match its certificate"))?;
+        Ok(authority)
+    }
+
+    /// Returns the ID of the cluster.
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.cluster_id
+    }
+
+    /// Returns the public certificate, which every node and client needs.
+    pub fn get_certificate_pem(&self) -> &str {
+        &self.certificate_pem
+    }
+
+    /// Returns the private key, which can issue any role.
+    pub fn get_key_pem(&self) -> String {
+        self.issuer.key().serialize_pem()
+    }
+
+    /// Returns a new identity in PEM format: a certificate for `role`, followed by its private key.
+    pub fn issue(&self, role: Role) -> Result<String, CredentialsError> {
+        let issue = || {
+            let key = KeyPair::generate()?;
+            let certificate =
+                create_parameters(get_role_label(role), self.cluster_id)?.signed_by(&key, &self.issuer)?;
+            Ok(certificate.pem() + &key.serialize_pem())
+        };
+        issue().map_err(add_context::<rcgen::Error>("cannot issue a certificate"))
+    }
+
+    /// Issues and loads a new identity.
+    pub fn issue_credentials(&self, role: Role) -> Result<Credentials, CredentialsError> {
+        Credentials::from_pem(&self.certificate_pem, self.issue(role)?)
+    }
+}
+
+fn load_authority_certificate(pem: &[u8]) -> Result<(CertificateDer<'static>, ClusterId), CredentialsError> {
+    let context = "cannot load the authority's certificate";
+    let certificate = CertificateDer::from_pem_slice(pem).map_err(add_context(context))?;
+    match parse_name(&certificate) {
+        Some((label, cluster_id)) if label == AUTHORITY_LABEL => Ok((certificate, cluster_id)),
+        _ => Err(add_context(context)("it is not the certificate of an epochfs authority")),
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct TlsConfiguration {
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
+    /// Only a certificate with the server role has this name, so a client cannot impersonate a node.
+    pub server_name: ServerName<'static>,
+}
+
+impl TlsConfiguration {
+    fn new(
+        authority: CertificateDer<'static>,
+        certificate: CertificateDer<'static>,
+        key: PrivateKeyDer<'static>,
+        cluster_id: ClusterId,
+    ) -> Result<Self, Box<dyn std::error::Error>> {
+        #[expect(deprecated, reason = "ring has no post-quantum key exchange, which the threat model does not require")]
+        let mut provider = rustls::crypto::ring::default_provider();
+        // AES-128-GCM is the fastest suite on processors with AES instructions.
+        provider.cipher_suites = vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let provider = Arc::new(provider);
+        let mut roots = RootCertStore::empty();
+        roots.add(authority)?;
+        let roots = Arc::new(roots);
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        verifier.verify_client_cert(&certificate, &[], UnixTime::now())?;
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        client.resumption = rustls::client::Resumption::disabled();
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![certificate], key)?;
+        server.send_tls13_tickets = 0;
+        let server_name = format_name(get_role_label(Role::Server), cluster_id).try_into()?;
+        Ok(Self { client: Arc::new(client), server: Arc::new(server), server_name })
+    }
+}
+
+/// An identity with its private key, and the authority that it trusts.
+#[derive(Clone)]
+pub struct Credentials {
+    role: Role,
+    cluster_id: ClusterId,
+    /// `None` only in a simulation.
+    pub(crate) tls: Option<TlsConfiguration>,
+}
+
+impl Credentials {
+    /// Loads the results of [`Authority::get_certificate_pem`] and [`Authority::issue`].
+    pub fn from_pem(authority_pem: impl AsRef<[u8]>, identity_pem: impl AsRef<[u8]>) -> Result<Self, CredentialsError> {
+        let (authority, authority_cluster_id) = load_authority_certificate(authority_pem.as_ref())?;
+        let context = "cannot load the identity's certificate";
+        let certificate = CertificateDer::from_pem_slice(identity_pem.as_ref()).map_err(add_context(context))?;
+        let (role, cluster_id) =
+            parse_identity(&certificate).ok_or("it grants no epochfs role").map_err(add_context(context))?;
+        if cluster_id != authority_cluster_id {
+            let cause = format!("its cluster_id is {cluster_id}, but the authority's is {authority_cluster_id}");
+            return Err(add_context(context)(cause));
+        }
+        let key = PrivateKeyDer::from_pem_slice(identity_pem.as_ref())
+            .map_err(add_context("cannot load the identity's private key"))?;
+        let tls = TlsConfiguration::new(authority, certificate, key, cluster_id)
+            .map_err(add_context("the identity is not valid for this authority"))?;
+        Ok(Self { role, cluster_id, tls: Some(tls) })
+    }
+
+    /// Returns credentials that skip TLS, whose random numbers would break the replay of a simulation seed.
+    #[cfg(any(test, feature = "simulation"))]
+    pub fn simulated(cluster_id: ClusterId, role: Role) -> Self {
+        Self { role, cluster_id, tls: None }
+    }
+
+    /// Returns the role that the certificate grants.
+    pub fn get_role(&self) -> Role {
+        self.role
+    }
+
+    /// Returns the ID of the cluster that issued the certificate.
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.cluster_id
+    }
+}
+
+impl std::fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&format_name(get_role_label(self.role), self.cluster_id))
+    }
+}

@@ -1,0 +1,86 @@
+//! A process's identity and its outgoing connections.
+
+use std::sync::Arc;
+
+use epochfs_runtime::{Disk, Listener, Task, spawn_owned};
+use parking_lot::{Mutex, RwLock};
+use prometheus_client::registry::Registry;
+use rustc_hash::FxHashMap;
+
+use crate::handshake::Hello;
+use crate::{Channel, Credentials, Router, ServerOptions};
+
+/// Options of all connections of an [`Endpoint`].
+#[derive(Clone, Debug, Default)]
+pub struct EndpointOptions {
+    /// Whether payloads are encrypted. A connection encrypts them if either side sets this option.
+    ///
+    /// It protects file data from an attacker on the network. It is off by default because it multiplies the processor
+    /// time per byte; see `journal/transport.md`. Turn it on if the network is not trusted.
+    pub encrypt_file_data: bool,
+}
+
+pub(crate) struct Settings {
+    pub credentials: Credentials,
+    pub hello: Hello,
+}
+
+/// The channels of each address, with their lanes.
+type ChannelTable = FxHashMap<String, Vec<(u8, Channel)>>;
+
+/// Opens and accepts connections with one set of credentials. Clones share their connections.
+#[derive(Clone)]
+pub struct Endpoint {
+    settings: Arc<Settings>,
+    channels: Arc<RwLock<ChannelTable>>,
+}
+
+impl Endpoint {
+    /// Creates an endpoint without connections.
+    pub fn new(credentials: Credentials, options: EndpointOptions) -> Self {
+        let hello = Hello::new(&credentials, &options);
+        Self { settings: Arc::new(Settings { credentials, hello }), channels: Arc::default() }
+    }
+
+    /// Returns an endpoint with the same credentials and options, but its own connections.
+    pub fn new_isolated(&self) -> Self {
+        Self { settings: self.settings.clone(), channels: Arc::default() }
+    }
+
+    /// Returns the endpoint's credentials.
+    pub fn get_credentials(&self) -> &Credentials {
+        &self.settings.credentials
+    }
+
+    /// Returns the channel to `address`. Each `lane` has its own connection, so that lanes do not delay each other.
+    pub fn get_channel(&self, address: &str, lane: u8) -> Channel {
+        let find_channel = |lanes: &Vec<(u8, Channel)>| Some(lanes.iter().find(|entry| entry.0 == lane)?.1.clone());
+        if let Some(channel) = self.channels.read().get(address).and_then(find_channel) {
+            return channel;
+        }
+        let mut channels = self.channels.write();
+        let lanes = channels.entry(address.to_owned()).or_default();
+        find_channel(lanes).unwrap_or_else(|| {
+            let channel = Channel::new(address, self.settings.clone());
+            lanes.push((lane, channel.clone()));
+            channel
+        })
+    }
+
+    /// Answers requests on `listener`. Dropping the task closes the listener and its connections.
+    pub fn serve(&self, listener: Box<dyn Listener>, router: Router, options: ServerOptions) -> Task {
+        spawn_owned(crate::server::accept_connections(listener, self.settings.clone(), router, options))
+    }
+}
+
+/// What a node gets from the program that runs it.
+pub struct NodeResources {
+    /// Has credentials with the server role.
+    pub endpoint: Endpoint,
+    /// Accepts the connections to the node's address.
+    pub listener: Box<dyn Listener>,
+    /// The node's data directories.
+    pub disks: Vec<Arc<dyn Disk>>,
+    /// Receives the node's metrics.
+    pub registry: Arc<Mutex<Registry>>,
+}

@@ -1,0 +1,151 @@
+//! The start of a connection: mutual TLS, then one `Hello` in each direction.
+//!
+//! The caller sends its `Hello` first, and neither side sends more before the exchange ends. The TLS stream has
+//! therefore buffered nothing when the socket is taken from it.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use epochfs_protocol::Role;
+use epochfs_runtime::Stream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use zerocopy::little_endian::{U16, U64};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+use crate::credentials::{ROLES, parse_identity};
+use crate::wire::Wire;
+use crate::{Credentials, EndpointOptions, TransportError};
+
+/// Versions of the frame format and of the messages that this build implements.
+const PROTOCOL_VERSIONS: RangeInclusive<u16> = 1..=1;
+/// It is short so that a connection opens soon after a partition heals, not at the kernel's next SYN retransmission.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The layout is the same in all protocol versions.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Hello {
+    pub min_version: U16,
+    pub max_version: U16,
+    cluster_id: U64,
+    /// Index into `ROLES`. It must agree with the certificate.
+    role_index: u8,
+    encrypt_file_data: u8,
+}
+
+impl Hello {
+    pub fn new(credentials: &Credentials, options: &EndpointOptions) -> Self {
+        Self {
+            min_version: U16::new(*PROTOCOL_VERSIONS.start()),
+            max_version: U16::new(*PROTOCOL_VERSIONS.end()),
+            cluster_id: credentials.get_cluster_id().0.into(),
+            role_index: credentials.get_role() as u8,
+            encrypt_file_data: options.encrypt_file_data.into(),
+        }
+    }
+
+    async fn send(&self, stream: &mut impl Stream) -> io::Result<()> {
+        stream.write_all(self.as_bytes()).await?;
+        stream.flush().await
+    }
+
+    async fn receive(stream: &mut impl Stream) -> io::Result<Self> {
+        let mut hello = Self::new_zeroed();
+        stream.read_exact(hello.as_mut_bytes()).await?;
+        Ok(hello)
+    }
+
+    async fn send_then_receive(&self, stream: &mut impl Stream) -> io::Result<Self> {
+        self.send(stream).await?;
+        Self::receive(stream).await
+    }
+
+    async fn receive_then_send(&self, stream: &mut impl Stream) -> io::Result<Self> {
+        let peer = Self::receive(stream).await?;
+        self.send(stream).await?;
+        Ok(peer)
+    }
+
+    /// Checks the `peer`'s message, and returns the connection and the peer's role.
+    fn negotiate(
+        &self,
+        peer: &Self,
+        stream: Box<dyn Stream>,
+        tls: Option<rustls::Connection>,
+    ) -> Result<(Wire, Role), TransportError> {
+        let role = *ROLES.get(usize::from(peer.role_index)).ok_or(TransportError::Unauthorized)?;
+        let matches_certificate = tls.as_ref().is_none_or(|tls| {
+            let identity = tls.peer_certificates().and_then(<[_]>::first).and_then(parse_identity);
+            identity.is_some_and(|identity| identity.0 == role && identity.1.0 == peer.cluster_id.get())
+        });
+        if !matches_certificate || peer.cluster_id != self.cluster_id {
+            return Err(TransportError::Unauthorized);
+        }
+        if self.max_version.min(peer.max_version) < self.min_version.max(peer.min_version) {
+            return Err(TransportError::Incompatible(format!(
+                "it supports protocol versions {} to {}, and this program supports {} to {}; upgrade the older one",
+                peer.min_version, peer.max_version, self.min_version, self.max_version
+            )));
+        }
+        Ok((Wire::new(stream, tls, self.encrypt_file_data != 0 || peer.encrypt_file_data != 0), role))
+    }
+}
+
+fn convert_tls_error(error: io::Error) -> TransportError {
+    use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(InvalidCertificate(_) | NoCertificatesPresented | AlertReceived(_)) => TransportError::Unauthorized,
+        Some(cause) => TransportError::Incompatible(format!("it is not an epochfs program: {cause}")),
+        None => error.into(),
+    }
+}
+
+/// Opens a connection to `address`.
+pub(crate) async fn connect(address: &str, credentials: &Credentials, hello: &Hello) -> Result<Wire, TransportError> {
+    let connection = timeout(CONNECT_TIMEOUT, epochfs_runtime::connect(address)).await;
+    let mut stream = connection.map_err(|_| TransportError::TimedOut)?.map_err(|error| match error.kind() {
+        io::ErrorKind::ConnectionRefused => TransportError::ConnectionRefused,
+        _ => TransportError::Unreachable(format!("{address}: {error}")),
+    })?;
+    let handshake = async {
+        let Some(tls) = &credentials.tls else {
+            return Ok((hello.send_then_receive(&mut stream).await?, stream, None));
+        };
+        let mut stream = TlsConnector::from(tls.client.clone()).connect(tls.server_name.clone(), stream).await?;
+        let peer = hello.send_then_receive(&mut stream).await?;
+        let (stream, tls) = stream.into_inner();
+        Ok((peer, stream, Some(tls.into())))
+    };
+    Ok(finish_handshake(hello, handshake).await?.0)
+}
+
+/// Authenticates the caller on `stream`, and returns its role.
+pub(crate) async fn accept(
+    mut stream: Box<dyn Stream>,
+    credentials: &Credentials,
+    hello: &Hello,
+) -> Result<(Wire, Role), TransportError> {
+    let handshake = async {
+        let Some(tls) = &credentials.tls else {
+            return Ok((hello.receive_then_send(&mut stream).await?, stream, None));
+        };
+        let mut stream = TlsAcceptor::from(tls.server.clone()).accept(stream).await?;
+        let peer = hello.receive_then_send(&mut stream).await?;
+        let (stream, tls) = stream.into_inner();
+        Ok((peer, stream, Some(tls.into())))
+    };
+    finish_handshake(hello, handshake).await
+}
+
+async fn finish_handshake(
+    hello: &Hello,
+    handshake: impl Future<Output = io::Result<(Hello, Box<dyn Stream>, Option<rustls::Connection>)>>,
+) -> Result<(Wire, Role), TransportError> {
+    let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| TransportError::TimedOut)?;
+    let (peer, stream, tls) = result.map_err(convert_tls_error)?;
+    hello.negotiate(&peer, stream, tls)
+}

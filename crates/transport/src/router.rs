@@ -1,0 +1,154 @@
+//! The dispatch of requests to their handlers, and the handlers' means to reply.
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochfs_protocol::{Method, Role};
+use rustc_hash::FxHashMap;
+
+use crate::frame::{Frame, FrameKind, decode_body};
+use crate::server::IncomingConnection;
+use crate::{Payload, TransportError};
+
+/// A received request.
+pub struct Request<M> {
+    /// The decoded body.
+    pub message: M,
+    /// It holds a part of the server's receive budget until its last clone is dropped.
+    pub payload: Bytes,
+    /// The caller's role, which includes `M::ROLE`.
+    pub role: Role,
+}
+
+/// A request that has no final reply yet. It counts toward the connection's request limit.
+pub(crate) struct PendingRequest {
+    connection: Arc<IncomingConnection>,
+    call_id: u64,
+    is_answered: bool,
+}
+
+impl PendingRequest {
+    /// Takes over one request permit of `connection`.
+    pub fn new(connection: Arc<IncomingConnection>, call_id: u64) -> Self {
+        Self { connection, call_id, is_answered: false }
+    }
+
+    fn finish(mut self, frame: Result<Frame, TransportError>) {
+        self.connection.send_frame(frame.unwrap_or_else(|error| Frame::create_failure(self.call_id, &error)));
+        self.is_answered = true;
+    }
+}
+
+impl Drop for PendingRequest {
+    fn drop(&mut self) {
+        if !self.is_answered {
+            self.connection.send_frame(Frame::create_failure(self.call_id, &TransportError::Abandoned));
+        }
+        self.connection.request_permits.add_permits(1);
+    }
+}
+
+/// Sends the replies to one request. If it is dropped first, the caller gets [`TransportError::Abandoned`].
+///
+/// No method blocks, and replies on a closed connection are discarded.
+pub struct Responder<M> {
+    request: PendingRequest,
+    method: PhantomData<fn() -> M>,
+}
+
+impl<M: Method> Responder<M> {
+    /// Sends a reply that is not the last.
+    pub fn send_progress(&self, response: &M::Response) {
+        match Frame::encode(FrameKind::Progress, self.request.call_id, response, Payload::default()) {
+            Ok(frame) => self.request.connection.send_frame(frame),
+            Err(error) => tracing::error!(%error, method_id = M::ID, "cannot send a progress reply"),
+        }
+    }
+
+    /// Sends the final reply.
+    pub fn send(self, response: &M::Response) {
+        self.send_with_payload(response, Payload::default());
+    }
+
+    /// Sends the final reply. The parts of `payload` are dropped once they are written to the socket.
+    pub fn send_with_payload(self, response: &M::Response, payload: Payload) {
+        let frame = Frame::encode(FrameKind::Reply, self.request.call_id, response, payload);
+        self.request.finish(frame);
+    }
+
+    /// Returns whether the connection is closed, so that no reply can reach the caller.
+    pub fn is_closed(&self) -> bool {
+        self.request.connection.is_closed()
+    }
+
+    /// Waits until the connection is closed. A caller that only drops its `Call` does not close it.
+    pub async fn wait_closed(&self) {
+        self.request.connection.wait_closed().await;
+    }
+}
+
+/// The message of the request is the undecoded body.
+type Handler = Box<dyn Fn(Request<Bytes>, PendingRequest) + Send + Sync>;
+
+/// The handlers of a server, by method ID.
+#[derive(Default)]
+pub struct Router {
+    handlers: FxHashMap<u16, Handler>,
+}
+
+impl Router {
+    /// Registers `handler`, which is called on the connection's task, in arrival order. Its future is then spawned.
+    ///
+    /// # Panics
+    /// If `M::ID` already has a handler.
+    pub fn add_handler<M: Method, F: Future<Output = ()> + Send + 'static>(
+        &mut self,
+        handler: impl Fn(Request<M>, Responder<M>) -> F + Send + Sync + 'static,
+    ) {
+        self.add_synchronous_handler(move |request, responder| {
+            drop(epochfs_runtime::spawn(handler(request, responder)))
+        });
+    }
+
+    /// Like [`Self::add_handler`], but spawns nothing. `handler` must not block; it may store the responder.
+    pub fn add_synchronous_handler<M: Method>(
+        &mut self,
+        handler: impl Fn(Request<M>, Responder<M>) + Send + Sync + 'static,
+    ) {
+        let decoding_handler = move |Request { message, payload, role }: Request<Bytes>, request: PendingRequest| {
+            if !role.includes(M::ROLE) {
+                return request.finish(Err(TransportError::Unauthorized));
+            }
+            match decode_body(&message) {
+                Ok(message) => handler(Request { message, payload, role }, Responder { request, method: PhantomData }),
+                Err(error) => request.finish(Err(error)),
+            }
+        };
+        let previous_handler = self.handlers.insert(M::ID, Box::new(decoding_handler));
+        assert!(previous_handler.is_none(), "method_id {} has two handlers", M::ID);
+    }
+
+    /// Registers `handler` for a method with one reply and no payloads.
+    pub fn add_method<M: Method, F: Future<Output = M::Response> + Send + 'static>(
+        &mut self,
+        handler: impl Fn(M) -> F + Send + Sync + 'static,
+    ) {
+        self.add_handler(move |request: Request<M>, responder| {
+            let response = handler(request.message);
+            async move {
+                let response = response.await;
+                responder.send(&response);
+            }
+        });
+    }
+
+    pub(crate) fn dispatch_request(&self, method_id: u16, request: Request<Bytes>, pending_request: PendingRequest) {
+        match self.handlers.get(&method_id) {
+            Some(handler) => handler(request, pending_request),
+            None => pending_request.finish(Err(TransportError::Incompatible(format!(
+                "it does not serve method_id {method_id}; check that the address belongs to the right kind of node"
+            )))),
+        }
+    }
+}

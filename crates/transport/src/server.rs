@@ -1,0 +1,318 @@
+//! The serving side of a connection, and the limits that bound a server's memory.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_protocol::Role;
+use epochfs_runtime::{Buffer, Listener, Stream, record_coverage, spawn_owned};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+use crate::credentials::ROLES;
+use crate::endpoint::Settings;
+use crate::frame::{Frame, FrameKind, Header};
+use crate::liveness::{Activity, CHECK_INTERVAL, KEEPALIVE_CHECK_COUNT, MAX_STALLED_CHECK_COUNT, StallDetector};
+use crate::outbox::Outbox;
+use crate::router::PendingRequest;
+use crate::wire::{FrameReader, Wire, yield_after_large_frame};
+use crate::{MAX_BODY_BYTES, Request, Router, TransportError, handshake};
+
+/// Connections beyond this number of unfinished handshakes are closed at once.
+const MAX_HANDSHAKE_COUNT: usize = 8192;
+/// A connection with this number of unanswered requests is not read.
+const MAX_REQUEST_COUNT: usize = 16_384;
+/// A connection whose queued replies exceed this size is not read.
+const REPLY_BACKPRESSURE_BYTES: usize = 8 << 20;
+/// Smaller bodies need no budget, so that they never wait for other connections.
+const MIN_BUDGETED_BODY_BYTES: usize = 16 << 10;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Limits of a server.
+#[derive(Clone, Debug)]
+pub struct ServerOptions {
+    /// Memory for received payloads, for each role. A connection that needs more is not read until some is released.
+    pub receive_buffer_bytes: usize,
+    /// A connection whose queued replies exceed this size is closed.
+    pub max_queued_reply_bytes: usize,
+    /// Further connections are closed at once.
+    pub max_connection_count: usize,
+}
+
+impl Default for ServerOptions {
+    fn default() -> Self {
+        Self { receive_buffer_bytes: 256 << 20, max_queued_reply_bytes: 512 << 20, max_connection_count: 65_536 }
+    }
+}
+
+/// Memory that connections acquire in first-in, first-out order.
+struct Budget {
+    permits: Arc<Semaphore>,
+    capacity_bytes: usize,
+    waiter_count: AtomicUsize,
+}
+
+struct WaiterGuard<'a>(&'a AtomicUsize);
+
+impl Drop for WaiterGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Budget {
+    fn new(capacity_bytes: usize) -> Self {
+        let capacity_bytes = capacity_bytes.clamp(1, Semaphore::MAX_PERMITS);
+        Self { permits: Arc::new(Semaphore::new(capacity_bytes)), capacity_bytes, waiter_count: AtomicUsize::new(0) }
+    }
+
+    /// Acquires `length` bytes, or the whole budget if it is smaller. The wait does not count as a stall of `input`.
+    async fn acquire(&self, length: usize, input: &Activity) -> OwnedSemaphorePermit {
+        let permit_count = length.min(self.capacity_bytes) as u32;
+        if let Ok(permit) = self.permits.clone().try_acquire_many_owned(permit_count) {
+            return permit;
+        }
+        self.waiter_count.fetch_add(1, Relaxed);
+        let _guard = WaiterGuard(&self.waiter_count);
+        input.end_transfer();
+        let permit =
+            self.permits.clone().acquire_many_owned(permit_count).await.expect("the semaphore is never closed");
+        input.start_transfer();
+        permit
+    }
+
+    fn has_waiters(&self) -> bool {
+        self.waiter_count.load(Relaxed) > 0
+    }
+}
+
+/// Bodies have their own budget, so that control traffic does not wait for file data to reach the disk.
+struct RoleBudgets {
+    bodies: Budget,
+    payloads: Budget,
+}
+
+struct BudgetedPayload {
+    buffer: Buffer,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for BudgetedPayload {
+    fn as_ref(&self) -> &[u8] {
+        &self.buffer
+    }
+}
+
+/// The state that a connection's task shares with the responders.
+pub(crate) struct IncomingConnection {
+    outbox: Outbox,
+    max_queued_reply_bytes: usize,
+    pub request_permits: Semaphore,
+    /// Whether a request has started to arrive and has not been dispatched.
+    is_receiving: AtomicBool,
+    /// Wakes `supervise_connection`.
+    became_busy: Notify,
+    closed: Notify,
+}
+
+impl IncomingConnection {
+    pub fn send_frame(&self, frame: Frame) {
+        let queued_bytes = self.outbox.push(frame);
+        if queued_bytes > self.max_queued_reply_bytes {
+            tracing::warn!(queued_bytes, "closing a connection whose peer does not read its replies");
+            self.close();
+        }
+    }
+
+    fn close(&self) {
+        self.outbox.close();
+        self.closed.notify_waiters();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.outbox.is_closed()
+    }
+
+    pub async fn wait_closed(&self) {
+        let closed = self.closed.notified();
+        if !self.is_closed() {
+            closed.await;
+        }
+    }
+
+    fn has_requests(&self) -> bool {
+        self.is_receiving.load(Relaxed) || self.request_permits.available_permits() < MAX_REQUEST_COUNT
+    }
+}
+
+struct CloseGuard(Arc<IncomingConnection>);
+
+impl Drop for CloseGuard {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+struct Server {
+    settings: Arc<Settings>,
+    router: Router,
+    options: ServerOptions,
+    /// Indexed by role.
+    budgets: [RoleBudgets; ROLES.len()],
+}
+
+pub(crate) async fn accept_connections(
+    listener: Box<dyn Listener>,
+    settings: Arc<Settings>,
+    router: Router,
+    options: ServerOptions,
+) {
+    let budgets = ROLES.map(|_| RoleBudgets {
+        bodies: Budget::new(MAX_BODY_BYTES),
+        payloads: Budget::new(options.receive_buffer_bytes),
+    });
+    let server = Arc::new(Server { settings, router, options, budgets });
+    let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+    let mut connections = FuturesUnordered::new();
+    loop {
+        let mut accept = listener.accept();
+        let result = loop {
+            tokio::select! {
+                biased;
+                Some(()) = connections.next() => {}
+                result = &mut accept => break result,
+            }
+        };
+        match (result, handshake_permits.clone().try_acquire_owned()) {
+            (Ok(stream), Ok(permit)) if connections.len() < server.options.max_connection_count => {
+                let server = server.clone();
+                connections.push(spawn_owned(async move {
+                    let Err(error) = server.serve_connection(stream, permit).await;
+                    tracing::debug!(%error, "incoming connection ended");
+                }));
+            }
+            (Ok(_), _) => tracing::debug!(connection_count = connections.len(), "refused a connection above the limit"),
+            (Err(error), _) => {
+                tracing::warn!(%error, connection_count = connections.len(), "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+impl Server {
+    async fn serve_connection(
+        &self,
+        stream: Box<dyn Stream>,
+        handshake_permit: OwnedSemaphorePermit,
+    ) -> Result<Infallible, TransportError> {
+        // The handshake's state is large, and an established connection does not need it.
+        let (Wire { mut reader, mut writer }, role) =
+            Box::pin(handshake::accept(stream, &self.settings.credentials, &self.settings.hello)).await?;
+        drop(handshake_permit);
+        let guard = CloseGuard(Arc::new(IncomingConnection {
+            outbox: Outbox::default(),
+            max_queued_reply_bytes: self.options.max_queued_reply_bytes,
+            request_permits: Semaphore::new(MAX_REQUEST_COUNT),
+            is_receiving: AtomicBool::new(false),
+            became_busy: Notify::new(),
+            closed: Notify::new(),
+        }));
+        let connection = &guard.0;
+        let (input, output) = (reader.activity.clone(), writer.activity.clone());
+        tokio::select! {
+            biased;
+            result = connection.outbox.send_frames(&mut writer) => result,
+            result = self.receive_requests(connection, &mut reader, role) => result,
+            result = supervise_connection(connection, &input, &output, &self.budgets[role as usize]) => result,
+        }
+    }
+
+    async fn receive_requests(
+        &self,
+        connection: &Arc<IncomingConnection>,
+        reader: &mut FrameReader,
+        role: Role,
+    ) -> Result<Infallible, TransportError> {
+        loop {
+            reader.wait_for_frame().await?;
+            connection.is_receiving.store(true, Relaxed);
+            connection.became_busy.notify_one();
+            connection.outbox.wait_for_space(REPLY_BACKPRESSURE_BYTES).await;
+            connection.request_permits.acquire().await.expect("the semaphore is never closed").forget();
+            let (header, request) = self.read_request(reader, role).await?;
+            let pending_request = PendingRequest::new(connection.clone(), header.call_id.get());
+            self.router.dispatch_request(header.method_id.get(), request, pending_request);
+            connection.is_receiving.store(false, Relaxed);
+            yield_after_large_frame(&header).await;
+        }
+    }
+
+    async fn read_request(
+        &self,
+        reader: &mut FrameReader,
+        role: Role,
+    ) -> Result<(Header, Request<Bytes>), TransportError> {
+        let budgets = &self.budgets[role as usize];
+        reader.activity.start_transfer();
+        let header = reader.read_header().await?;
+        if header.kind != FrameKind::Request {
+            return Err(header.create_unexpected_kind_error());
+        }
+        let payload_permit = match header.get_payload_length() {
+            0 => None,
+            length => Some(budgets.payloads.acquire(length, &reader.activity).await),
+        };
+        let _body_permit = match header.get_body_length() {
+            ..MIN_BUDGETED_BODY_BYTES => None,
+            length => Some(budgets.bodies.acquire(length, &reader.activity).await),
+        };
+        let message = reader.read_body(&header).await?;
+        let payload = match payload_permit {
+            Some(permit) => {
+                Bytes::from_owner(BudgetedPayload { buffer: reader.read_payload(&header).await?, _permit: permit })
+            }
+            None => Bytes::new(),
+        };
+        reader.activity.end_transfer();
+        Ok((header, Request { message, payload, role }))
+    }
+}
+
+/// Sends keepalive frames, and returns an error when the peer stalls in the middle of a frame or stops reading.
+async fn supervise_connection(
+    connection: &IncomingConnection,
+    input: &Activity,
+    output: &Activity,
+    budgets: &RoleBudgets,
+) -> Result<Infallible, TransportError> {
+    let (mut input_detector, mut output_detector) = (StallDetector::default(), StallDetector::default());
+    loop {
+        connection.became_busy.notified().await;
+        for check_count in 1.. {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            if connection.is_closed() {
+                return Err(TransportError::Disconnected);
+            }
+            // A stalled request may hold memory that other connections are waiting for.
+            let has_waiters = budgets.payloads.has_waiters() || budgets.bodies.has_waiters();
+            let input_limit = if has_waiters { 1 } else { MAX_STALLED_CHECK_COUNT };
+            if input_detector.count_stalled_checks(input) >= input_limit
+                || output_detector.count_stalled_checks(output) >= MAX_STALLED_CHECK_COUNT
+            {
+                record_coverage("transport_closed_stalled_connection");
+                return Err(TransportError::TimedOut);
+            }
+            if !connection.has_requests() && connection.outbox.is_empty() && !output.is_transferring() {
+                break;
+            }
+            if check_count % KEEPALIVE_CHECK_COUNT == 0 {
+                connection.send_frame(Frame::create_keepalive());
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Calls to the leader of a Raft service.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_protocol::{LeaderResponse, Method, NotLeader};
+use epochfs_runtime::get_random_u64;
+use parking_lot::Mutex;
+
+use crate::{Endpoint, TransportError};
+
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+
+struct Members {
+    /// The configured addresses. They are kept because a member's own list can be outdated.
+    initial_addresses: Vec<String>,
+    /// The addresses that a member reported last.
+    reported_addresses: Vec<String>,
+    leader_address: Option<String>,
+}
+
+impl Members {
+    /// Returns each known address once, starting with the most likely leader.
+    fn list_addresses(&self) -> impl Iterator<Item = &String> {
+        let initial_addresses =
+            self.initial_addresses.iter().filter(|address| !self.reported_addresses.contains(address));
+        let followers = self
+            .reported_addresses
+            .iter()
+            .chain(initial_addresses)
+            .filter(|address| Some(*address) != self.leader_address.as_ref());
+        self.leader_address.iter().chain(followers)
+    }
+
+    /// Moves `address` to the end, so that a caller whose timeout allows only one attempt still reaches the others.
+    fn demote_address(&mut self, address: &str) {
+        self.leader_address.take_if(|leader_address| leader_address == address);
+        for addresses in [&mut self.reported_addresses, &mut self.initial_addresses] {
+            addresses.sort_by_key(|member_address| member_address == address);
+        }
+    }
+
+    fn apply_redirect(&mut self, redirect: NotLeader) {
+        self.leader_address = redirect.leader_address;
+        if !redirect.member_addresses.is_empty() {
+            self.reported_addresses = redirect.member_addresses;
+        }
+    }
+}
+
+/// Finds the leader of a Raft service. Clones share what they have learned.
+#[derive(Clone)]
+pub struct ServiceClient {
+    endpoint: Endpoint,
+    members: Arc<Mutex<Members>>,
+}
+
+impl ServiceClient {
+    /// The lane of the connections to the members.
+    pub const LANE: u8 = 0;
+
+    /// Creates a client. One of `addresses` must belong to a member, which then reports the others.
+    pub fn new(endpoint: Endpoint, addresses: Vec<String>) -> Self {
+        let members = Members { initial_addresses: addresses, reported_addresses: Vec::new(), leader_address: None };
+        Self { endpoint, members: Arc::new(Mutex::new(members)) }
+    }
+
+    /// Returns the known addresses, starting with the most likely leader.
+    pub fn get_addresses(&self) -> Vec<String> {
+        self.members.lock().list_addresses().cloned().collect()
+    }
+
+    /// Sends `request` until a leader answers it, so the request must be idempotent.
+    ///
+    /// It fails only if every known address returns a permanent error. Wrap it in a timeout to bound the wait.
+    pub async fn call_leader<T, M: Method<Response = LeaderResponse<T>>>(
+        &self,
+        request: &M,
+        attempt_timeout: Duration,
+    ) -> Result<T, TransportError> {
+        let mut backoff = MIN_BACKOFF;
+        loop {
+            if let Some(response) = self.try_each_member(request, attempt_timeout).await? {
+                return Ok(response);
+            }
+            let jitter = Duration::from_micros(get_random_u64() % backoff.as_micros() as u64);
+            tokio::time::sleep((backoff + jitter) / 2).await;
+            backoff = (backoff * 2).min(MAX_BACKOFF);
+        }
+    }
+
+    /// Tries each address at most once, and returns `None` if a later attempt may succeed.
+    async fn try_each_member<T, M: Method<Response = LeaderResponse<T>>>(
+        &self,
+        request: &M,
+        attempt_timeout: Duration,
+    ) -> Result<Option<T>, TransportError> {
+        let mut tried_addresses = Vec::new();
+        let mut permanent_error = Some(TransportError::Unreachable("the service has no configured address".to_owned()));
+        loop {
+            let address =
+                self.members.lock().list_addresses().find(|address| !tried_addresses.contains(*address)).cloned();
+            let Some(address) = address else { return permanent_error.map_or(Ok(None), Err) };
+            match self.endpoint.get_channel(&address, Self::LANE).call(request, attempt_timeout).await {
+                Ok(Ok(response)) => {
+                    self.members.lock().leader_address = Some(address);
+                    return Ok(Some(response));
+                }
+                Ok(Err(redirect)) => {
+                    self.members.lock().apply_redirect(redirect);
+                    permanent_error = None;
+                }
+                Err(error) => {
+                    tracing::debug!(address, method_id = M::ID, %error, "call to a service member failed");
+                    self.members.lock().demote_address(&address);
+                    permanent_error = permanent_error.and(error.is_permanent().then_some(error));
+                }
+            }
+            tried_addresses.push(address);
+        }
+    }
+}

@@ -1,0 +1,294 @@
+//! The encoding of frames on a socket.
+//!
+//! Headers and bodies form one plaintext stream, which is sent in segments: a 32-bit length, then that many bytes of
+//! TLS records. An encrypted payload is part of that stream. An unencrypted payload directly follows the segment in
+//! which its body ends, so that both sides transfer it between the socket and its buffer without a copy.
+
+use std::collections::VecDeque;
+use std::io::{self, BufRead, IoSlice, Write};
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use epochfs_runtime::{Buffer, Stream};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+use zerocopy::IntoBytes;
+
+use crate::TransportError;
+use crate::frame::{Frame, HEADER_BYTES, Header};
+use crate::liveness::Activity;
+
+const LENGTH_PREFIX_BYTES: usize = 4;
+const MAX_SEGMENT_PLAINTEXT_BYTES: usize = 64 << 10;
+/// Covers the headers and tags of a segment's records, and a key update.
+const MAX_SEGMENT_OVERHEAD_BYTES: usize = 256;
+const MAX_SEGMENT_BYTES: usize = MAX_SEGMENT_PLAINTEXT_BYTES + MAX_SEGMENT_OVERHEAD_BYTES;
+/// Every connection keeps this buffer. Larger reads bypass it.
+const READ_BUFFER_BYTES: usize = 4096;
+/// The writer collects frames up to this size for one system call.
+const FLUSH_THRESHOLD_BYTES: usize = 256 << 10;
+const MAX_WRITE_SLICE_COUNT: usize = 256;
+
+/// The TLS state of a connection; `None` in a simulation. One task uses both directions, so the lock is uncontended.
+#[derive(Clone)]
+struct Cipher(Option<Arc<Mutex<rustls::Connection>>>);
+
+impl Cipher {
+    fn encrypt(&self, plaintext: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
+        let Some(tls) = &self.0 else { return Write::write_all(output, plaintext) };
+        let mut tls = tls.lock();
+        tls.writer().write_all(plaintext)?;
+        while tls.wants_write() {
+            tls.write_tls(output)?;
+        }
+        Ok(())
+    }
+
+    fn decrypt(&self, mut records: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
+        let Some(tls) = &self.0 else { return Write::write_all(output, records) };
+        let mut tls = tls.lock();
+        while !records.is_empty() {
+            if tls.read_tls(&mut records)? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            let plaintext_length = tls.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
+            let end = output.len() + plaintext_length;
+            let mut reader = tls.reader();
+            while output.len() < end {
+                let chunk_length = Write::write(output, reader.fill_buf()?)?;
+                reader.consume(chunk_length);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// An authenticated connection.
+pub(crate) struct Wire {
+    pub reader: FrameReader,
+    pub writer: FrameWriter,
+}
+
+impl Wire {
+    pub fn new(stream: Box<dyn Stream>, mut tls: Option<rustls::Connection>, encrypts_payloads: bool) -> Self {
+        if let Some(tls) = &mut tls {
+            tls.set_buffer_limit(None);
+        }
+        let cipher = Cipher(tls.map(|tls| Arc::new(Mutex::new(tls))));
+        let (input, output) = tokio::io::split(stream);
+        let reader = FrameReader {
+            stream: BufReader::with_capacity(READ_BUFFER_BYTES, input),
+            cipher: cipher.clone(),
+            encrypts_payloads,
+            plaintext: Bytes::new(),
+            activity: Arc::default(),
+        };
+        let writer = FrameWriter {
+            stream: output,
+            cipher,
+            encrypts_payloads,
+            plaintext: Vec::new(),
+            unsent_parts: VecDeque::new(),
+            unsent_bytes: 0,
+            activity: Arc::default(),
+        };
+        Self { reader, writer }
+    }
+}
+
+/// Decodes frames. For each one, call `wait_for_frame`, `read_header`, `read_body` and `read_payload`, in this order.
+pub(crate) struct FrameReader {
+    stream: BufReader<ReadHalf<Box<dyn Stream>>>,
+    cipher: Cipher,
+    encrypts_payloads: bool,
+    /// The unread part of the last segment.
+    plaintext: Bytes,
+    pub activity: Arc<Activity>,
+}
+
+impl FrameReader {
+    /// Waits for the first byte of the next frame.
+    pub async fn wait_for_frame(&mut self) -> Result<(), TransportError> {
+        if self.plaintext.is_empty() {
+            self.plaintext = Bytes::new();
+            if self.stream.fill_buf().await?.is_empty() {
+                return Err(TransportError::Disconnected);
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn read_header(&mut self) -> Result<Header, TransportError> {
+        let mut bytes = [0; HEADER_BYTES];
+        self.read_plaintext(&mut bytes).await?;
+        Header::parse(&bytes)
+    }
+
+    pub async fn read_body(&mut self, header: &Header) -> Result<Bytes, TransportError> {
+        if header.get_body_length() <= self.plaintext.len() {
+            return Ok(self.plaintext.split_to(header.get_body_length()));
+        }
+        let mut body = Buffer::allocate(header.get_body_length());
+        self.read_plaintext(&mut body).await?;
+        Ok(body.into_bytes())
+    }
+
+    pub async fn read_payload(&mut self, header: &Header) -> Result<Buffer, TransportError> {
+        let mut payload = Buffer::allocate(header.get_payload_length());
+        if self.encrypts_payloads {
+            self.read_plaintext(&mut payload).await?;
+        } else {
+            self.read_unencrypted(&mut payload).await?;
+        }
+        Ok(payload)
+    }
+
+    async fn read_plaintext(&mut self, mut destination: &mut [u8]) -> Result<(), TransportError> {
+        while !destination.is_empty() {
+            if self.plaintext.is_empty() {
+                self.read_segment().await?;
+            }
+            let length = destination.write(&self.plaintext)?;
+            self.plaintext.advance(length);
+        }
+        Ok(())
+    }
+
+    async fn read_segment(&mut self) -> Result<(), TransportError> {
+        let mut prefix = [0; LENGTH_PREFIX_BYTES];
+        self.read_unencrypted(&mut prefix).await?;
+        let length = u32::from_le_bytes(prefix) as usize;
+        if !(1..=MAX_SEGMENT_BYTES).contains(&length) {
+            // The prefix is not authenticated, so this is a broken connection and not a permanent error.
+            return Err(io::Error::other(format!("segment length {length} is not in 1..={MAX_SEGMENT_BYTES}")).into());
+        }
+        let mut records = Buffer::allocate(length);
+        self.read_unencrypted(&mut records).await?;
+        let mut plaintext = Vec::with_capacity(length);
+        self.cipher.decrypt(&records, &mut plaintext)?;
+        self.plaintext = plaintext.into();
+        Ok(())
+    }
+
+    async fn read_unencrypted(&mut self, mut destination: &mut [u8]) -> Result<(), TransportError> {
+        while !destination.is_empty() {
+            let length = self.stream.read(destination).await?;
+            if length == 0 {
+                return Err(TransportError::Disconnected);
+            }
+            self.activity.add_bytes(length);
+            destination = &mut destination[length..];
+        }
+        Ok(())
+    }
+}
+
+/// Encodes frames, and sends many of them in one system call.
+pub(crate) struct FrameWriter {
+    stream: WriteHalf<Box<dyn Stream>>,
+    cipher: Cipher,
+    encrypts_payloads: bool,
+    /// The content of the next segment.
+    plaintext: Vec<u8>,
+    unsent_parts: VecDeque<Bytes>,
+    unsent_bytes: usize,
+    pub activity: Arc<Activity>,
+}
+
+impl FrameWriter {
+    /// Encodes `frame`. Its last bytes may remain buffered until `flush`.
+    pub async fn write_frame(&mut self, frame: Frame) -> io::Result<()> {
+        self.plaintext.reserve((HEADER_BYTES + frame.body.len()).min(MAX_SEGMENT_PLAINTEXT_BYTES));
+        self.write_plaintext(frame.header.as_bytes()).await?;
+        self.write_plaintext(&frame.body).await?;
+        for part in frame.payload.parts {
+            if self.encrypts_payloads {
+                self.write_plaintext(&part).await?;
+            } else {
+                self.finish_segment()?;
+                self.push_part(part);
+            }
+        }
+        self.send_above_threshold().await
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.finish_segment()?;
+        self.send_parts().await?;
+        self.stream.flush().await
+    }
+
+    async fn write_plaintext(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let (part, remainder) = bytes.split_at(bytes.len().min(MAX_SEGMENT_PLAINTEXT_BYTES - self.plaintext.len()));
+            self.plaintext.extend_from_slice(part);
+            bytes = remainder;
+            if self.plaintext.len() == MAX_SEGMENT_PLAINTEXT_BYTES {
+                self.finish_segment()?;
+                self.send_above_threshold().await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_segment(&mut self) -> io::Result<()> {
+        if self.plaintext.is_empty() {
+            return Ok(());
+        }
+        let plaintext = std::mem::take(&mut self.plaintext);
+        let mut segment = Vec::with_capacity(LENGTH_PREFIX_BYTES + plaintext.len() + MAX_SEGMENT_OVERHEAD_BYTES);
+        segment.extend_from_slice(&[0; LENGTH_PREFIX_BYTES]);
+        self.cipher.encrypt(&plaintext, &mut segment)?;
+        let length = (segment.len() - LENGTH_PREFIX_BYTES) as u32;
+        segment[..LENGTH_PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
+        self.push_part(segment.into());
+        Ok(())
+    }
+
+    fn push_part(&mut self, part: Bytes) {
+        self.unsent_bytes += part.len();
+        self.unsent_parts.push_back(part);
+    }
+
+    async fn send_above_threshold(&mut self) -> io::Result<()> {
+        if self.unsent_bytes >= FLUSH_THRESHOLD_BYTES {
+            self.send_parts().await?;
+        }
+        Ok(())
+    }
+
+    async fn send_parts(&mut self) -> io::Result<()> {
+        self.activity.start_transfer();
+        while !self.unsent_parts.is_empty() {
+            let slices: SmallVec<[IoSlice<'_>; 8]> =
+                self.unsent_parts.iter().take(MAX_WRITE_SLICE_COUNT).map(|part| IoSlice::new(part)).collect();
+            let length = self.stream.write_vectored(&slices).await?;
+            drop(slices);
+            if length == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            self.remove_sent_bytes(length);
+        }
+        self.activity.end_transfer();
+        Ok(())
+    }
+
+    fn remove_sent_bytes(&mut self, mut length: usize) {
+        self.activity.add_bytes(length);
+        self.unsent_bytes -= length;
+        while let Some(part) = self.unsent_parts.pop_front_if(|part| part.len() <= length) {
+            length -= part.len();
+        }
+        if let Some(part) = self.unsent_parts.front_mut() {
+            part.advance(length);
+        }
+    }
+}
+
+/// Lets the connection's writer and the tasks that were just woken run, after a large frame was read.
+pub(crate) async fn yield_after_large_frame(header: &Header) {
+    if header.get_body_length() + header.get_payload_length() >= FLUSH_THRESHOLD_BYTES {
+        tokio::task::yield_now().await;
+    }
+}

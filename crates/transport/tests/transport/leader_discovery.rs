@@ -1,0 +1,53 @@
+//! `ServiceClient`.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use epochfs_protocol::{LeaderResponse, NotLeader, Role};
+use epochfs_transport::{Router, ServiceClient, TransportError};
+
+use crate::fixture::*;
+
+async fn start_member(
+    cluster: &Cluster,
+    get_response: impl Fn() -> LeaderResponse<String> + Send + Sync + 'static,
+) -> Server {
+    let mut router = Router::default();
+    router.add_method(move |GetLeaderName| std::future::ready(get_response()));
+    start_server(&cluster.create_endpoint(Role::Server), "127.0.0.1:0", router).await
+}
+
+#[tokio::test]
+async fn client_skips_foreign_nodes_and_follows_a_redirect_to_an_unknown_member() {
+    let cluster = Cluster::new(1);
+    let leader = start_member(&cluster, || Ok("leader".into())).await;
+    let redirect =
+        NotLeader { leader_address: Some(leader.address.clone()), member_addresses: vec![leader.address.clone()] };
+    let follower = start_member(&cluster, move || Err(redirect.clone())).await;
+    let foreign_node = Cluster::new(2).start_server().await;
+    let client = ServiceClient::new(
+        cluster.create_endpoint(Role::Client),
+        vec![foreign_node.address.clone(), follower.address.clone()],
+    );
+    assert_eq!(client.call_leader(&GetLeaderName, TIMEOUT).await.unwrap(), "leader");
+    assert_eq!(client.get_addresses(), [leader.address, follower.address, foreign_node.address]);
+}
+
+#[tokio::test]
+async fn client_retries_until_a_leader_is_elected() {
+    let cluster = Cluster::new(1);
+    let attempt_count = AtomicU32::new(0);
+    let member = start_member(&cluster, move || match attempt_count.fetch_add(1, Ordering::Relaxed) {
+        ..3 => Err(NotLeader::default()),
+        _ => Ok("elected".into()),
+    })
+    .await;
+    let client = ServiceClient::new(cluster.create_endpoint(Role::Client), vec![member.address.clone()]);
+    assert_eq!(client.call_leader(&GetLeaderName, TIMEOUT).await.unwrap(), "elected");
+}
+
+#[tokio::test]
+async fn client_fails_if_every_member_refuses_its_credentials() {
+    let member = start_member(&Cluster::new(1), || Ok("leader".into())).await;
+    let client = ServiceClient::new(Cluster::new(2).create_endpoint(Role::Client), vec![member.address.clone()]);
+    assert_eq!(client.call_leader(&GetLeaderName, TIMEOUT).await, Err(TransportError::Unauthorized));
+}
