@@ -11,13 +11,14 @@
 //! | 400 to 499 | [`admin`]: operators to the map service |
 //! | 500 to 599 | [`metadata`]: clients and operators to the metadata service |
 //! | 600 to 699 | [`reclamation`]: storage servers to the metadata service |
-//! | 700 to 799 | Raft members to each other, and their administration |
+//! | 700 to 799 | [`raft`]: operators to either service; from 750, the members of a service to each other |
 
 pub mod admin;
 pub mod map;
 pub mod metadata;
 mod method;
 pub mod peer;
+pub mod raft;
 pub mod reclamation;
 pub mod storage;
 

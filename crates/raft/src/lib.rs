@@ -1,1 +1,29 @@
-//! A replicated state machine on openraft and redb.
+//! A replicated state machine on openraft and redb, for the map service and the metadata service.
+//!
+//! A member keeps two databases: the log, which is synced before every acknowledgement, and the state, which is
+//! synced only before log entries are purged. The state database is also the snapshot.
+//!
+//! A member ID identifies one formatted directory. A node that restarts with an empty directory is therefore a new
+//! member, which the leader swaps in after it has copied the state. `recovery` handles a directory that is old.
+
+mod database;
+mod log_store;
+mod member;
+mod membership;
+mod messages;
+mod metrics;
+mod network;
+mod node;
+mod options;
+mod recovery;
+mod runtime;
+mod snapshot;
+mod state_machine;
+mod state_store;
+#[cfg(test)]
+mod storage_tests;
+mod types;
+
+pub use node::{MAX_COMMAND_BYTES, RaftError, RaftNode};
+pub use options::Options;
+pub use state_machine::{StateError, StateMachine, Table};

@@ -1,0 +1,70 @@
+//! Requests of operators to the map service or the metadata service, about the service's own members.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LeaderResponse, define_methods};
+
+define_methods! {
+    700, Administrator: ListMembers => LeaderResponse<Vec<MemberStatus>>;
+    701, Administrator: ChangeMembers => LeaderResponse<Result<Vec<MemberStatus>, MemberChangeError>>;
+}
+
+/// Returns the service's members, sorted by name.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListMembers;
+
+/// Function of a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberRole {
+    /// The voter that orders commands.
+    Leader,
+    /// Any other voter.
+    Follower,
+    /// Copies the state, and does not vote yet.
+    Learner,
+}
+
+/// A member, as the leader sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// Name with which the member was started when it joined.
+    pub name: String,
+    /// Address as `host:port`.
+    pub address: String,
+    /// Function of the member.
+    pub role: MemberRole,
+    /// Whether the member has answered the leader recently.
+    pub is_reachable: bool,
+    /// Number of the leader's log entries that the member lacks.
+    pub missing_entry_count: u64,
+}
+
+/// Adds a member, removes one, or replaces one by another in a single step. Returns the resulting members.
+///
+/// The request is idempotent. It returns when the added member has copied the state, which can take minutes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeMembers {
+    /// Address of a running node with an empty directory.
+    pub add_address: Option<String>,
+    /// Name or address of a member. One that is not in the service counts as removed.
+    pub remove_member: Option<String>,
+}
+
+/// A [`ChangeMembers`] request did not change the voters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum MemberChangeError {
+    #[error("the node at {address} does not answer. Start it with an empty directory and retry")]
+    Unreachable { address: String },
+    #[error("the node at {address} runs the {actual_service} service, not the {expected_service} service")]
+    WrongService { address: String, expected_service: String, actual_service: String },
+    #[error("the node at {address} holds the state of an earlier membership. Empty its directory and retry")]
+    NotEmpty { address: String },
+    #[error("another member is named {name}. Start the new node with a different name and retry")]
+    DuplicateName { name: String },
+    #[error(
+        "only {reachable_count} of the remaining {voter_count} members would be reachable, which is not a majority. \
+         Start or add a member and retry"
+    )]
+    NoMajority { reachable_count: u32, voter_count: u32 },
+}

@@ -1,0 +1,112 @@
+//! redb databases on a [`Disk`], and the encoding of this crate's own records.
+
+use std::io::{self, IoSlice};
+use std::sync::Arc;
+
+use epochfs_runtime::{Disk, DiskFile, run_blocking};
+use epochfs_types::compute_checksum;
+use redb::{BackendError, Database, ReadTransaction, ReadableTable, StorageBackend, TableError, WriteTransaction};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{StateError, Table};
+
+/// Holds the named records of this crate, in each database.
+const RECORDS: Table = Table::new("raft");
+
+#[derive(Debug)]
+struct Backend(Arc<dyn DiskFile>);
+
+impl StorageBackend for Backend {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.0.get_length()?)
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
+        Ok(self.0.read_at(offset, buffer)?)
+    }
+
+    fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        Ok(self.0.set_length(length)?)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        Ok(self.0.sync_data()?)
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        Ok(self.0.write_at(offset, &mut [IoSlice::new(data)])?)
+    }
+}
+
+/// Removes the file `name` if it exists.
+pub(crate) fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    if disk.list_files()?.iter().any(|file_name| file_name == name) { disk.remove_file(name) } else { Ok(()) }
+}
+
+/// Creates an empty database in the file `name`, replacing any existing one.
+pub(crate) fn create_database(disk: &dyn Disk, name: &str, cache_size_bytes: usize) -> Result<Database, StateError> {
+    remove_if_present(disk, name)?;
+    Ok(Database::builder().set_cache_size(cache_size_bytes).create_with_backend(Backend(disk.open_file(name)?))?)
+}
+
+/// Opens the database in the file `name` and verifies its checksums. A missing one is created atomically.
+pub(crate) fn open_database(disk: &dyn Disk, name: &str, cache_size_bytes: usize) -> Result<Database, StateError> {
+    if !disk.list_files()?.iter().any(|file_name| file_name == name) {
+        let temporary_name = format!("{name}.new");
+        let database = create_database(disk, &temporary_name, cache_size_bytes)?;
+        disk.rename_file(&temporary_name, name)?;
+        disk.sync_directory()?;
+        return Ok(database);
+    }
+    // After a crash of the process alone, what is about to be recovered may be only in the page cache.
+    let file = disk.open_file(name)?;
+    file.sync_data()?;
+    disk.sync_directory()?;
+    let mut builder = Database::builder();
+    let result =
+        builder.set_cache_size(cache_size_bytes).set_check_integrity_on_open(true).create_with_backend(Backend(file));
+    Ok(result.map_err(|error| format!("cannot open {name}: {error}"))?)
+}
+
+/// Runs `operation`, which may block on the disk, and converts its error for openraft.
+pub(crate) async fn run_storage_operation<T: Send + 'static>(
+    operation: impl FnOnce() -> Result<T, StateError> + Send + 'static,
+) -> io::Result<T> {
+    run_blocking(operation).await.map_err(io::Error::other)
+}
+
+/// Encodes `value` with a checksum, because redb verifies its own only when it opens a file.
+pub(crate) fn encode_record(value: &impl Serialize) -> Result<Vec<u8>, StateError> {
+    let mut bytes = postcard::to_vec(value)?;
+    bytes.extend(compute_checksum(&bytes).to_le_bytes());
+    Ok(bytes)
+}
+
+pub(crate) fn decode_record<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StateError> {
+    match bytes.split_last_chunk() {
+        Some((body, checksum)) if u32::from_le_bytes(*checksum) == compute_checksum(body) => {
+            Ok(postcard::from_bytes(body)?)
+        }
+        _ => Err(format!("a stored record of {} bytes has a wrong checksum", bytes.len()).into()),
+    }
+}
+
+pub(crate) fn read_record<T: DeserializeOwned>(
+    transaction: &ReadTransaction,
+    name: &str,
+) -> Result<Option<T>, StateError> {
+    match transaction.open_table(RECORDS) {
+        Err(TableError::TableDoesNotExist(_)) => Ok(None),
+        table => table?.get(name.as_bytes())?.map(|bytes| decode_record(bytes.value())).transpose(),
+    }
+}
+
+pub(crate) fn write_record(
+    transaction: &WriteTransaction,
+    name: &str,
+    value: &impl Serialize,
+) -> Result<(), StateError> {
+    transaction.open_table(RECORDS)?.insert(name.as_bytes(), encode_record(value)?.as_slice())?;
+    Ok(())
+}

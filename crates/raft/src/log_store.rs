@@ -1,0 +1,347 @@
+//! The durable Raft log. One task writes all queued changes in one transaction, with one sync.
+
+use std::collections::VecDeque;
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, Range, RangeBounds};
+use std::sync::Arc;
+
+use epochfs_runtime::{Disk, get_random_u64, spawn};
+use futures::{Stream, TryStreamExt, stream};
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::Mutex;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::StateError;
+use crate::database::{decode_record, encode_record, open_database, read_record, run_storage_operation, write_record};
+use crate::types::{Entry, LogId, MemberId, TypeConfig, Vote};
+
+const FILE_NAME: &str = "raft-log";
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+const FORMAT_RECORD: &str = "format";
+const MEMBER_ID_RECORD: &str = "member_id";
+const VOTE_RECORD: &str = "vote";
+const PURGED_RECORD: &str = "purged";
+
+/// Version of the records of this crate.
+const FORMAT_VERSION: u32 = 1;
+const DATABASE_CACHE_BYTES: usize = 16 << 20;
+/// Durable entries beyond this size are dropped from memory.
+const RECENT_ENTRY_BYTES: usize = 32 << 20;
+/// A replication message ends with the entry that reaches this size.
+const REPLICATION_BATCH_BYTES: usize = 1 << 20;
+const MAX_QUEUED_CHANGES: usize = 256;
+
+/// Describes what a directory holds. Its encoding never changes.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Format {
+    log_version: u32,
+    service_name: String,
+    service_version: u32,
+}
+
+enum Change {
+    Append(Vec<Entry>),
+    SaveVote(Vote),
+    TruncateFrom(u64),
+    Purge(LogId),
+}
+
+/// Receives the result of a change, once it is durable.
+type Callback = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+/// The log as of the last queued change.
+#[derive(Default)]
+struct Cache {
+    vote: Option<Vote>,
+    last_purged: Option<LogId>,
+    last_log_id: Option<LogId>,
+    /// A suffix of the log, which includes every entry that is not durable yet.
+    recent_entries: VecDeque<Entry>,
+    recent_bytes: usize,
+}
+
+impl Cache {
+    fn remove_first_entries(&mut self, should_remove: impl Fn(&Entry, usize) -> bool) {
+        while let Some(entry) = self.recent_entries.pop_front_if(|entry| should_remove(entry, self.recent_bytes)) {
+            self.recent_bytes -= get_entry_bytes(&entry);
+        }
+    }
+
+    fn remove_entries_from(&mut self, index: u64) {
+        while let Some(entry) = self.recent_entries.pop_back_if(|entry| entry.log_id.index >= index) {
+            self.recent_bytes -= get_entry_bytes(&entry);
+        }
+    }
+}
+
+pub(crate) fn get_entry_bytes(entry: &Entry) -> usize {
+    size_of::<Entry>() + if let EntryPayload::Normal(command) = &entry.payload { command.0.len() } else { 0 }
+}
+
+/// Returns the first of `entries`, up to the one with which their size reaches `limit_bytes`.
+fn take_entries(
+    entries: impl Iterator<Item = Result<Entry, StateError>>,
+    limit_bytes: usize,
+) -> Result<Vec<Entry>, StateError> {
+    let mut taken_entries = Vec::new();
+    let mut total_bytes = 0;
+    for entry in entries {
+        let entry = entry?;
+        total_bytes += get_entry_bytes(&entry);
+        taken_entries.push(entry);
+        if total_bytes >= limit_bytes {
+            break;
+        }
+    }
+    Ok(taken_entries)
+}
+
+#[derive(Clone)]
+pub(crate) struct LogStore {
+    database: Arc<Database>,
+    cache: Arc<Mutex<Cache>>,
+    changes: mpsc::Sender<(Change, Callback)>,
+    pub member_id: MemberId,
+    /// Whether this process formatted the directory, which therefore cannot be an old copy.
+    pub is_newly_formatted: bool,
+}
+
+impl LogStore {
+    /// Opens the log on `disk`, and formats it if it is missing.
+    pub async fn open(disk: Arc<dyn Disk>, service_name: &str, service_version: u32) -> io::Result<Self> {
+        let format = Format { log_version: FORMAT_VERSION, service_name: service_name.to_owned(), service_version };
+        let new_member_id = get_random_u64();
+        let (database, member_id, cache) = run_storage_operation(move || {
+            let database = open_database(&*disk, FILE_NAME, DATABASE_CACHE_BYTES)?;
+            let member_id = load_member_id(&database, &format, new_member_id)?;
+            let cache = load_cache(&database)?;
+            Ok((Arc::new(database), member_id, Arc::new(Mutex::new(cache))))
+        })
+        .await?;
+        let (changes, receiver) = mpsc::channel(MAX_QUEUED_CHANGES);
+        spawn(run_writer(database.clone(), cache.clone(), receiver));
+        Ok(Self { database, cache, changes, member_id, is_newly_formatted: member_id == new_member_id })
+    }
+
+    /// Returns the vote and the ID of the last entry.
+    pub fn get_position(&self) -> (Option<Vote>, Option<LogId>) {
+        let cache = self.cache.lock();
+        (cache.vote, cache.last_log_id)
+    }
+
+    async fn queue_change(&self, change: Change, callback: Callback) -> io::Result<()> {
+        self.changes.send((change, callback)).await.map_err(|_| io::Error::other("the log writer has stopped"))
+    }
+
+    async fn commit_change(&self, change: Change) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.queue_change(change, Box::new(|result| drop(sender.send(result)))).await?;
+        receiver.await.map_err(io::Error::other)?
+    }
+
+    async fn read_entries(&self, mut range: Range<u64>, limit_bytes: usize) -> io::Result<Vec<Entry>> {
+        let (stored_range, recent_entries) = {
+            let cache = self.cache.lock();
+            let end_index = cache.last_log_id.next_index();
+            range = range.start.max(cache.last_purged.next_index())..range.end.min(end_index);
+            let first_recent_index = cache.recent_entries.front().map_or(end_index, |entry| entry.log_id.index);
+            let skipped_count = cache.recent_entries.partition_point(|entry| entry.log_id.index < range.start);
+            let entries = cache.recent_entries.range(skipped_count..);
+            let entries = entries.take_while(|entry| entry.log_id.index < range.end).cloned().map(Ok);
+            (range.start..range.end.min(first_recent_index), take_entries(entries, limit_bytes))
+        };
+        let recent_entries = recent_entries.map_err(io::Error::other)?;
+        if stored_range.is_empty() {
+            return Ok(recent_entries);
+        }
+        let transaction = self.database.begin_read().map_err(io::Error::other)?;
+        run_storage_operation(move || {
+            let table = transaction.open_table(ENTRIES)?;
+            let stored_entries = table.range(stored_range)?.map(|row| decode_record(row?.1.value()));
+            take_entries(stored_entries.chain(recent_entries.into_iter().map(Ok)), limit_bytes)
+        })
+        .await
+    }
+}
+
+/// Returns the stored member ID. An unformatted database gets `format` and `new_member_id`.
+fn load_member_id(database: &Database, format: &Format, new_member_id: MemberId) -> Result<MemberId, StateError> {
+    let transaction = database.begin_read()?;
+    match read_record::<Format>(&transaction, FORMAT_RECORD)? {
+        Some(stored_format) if stored_format == *format => {
+            Ok(read_record(&transaction, MEMBER_ID_RECORD)?.ok_or("the member ID is missing")?)
+        }
+        Some(stored_format) => Err(format!("it has {stored_format:?}, and this node requires {format:?}").into()),
+        None => {
+            let transaction = database.begin_write()?;
+            write_record(&transaction, FORMAT_RECORD, format)?;
+            write_record(&transaction, MEMBER_ID_RECORD, &new_member_id)?;
+            transaction.open_table(ENTRIES)?;
+            transaction.commit()?;
+            Ok(new_member_id)
+        }
+    }
+}
+
+fn load_cache(database: &Database) -> Result<Cache, StateError> {
+    let transaction = database.begin_read()?;
+    let last_purged = read_record(&transaction, PURGED_RECORD)?;
+    let table = transaction.open_table(ENTRIES)?;
+    let last_entry = table.last()?.map(|(_, bytes)| decode_record::<Entry>(bytes.value())).transpose()?;
+    let last_log_id = last_entry.map(|entry| entry.log_id).or(last_purged);
+    Ok(Cache { vote: read_record(&transaction, VOTE_RECORD)?, last_purged, last_log_id, ..Cache::default() })
+}
+
+/// Writes queued changes until every [`LogStore`] is dropped. After one failure, every change fails.
+async fn run_writer(database: Arc<Database>, cache: Arc<Mutex<Cache>>, mut queue: mpsc::Receiver<(Change, Callback)>) {
+    let mut batch = Vec::new();
+    let mut failure: Option<String> = None;
+    while queue.recv_many(&mut batch, MAX_QUEUED_CHANGES).await > 0 {
+        let (changes, callbacks): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+        if failure.is_none() {
+            let database = database.clone();
+            match run_storage_operation(move || write_changes(&database, changes)).await {
+                Ok(durable_end_index) => cache.lock().remove_first_entries(|entry, recent_bytes| {
+                    recent_bytes > RECENT_ENTRY_BYTES && entry.log_id.index < durable_end_index
+                }),
+                Err(error) => failure = Some(format!("cannot write {FILE_NAME}: {error}")),
+            }
+        }
+        for callback in callbacks {
+            callback(failure.clone().map_or(Ok(()), |message| Err(io::Error::other(message))));
+        }
+    }
+}
+
+/// Makes `changes` durable, and returns the index after the last entry that they append, or 0.
+fn write_changes(database: &Database, changes: Vec<Change>) -> Result<u64, StateError> {
+    let transaction = database.begin_write()?;
+    let mut table = transaction.open_table(ENTRIES)?;
+    let mut end_index = 0;
+    for change in changes {
+        match change {
+            Change::Append(entries) => {
+                for entry in entries {
+                    table.insert(entry.log_id.index, encode_record(&entry)?.as_slice())?;
+                    end_index = entry.log_id.index + 1;
+                }
+            }
+            Change::SaveVote(vote) => write_record(&transaction, VOTE_RECORD, &vote)?,
+            Change::TruncateFrom(index) => table.retain_in(index.., |_, _| false)?,
+            Change::Purge(log_id) => {
+                table.retain_in(..=log_id.index, |_, _| false)?;
+                write_record(&transaction, PURGED_RECORD, &log_id)?;
+            }
+        }
+    }
+    drop(table);
+    transaction.commit()?;
+    Ok(end_index)
+}
+
+fn to_range(range: &impl RangeBounds<u64>) -> Range<u64> {
+        let start = match range.start_bound() {
+            Bound::Included(&index) => index,
+            Bound::Excluded(&index) => index.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(&index) => index.saturating_add(1),
+            Bound::Excluded(&index) => index,
+            Bound::Unbounded => u64::MAX,
+        };
+start..end
+}
+
+impl RaftLogReader<TypeConfig> for LogStore {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        self.read_entries(to_range(&range), usize::MAX).await
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        self.read_entries(start..end, REPLICATION_BATCH_BYTES).await
+    }
+
+    /// Reads in batches, because the entries that are applied after a restart can exceed the memory.
+    async fn entries_stream<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> impl Stream<Item = io::Result<Entry>> + Send {
+        let batches = stream::try_unfold((self.clone(), to_range(&range)), async |(store, range)| {
+            let entries = store.read_entries(range.clone(), REPLICATION_BATCH_BYTES).await?;
+            let remaining_range = entries.last().map(|entry| entry.log_id.index + 1..range.end);
+            io::Result::Ok(remaining_range.map(|range| (stream::iter(entries.into_iter().map(Ok)), (store, range))))
+        });
+        Box::pin(batches.try_flatten())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.cache.lock().vote)
+    }
+}
+
+impl RaftLogStorage<TypeConfig> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<TypeConfig>> {
+        let cache = self.cache.lock();
+        Ok(LogState { last_purged_log_id: cache.last_purged, last_log_id: cache.last_log_id })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.cache.lock().vote = Some(*vote);
+        self.commit_change(Change::SaveVote(*vote)).await
+    }
+
+    async fn append<I: IntoIterator<Item = Entry> + Send>(
+        &mut self,
+        entries: I,
+        callback: IOFlushed<TypeConfig>,
+    ) -> io::Result<()> {
+        let entries: Vec<_> = entries.into_iter().collect();
+        {
+            let mut cache = self.cache.lock();
+            for entry in &entries {
+                cache.remove_entries_from(entry.log_id.index);
+                cache.last_log_id = Some(entry.log_id);
+                cache.recent_bytes += get_entry_bytes(entry);
+                cache.recent_entries.push_back(entry.clone());
+            }
+        }
+        self.queue_change(Change::Append(entries), Box::new(|result| callback.io_completed(result))).await
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        let end_index = last_log_id.next_index();
+        {
+            let mut cache = self.cache.lock();
+            cache.remove_entries_from(end_index);
+            if end_index < cache.last_log_id.next_index() {
+                cache.last_log_id = last_log_id.max(cache.last_purged);
+            }
+        }
+        self.commit_change(Change::TruncateFrom(end_index)).await
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        {
+            let mut cache = self.cache.lock();
+            cache.remove_first_entries(|entry, _| entry.log_id.index <= log_id.index);
+            cache.last_purged = Some(log_id);
+            cache.last_log_id = cache.last_log_id.max(Some(log_id));
+        }
+        // Later changes are ordered after this one, and report its failure.
+        self.queue_change(Change::Purge(log_id), Box::new(drop)).await
+    }
+}

@@ -1,0 +1,212 @@
+//! Creates a service, and changes its members.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use epochfs_protocol::LeaderResponse;
+use epochfs_protocol::raft::{ChangeMembers, ListMembers, MemberChangeError, MemberRole, MemberStatus};
+use epochfs_runtime::record_coverage;
+use epochfs_transport::Router;
+use openraft::{ChangeMembers as Edit, Instant, LogIdOptionExt};
+use tokio::time::sleep;
+
+use crate::member::Member;
+use crate::messages::Description;
+use crate::types::{MemberId, MemberInfo, StoredMembership};
+
+/// `None` means that this member is no longer the leader.
+type ChangeResult<T> = Option<Result<T, MemberChangeError>>;
+
+impl Member {
+    pub fn add_administration_handlers(self: &Arc<Self>, router: &mut Router) {
+        let member = self.clone();
+        router.add_method(move |_: ListMembers| {
+            std::future::ready(member.get_leader_term().map(|_| member.list_members()))
+        });
+        let member = self.clone();
+        router.add_method(move |request: ChangeMembers| {
+            let member = member.clone();
+            async move { Ok(member.change_members(&request).await?.map(|()| member.list_members())) }
+        });
+    }
+
+    /// Creates the service if this is the first of the initial members, once all of them run and are empty.
+    ///
+    /// A service that has ever committed an entry has a majority that is not empty, so it is never created again.
+    pub async fn create_service(&self) {
+        let addresses = &self.options.initial_members;
+        if addresses.iter().min() != Some(&self.options.address) {
+            return;
+        }
+        while self.describe().is_empty() {
+            let descriptions = self.fetch_descriptions(addresses).await;
+            if descriptions.iter().flatten().any(|description| !description.is_empty()) {
+                return;
+            }
+            if let Some(descriptions) = descriptions.into_iter().collect::<Option<Vec<_>>>() {
+                let members = descriptions.into_iter().zip(addresses).map(|(description, address)| {
+                    (description.member_id, MemberInfo { name: description.name, address: address.clone() })
+                });
+                if let Err(error) = self.raft.initialize(members.collect::<BTreeMap<_, _>>()).await {
+                    tracing::warn!(%error, "cannot create the service");
+                }
+                return;
+            }
+            sleep(self.options.heartbeat_interval).await;
+        }
+    }
+
+    /// As the leader, finishes interrupted changes, and swaps in nodes that have restarted with an empty directory.
+    pub async fn maintain_members(&self) {
+        let mut leadership = self.leadership.subscribe();
+        while leadership.wait_for(Option::is_some).await.is_ok() {
+            sleep(self.options.get_silence_timeout()).await;
+            if let Ok(_guard) = self.membership_lock.try_lock()
+                && let Ok(term) = self.get_leader_term()
+            {
+                // A change that fails here is attempted again in the next iteration.
+                let _ = self.run_as_leader(term, self.leave_joint_configuration()).await;
+            }
+            let membership = self.get_membership();
+            for (member_id, member) in membership.nodes().filter(|(id, _)| !self.is_reachable(**id)) {
+                let description = self.fetch_description(&member.address).await;
+                if description.is_some_and(|description| description.member_id != *member_id) {
+                    record_coverage("raft_empty_member_found");
+                    let request = ChangeMembers { add_address: Some(member.address.clone()), remove_member: None };
+                    let result = self.change_members(&request).await;
+                    tracing::info!(address = member.address, ?result, "replacing a member that has a new directory");
+                }
+            }
+        }
+    }
+
+    fn get_membership(&self) -> Arc<StoredMembership> {
+        self.read_metrics(|metrics| metrics.membership_config.clone())
+    }
+
+    fn is_reachable(&self, member_id: MemberId) -> bool {
+        let reply_time = self.read_metrics(|metrics| *metrics.heartbeat.as_ref()?.get(&member_id)?);
+        member_id == self.log.member_id
+            || reply_time.is_some_and(|time| time.elapsed() < self.options.get_silence_timeout())
+    }
+
+    /// Returns the number of entries that the member `member_id` is known to have.
+    fn get_entry_count(&self, member_id: MemberId) -> u64 {
+        self.read_metrics(|metrics| *metrics.replication.as_ref()?.get(&member_id)?).next_index()
+    }
+
+    fn list_members(&self) -> Vec<MemberStatus> {
+        let membership = self.get_membership();
+        let entry_count = self.get_entry_count(self.log.member_id);
+        let get_status = |(&member_id, member): (&MemberId, &MemberInfo)| MemberStatus {
+            name: member.name.clone(),
+            address: member.address.clone(),
+            role: match membership.voter_ids().any(|voter| voter == member_id) {
+                true if member_id == self.log.member_id => MemberRole::Leader,
+                true => MemberRole::Follower,
+                false => MemberRole::Learner,
+            },
+            is_reachable: self.is_reachable(member_id),
+            missing_entry_count: entry_count.saturating_sub(self.get_entry_count(member_id)),
+        };
+        let mut members: Vec<_> = membership.nodes().map(get_status).collect();
+        members.sort_by(|first, second| first.name.cmp(&second.name));
+        members
+    }
+
+    async fn change_members(&self, request: &ChangeMembers) -> LeaderResponse<Result<(), MemberChangeError>> {
+        let term = self.get_leader_term()?;
+        self.run_as_leader(term, async {
+            let _guard = self.membership_lock.lock().await;
+            self.leave_joint_configuration().await?;
+            self.apply_change(request).await
+        })
+        .await
+    }
+
+    async fn apply_change(&self, request: &ChangeMembers) -> ChangeResult<()> {
+        let membership = self.get_membership();
+        // An added node replaces any earlier member at its address.
+        let is_removed = |member: &MemberInfo| {
+            request.remove_member.as_ref().is_some_and(|name| *name == member.name || *name == member.address)
+                || request.add_address.as_ref() == Some(&member.address)
+        };
+        let mut removed_ids: BTreeSet<_> =
+            membership.nodes().filter(|(_, member)| is_removed(member)).map(|(id, _)| *id).collect();
+        let mut voters: BTreeSet<_> = membership.voter_ids().filter(|id| !removed_ids.contains(id)).collect();
+        if let Some(address) = &request.add_address {
+            let member_id = match self.add_learner(address, &removed_ids).await? {
+                Ok(member_id) => member_id,
+                Err(error) => return Some(Err(error)),
+            };
+            removed_ids.remove(&member_id);
+            voters.insert(member_id);
+        }
+        if voters != membership.voter_ids().collect() {
+            let reachable_count = voters.iter().filter(|&&voter| self.is_reachable(voter)).count() as u32;
+            let voter_count = voters.len() as u32;
+            if reachable_count <= voter_count / 2 {
+                return Some(Err(MemberChangeError::NoMajority { reachable_count, voter_count }));
+            }
+            self.raft.change_membership(Edit::ReplaceAllVoters(voters), false).await.ok()?;
+            record_coverage("raft_voters_changed");
+        }
+        removed_ids.retain(|id| self.get_membership().get_node(id).is_some());
+        if !removed_ids.is_empty() {
+            self.raft.change_membership(Edit::RemoveNodes(removed_ids), false).await.ok()?;
+        }
+        Some(Ok(()))
+    }
+
+    /// Adds the node at `address` unless it is a member, and returns its ID when it has the current entries.
+    async fn add_learner(&self, address: &str, removed_ids: &BTreeSet<MemberId>) -> ChangeResult<MemberId> {
+        let unreachable = MemberChangeError::Unreachable { address: address.to_owned() };
+        let Some(description) = self.fetch_description(address).await else { return Some(Err(unreachable)) };
+        let member_id = description.member_id;
+        if self.get_membership().get_node(&member_id).is_none_or(|member| member.address != address) {
+            if let Err(error) = self.check_new_member(address, &description, removed_ids) {
+                return Some(Err(error));
+            }
+            let member = MemberInfo { name: description.name, address: address.to_owned() };
+            self.raft.add_learner(member_id, member, false).await.ok()?;
+        }
+        let required_entry_count = self.log.get_position().1.next_index();
+        let start_time = tokio::time::Instant::now();
+        while self.get_entry_count(member_id) < required_entry_count {
+            if start_time.elapsed() > self.options.get_silence_timeout() * 5 && !self.is_reachable(member_id) {
+                return Some(Err(unreachable));
+            }
+            sleep(self.options.heartbeat_interval).await;
+        }
+        Some(Ok(member_id))
+    }
+
+    fn check_new_member(
+        &self,
+        address: &str,
+        description: &Description,
+        removed_ids: &BTreeSet<MemberId>,
+    ) -> Result<(), MemberChangeError> {
+        let address = address.to_owned();
+        let membership = self.get_membership();
+        if description.service_name != self.service_name {
+            let (expected_service, actual_service) = (self.service_name.to_owned(), description.service_name.clone());
+            Err(MemberChangeError::WrongService { address, expected_service, actual_service })
+        } else if !description.is_empty() {
+            Err(MemberChangeError::NotEmpty { address })
+        } else if membership.nodes().any(|(id, member)| member.name == description.name && !removed_ids.contains(id)) {
+            Err(MemberChangeError::DuplicateName { name: description.name.clone() })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Finishes a change of the voters that an earlier leader started.
+    async fn leave_joint_configuration(&self) -> Option<()> {
+        if let [_, new_voters] = self.get_membership().get_joint_config().as_slice() {
+            record_coverage("raft_interrupted_change_finished");
+            self.raft.change_membership(Edit::ReplaceAllVoters(new_voters.clone()), false).await.ok()?;
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,138 @@
+//! Sends openraft's requests through `epochfs_transport`.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use epochfs_protocol::Method;
+use epochfs_runtime::get_random_u64;
+use epochfs_transport::{Channel, Endpoint};
+use futures::future::{Either, select};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
+    VoteResponse,
+};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+
+use crate::database::run_storage_operation;
+use crate::messages::{Addressed, InstallSnapshot, PeerResult, RequestVote, SendChunk};
+use crate::snapshot::StateView;
+use crate::types::{MemberId, MemberInfo, Snapshot, TypeConfig, Vote};
+
+/// Each lane is a connection, so that bulk data cannot delay a heartbeat.
+pub(crate) const HEARTBEAT_LANE: u8 = 0;
+const LOG_LANE: u8 = 1;
+const SNAPSHOT_LANE: u8 = 2;
+
+/// Time that a member gets to store a request's data, and to install a snapshot for each of its chunks.
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct Network {
+    pub endpoint: Endpoint,
+    /// Timeout of heartbeats and votes.
+    pub control_timeout: Duration,
+}
+
+impl Network {
+    fn create_peer(&self, member_id: MemberId, member: &MemberInfo, lane: u8, timeout: Duration) -> Peer {
+        Peer { member_id, channel: self.endpoint.get_channel(&member.address, lane), timeout }
+    }
+}
+
+impl RaftNetworkFactory<TypeConfig> for Network {
+    type Network = Peer;
+
+    async fn new_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
+        self.create_peer(member_id, member, LOG_LANE, STORAGE_TIMEOUT)
+    }
+
+    async fn new_heartbeat_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
+        self.create_peer(member_id, member, HEARTBEAT_LANE, self.control_timeout)
+    }
+
+    async fn new_snapshot_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
+        self.create_peer(member_id, member, SNAPSHOT_LANE, STORAGE_TIMEOUT)
+    }
+}
+
+pub(crate) struct Peer {
+    member_id: MemberId,
+    channel: Channel,
+    timeout: Duration,
+}
+
+impl Peer {
+    async fn call<R, T>(&self, request: R, timeout: Duration) -> Result<T, Unreachable<TypeConfig>>
+    where
+        Addressed<R>: Method<Response = PeerResult<T>>,
+    {
+        let response = self.channel.call(&Addressed { member_id: self.member_id, request }, timeout).await;
+        response.map_err(|error| Unreachable::new(&error))?.map_err(|error| Unreachable::new(&error))
+    }
+
+    async fn send_snapshot(
+        &self,
+        vote: Vote,
+        mut view: StateView,
+    ) -> Result<SnapshotResponse<TypeConfig>, Unreachable<TypeConfig>> {
+        let transfer_id = get_random_u64();
+        let mut chunk_count = 0;
+        loop {
+            let result = run_storage_operation(move || Ok((view.read_chunk()?, view))).await;
+            let (Some(chunk), remaining_view) = result.map_err(|error| Unreachable::new(&error))? else { break };
+            view = remaining_view;
+            self.call(SendChunk { transfer_id, chunk_index: chunk_count, chunk }, self.timeout).await?;
+            chunk_count += 1;
+        }
+        let timeout = self.timeout.saturating_mul(u32::try_from(chunk_count).unwrap_or(u32::MAX));
+        self.call(InstallSnapshot { transfer_id, chunk_count, vote }, timeout).await
+    }
+}
+
+type CallResult<T> = Result<T, RPCError<TypeConfig>>;
+
+impl RaftNetworkV2<TypeConfig> for Peer {
+    type SnapshotData = StateView;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> CallResult<AppendResult<TypeConfig>> {
+        Ok(self.call(request, self.timeout).await?.into())
+    }
+
+    async fn vote(&mut self, request: VoteRequest<TypeConfig>, _: RPCOption) -> CallResult<VoteResponse<TypeConfig>> {
+        Ok(self.call(RequestVote { request, is_pre_vote: false }, self.timeout).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> CallResult<VoteResponse<TypeConfig>> {
+        Ok(self.call(RequestVote { request, is_pre_vote: true }, self.timeout).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> CallResult<TransferLeaderResponse<TypeConfig>> {
+        Ok(self.call(request, self.timeout).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancellation: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
+        match select(pin!(cancellation), pin!(self.send_snapshot(vote, snapshot.snapshot))).await {
+            Either::Left((closed, _)) => Err(closed.into()),
+            Either::Right((result, _)) => Ok(result?),
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The handle through which a service uses its member.
+
+use std::sync::Arc;
+
+use epochfs_protocol::{LeaderResponse, NotLeader};
+use epochfs_runtime::{Disk, Task, spawn_owned};
+use epochfs_transport::{Endpoint, Router};
+use openraft::type_config::alias::CommittedLeaderIdOf;
+use openraft::async_runtime::WatchReceiver;
+use openraft::impls::ProgressResponder;
+use openraft::ReadPolicy;
+use prometheus_client::registry::Registry;
+use redb::ReadTransaction;
+use tokio::sync::watch;
+
+use crate::log_store::LogStore;
+use crate::member::Member;
+use crate::metrics::MemberCollector;
+use crate::network::Network;
+use crate::recovery::Recovery;
+use crate::state_store::StateStore;
+use crate::types::{Command, Raft, TypeConfig};
+use crate::{Options, StateError, StateMachine};
+
+/// Upper limit of an encoded command.
+pub const MAX_COMMAND_BYTES: usize = 4 << 20;
+
+/// A member cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum RaftError {
+    /// The directory is unreadable, corrupt, or in another format.
+    #[error("cannot use the directory: {0}. If it is damaged, empty it; the member then copies the others' state")]
+    Directory(#[from] std::io::Error),
+    /// An option is invalid, or the disk has failed.
+    #[error("the Raft member has stopped: {0}")]
+    Stopped(String),
+}
+
+/// One member of a service. It stops when its last clone, and the router that serves it, are dropped.
+pub struct RaftNode<S> {
+    state: Arc<S>,
+    store: StateStore,
+    member: Arc<Member>,
+    tasks: Arc<[Task; 2]>,
+}
+
+impl<S> Clone for RaftNode<S> {
+    fn clone(&self) -> Self {
+        let Self { state, store, member, tasks } = self;
+        Self { state: state.clone(), store: store.clone(), member: member.clone(), tasks: tasks.clone() }
+    }
+}
+
+impl<S: StateMachine> RaftNode<S> {
+    /// Opens or formats `disk`, loads `state`, and adds the member's handlers to `router`, which the caller serves.
+    pub async fn start(
+        options: Options,
+        state: Arc<S>,
+        disk: Arc<dyn Disk>,
+        endpoint: &Endpoint,
+        router: &mut Router,
+    ) -> Result<Self, RaftError> {
+        let log = LogStore::open(disk.clone(), S::SERVICE_NAME, S::FORMAT_VERSION).await?;
+        let store = StateStore::open(disk.clone(), state.clone(), options.cache_size_bytes).await?;
+        let member = start_member(options, S::SERVICE_NAME, disk, endpoint.new_isolated(), log, store.clone()).await?;
+        member.add_peer_handlers(router);
+        member.add_administration_handlers(router);
+        let tasks = Arc::new([spawn_owned(member.clone().track_leadership()), spawn_owned(run_member(member.clone()))]);
+        Ok(Self { state, store, member, tasks })
+    }
+
+    /// Returns the state machine. It is current only after [`RaftNode::confirm_leadership`].
+    pub fn get_state(&self) -> &Arc<S> {
+        &self.state
+    }
+
+    /// Returns a view of the tables as of the last applied command. Reading from it may block on the disk.
+    pub fn begin_read(&self) -> Result<ReadTransaction, StateError> {
+        self.store.begin_read()
+    }
+
+    /// Commits and applies `command`. After `NotLeader` it may or may not take effect.
+    ///
+    /// # Panics
+    ///
+    /// If the encoded command exceeds [`MAX_COMMAND_BYTES`].
+    pub async fn write(&self, command: &S::Command) -> LeaderResponse<S::Response> {
+        self.write_in_term(self.member.get_leader_term()?, command).await
+    }
+
+    /// Like [`RaftNode::write`], but `command` enters the log only while this member is the leader of `term`.
+    pub async fn write_in_term(&self, term: u64, command: &S::Command) -> LeaderResponse<S::Response> {
+        let bytes = postcard::to_vec(command).expect("a command is serializable");
+        assert!(bytes.len() <= MAX_COMMAND_BYTES, "a command of {} bytes exceeds MAX_COMMAND_BYTES", bytes.len());
+        let leader_id = CommittedLeaderIdOf::<TypeConfig> { term, node_id: self.member.log.member_id };
+        let operation = async {
+            let (responder, receiver) = ProgressResponder::complete_only();
+            self.member.raft.write(Command(bytes.into())).with_leader(leader_id).responder(responder).await.ok()?;
+            receiver.await.ok()?.ok()?.data.value
+        };
+        let response = self.member.run_as_leader(term, operation).await?;
+        Ok(*response.downcast().expect("the state machine returns its own response type"))
+    }
+
+    /// Returns the term once the state includes every command that was committed before the call.
+    ///
+    /// Concurrent calls share one round of heartbeats.
+    pub async fn confirm_leadership(&self) -> LeaderResponse<u64> {
+        let term = self.member.get_leader_term()?;
+        let operation = async {
+            let read_log_id = self.member.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+            (read_log_id.committed_leader_id().term == term).then_some(term)
+        };
+        self.member.run_as_leader(term, operation).await
+    }
+
+    /// Returns a receiver of `Some(term)` while this member is the leader, has applied every command of earlier
+    /// terms, and hears from a majority. The same term can return after `None`, with commands still in flight.
+    pub fn watch_leadership(&self) -> watch::Receiver<Option<u64>> {
+        self.member.leadership.subscribe()
+    }
+
+    /// Returns the response that directs a caller to the other members.
+    pub fn get_not_leader(&self) -> NotLeader {
+        self.member.get_not_leader()
+    }
+
+    /// Returns when the member has stopped because of an error.
+    pub async fn wait_failed(&self) -> RaftError {
+        let mut metrics = self.member.raft.metrics();
+        loop {
+            let is_closed = metrics.changed().await.is_err();
+            match self.member.read_metrics(|metrics| metrics.running_state.clone()) {
+                Err(error) => return RaftError::Stopped(error.to_string()),
+                Ok(()) if is_closed => return RaftError::Stopped("its task has ended".to_owned()),
+                Ok(()) => {}
+            }
+        }
+    }
+
+    /// Adds the member's metrics to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        registry.register_collector(Box::new(MemberCollector(Arc::downgrade(&self.member))));
+    }
+}
+
+async fn start_member(
+    options: Options,
+    service_name: &'static str,
+    disk: Arc<dyn Disk>,
+    endpoint: Endpoint,
+    log: LogStore,
+    store: StateStore,
+) -> Result<Arc<Member>, RaftError> {
+    let network = Network { endpoint: endpoint.clone(), control_timeout: options.get_silence_timeout() / 2 };
+    let config = options.to_config().validate().map_err(|error| RaftError::Stopped(error.to_string()))?;
+    let raft = Raft::new(log.member_id, Arc::new(config), network, log.clone(), store).await;
+    let recovery = if log.is_newly_formatted { Recovery::Finished } else { Recovery::Surveying };
+    Ok(Arc::new(Member {
+        options,
+        service_name,
+        raft: raft.map_err(|error| RaftError::Stopped(error.to_string()))?,
+        log,
+        disk,
+        endpoint,
+        recovery: recovery.into(),
+        leadership: watch::Sender::new(None),
+        membership_lock: Default::default(),
+        incoming_snapshot: Default::default(),
+    }))
+}
+
+async fn run_member(member: Arc<Member>) {
+    member.recover().await;
+    member.create_service().await;
+    member.maintain_members().await;
+}

@@ -1,0 +1,62 @@
+//! Settings of one member.
+
+use std::time::Duration;
+
+use openraft::{Config, SnapshotPolicy};
+
+/// Settings of one member of a service.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Name that operators use for the member.
+    pub name: String,
+    /// Address, as `host:port`, at which other nodes reach the member.
+    pub address: String,
+    /// Addresses of the members with which the service is created, once all of them run with empty directories.
+    /// A node that is not among them waits until an operator adds it.
+    pub initial_members: Vec<String>,
+    /// Interval of the leader's heartbeats. An election starts after 9 to 12 intervals without one.
+    pub heartbeat_interval: Duration,
+    /// Number of log entries after which the state is synced, and number of older entries that the log then keeps.
+    pub snapshot_entry_count: u64,
+    /// Upper limit of the memory that caches the state database.
+    pub cache_size_bytes: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            name: String::new(),
+            address: String::new(),
+            initial_members: Vec::new(),
+            heartbeat_interval: Duration::from_millis(150),
+            snapshot_entry_count: 5000,
+            cache_size_bytes: 512 << 20,
+        }
+    }
+}
+
+impl Options {
+    /// Returns the time after which a member that has not answered counts as unreachable.
+    pub(crate) fn get_silence_timeout(&self) -> Duration {
+        self.heartbeat_interval * 12
+    }
+
+    pub(crate) fn to_config(&self) -> Config {
+        let heartbeat_milliseconds = self.heartbeat_interval.as_millis() as u64;
+        Config {
+            heartbeat_interval: heartbeat_milliseconds,
+            // A follower first waits for `election_timeout_max`, which is the leader's lease.
+            election_timeout_min: 3 * heartbeat_milliseconds,
+            election_timeout_max: 6 * heartbeat_milliseconds,
+            snapshot_policy: SnapshotPolicy::LogsSinceLast(self.snapshot_entry_count),
+            max_in_snapshot_log_to_keep: self.snapshot_entry_count,
+            enable_pre_vote: Some(true),
+            backoff: Some("50ms 100ms ...500ms".to_owned()),
+            // These three settings let `recovery` handle a member whose directory is old.
+            allow_log_reversion: Some(true),
+            enable_leader_restore: Some(false),
+            enable_elect: false,
+            ..Config::default()
+        }
+    }
+}

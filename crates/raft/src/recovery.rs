@@ -1,0 +1,134 @@
+//! Keeps a member whose directory is an old copy from using votes and entries that it has forgotten.
+//!
+//! A member cannot tell from its directory whether that is old. After every restart it therefore surveys the other
+//! voters, adopts the highest vote among them, and treats the longest log among them as its own when it votes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochfs_runtime::record_coverage;
+use openraft::raft::VoteRequest;
+use tokio::time::{Instant, sleep};
+
+use crate::member::Member;
+use crate::messages::Description;
+use crate::types::{LogId, MemberId, StoredMembership, Vote};
+
+/// Number of silence timeouts after which a bare majority suffices for a survey. So many members have then failed
+/// that the service could not tolerate an old directory as well.
+const SURVEY_TIMEOUT_COUNT: u32 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Recovery {
+    /// The member handles no Raft request.
+    Surveying,
+    /// The member accepts entries, is no candidate, and votes only for a log that reaches `required_log_id`.
+    CatchingUp { required_log_id: Option<LogId> },
+    /// The member's log has every entry that the member may have acknowledged and that may be committed.
+    Finished,
+}
+
+impl Recovery {
+    pub fn permits_vote(&self, candidate_log_id: Option<LogId>) -> bool {
+        match *self {
+            Self::Surveying => false,
+            Self::CatchingUp { required_log_id } => candidate_log_id >= required_log_id,
+            Self::Finished => true,
+        }
+    }
+}
+
+/// The descriptions of this member and of the nodes that answered.
+struct Survey {
+    member_id: MemberId,
+    descriptions: BTreeMap<MemberId, Description>,
+    /// Number of addresses without an answer.
+    silent_count: usize,
+}
+
+impl Survey {
+    /// Returns the membership of the longest log.
+    fn get_membership(&self) -> &StoredMembership {
+        let descriptions = self.descriptions.values();
+        &descriptions.max_by_key(|description| description.last_log_id).expect("a survey includes its member").membership
+    }
+
+    /// Returns whether every quorum that this member may have been part of has another member in the survey.
+    fn is_conclusive(&self, has_timed_out: bool) -> bool {
+        let configurations = self.get_membership().get_joint_config();
+        if configurations.is_empty() {
+            return self.silent_count == 0;
+        }
+        configurations.iter().all(|voters| self.covers_voters(voters, has_timed_out))
+    }
+
+    fn covers_voters(&self, voters: &BTreeSet<MemberId>, has_timed_out: bool) -> bool {
+        let majority_count = voters.len() / 2 + 1;
+        let answers = || voters.iter().filter_map(|voter| self.descriptions.get(voter));
+        let recovered_count = answers().filter(|other| other.is_recovered && other.member_id != self.member_id).count();
+        answers().count() == voters.len()
+            || recovered_count > voters.len() - majority_count
+            || (has_timed_out && answers().count() >= majority_count)
+    }
+}
+
+impl Member {
+    /// Returns when the member may vote and be a candidate without restriction.
+    pub async fn recover(&self) {
+        let deadline = Instant::now() + self.options.get_silence_timeout() * SURVEY_TIMEOUT_COUNT;
+        // Each survey is valid by itself. Repeating it drops an uncommitted log whose only holder has failed.
+        while *self.recovery.lock() != Recovery::Finished {
+            let has_timed_out = Instant::now() >= deadline;
+            let survey = self.run_survey().await;
+            if survey.is_conclusive(has_timed_out) && self.adopt_highest_vote(&survey).await {
+                let required_log_id = survey.descriptions.values().filter_map(|other| other.last_log_id).max();
+                if self.log.get_position().1 >= required_log_id {
+                    *self.recovery.lock() = Recovery::Finished;
+                    break;
+                }
+                record_coverage("raft_member_catching_up");
+                *self.recovery.lock() = Recovery::CatchingUp { required_log_id };
+            }
+            sleep(self.options.heartbeat_interval).await;
+        }
+        self.raft.runtime_config().elect(true);
+    }
+
+    /// Asks the initial members, and the members of every newer membership that the answers reveal.
+    async fn run_survey(&self) -> Survey {
+        let member_id = self.log.member_id;
+        let mut survey = Survey { member_id, descriptions: [(member_id, self.describe())].into(), silent_count: 0 };
+        let mut asked_addresses = BTreeSet::from([self.options.address.clone()]);
+        loop {
+            let mut addresses: Vec<_> = survey.get_membership().nodes().map(|(_, node)| node.address.clone()).collect();
+            if addresses.is_empty() {
+                addresses.clone_from(&self.options.initial_members);
+            }
+            addresses.retain(|address| asked_addresses.insert(address.clone()));
+            if addresses.is_empty() {
+                return survey;
+            }
+            for description in self.fetch_descriptions(&addresses).await {
+                match description {
+                    Some(description) => drop(survey.descriptions.insert(description.member_id, description)),
+                    None => survey.silent_count += 1,
+                }
+            }
+        }
+    }
+
+    /// Raises this member's vote to the highest in `survey`, so that it refuses earlier leaders. Returns success.
+    async fn adopt_highest_vote(&self, survey: &Survey) -> bool {
+        let get_own_leader_id = || self.log.get_position().0.map(|vote| vote.leader_id);
+        let highest_leader_id = survey.descriptions.values().filter_map(|other| Some(other.vote?.leader_id)).max();
+        if let Some(leader_id) = highest_leader_id.filter(|_| highest_leader_id > get_own_leader_id()) {
+            // A vote for this member itself would make it a candidate again, in a term that it has already used.
+            let member_id = leader_id.node_id + u64::from(leader_id.node_id == self.log.member_id);
+            let request = VoteRequest::new(Vote::new(leader_id.term, member_id), self.log.get_position().1);
+            if leader_id.term > 0 && self.raft.vote(request).await.is_ok() {
+                return get_own_leader_id() >= highest_leader_id;
+            }
+            return leader_id.term == 0;
+        }
+        true
+    }
+}
