@@ -208,6 +208,7 @@ fn take_transfer(
     transfer_id: u64,
     chunk_count: u64,
 ) -> PeerResult<IncomingSnapshot> {
-    let snapshot = snapshot.take_if(|snapshot| (snapshot.transfer_id, snapshot.chunk_count) == (transfer_id, chunk_count));
+    let snapshot =
+        snapshot.take_if(|snapshot| (snapshot.transfer_id, snapshot.chunk_count) == (transfer_id, chunk_count));
     snapshot.ok_or_else(|| PeerError::Failed(format!("no transfer {transfer_id} with chunk_count {chunk_count}")))
 }

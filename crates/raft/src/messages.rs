@@ -2,8 +2,8 @@
 
 use epochfs_protocol::define_methods;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
-    VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +56,9 @@ impl From<AppendResult<TypeConfig>> for AppendReply {
     fn from(result: AppendResult<TypeConfig>) -> Self {
         match result {
             Ok(log_id) => Self::Accepted(log_id),
-            Err(AppendError::Conflict { log_id, hint }) => Self::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) },
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
+            }
             Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
         }
     }
@@ -66,7 +68,9 @@ impl From<AppendReply> for AppendResult<TypeConfig> {
     fn from(reply: AppendReply) -> Self {
         match reply {
             AppendReply::Accepted(log_id) => Ok(log_id),
-            AppendReply::Conflict { log_id, hint } => Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) }),
+            AppendReply::Conflict { log_id, hint } => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
             AppendReply::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
         }
     }

@@ -49,7 +49,10 @@ impl Survey {
     /// Returns the membership of the longest log.
     fn get_membership(&self) -> &StoredMembership {
         let descriptions = self.descriptions.values();
-        &descriptions.max_by_key(|description| description.last_log_id).expect("a survey includes its member").membership
+        &descriptions
+            .max_by_key(|description| description.last_log_id)
+            .expect("a survey includes its member")
+            .membership
     }
 
     /// Returns whether every quorum that this member may have been part of has another member in the survey.

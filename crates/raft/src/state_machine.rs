@@ -39,7 +39,9 @@ pub trait StateMachine: Send + Sync + 'static {
 
     /// Runs after the transaction of [`StateMachine::apply`] is visible, and before its responses are returned.
     /// The given transaction shows its result.
-    fn publish(&self, _transaction: &ReadTransaction) -> Result<(), StateError> { Ok(()) }
+    fn publish(&self, _transaction: &ReadTransaction) -> Result<(), StateError> {
+        Ok(())
+    }
 }
 
 /// A [`StateMachine`] without its types, so that openraft is compiled once for all services.

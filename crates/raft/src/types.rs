@@ -26,7 +26,8 @@ impl fmt::Debug for Command {
 /// A [`crate::StateMachine::Response`], or `None` for an entry without a command. It is never serialized.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Response {
-#[serde(skip)] pub value: Option<Box<dyn Any + Send + Sync>>,
+    #[serde(skip)]
+    pub value: Option<Box<dyn Any + Send + Sync>>,
 }
 
 /// What the membership records about a member.
