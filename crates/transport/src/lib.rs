@@ -20,6 +20,8 @@ mod outbox;
 mod router;
 mod server;
 mod service_client;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 pub use channel::{Call, Channel, Reply};

@@ -1,0 +1,6 @@
+//! Tests with a paused clock, over in-memory streams, with peers that violate the protocol or stop.
+
+mod decoder;
+mod limits;
+mod network;
+mod partitions;
