@@ -2,9 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::{self, IoSlice};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+use rustix::buffer::spare_capacity;
+use rustix::io::retry_on_intr;
 
 /// Size and free space of the file system that holds a [`Disk`].
 #[derive(Clone, Copy, Debug)]
@@ -29,12 +32,26 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
     fn sync_directory(&self) -> io::Result<()>;
     /// Returns the size and free space of the underlying file system.
     fn get_space(&self) -> io::Result<DiskSpace>;
+    /// Returns the directory's name, for messages.
+    fn get_name(&self) -> String {
+        format!("{self:?}")
+    }
+    /// Returns a number that is equal for disks that share their free space, or `None` if this disk shares none.
+    fn get_file_system_id(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// An open file. Writes and length changes are durable after [`DiskFile::sync_data`].
 pub trait DiskFile: Send + Sync + std::fmt::Debug {
     /// Fills `buffer` from `offset`, or fails with `UnexpectedEof`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Returns `length` bytes from `offset`, or fails with `UnexpectedEof`.
+    fn read_to_vec(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut buffer = vec![0; length];
+        self.read_at(offset, &mut buffer)?;
+        Ok(buffer)
+    }
     /// Writes all of `buffers`, consecutively, at `offset`.
     fn write_at(&self, offset: u64, buffers: &mut [IoSlice<'_>]) -> io::Result<()>;
     /// Returns the file's length.
@@ -51,6 +68,7 @@ pub struct DirectoryDisk {
     path: PathBuf,
     /// Holds an exclusive `flock`, so that two nodes cannot use one directory.
     directory: File,
+    device_id: u64,
 }
 
 impl DirectoryDisk {
@@ -68,7 +86,8 @@ impl DirectoryDisk {
             fs::TryLockError::WouldBlock => add_path(io::Error::other("another process is using it")),
             fs::TryLockError::Error(error) => add_path(error),
         })?;
-        Ok(Self { path, directory })
+        let device_id = directory.metadata().map_err(add_path)?.dev();
+        Ok(Self { path, directory, device_id })
     }
 }
 
@@ -107,6 +126,14 @@ impl Disk for DirectoryDisk {
             available_bytes: statistics.f_bavail * statistics.f_frsize,
         })
     }
+
+    fn get_name(&self) -> String {
+        self.path.display().to_string()
+    }
+
+    fn get_file_system_id(&self) -> Option<u64> {
+        Some(self.device_id)
+    }
 }
 
 impl DiskFile for File {
@@ -114,11 +141,24 @@ impl DiskFile for File {
         self.read_exact_at(buffer, offset)
     }
 
+    fn read_to_vec(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        // Reads into uninitialized capacity, which saves one pass over the buffer.
+        let mut buffer = Vec::with_capacity(length);
+        while buffer.len() < length {
+            let read_offset = offset + buffer.len() as u64;
+            if retry_on_intr(|| rustix::io::pread(self, spare_capacity(&mut buffer), read_offset))? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        buffer.truncate(length);
+        Ok(buffer)
+    }
+
     fn write_at(&self, mut offset: u64, mut buffers: &mut [IoSlice<'_>]) -> io::Result<()> {
         // Removes leading empty buffers, for which `pwritev` would return 0.
         IoSlice::advance_slices(&mut buffers, 0);
         while !buffers.is_empty() {
-            let written_bytes = rustix::io::retry_on_intr(|| rustix::io::pwritev(self, buffers, offset))?;
+            let written_bytes = retry_on_intr(|| rustix::io::pwritev(self, buffers, offset))?;
             offset += written_bytes as u64;
             IoSlice::advance_slices(&mut buffers, written_bytes);
         }

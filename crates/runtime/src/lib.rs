@@ -7,6 +7,8 @@ mod buffer;
 mod disk;
 mod host;
 mod instrumentation;
+#[cfg(feature = "simulation")]
+mod memory_disk;
 mod network;
 mod task;
 
@@ -14,5 +16,7 @@ pub use buffer::Buffer;
 pub use disk::{DirectoryDisk, Disk, DiskFile, DiskSpace};
 pub use host::{Host, get_boot_time, get_random_u64, get_wall_time};
 pub use instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
+#[cfg(feature = "simulation")]
+pub use memory_disk::{DiskFaults, MemoryDisk};
 pub use network::{Listener, Stream, connect, listen};
 pub use task::{Task, run_blocking, spawn, spawn_isolated, spawn_on_host, spawn_owned};
