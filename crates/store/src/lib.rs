@@ -1,1 +1,37 @@
-//! The log-structured, checksummed extent store.
+//! The log-structured, checksummed extent store of one storage server. `docs/store.md` describes the format.
+//!
+//! Payloads are appended to *segments*, which hold nothing else. Every change of the index is a record in the
+//! *journal*, and a *snapshot* of the index replaces the journal's older part.
+//!
+//! Invariants:
+//! - A record enters the journal only after its payloads, and those of all earlier records, are synced.
+//! - A segment is reused only after the record that freed it is synced.
+//! - Replaying the journal over the snapshot reproduces the index exactly, including what was reclaimed.
+
+mod allocator;
+mod compaction;
+mod error;
+mod extent;
+mod frame;
+mod group;
+mod index;
+mod journal;
+mod label;
+mod log;
+mod options;
+mod pipeline;
+mod record;
+mod recovery;
+mod segment;
+mod snapshot;
+mod store;
+mod view;
+
+pub use allocator::Usage;
+pub use error::StoreError;
+pub use extent::{NewExtent, StoredExtent};
+pub use group::{GroupGuard, GroupMetadata, MAX_GROUP_COUNT};
+pub use log::LogPosition;
+pub use options::StoreOptions;
+pub use record::Operation;
+pub use store::Store;

@@ -1,0 +1,256 @@
+//! Space accounting, and the assignment of payloads to directories, lanes and segments. It performs no I/O.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+
+use crate::options::Geometry;
+use crate::segment::{Segment, SegmentFiles, SegmentId};
+
+/// Space charged for each payload's index record, of which a journal and two snapshots each hold two copies.
+const INDEX_BYTES_PER_PAYLOAD: u64 = 256;
+/// A payload goes to the first lane whose backlog is below this, so that light load keeps few files dirty.
+const LANE_BACKLOG_BYTES: u64 = 1 << 20;
+
+/// Space of a store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// The configured capacity, or else the size of the file systems.
+    pub capacity_bytes: u64,
+    /// Payload bytes that are not reclaimed.
+    pub stored_bytes: u64,
+    /// Payload bytes that fit now, without the reserve.
+    pub available_bytes: u64,
+}
+
+/// Payloads of different classes never share a segment, because they are rarely deleted together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PayloadClass {
+    /// Written by a client just now.
+    New,
+    /// Copied from another server.
+    Copied,
+    /// Moved by compaction.
+    Compacted,
+}
+
+/// A queue of payloads that one writer appends to one segment after another.
+#[derive(Default)]
+pub(crate) struct Lane {
+    open_segment: Option<Arc<Segment>>,
+    /// For each unwritten payload, its record's position and its segment.
+    pub queue: VecDeque<(u64, Arc<Segment>)>,
+    queued_bytes: u64,
+}
+
+#[derive(Default)]
+struct Directory {
+    /// Bytes that the file system can still take, after the queued payloads and without the pool.
+    file_system_bytes: i64,
+    /// Free segments, with their file lengths.
+    pool: Vec<(SegmentId, u64)>,
+    pool_bytes: u64,
+    /// Advances with each payload, inversely to the free space. The lowest directory takes the next payload.
+    virtual_time: f64,
+}
+
+impl Directory {
+    fn get_free_bytes(&self) -> u64 {
+        self.pool_bytes.saturating_add_signed(self.file_system_bytes)
+    }
+}
+
+/// A segment that is in use, or retired and not yet free.
+pub(crate) struct SegmentState {
+    pub segment: Weak<Segment>,
+    /// Bytes that were assigned to payloads.
+    pub used_bytes: u64,
+    /// Length of the file when the segment was opened.
+    reused_bytes: u64,
+}
+
+/// The location that [`Allocator::allocate_payload`] chose.
+pub(crate) struct Allocation {
+    pub lane_index: usize,
+    pub segment: Arc<Segment>,
+    pub segment_offset: u32,
+}
+
+pub(crate) struct Allocator {
+    geometry: Geometry,
+    files: Arc<SegmentFiles>,
+    directories: Vec<Directory>,
+    /// For each directory, `writer_count` lanes for new payloads, and as many for older ones.
+    pub lanes: Vec<Lane>,
+    pub segments: BTreeMap<SegmentId, SegmentState>,
+    /// Sum of `used_bytes` in `segments`.
+    used_bytes: u64,
+    next_segment_number: u64,
+    /// Number of writes that wait because their file system is full.
+    pub stalled_write_count: usize,
+}
+
+impl Allocator {
+    /// `segments` are the existing segments, with their file lengths.
+    pub fn new(geometry: Geometry, files: &Arc<SegmentFiles>, segments: &[(Arc<Segment>, u64)]) -> Self {
+        let create_state = |(segment, length): &(Arc<Segment>, u64)| {
+            (segment.id, SegmentState { segment: Arc::downgrade(segment), used_bytes: *length, reused_bytes: 0 })
+        };
+        Self {
+            geometry,
+            files: files.clone(),
+            directories: files.disks.iter().map(|_| Directory::default()).collect(),
+            lanes: (0..files.disks.len() * 2 * geometry.writer_count).map(|_| Lane::default()).collect(),
+            segments: segments.iter().map(create_state).collect(),
+            used_bytes: segments.iter().map(|(_, length)| length).sum(),
+            next_segment_number: segments.iter().map(|(segment, _)| segment.id.number + 1).max().unwrap_or(0),
+            stalled_write_count: 0,
+        }
+    }
+
+    pub fn get_usage(&self) -> Usage {
+        Usage {
+            capacity_bytes: self.geometry.capacity_bytes,
+            stored_bytes: self.files.get_live_bytes(),
+            available_bytes: self.get_free_bytes().saturating_sub(self.geometry.reserve_bytes),
+        }
+    }
+
+    /// Returns the bytes that payloads can still take, including the reserve.
+    pub fn get_free_bytes(&self) -> u64 {
+        if self.stalled_write_count > 0 {
+            return 0;
+        }
+        let index_bytes = 2 * self.geometry.journal_bytes + self.files.get_payload_count() * INDEX_BYTES_PER_PAYLOAD;
+        let file_system_bytes: u64 = self.directories.iter().map(Directory::get_free_bytes).sum();
+        self.geometry.capacity_bytes.saturating_sub(self.used_bytes).min(file_system_bytes).saturating_sub(index_bytes)
+    }
+
+    pub fn has_space(&self, payload_bytes: u64, class: PayloadClass) -> bool {
+        let reserved_bytes = if class == PayloadClass::Compacted { 0 } else { self.geometry.compaction_reserve_bytes };
+        payload_bytes == 0 || payload_bytes + reserved_bytes <= self.get_free_bytes()
+    }
+
+    /// Returns whether compaction could raise the available space by a large factor.
+    pub fn is_short_of_space(&self, garbage_bytes: u64) -> bool {
+        self.get_usage().available_bytes < garbage_bytes / 2
+    }
+
+    /// Returns the used bytes that no payload occupies.
+    pub fn get_garbage_bytes(&self) -> u64 {
+        self.used_bytes.saturating_sub(self.files.get_live_bytes())
+    }
+
+    /// Records the free space that each directory's file system has reported.
+    pub fn set_file_system_bytes(&mut self, available_bytes: &[u64]) {
+        let lanes_by_directory = self.lanes.chunks(2 * self.geometry.writer_count);
+        for ((directory, lanes), &bytes) in self.directories.iter_mut().zip(lanes_by_directory).zip(available_bytes) {
+            let queued_bytes: u64 = lanes.iter().map(|lane| lane.queued_bytes).sum();
+            directory.file_system_bytes = bytes.min(1 << 56) as i64 - queued_bytes as i64;
+        }
+    }
+
+    /// Queues `payload`, which belongs to the record at `position`, for writing.
+    pub fn allocate_payload(&mut self, position: u64, payload: Bytes, class: PayloadClass) -> Allocation {
+        let length = payload.len() as u64;
+        let directory_index = self.select_directory(length);
+        let lane_index = self.select_lane(directory_index, class);
+        let segment = self.lanes[lane_index].open_segment.take().unwrap_or_else(|| self.open_segment(directory_index));
+        let state = self.segments.get_mut(&segment.id).expect("an open segment has a state");
+        let segment_offset = state.used_bytes as u32;
+        state.used_bytes += length;
+        self.used_bytes += length;
+        self.directories[directory_index].file_system_bytes -= length as i64;
+        segment.unwritten_payloads.lock().push_back((segment_offset, payload));
+        let lane = &mut self.lanes[lane_index];
+        lane.queue.push_back((position, segment.clone()));
+        lane.queued_bytes += length;
+        lane.open_segment = (state.used_bytes < self.geometry.segment_bytes).then(|| segment.clone());
+        Allocation { lane_index, segment, segment_offset }
+    }
+
+    /// Removes the first `payload_count` payloads, of `written_bytes` in all, from a lane's queue.
+    pub fn finish_write(&mut self, lane_index: usize, payload_count: usize, written_bytes: u64) {
+        let lane = &mut self.lanes[lane_index];
+        lane.queue.drain(..payload_count);
+        lane.queued_bytes -= written_bytes;
+    }
+
+    /// Spreads payloads in proportion to the free space, so that all directories become full together.
+    fn select_directory(&mut self, length: u64) -> usize {
+        let get_next_time =
+            |directory: &Directory| directory.virtual_time + length as f64 / (directory.get_free_bytes() + 1) as f64;
+        let (directory_index, next_time) = (self.directories.iter().map(get_next_time).enumerate())
+            .min_by(|(_, first_time), (_, second_time)| first_time.total_cmp(second_time))
+            .expect("a store has a directory");
+        let start_time = std::mem::replace(&mut self.directories[directory_index].virtual_time, next_time);
+        // Keeps the times small, and stops a directory that was full from taking every payload once it has space.
+        for directory in &mut self.directories {
+            directory.virtual_time = (directory.virtual_time - start_time).max(0.0);
+        }
+        directory_index
+    }
+
+    fn select_lane(&self, directory_index: usize, class: PayloadClass) -> usize {
+        let lane_count = self.geometry.writer_count;
+        let first_index = (2 * directory_index + usize::from(class != PayloadClass::New)) * lane_count;
+        (first_index..first_index + lane_count)
+            .min_by_key(|&index| self.lanes[index].queued_bytes / LANE_BACKLOG_BYTES)
+            .expect("writer_count is at least 1")
+    }
+
+    fn open_segment(&mut self, directory_index: usize) -> Arc<Segment> {
+        let directory = &mut self.directories[directory_index];
+        let (segment_id, reused_bytes) = directory.pool.pop().unwrap_or_else(|| {
+            self.next_segment_number += 1;
+            (SegmentId { directory_index: directory_index as u16, number: self.next_segment_number - 1 }, 0)
+        });
+        directory.pool_bytes -= reused_bytes;
+        directory.file_system_bytes += reused_bytes as i64;
+        let segment = Segment::new(segment_id, &self.files);
+        let state = SegmentState { segment: Arc::downgrade(&segment), used_bytes: 0, reused_bytes };
+        self.segments.insert(segment_id, state);
+        segment
+    }
+
+    /// Returns whether the segment's file existed, durably, before the segment was opened.
+    pub fn is_reused(&self, segment_id: SegmentId) -> bool {
+        self.segments[&segment_id].reused_bytes > 0
+    }
+
+    /// Stops appending to the open segments that `should_close` accepts.
+    pub fn close_segments(&mut self, should_close: impl Fn(&Segment) -> bool) {
+        for lane in &mut self.lanes {
+            lane.open_segment.take_if(|segment| should_close(segment));
+        }
+    }
+
+    /// Moves retired segments to the pool. The records that emptied them must be synced.
+    pub fn free_segments(&mut self, segment_ids: &[SegmentId]) {
+        for segment_id in segment_ids {
+            let state = self.segments.remove(segment_id).expect("a retired segment has a state");
+            self.used_bytes -= state.used_bytes;
+            let directory = &mut self.directories[usize::from(segment_id.directory_index)];
+            let file_bytes = state.used_bytes.max(state.reused_bytes);
+            directory.pool.push((*segment_id, file_bytes));
+            directory.pool_bytes += file_bytes;
+        }
+    }
+
+    /// Takes a segment out of the pool if the pool exceeds its limit. The caller removes the file.
+    pub fn take_excess_segment(&mut self) -> Option<SegmentId> {
+        let is_stalled = self.stalled_write_count > 0;
+        let limit_bytes =
+            self.geometry.pool_bytes.min(self.get_usage().available_bytes) / self.directories.len() as u64;
+        // Other programs may need the space of a file system that is nearly full.
+        let get_limit = |directory: &Directory| limit_bytes.min(directory.file_system_bytes.max(0) as u64);
+        let directory = (self.directories.iter_mut())
+            .filter(|directory| !directory.pool.is_empty())
+            .find(|directory| is_stalled || directory.pool_bytes > get_limit(directory))?;
+        let (segment_id, file_bytes) = directory.pool.pop()?;
+        directory.pool_bytes -= file_bytes;
+        directory.file_system_bytes += file_bytes as i64;
+        Some(segment_id)
+    }
+}

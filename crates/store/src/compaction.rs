@@ -1,0 +1,187 @@
+//! Compaction: moves the payloads out of sparse segments, so that those are retired.
+//!
+//! Payloads are copied with their original checksums and without verification. A corrupt payload thus stays
+//! detectable and does not stop compaction.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_runtime::{record_coverage, run_blocking};
+use epochfs_types::{GroupIndex, MAX_EXTENT_BYTES};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::allocator::PayloadClass;
+use crate::extent::UnwrittenExtent;
+use crate::log::Log;
+use crate::segment::SegmentId;
+use crate::store::Shared;
+use crate::{GroupMetadata, NewExtent, Operation, StoreError, StoredExtent};
+
+const IDLE_INTERVAL: Duration = Duration::from_secs(5);
+/// Limits the rate at which the segment table is scanned.
+const MIN_INTERVAL: Duration = Duration::from_millis(20);
+/// Time before a segment that compaction has visited, but not retired, is tried again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// Number of segments that share one scan of the index.
+const MAX_VICTIM_COUNT: usize = 64;
+const MAX_BATCH_EXTENT_COUNT: usize = 4096;
+/// While space is plentiful, compaction pauses for this multiple of the time that it has worked.
+const PAUSE_FACTOR: u32 = 3;
+
+/// An extent whose payload is in a segment that is being compacted.
+struct Resident {
+    group: GroupIndex,
+    extent: StoredExtent,
+    is_staged: bool,
+}
+
+/// Decides which segments to compact.
+#[derive(Default)]
+struct Planner {
+    /// The time at which each segment that is at most half live was first seen so.
+    sparse_since: BTreeMap<SegmentId, Instant>,
+    /// The time of the last visit, for segments that an unreadable payload or a reader still holds.
+    visited_at: BTreeMap<SegmentId, Instant>,
+}
+
+impl Planner {
+    /// Returns the segments to compact, sparsest first, and closes them.
+    fn select_victims(&mut self, log: &Log, now: Instant) -> Vec<SegmentId> {
+        let mut state = log.state.lock();
+        let allocator = &mut state.allocator;
+        allocator.close_segments(|segment| segment.get_live_bytes() == 0);
+        // Each item is a segment's ID, live bytes and used bytes.
+        let mut candidates: Vec<_> = (allocator.segments.iter())
+            .filter_map(|(&id, state)| Some((id, state.segment.upgrade()?.get_live_bytes(), state.used_bytes)))
+            .filter(|&(_, live_bytes, used_bytes)| live_bytes > 0 && live_bytes < used_bytes - used_bytes / 32)
+            .collect();
+        let garbage_bytes = candidates.iter().map(|(_, live_bytes, used_bytes)| used_bytes - live_bytes).sum();
+        let is_urgent = allocator.is_short_of_space(garbage_bytes);
+        drop(state);
+
+        let sparse_segments = candidates.iter().filter(|(_, live_bytes, used_bytes)| *live_bytes <= used_bytes / 2);
+        self.sparse_since = sparse_segments.map(|(id, ..)| (*id, *self.sparse_since.get(id).unwrap_or(&now))).collect();
+        let is_worthwhile = garbage_bytes > log.files.get_live_bytes() / 8 + log.geometry.segment_bytes;
+        let is_due = |id| self.sparse_since.get(&id).is_some_and(|&time| now - time >= log.geometry.compaction_delay);
+        self.visited_at.retain(|id, time| now - *time < RETRY_INTERVAL && candidates.iter().any(|item| item.0 == *id));
+        candidates
+            .retain(|&(id, ..)| !self.visited_at.contains_key(&id) && (is_urgent || (is_worthwhile && is_due(id))));
+        candidates.sort_by_key(|&(_, live_bytes, used_bytes)| live_bytes * 1024 / used_bytes);
+        let victims: Vec<_> = candidates.iter().take(MAX_VICTIM_COUNT).map(|(id, ..)| *id).collect();
+        log.state.lock().allocator.close_segments(|segment| victims.contains(&segment.id));
+        victims
+    }
+}
+
+fn is_short_of_space(log: &Log) -> bool {
+    let state = log.state.lock();
+    state.allocator.is_short_of_space(state.allocator.get_garbage_bytes())
+}
+
+pub(crate) async fn compact_segments<M: GroupMetadata>(shared: Arc<Shared<M>>) -> Result<Infallible, StoreError> {
+    let mut planner = Planner::default();
+    loop {
+        let victims = planner.select_victims(&shared.log, Instant::now());
+        if victims.is_empty() {
+            timeout(IDLE_INTERVAL, shared.log.compaction_signal.notified()).await.ok();
+        } else {
+            let was_urgent = is_short_of_space(&shared.log);
+            let (scanned_shared, scanned_victims) = (shared.clone(), victims.clone());
+            let mut residents = run_blocking(move || find_residents(&scanned_shared, &scanned_victims)).await;
+            for segment_id in victims {
+                let is_complete =
+                    compact_segment(&shared, segment_id, residents.remove(&segment_id).unwrap_or_default()).await?;
+                if !is_complete {
+                    planner.visited_at.insert(segment_id, Instant::now());
+                }
+                if was_urgent && !is_short_of_space(&shared.log) {
+                    break;
+                }
+            }
+        }
+        sleep(MIN_INTERVAL).await;
+    }
+}
+
+fn find_residents<M: GroupMetadata>(shared: &Shared<M>, victims: &[SegmentId]) -> BTreeMap<SegmentId, Vec<Resident>> {
+    let mut residents: BTreeMap<_, _> = victims.iter().map(|&id| (id, Vec::new())).collect();
+    for (group, _) in shared.groups.list_groups() {
+        let guard = shared.lock_group(group);
+        for (extents, is_staged) in
+            [(guard.state.index.get_extents(), false), (guard.state.index.get_staged_extents(), true)]
+        {
+            for extent in extents {
+                if let Some(list) = extent.get_segment_id().and_then(|id| residents.get_mut(&id)) {
+                    list.push(Resident { group, extent: extent.clone(), is_staged });
+                }
+            }
+        }
+    }
+    residents
+}
+
+/// Returns whether `residents` was not empty and none of them had to stay in the segment.
+async fn compact_segment<M: GroupMetadata>(
+    shared: &Arc<Shared<M>>,
+    segment_id: SegmentId,
+    mut residents: Vec<Resident>,
+) -> Result<bool, StoreError> {
+    let mut is_complete = !residents.is_empty();
+    while !residents.is_empty() {
+        let start_time = Instant::now();
+        let batch_shared = shared.clone();
+        let is_batch_complete;
+        (is_batch_complete, residents) =
+            run_blocking(move || (move_batch(&batch_shared, segment_id, &mut residents), residents)).await;
+        is_complete &= is_batch_complete;
+        shared.log.sync_all().await?;
+        if !is_short_of_space(&shared.log) {
+            // A shortage of space ends the pause.
+            timeout(start_time.elapsed() * PAUSE_FACTOR, shared.log.compaction_signal.notified()).await.ok();
+        }
+    }
+    record_coverage("store_compaction");
+    Ok(is_complete)
+}
+
+/// Removes some of `residents` and moves their payloads. Returns whether all of those were moved.
+fn move_batch<M: GroupMetadata>(shared: &Shared<M>, segment_id: SegmentId, residents: &mut Vec<Resident>) -> bool {
+    let mut is_complete = true;
+    let mut moved_bytes = 0;
+    for resident in std::iter::from_fn(|| residents.pop()).take(MAX_BATCH_EXTENT_COUNT) {
+        if let Err(error) = move_payload(shared, segment_id, &resident) {
+            record_coverage("store_compaction_skipped_extent");
+            tracing::debug!(%error, extent = ?resident.extent, "compaction cannot move a payload");
+            is_complete = false;
+        }
+        moved_bytes += resident.extent.get_extent().length;
+        if moved_bytes >= 4 * MAX_EXTENT_BYTES {
+            break;
+        }
+    }
+    is_complete
+}
+
+fn move_payload<M: GroupMetadata>(
+    shared: &Shared<M>,
+    segment_id: SegmentId,
+    resident: &Resident,
+) -> Result<(), StoreError> {
+    let Some(location) = resident.extent.get_location().filter(|location| location.segment.id == segment_id) else {
+        return Ok(());
+    };
+    let payload = location.read_unverified()?;
+    let mut guard = shared.lock_group(resident.group);
+    let index = &guard.state.index;
+    let extents = if resident.is_staged { index.get_staged_extents() } else { index.get_extents() };
+    // The extent may have been removed, or replaced by a repaired copy, during the read.
+    if extents.get(&resident.extent).and_then(StoredExtent::get_segment_id) != Some(segment_id) {
+        return Ok(());
+    }
+    let content = NewExtent { extent: resident.extent.get_extent(), checksums: location.checksums, payload };
+    let copy = UnwrittenExtent { content, head_bytes: location.head_bytes };
+    let operation = if resident.is_staged { Operation::Stage(copy) } else { Operation::Put(copy) };
+    guard.commit_unchecked(&[operation], None, PayloadClass::Compacted).map(drop)
+}

@@ -1,0 +1,201 @@
+//! Checksummed frames, the container of labels, journals and snapshots.
+//!
+//! Each frame is stored twice, in separate sectors. A damaged copy is therefore distinguishable from a torn write, and
+//! is repaired from the other copy.
+
+use std::io::IoSlice;
+use std::sync::Arc;
+
+use epochfs_runtime::{Disk, DiskFile, record_coverage};
+use epochfs_types::compute_checksum;
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::StoreError;
+use crate::error::{FilePath, sync_directory};
+
+const MAGIC: [u8; 4] = *b"EPFS";
+const SECTOR_BYTES: usize = 512;
+const HEADER_BYTES: usize = size_of::<FrameHeader>();
+const READ_AHEAD_BYTES: u64 = 1 << 20;
+/// Writers start a new frame when the body has reached this length.
+pub(crate) const TARGET_BODY_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct FrameHeader {
+    /// Covers the rest of the header.
+    header_checksum: U32,
+    magic: [u8; 4],
+    /// A random number that clients never see, so that they cannot make a body contain a valid frame.
+    salt: U64,
+    /// File offset of the first copy.
+    frame_offset: U64,
+    body_bytes: U32,
+    body_checksum: U32,
+}
+
+impl FrameHeader {
+    fn compute_checksum(&self) -> u32 {
+        compute_checksum(&self.as_bytes()[size_of::<U32>()..])
+    }
+
+    fn get_copy_bytes(&self) -> u64 {
+        (HEADER_BYTES + self.body_bytes.get() as usize).next_multiple_of(SECTOR_BYTES) as u64
+    }
+}
+
+/// A file that consists of frames, with the offset of the next one.
+pub(crate) struct FrameFile {
+    disk: Arc<dyn Disk>,
+    name: String,
+    file: Arc<dyn DiskFile>,
+    salt: u64,
+    offset: u64,
+}
+
+impl FrameFile {
+    pub fn open(disk: &Arc<dyn Disk>, name: &str, salt: u64) -> Result<Self, StoreError> {
+        let file = FilePath(&**disk, name).check_io("open", disk.open_file(name))?;
+        Ok(Self { disk: disk.clone(), name: name.to_owned(), file, salt, offset: 0 })
+    }
+
+    /// Opens the file and discards its content.
+    pub fn create(disk: &Arc<dyn Disk>, name: &str, salt: u64) -> Result<Self, StoreError> {
+        let file = Self::open(disk, name, salt)?;
+        file.get_path().check_io("truncate", file.file.set_length(0))?;
+        Ok(file)
+    }
+
+    pub fn get_path(&self) -> FilePath<'_> {
+        FilePath(&*self.disk, &self.name)
+    }
+
+    pub fn get_offset(&self) -> u64 {
+        self.offset
+    }
+
+    pub fn get_length(&self) -> Result<u64, StoreError> {
+        self.get_path().check_io("read", self.file.get_length())
+    }
+
+    /// Writes a frame. After an error, a retry overwrites the partial frame.
+    pub fn append_frame(&mut self, body: &[u8]) -> Result<(), StoreError> {
+        self.offset = self.write_frame(self.offset, body)?;
+        Ok(())
+    }
+
+    /// Returns the offset that follows the frame.
+    fn write_frame(&self, frame_offset: u64, body: &[u8]) -> Result<u64, StoreError> {
+        let body_bytes = u32::try_from(body.len())
+            .map_err(|_| StoreError::InvalidArgument(format!("a record of {} bytes exceeds 4 GiB", body.len())))?;
+        let mut header = FrameHeader {
+            header_checksum: 0.into(),
+            magic: MAGIC,
+            salt: self.salt.into(),
+            frame_offset: frame_offset.into(),
+            body_bytes: body_bytes.into(),
+            body_checksum: compute_checksum(body).into(),
+        };
+        header.header_checksum = header.compute_checksum().into();
+        let padding = &[0; SECTOR_BYTES][..header.get_copy_bytes() as usize - HEADER_BYTES - body.len()];
+        let mut buffers = [header.as_bytes(), body, padding, header.as_bytes(), body, padding].map(IoSlice::new);
+        self.get_path().check_io("write", self.file.write_at(frame_offset, &mut buffers))?;
+        Ok(frame_offset + 2 * header.get_copy_bytes())
+    }
+
+    /// Appends `length` zeros to the file, so that later frames need no new blocks. Returns the file's new length.
+    pub fn preallocate_bytes(&self, length: u64) -> Result<u64, StoreError> {
+        let end_offset = self.get_length()?;
+        let result = self.file.write_at(end_offset, &mut [IoSlice::new(&vec![0; length as usize])]);
+        self.get_path().check_io("write", result).map(|()| end_offset + length)
+    }
+
+    pub fn sync_data(&self) -> Result<(), StoreError> {
+        self.get_path().check_io("sync", self.file.sync_data())
+    }
+
+    /// Durably replaces the file `new_name` with this one, which must be synced.
+    pub fn publish_as(self, new_name: &str) -> Result<(), StoreError> {
+        self.get_path().check_io("rename", self.disk.rename_file(&self.name, new_name))?;
+        sync_directory(&*self.disk)
+    }
+}
+
+/// Reads the frames of a file in order, and repairs those that have only one valid copy.
+pub(crate) struct FrameReader {
+    file: FrameFile,
+    file_bytes: u64,
+    buffer: Vec<u8>,
+    buffer_offset: u64,
+    /// Offset and body of the frame that was returned last.
+    last_frame: Option<(u64, Vec<u8>)>,
+}
+
+impl FrameReader {
+    pub fn open(disk: &Arc<dyn Disk>, name: &str, salt: u64) -> Result<Self, StoreError> {
+        let file = FrameFile::open(disk, name, salt)?;
+        Ok(Self { file_bytes: file.get_length()?, file, buffer: Vec::new(), buffer_offset: 0, last_frame: None })
+    }
+
+    /// Returns the next frame's body, or `None` if no valid frame follows.
+    pub fn read_frame(&mut self) -> Result<Option<&[u8]>, StoreError> {
+        let frame_offset = self.file.offset;
+        for copy_offset in (frame_offset..self.file_bytes).step_by(SECTOR_BYTES) {
+            let Some((header, body)) = self.read_copy(copy_offset)? else { continue };
+            if header.frame_offset.get() != frame_offset {
+                let reason = format!("both copies of the frame at offset {frame_offset} are invalid");
+                return Err(self.file.get_path().report_damage(reason));
+            }
+            if copy_offset != frame_offset || self.read_copy(frame_offset + header.get_copy_bytes())?.is_none() {
+                record_coverage("store_frame_repaired");
+                tracing::warn!(path = %self.file.get_path(), frame_offset, "rewriting a frame with one valid copy");
+                self.rewrite_frame(frame_offset, &body)?;
+            }
+            self.file.offset += 2 * header.get_copy_bytes();
+            return Ok(Some(&self.last_frame.insert((frame_offset, body)).1));
+        }
+        Ok(None)
+    }
+
+    /// Makes the frames that were read durable, and returns the file for appending.
+    pub fn finish_reading(self) -> Result<FrameFile, StoreError> {
+        // After a failed sync, the page cache can hold a frame that the disk lacks and that a sync would not write.
+        if let Some((frame_offset, body)) = &self.last_frame {
+            self.rewrite_frame(*frame_offset, body)?;
+        }
+        Ok(self.file)
+    }
+
+    fn rewrite_frame(&self, frame_offset: u64, body: &[u8]) -> Result<(), StoreError> {
+        self.file.write_frame(frame_offset, body)?;
+        self.file.sync_data()
+    }
+
+    fn read_copy(&mut self, copy_offset: u64) -> Result<Option<(FrameHeader, Vec<u8>)>, StoreError> {
+        let header = self.read_bytes(copy_offset, HEADER_BYTES as u64)?;
+        let Some(header) = header.and_then(|bytes| FrameHeader::read_from_bytes(bytes).ok()) else { return Ok(None) };
+        let is_header_valid = header.magic == MAGIC
+            && header.salt.get() == self.file.salt
+            && header.header_checksum.get() == header.compute_checksum()
+            && [0, header.get_copy_bytes()].contains(&copy_offset.wrapping_sub(header.frame_offset.get()));
+        if !is_header_valid {
+            return Ok(None);
+        }
+        let body = self.read_bytes(copy_offset + HEADER_BYTES as u64, header.body_bytes.get().into())?;
+        Ok(body.filter(|body| compute_checksum(body) == header.body_checksum.get()).map(|body| (header, body.to_vec())))
+    }
+
+    /// Returns `None` if the file ends before `offset + length`.
+    fn read_bytes(&mut self, offset: u64, length: u64) -> Result<Option<&[u8]>, StoreError> {
+        if offset + length > self.file_bytes {
+            return Ok(None);
+        }
+        if offset < self.buffer_offset || offset + length > self.buffer_offset + self.buffer.len() as u64 {
+            let read_bytes = length.max(READ_AHEAD_BYTES).min(self.file_bytes - offset) as usize;
+            self.buffer = self.file.get_path().check_io("read", self.file.file.read_to_vec(offset, read_bytes))?;
+            self.buffer_offset = offset;
+        }
+        Ok(Some(&self.buffer[(offset - self.buffer_offset) as usize..][..length as usize]))
+    }
+}

@@ -1,0 +1,93 @@
+//! The label, which binds a directory to a store and to its index among the store's directories.
+
+use std::sync::Arc;
+
+use epochfs_runtime::Disk;
+use serde::{Deserialize, Serialize};
+
+use crate::StoreError;
+use crate::error::{FilePath, list_files};
+use crate::frame::{FrameFile, FrameReader};
+use crate::record::{decode_value, encode_value};
+
+/// Version of the whole stored format. It is the first value in the label, in every version.
+const FORMAT_VERSION: u32 = 1;
+const LABEL_NAME: &str = "label";
+const TEMPORARY_LABEL_NAME: &str = "label.new";
+const LABEL_SALT: u64 = 0;
+
+#[derive(Serialize, Deserialize)]
+struct Label {
+    store_id: u64,
+    directory_index: usize,
+    /// The names that all directories had at format time. They only serve error messages.
+    directory_names: Vec<String>,
+}
+
+pub(crate) fn write_labels(disks: &[Arc<dyn Disk>], store_id: u64) -> Result<(), StoreError> {
+    for (directory_index, disk) in disks.iter().enumerate() {
+        let directory_names = disks.iter().map(|disk| disk.get_name()).collect();
+        let mut file = FrameFile::create(disk, TEMPORARY_LABEL_NAME, LABEL_SALT)?;
+        file.append_frame(&encode_value(&(FORMAT_VERSION, Label { store_id, directory_index, directory_names })))?;
+        file.sync_data()?;
+        file.publish_as(LABEL_NAME)?;
+    }
+    Ok(())
+}
+
+/// Returns the store ID if `disks` are exactly one store's directories, in the original order.
+pub(crate) fn check_labels(disks: &[Arc<dyn Disk>]) -> Result<u64, StoreError> {
+    let labels = disks.iter().map(read_label).collect::<Result<Vec<_>, _>>()?;
+    let Some(first_label) = labels.iter().flatten().next() else {
+        return Err(FilePath(&*disks[0], LABEL_NAME).report_damage("the file is missing"));
+    };
+    for (index, (disk, label)) in disks.iter().zip(&labels).enumerate() {
+        let problem = match label {
+            None => "has no label, but the other directories hold data (is its file system mounted?)".to_owned(),
+            Some(label) if label.store_id != first_label.store_id => {
+                format!("belongs to store {:016x}, not to store {:016x}", label.store_id, first_label.store_id)
+            }
+            Some(label) if label.directory_index != index => {
+                format!(
+                    "was formatted at index {} of the list, but is configured at index {index}",
+                    label.directory_index
+                )
+            }
+            Some(_) => continue,
+        };
+        return Err(first_label.report_wrong_directory(disk.get_name(), &problem));
+    }
+    match first_label.directory_names.get(disks.len()) {
+        Some(name) => Err(first_label.report_wrong_directory(name.clone(), "is missing from the configuration")),
+        None => Ok(first_label.store_id),
+    }
+}
+
+impl Label {
+    fn report_wrong_directory(&self, directory: String, problem: &str) -> StoreError {
+        let reason = format!(
+            "{problem}. The store was formatted with these directories, in this order: {}. Restore them, or empty all \
+             of them to rejoin as a new server",
+            self.directory_names.join(", ")
+        );
+        StoreError::WrongDirectory { directory, reason }
+    }
+}
+
+fn read_label(disk: &Arc<dyn Disk>) -> Result<Option<Label>, StoreError> {
+    if !list_files(&**disk)?.iter().any(|name| name == LABEL_NAME) {
+        return Ok(None);
+    }
+    let path = FilePath(&**disk, LABEL_NAME);
+    let mut reader = FrameReader::open(disk, LABEL_NAME, LABEL_SALT)?;
+    let mut body = reader.read_frame()?.ok_or_else(|| path.report_damage("it has no valid frame"))?;
+    let format_version: u32 = decode_value(&mut body).map_err(|reason| path.report_damage(reason))?;
+    if format_version != FORMAT_VERSION {
+        let reason = format!(
+            "has format version {format_version}, but this release reads version {FORMAT_VERSION}. Run the release \
+             that wrote it, or a later one"
+        );
+        return Err(StoreError::WrongDirectory { directory: disk.get_name(), reason });
+    }
+    decode_value(&mut body).map(Some).map_err(|reason| path.report_damage(reason))
+}

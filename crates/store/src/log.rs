@@ -1,0 +1,222 @@
+//! The in-memory end of the log: it orders records, queues their payloads and tracks what is synced.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use epochfs_runtime::{Disk, DiskFile};
+use epochfs_types::{DataId, GroupIndex};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use crate::allocator::{Allocator, PayloadClass};
+use crate::error::FilePath;
+use crate::extent::{Location, UnwrittenExtent};
+use crate::options::Geometry;
+use crate::record::{JournalRecord, encode_value};
+use crate::segment::{SegmentFiles, SegmentId};
+use crate::{Operation, StoreError, StoredExtent};
+
+/// The position of a commit among all commits of a store. The default precedes every commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LogPosition(pub u64);
+
+pub(crate) struct LogState {
+    pub allocator: Allocator,
+    pub last_position: u64,
+    /// The encoded records that are not yet in the journal. The last one has `last_position`.
+    pub records: VecDeque<Vec<u8>>,
+    /// The segments with unsynced writes, and whether each needs a directory sync too.
+    pub dirty_segments: BTreeMap<SegmentId, (Arc<dyn DiskFile>, bool)>,
+    pub server_record: Vec<u8>,
+    failure: Option<StoreError>,
+}
+
+impl LogState {
+    /// Returns the highest position up to which all payloads are written.
+    pub fn get_written_position(&self) -> u64 {
+        let first_payloads = self.allocator.lanes.iter().filter_map(|lane| lane.queue.front());
+        first_payloads.map(|(position, _)| position - 1).min().unwrap_or(self.last_position)
+    }
+
+    fn check_health(&self) -> Result<(), StoreError> {
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn push_record(&mut self, encoded_record: Vec<u8>) -> LogPosition {
+        self.records.push_back(encoded_record);
+        self.last_position += 1;
+        LogPosition(self.last_position)
+    }
+}
+
+#[derive(Clone)]
+struct Progress {
+    synced_position: u64,
+    failure: Option<StoreError>,
+}
+
+pub(crate) struct Log {
+    pub geometry: Geometry,
+    pub files: Arc<SegmentFiles>,
+    pub state: Mutex<LogState>,
+    /// One for each lane, notified when it has a payload to write.
+    pub lane_signals: Vec<Notify>,
+    /// Notified when the written position may have advanced.
+    pub sync_signal: Notify,
+    /// Notified when compaction may have new work.
+    pub compaction_signal: Notify,
+    /// Notified when the pool may exceed its limit.
+    pub pool_signal: Notify,
+    progress: watch::Sender<Progress>,
+}
+
+impl Log {
+    pub fn new(
+        geometry: Geometry,
+        files: Arc<SegmentFiles>,
+        allocator: Allocator,
+        synced_position: u64,
+        server_record: Vec<u8>,
+    ) -> Self {
+        let lane_signals = allocator.lanes.iter().map(|_| Notify::new()).collect();
+        let state = LogState {
+            allocator,
+            last_position: synced_position,
+            records: VecDeque::new(),
+            dirty_segments: BTreeMap::new(),
+            server_record,
+            failure: None,
+        };
+        Self {
+            geometry,
+            files,
+            state: Mutex::new(state),
+            lane_signals,
+            sync_signal: Notify::new(),
+            compaction_signal: Notify::new(),
+            pool_signal: Notify::new(),
+            progress: watch::Sender::new(Progress { synced_position, failure: None }),
+        }
+    }
+
+    /// Appends a commit, and returns its operations with the locations of their payloads.
+    pub fn append_commit(
+        &self,
+        group: GroupIndex,
+        operations: &[Operation<UnwrittenExtent>],
+        update: Option<Vec<u8>>,
+        class: PayloadClass,
+    ) -> Result<(LogPosition, Vec<Operation<StoredExtent>>), StoreError> {
+        let new_extents = operations.iter().filter_map(Operation::get_extent);
+        let payload_bytes = new_extents.map(|extent| extent.content.payload.len() as u64).sum();
+        let mut lane_indexes = Vec::new();
+        let mut state = self.state.lock();
+        state.check_health()?;
+        if !state.allocator.has_space(payload_bytes, class) {
+            return Err(StoreError::Full);
+        }
+        let position = state.last_position + 1;
+        let mut allocate_extent = |UnwrittenExtent { content, head_bytes }: &UnwrittenExtent| {
+            let location = (!content.payload.is_empty()).then(|| {
+                let allocation = state.allocator.allocate_payload(position, content.payload.clone(), class);
+                lane_indexes.push(allocation.lane_index);
+                Location {
+                    segment: allocation.segment,
+                    segment_offset: allocation.segment_offset,
+                    length: content.payload.len() as u32,
+                    head_bytes: *head_bytes,
+                    checksums: content.checksums.clone(),
+                }
+            });
+            StoredExtent::new(content.extent, location)
+        };
+        let operations: Vec<_> = operations.iter().map(|item| item.convert_extent(&mut allocate_extent)).collect();
+        let logged_operations = operations.iter().map(|item| item.convert_extent(StoredExtent::to_record)).collect();
+        let record = JournalRecord::Commit { group, operations: logged_operations, update };
+        let position = state.push_record(encode_value(&record));
+        drop(state);
+        if lane_indexes.is_empty() {
+            self.sync_signal.notify_one();
+        }
+        for lane_index in lane_indexes {
+            self.lane_signals[lane_index].notify_one();
+        }
+        Ok((position, operations))
+    }
+
+    pub fn append_deletion(&self, sorted_data_ids: &[DataId]) -> Result<LogPosition, StoreError> {
+        self.append_record(&JournalRecord::DeleteData { sorted_data_ids: sorted_data_ids.to_vec() })
+    }
+
+    pub fn append_server_record(&self, server_record: Vec<u8>) -> Result<LogPosition, StoreError> {
+        self.append_record(&JournalRecord::PutServerRecord(server_record))
+    }
+
+    fn append_record(&self, record: &JournalRecord) -> Result<LogPosition, StoreError> {
+        let encoded_record = encode_value(record);
+        let mut state = self.state.lock();
+        state.check_health()?;
+        if let JournalRecord::PutServerRecord(server_record) = record {
+            state.server_record.clone_from(server_record);
+        }
+        self.sync_signal.notify_one();
+        Ok(state.push_record(encoded_record))
+    }
+
+    pub fn get_synced_position(&self) -> u64 {
+        self.progress.borrow().synced_position
+    }
+
+    pub fn set_synced_position(&self, position: u64) {
+        self.progress.send_modify(|progress| progress.synced_position = position);
+    }
+
+    pub async fn wait_synced(&self, position: u64) -> Result<(), StoreError> {
+        let is_decided = |progress: &Progress| progress.synced_position >= position || progress.failure.is_some();
+        let progress = self.progress.subscribe().wait_for(is_decided).await.expect("the log owns the sender").clone();
+        progress.failure.filter(|_| progress.synced_position < position).map_or(Ok(()), Err)
+    }
+
+    pub async fn sync_all(&self) -> Result<(), StoreError> {
+        let last_position = self.state.lock().last_position;
+        self.wait_synced(last_position).await
+    }
+
+    /// Fails the store, unless it has failed before.
+    pub fn report_failure(&self, error: StoreError) {
+        let mut state = self.state.lock();
+        if state.failure.is_none() {
+            epochfs_runtime::record_coverage("store_failed");
+            tracing::error!(%error, "the store accepts no more commits");
+            state.failure = Some(error.clone());
+            self.progress.send_modify(|progress| progress.failure = Some(error));
+        }
+    }
+
+    /// Reads the free space of the file systems, which other programs can change. It may block.
+    pub fn refresh_free_space(&self) -> Result<(), StoreError> {
+        let available_bytes: Vec<_> =
+            measure_space(&self.files.disks)?.iter().map(|space| space.available_bytes).collect();
+        let mut state = self.state.lock();
+        state.allocator.set_file_system_bytes(&available_bytes);
+        if state.allocator.is_short_of_space(state.allocator.get_garbage_bytes()) {
+            self.compaction_signal.notify_one();
+        }
+        Ok(())
+    }
+}
+
+/// Returns each directory's space. Directories on one file system get equal shares of it.
+pub(crate) fn measure_space(disks: &[Arc<dyn Disk>]) -> Result<Vec<epochfs_runtime::DiskSpace>, StoreError> {
+    let measure_share = |disk: &Arc<dyn Disk>| {
+        let file_system_id = disk.get_file_system_id();
+        let is_sharing =
+            |other: &&Arc<dyn Disk>| file_system_id.is_some() && other.get_file_system_id() == file_system_id;
+        let share_count = disks.iter().filter(is_sharing).count().max(1) as u64;
+        let mut space = FilePath(&**disk, "").check_io("read the free space of", disk.get_space())?;
+        space.total_bytes /= share_count;
+        space.available_bytes /= share_count;
+        Ok(space)
+    };
+    disks.iter().map(measure_share).collect()
+}

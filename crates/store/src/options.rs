@@ -1,0 +1,96 @@
+//! Options, and the sizes that follow from the capacity.
+
+use std::time::Duration;
+
+use epochfs_types::MAX_EXTENT_BYTES;
+
+use crate::StoreError;
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+const GIB: u64 = 1 << 30;
+const MIN_CAPACITY_BYTES: u64 = MIB;
+/// Keeps the offsets within a segment below `u32::MAX`.
+const MAX_SEGMENT_BYTES: u64 = 2 * GIB;
+
+/// Options of a store. All of them may change between restarts.
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// Limit of the bytes in all directories. `None` stands for the size of their file systems.
+    pub capacity_bytes: Option<u64>,
+    /// Length at which a segment is closed. `None` derives it from the capacity.
+    pub segment_bytes: Option<u64>,
+    /// Journal length below which no snapshot is taken. `None` derives it from the capacity.
+    pub journal_bytes: Option<u64>,
+    /// Limit of the bytes in free segments that are kept for reuse. `None` derives it from the capacity.
+    pub pool_bytes: Option<u64>,
+    /// Limit of the segments that receive new data concurrently, per directory.
+    pub writer_count: usize,
+    /// Time for which a sparse segment is left alone while space is plentiful, since its data may be deleted too.
+    pub compaction_delay: Duration,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            capacity_bytes: None,
+            segment_bytes: None,
+            journal_bytes: None,
+            pool_bytes: None,
+            writer_count: 16,
+            compaction_delay: Duration::from_secs(30),
+        }
+    }
+}
+
+impl StoreOptions {
+    pub(crate) fn check_values(&self) -> Result<(), StoreError> {
+        let message = match (self.capacity_bytes, self.segment_bytes) {
+            (Some(bytes), _) if bytes < MIN_CAPACITY_BYTES => {
+                format!("capacity_bytes is {bytes} and must be at least {MIN_CAPACITY_BYTES}")
+            }
+            (_, Some(bytes)) if !(1..=MAX_SEGMENT_BYTES).contains(&bytes) => {
+                format!("segment_bytes is {bytes} and must be between 1 and {MAX_SEGMENT_BYTES}")
+            }
+            _ if self.writer_count == 0 => "writer_count is 0 and must be at least 1".to_owned(),
+            _ => return Ok(()),
+        };
+        Err(StoreError::InvalidArgument(message))
+    }
+}
+
+/// The sizes that a running store uses.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Geometry {
+    pub capacity_bytes: u64,
+    pub segment_bytes: u64,
+    pub journal_bytes: u64,
+    pub pool_bytes: u64,
+    /// Free space that only compaction may use.
+    pub compaction_reserve_bytes: u64,
+    /// Free space that is not reported as available. It includes `compaction_reserve_bytes`.
+    pub reserve_bytes: u64,
+    pub writer_count: usize,
+    pub compaction_delay: Duration,
+}
+
+impl Geometry {
+    /// `total_bytes` is the size of the file systems, and `reachable_bytes` their part that others do not occupy.
+    pub fn new(options: &StoreOptions, total_bytes: u64, reachable_bytes: u64) -> Self {
+        let capacity_bytes = options.capacity_bytes.unwrap_or(total_bytes);
+        let usable_bytes = capacity_bytes.min(reachable_bytes).max(MIN_CAPACITY_BYTES);
+        let default_segment_bytes = (usable_bytes / 4096).clamp((usable_bytes / 128).min(16 * MIB), 512 * MIB);
+        let segment_bytes = options.segment_bytes.unwrap_or(default_segment_bytes);
+        let compaction_reserve_bytes = (2 * segment_bytes + MAX_EXTENT_BYTES).min(usable_bytes / 8);
+        Self {
+            capacity_bytes,
+            segment_bytes,
+            journal_bytes: options.journal_bytes.unwrap_or((usable_bytes / 256).clamp(16 * KIB, 32 * MIB)),
+            pool_bytes: options.pool_bytes.unwrap_or((usable_bytes / 32).min(GIB)),
+            compaction_reserve_bytes,
+            reserve_bytes: compaction_reserve_bytes + (usable_bytes / 32).min(16 * GIB),
+            writer_count: options.writer_count,
+            compaction_delay: options.compaction_delay,
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! The tasks that make commits durable, in three overlapping stages, and the tasks that free segments.
+//!
+//! 1. One writer per lane appends payloads to segments.
+//! 2. The segments that were written are synced, all at once.
+//! 3. The records whose payloads are synced are appended to the journal, which is then synced.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io::IoSlice;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_runtime::{record_coverage, run_blocking};
+use futures::future::{Either, join_all};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::StoreError;
+use crate::error::sync_directory;
+use crate::frame::TARGET_BODY_BYTES;
+use crate::journal::{Journal, encode_frame};
+use crate::log::Log;
+use crate::snapshot::SnapshotTrigger;
+use crate::store::Shared;
+
+/// Linux's limit of the buffers in one `pwritev`.
+const MAX_BUFFER_COUNT: usize = 1024;
+/// A writer stops gathering payloads at this length, so that they are released and synced soon.
+const TARGET_WRITE_BYTES: usize = 2 << 20;
+const FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const SPACE_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Runs the blocking `operation`, and repeats it for as long as it finds the file system full.
+async fn retry_while_full<T: Send + 'static>(
+    log: &Log,
+    operation: impl FnOnce() -> Result<T, StoreError> + Clone + Send + 'static,
+) -> Result<T, StoreError> {
+    let mut result = run_blocking(operation.clone()).await;
+    let Some(error) = result.as_ref().err().filter(|error| error.is_out_of_space()) else { return result };
+    record_coverage("store_file_system_full");
+    tracing::warn!(%error, "waiting for free space in the file system");
+    log.state.lock().allocator.stalled_write_count += 1;
+    log.pool_signal.notify_one();
+    while result.as_ref().is_err_and(StoreError::is_out_of_space) {
+        tokio::time::sleep(FULL_RETRY_INTERVAL).await;
+        result = run_blocking(operation.clone()).await;
+    }
+    log.state.lock().allocator.stalled_write_count -= 1;
+    result
+}
+
+pub(crate) async fn write_payloads(log: Arc<Log>, lane_index: usize) -> Result<Infallible, StoreError> {
+    loop {
+        log.lane_signals[lane_index].notified().await;
+        if log.state.lock().allocator.lanes[lane_index].queue.is_empty() {
+            continue;
+        }
+        let writer_log = log.clone();
+        let drain_lane = move || {
+            while write_batch(&writer_log, lane_index)? {}
+            Ok(())
+        };
+        retry_while_full(&log, drain_lane).await?;
+    }
+}
+
+/// Writes the first payloads of a lane with one system call. Returns `false` if the lane is empty.
+fn write_batch(log: &Log, lane_index: usize) -> Result<bool, StoreError> {
+    let state = log.state.lock();
+    let Some((_, segment)) = state.allocator.lanes[lane_index].queue.front().cloned() else { return Ok(false) };
+    let unwritten_payloads = segment.unwritten_payloads.lock();
+    drop(state);
+    let offset = unwritten_payloads[0].0;
+    let is_in_batch = |(payload_offset, _): &&(u32, Bytes)| ((payload_offset - offset) as usize) < TARGET_WRITE_BYTES;
+    let batch = unwritten_payloads.iter().take(MAX_BUFFER_COUNT).take_while(is_in_batch);
+    let payloads: Vec<Bytes> = batch.map(|(_, payload)| payload.clone()).collect();
+    drop(unwritten_payloads);
+
+    let file = log.files.open_file(segment.id)?;
+    let mut buffers: Vec<_> = payloads.iter().map(|payload| IoSlice::new(payload)).collect();
+    log.files.check_io("write", segment.id, file.write_at(offset.into(), &mut buffers))?;
+    segment.unwritten_payloads.lock().drain(..payloads.len());
+
+    let mut state = log.state.lock();
+    let is_created = offset == 0 && !state.allocator.is_reused(segment.id);
+    state.dirty_segments.entry(segment.id).or_insert((file, false)).1 |= is_created;
+    state.allocator.finish_write(lane_index, payloads.len(), payloads.iter().map(|bytes| bytes.len() as u64).sum());
+    drop(state);
+    log.sync_signal.notify_one();
+    Ok(true)
+}
+
+/// Publishes, in `synced_position`, the position up to which all payloads are synced.
+pub(crate) async fn sync_payloads(
+    log: Arc<Log>,
+    synced_position: watch::Sender<u64>,
+) -> Result<Infallible, StoreError> {
+    loop {
+        log.sync_signal.notified().await;
+        let (written_position, dirty_segments) = {
+            let mut state = log.state.lock();
+            let written_position = state.get_written_position();
+            if written_position == *synced_position.borrow() {
+                continue;
+            }
+            (written_position, std::mem::take(&mut state.dirty_segments))
+        };
+        let created_segments = dirty_segments.iter().filter(|(_, (_, is_created))| *is_created);
+        let directory_indexes: BTreeSet<_> = created_segments.map(|(id, _)| usize::from(id.directory_index)).collect();
+        let directory_syncs = directory_indexes.into_iter().map(|index| {
+            let disk = log.files.disks[index].clone();
+            Either::Left(run_blocking(move || sync_directory(&*disk)))
+        });
+        let segment_syncs = dirty_segments.into_iter().map(|(segment_id, (file, _))| {
+            let files = log.files.clone();
+            Either::Right(run_blocking(move || files.check_io("sync", segment_id, file.sync_data())))
+        });
+        let syncs: Vec<_> = segment_syncs.chain(directory_syncs).collect();
+        join_all(syncs).await.into_iter().collect::<Result<(), _>>()?;
+        synced_position.send_replace(written_position);
+    }
+}
+
+/// Appends the records up to `ready_position` to the journal.
+pub(crate) async fn write_journal(
+    log: Arc<Log>,
+    journal: Arc<Mutex<Journal>>,
+    snapshot_trigger: Arc<SnapshotTrigger>,
+    ready_position: watch::Sender<u64>,
+) -> Result<Infallible, StoreError> {
+    loop {
+        let synced_position = log.get_synced_position();
+        let is_ready = |position: &u64| *position > synced_position;
+        let ready_count =
+            *ready_position.subscribe().wait_for(is_ready).await.expect("this task owns a sender") - synced_position;
+        let records = take_records(&log, ready_count as usize);
+        let record_count = records.len() as u64;
+        let body = Bytes::from(encode_frame(synced_position + 1, &records));
+        let (writer_log, journal) = (log.clone(), journal.clone());
+        let append_frame = move || {
+            let frame_bytes = journal.lock().append_frame(&body, record_count, writer_log.geometry.journal_bytes)?;
+            writer_log.set_synced_position(synced_position + record_count);
+            writer_log.refresh_free_space().map(|()| frame_bytes)
+        };
+        snapshot_trigger.add_replay_cost(retry_while_full(&log, append_frame).await?);
+    }
+}
+
+/// Takes the records of the next frame, of which there are between 1 and `ready_count`.
+fn take_records(log: &Log, ready_count: usize) -> Vec<Vec<u8>> {
+    let mut state = log.state.lock();
+    let mut body_bytes = 0;
+    let has_room = |record: &&Vec<u8>| {
+        body_bytes += record.len();
+        body_bytes - record.len() < TARGET_BODY_BYTES
+    };
+    let record_count = state.records.iter().take(ready_count).take_while(has_room).count();
+    state.records.drain(..record_count).collect()
+}
+
+/// Moves retired segments to the pool.
+///
+/// It must keep the index alive: dropping the index at shutdown retires the segments that hold data too.
+pub(crate) async fn free_segments<M>(shared: Arc<Shared<M>>) -> Result<Infallible, StoreError> {
+    let log = &shared.log;
+    loop {
+        log.files.retirement_signal.notified().await;
+        let segment_ids = log.files.take_retired_segments();
+        // A record has its position before it is applied, so this covers the records that emptied the segments.
+        log.sync_all().await?;
+        log.state.lock().allocator.free_segments(&segment_ids);
+        log.pool_signal.notify_one();
+    }
+}
+
+/// Removes the free segments that exceed the pool's limit.
+pub(crate) async fn trim_pool(log: Arc<Log>) -> Result<Infallible, StoreError> {
+    loop {
+        // Other programs change the free space without a signal.
+        tokio::time::timeout(SPACE_REFRESH_INTERVAL, log.pool_signal.notified()).await.ok();
+        let log = log.clone();
+        let take_excess_segment = |log: &Log| log.state.lock().allocator.take_excess_segment();
+        run_blocking(move || {
+            log.refresh_free_space()?;
+            std::iter::from_fn(|| take_excess_segment(&log)).try_for_each(|id| log.files.remove_file(id))
+        })
+        .await?;
+    }
+}

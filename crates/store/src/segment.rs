@@ -1,0 +1,171 @@
+//! Segments: files that hold payloads, back to back, and nothing else.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use epochfs_runtime::{Disk, DiskFile};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use crate::StoreError;
+use crate::error::remove_file;
+
+const NAME_PREFIX: &str = "segment-";
+const MAX_OPEN_FILE_COUNT: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct SegmentId {
+    pub directory_index: u16,
+    pub number: u64,
+}
+
+impl SegmentId {
+    pub fn get_file_name(self) -> String {
+        format!("{NAME_PREFIX}{:010}", self.number)
+    }
+
+    pub fn parse_file_name(directory_index: usize, name: &str) -> Option<Self> {
+        let number = name.strip_prefix(NAME_PREFIX)?.parse().ok()?;
+        let segment_id = Self { directory_index: directory_index.try_into().ok()?, number };
+        (segment_id.get_file_name() == name && number < u64::MAX / 2).then_some(segment_id)
+    }
+}
+
+/// What all segments of a store share: the directories, the open files and the totals.
+pub(crate) struct SegmentFiles {
+    pub disks: Vec<Arc<dyn Disk>>,
+    /// Sum of the live bytes of all segments.
+    live_bytes: AtomicU64,
+    /// Number of payloads in all segments.
+    payload_count: AtomicU64,
+    open_files: Mutex<FxHashMap<SegmentId, Arc<dyn DiskFile>>>,
+    retired_segments: Mutex<Vec<SegmentId>>,
+    /// Notified when a segment is retired.
+    pub retirement_signal: Notify,
+}
+
+impl SegmentFiles {
+    pub fn new(disks: Vec<Arc<dyn Disk>>) -> Arc<Self> {
+        Arc::new(Self {
+            disks,
+            live_bytes: AtomicU64::new(0),
+            payload_count: AtomicU64::new(0),
+            open_files: Mutex::default(),
+            retired_segments: Mutex::default(),
+            retirement_signal: Notify::new(),
+        })
+    }
+
+    pub fn get_live_bytes(&self) -> u64 {
+        self.live_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn get_payload_count(&self) -> u64 {
+        self.payload_count.load(Ordering::Relaxed)
+    }
+
+    pub fn get_disk(&self, segment_id: SegmentId) -> &dyn Disk {
+        &*self.disks[usize::from(segment_id.directory_index)]
+    }
+
+    pub fn get_path(&self, segment_id: SegmentId) -> String {
+        format!("{}/{}", self.get_disk(segment_id).get_name(), segment_id.get_file_name())
+    }
+
+    /// Converts the `result` of `operation` on a segment's file.
+    pub fn check_io<T>(
+        &self,
+        operation: &'static str,
+        segment_id: SegmentId,
+        result: std::io::Result<T>,
+    ) -> Result<T, StoreError> {
+        result.map_err(|error| StoreError::from_io(operation, self.get_path(segment_id), &error))
+    }
+
+    /// Returns the segment's file, from a bounded cache.
+    pub fn open_file(&self, segment_id: SegmentId) -> Result<Arc<dyn DiskFile>, StoreError> {
+        if let Some(file) = self.open_files.lock().get(&segment_id) {
+            return Ok(file.clone());
+        }
+        let file =
+            self.check_io("open", segment_id, self.get_disk(segment_id).open_file(&segment_id.get_file_name()))?;
+        let mut open_files = self.open_files.lock();
+        if open_files.len() >= MAX_OPEN_FILE_COUNT {
+            let evicted_index = segment_id.number as usize % open_files.len();
+            let evicted_id = open_files.keys().nth(evicted_index).copied();
+            open_files.remove(&evicted_id.expect("evicted_index is below the length"));
+        }
+        open_files.insert(segment_id, file.clone());
+        Ok(file)
+    }
+
+    pub fn remove_file(&self, segment_id: SegmentId) -> Result<(), StoreError> {
+        // Closing the last descriptor frees the blocks, which is too slow to do under the lock.
+        let _open_file = self.open_files.lock().remove(&segment_id);
+        remove_file(self.get_disk(segment_id), &segment_id.get_file_name())
+    }
+
+    /// Returns the segments whose last reference was dropped since the previous call.
+    pub fn take_retired_segments(&self) -> Vec<SegmentId> {
+        std::mem::take(&mut self.retired_segments.lock())
+    }
+}
+
+/// One use of a segment file. It is retired when the last payload, reader and writer has dropped its reference.
+pub(crate) struct Segment {
+    pub id: SegmentId,
+    pub files: Arc<SegmentFiles>,
+    live_bytes: AtomicU64,
+    /// The payloads that are not yet in the file, with their offsets, in ascending order.
+    pub unwritten_payloads: Mutex<VecDeque<(u32, Bytes)>>,
+}
+
+impl Segment {
+    pub fn new(id: SegmentId, files: &Arc<SegmentFiles>) -> Arc<Self> {
+        Arc::new(Self { id, files: files.clone(), live_bytes: AtomicU64::new(0), unwritten_payloads: Mutex::default() })
+    }
+
+    pub fn get_live_bytes(&self) -> u64 {
+        self.live_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn add_payload(&self, length: u32) {
+        self.live_bytes.fetch_add(length.into(), Ordering::Relaxed);
+        self.files.live_bytes.fetch_add(length.into(), Ordering::Relaxed);
+        self.files.payload_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn remove_payload(&self, length: u32) {
+        self.live_bytes.fetch_sub(length.into(), Ordering::Relaxed);
+        self.files.live_bytes.fetch_sub(length.into(), Ordering::Relaxed);
+        self.files.payload_count.fetch_sub(1, Ordering::Relaxed);
+    }
+
+    /// Returns `length` bytes of one payload, from memory if they are not yet written. It may block.
+    pub fn read_bytes(&self, offset: u32, length: usize) -> Result<Bytes, StoreError> {
+        if let Some(bytes) = self.find_unwritten_bytes(offset, length) {
+            return Ok(bytes);
+        }
+        let result = self.files.open_file(self.id)?.read_to_vec(offset.into(), length);
+        self.files.check_io("read", self.id, result).map(Bytes::from)
+    }
+
+    fn find_unwritten_bytes(&self, offset: u32, length: usize) -> Option<Bytes> {
+        let payloads = self.unwritten_payloads.lock();
+        let index = payloads.partition_point(|(payload_offset, _)| *payload_offset <= offset).checked_sub(1)?;
+        let (payload_offset, payload) = &payloads[index];
+        let start = (offset - payload_offset) as usize;
+        Some(payload.slice(start..start + length))
+    }
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        self.files.retired_segments.lock().push(self.id);
+        self.files.retirement_signal.notify_one();
+    }
+}

@@ -1,0 +1,162 @@
+//! Snapshots of the index, which bound the journal that a restart replays.
+//!
+//! A snapshot locks one group at a time and records the position that each group has reached. Replay skips the
+//! records that a group already includes.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use epochfs_runtime::{Disk, record_coverage, run_blocking};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::error::{FilePath, remove_file};
+use crate::frame::{FrameFile, FrameReader, TARGET_BODY_BYTES};
+use crate::journal::{Journal, JournalStart, remove_older_files};
+use crate::record::{SnapshotRecord, decode_value, encode_value};
+use crate::store::Shared;
+use crate::{GroupMetadata, StoreError};
+
+pub(crate) const SNAPSHOT_NAME: &str = "snapshot";
+pub(crate) const TEMPORARY_SNAPSHOT_NAME: &str = "snapshot.new";
+const FULL_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Wakes the snapshot task as the journal grows.
+#[derive(Default)]
+pub(crate) struct SnapshotTrigger {
+    /// The work of replaying the journal, in units of one journal byte.
+    replay_cost: AtomicU64,
+    signal: Notify,
+}
+
+impl SnapshotTrigger {
+    pub fn add_replay_cost(&self, cost: u64) {
+        self.replay_cost.fetch_add(cost, Ordering::Relaxed);
+        self.signal.notify_one();
+    }
+}
+
+/// Writes `snapshot.new`.
+pub(crate) struct SnapshotWriter {
+    file: FrameFile,
+    body: Vec<u8>,
+}
+
+impl SnapshotWriter {
+    pub fn create(disk: &Arc<dyn Disk>, store_id: u64) -> Result<Self, StoreError> {
+        Ok(Self { file: FrameFile::create(disk, TEMPORARY_SNAPSHOT_NAME, store_id)?, body: Vec::new() })
+    }
+
+    fn append_record(&mut self, record: &SnapshotRecord) -> Result<(), StoreError> {
+        if self.body.len() >= TARGET_BODY_BYTES {
+            self.file.append_frame(&self.body)?;
+            self.body.clear();
+        }
+        self.body.extend_from_slice(&encode_value(record));
+        Ok(())
+    }
+
+    /// Returns the complete, synced file.
+    pub fn finish_writing(mut self, start: JournalStart, server_record: Vec<u8>) -> Result<FrameFile, StoreError> {
+        self.append_record(&SnapshotRecord::End {
+            journal_number: start.number,
+            position: start.position,
+            server_record,
+        })?;
+        self.file.append_frame(&self.body)?;
+        self.file.sync_data()?;
+        Ok(self.file)
+    }
+}
+
+/// Calls `apply_record` for each record of the snapshot. Returns the file's length.
+pub(crate) fn read_snapshot(
+    disk: &Arc<dyn Disk>,
+    store_id: u64,
+    mut apply_record: impl FnMut(SnapshotRecord) -> Result<(), String>,
+) -> Result<u64, StoreError> {
+    let mut reader = FrameReader::open(disk, SNAPSHOT_NAME, store_id)?;
+    let mut body_bytes = 0;
+    while let Some(mut body) = reader.read_frame()? {
+        body_bytes += body.len() as u64;
+        while !body.is_empty() {
+            let result = decode_value(&mut body).and_then(&mut apply_record);
+            result.map_err(|reason| FilePath(&**disk, SNAPSHOT_NAME).report_damage(reason))?;
+        }
+    }
+    Ok(2 * body_bytes)
+}
+
+/// Takes a snapshot whenever the journal has outgrown the last one, or most of the last one is obsolete.
+pub(crate) async fn take_snapshots<M: GroupMetadata>(
+    shared: Arc<Shared<M>>,
+    journal: Arc<Mutex<Journal>>,
+    mut snapshot_bytes: u64,
+) -> Result<Infallible, StoreError> {
+    let (log, trigger) = (&shared.log, &shared.snapshot_trigger);
+    let mut snapshot_payload_count = log.files.get_payload_count();
+    loop {
+        trigger.signal.notified().await;
+        let payload_count = log.files.get_payload_count();
+        let replay_cost = trigger.replay_cost.load(Ordering::Relaxed);
+        let is_obsolete = snapshot_bytes > log.geometry.journal_bytes && payload_count < snapshot_payload_count / 2;
+        if !is_obsolete && replay_cost < snapshot_bytes.max(log.geometry.journal_bytes) {
+            continue;
+        }
+        match take_snapshot(&shared, journal.clone()).await {
+            Err(error) if error.is_out_of_space() => {
+                tracing::warn!(%error, "postponing a snapshot");
+                let disk = log.files.disks[0].clone();
+                // The file does not exist if its creation failed.
+                run_blocking(move || remove_file(&*disk, TEMPORARY_SNAPSHOT_NAME)).await.ok();
+                tokio::time::sleep(FULL_RETRY_INTERVAL).await;
+            }
+            result => {
+                (snapshot_bytes, snapshot_payload_count) = (result?, payload_count);
+                trigger.replay_cost.fetch_sub(replay_cost, Ordering::Relaxed);
+            }
+        }
+    }
+}
+
+/// Returns the length of the new snapshot.
+async fn take_snapshot<M: GroupMetadata>(
+    shared: &Arc<Shared<M>>,
+    journal: Arc<Mutex<Journal>>,
+) -> Result<u64, StoreError> {
+    let start = run_blocking(move || journal.lock().start_next_file()).await?;
+    let writer_shared = shared.clone();
+    let file = run_blocking(move || write_snapshot(&writer_shared, start)).await?;
+    // The snapshot includes commits whose payloads may not be synced yet.
+    shared.log.sync_all().await?;
+    let (snapshot_bytes, disk) = (file.get_offset(), shared.log.files.disks[0].clone());
+    run_blocking(move || file.publish_as(SNAPSHOT_NAME)).await?;
+    run_blocking(move || remove_older_files(&*disk, start.number)).await?;
+    record_coverage("store_snapshot");
+    Ok(snapshot_bytes)
+}
+
+fn write_snapshot<M: GroupMetadata>(shared: &Shared<M>, start: JournalStart) -> Result<FrameFile, StoreError> {
+    let mut writer = SnapshotWriter::create(&shared.log.files.disks[0], shared.store_id)?;
+    for (group, _) in shared.groups.list_groups() {
+        let guard = shared.lock_group(group);
+        let (position, index) = (guard.state.position, &guard.state.index);
+        let metadata = encode_value(&guard.state.metadata);
+        let record = SnapshotRecord::Group { group, position, durable_version: index.get_durable_version(), metadata };
+        // A later commit can only move these extents' payloads, which its replay does again.
+        let extents: Vec<_> = index.get_extents().iter().cloned().collect();
+        let staged_extents: Vec<_> = index.get_staged_extents().iter().cloned().collect();
+        drop(guard);
+        writer.append_record(&record)?;
+        for extent in extents {
+            writer.append_record(&SnapshotRecord::Extent(extent.to_record()))?;
+        }
+        for extent in staged_extents {
+            writer.append_record(&SnapshotRecord::StagedExtent(extent.to_record()))?;
+        }
+    }
+    let server_record = shared.log.state.lock().server_record.clone();
+    writer.finish_writing(start, server_record)
+}

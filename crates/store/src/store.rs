@@ -1,0 +1,164 @@
+//! The store's public handle.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochfs_runtime::{Disk, Task, get_random_u64, run_blocking, spawn_owned};
+use epochfs_types::{DataId, GroupIndex};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::compaction::compact_segments;
+use crate::group::GroupTable;
+use crate::log::Log;
+use crate::recovery::{RecoveredStore, recover_store};
+use crate::snapshot::{SnapshotTrigger, take_snapshots};
+use crate::{GroupGuard, GroupMetadata, LogPosition, StoreError, StoreOptions, StoredExtent, Usage, pipeline};
+
+const MAX_DIRECTORY_COUNT: usize = 256;
+
+/// The state that the handles and the background tasks share.
+pub(crate) struct Shared<M> {
+    pub store_id: u64,
+    pub log: Arc<Log>,
+    pub groups: GroupTable<M>,
+    pub snapshot_trigger: Arc<SnapshotTrigger>,
+}
+
+impl<M: GroupMetadata> Shared<M> {
+    pub fn lock_group(&self, group: GroupIndex) -> GroupGuard<'_, M> {
+        self.groups.lock_group(&self.log, group)
+    }
+}
+
+/// The extents and the replication state `M` of every group on one server.
+///
+/// Dropping the last clone stops the store without syncing it, as a crash of the process would.
+pub struct Store<M> {
+    shared: Arc<Shared<M>>,
+    _tasks: Arc<[Task]>,
+}
+
+impl<M> Clone for Store<M> {
+    fn clone(&self) -> Self {
+        Self { shared: self.shared.clone(), _tasks: self._tasks.clone() }
+    }
+}
+
+impl<M: GroupMetadata> Store<M> {
+    /// Recovers the store in `disks`, or formats them if they hold no data. What it recovers is durable.
+    pub async fn open(disks: Vec<Arc<dyn Disk>>, options: StoreOptions) -> Result<Self, StoreError> {
+        options.check_values()?;
+        if !(1..=MAX_DIRECTORY_COUNT).contains(&disks.len()) {
+            let message = format!("there are {} data directories, and must be 1 to {MAX_DIRECTORY_COUNT}", disks.len());
+            return Err(StoreError::InvalidArgument(message));
+        }
+        let new_store_id = get_random_u64();
+        let RecoveredStore { shared, journal, snapshot_bytes } =
+            run_blocking(move || recover_store(disks, &options, new_store_id)).await?;
+        let (shared, journal) = (Arc::new(shared), Arc::new(Mutex::new(journal)));
+        let (log, trigger) = (&shared.log, shared.snapshot_trigger.clone());
+        let payload_position = watch::Sender::new(log.get_synced_position());
+        let mut tasks = vec![
+            spawn_stage(log, pipeline::sync_payloads(log.clone(), payload_position.clone())),
+            spawn_stage(log, pipeline::write_journal(log.clone(), journal.clone(), trigger, payload_position)),
+            spawn_stage(log, pipeline::free_segments(shared.clone())),
+            spawn_stage(log, pipeline::trim_pool(log.clone())),
+            spawn_stage(log, take_snapshots(shared.clone(), journal, snapshot_bytes)),
+            spawn_stage(log, compact_segments(shared.clone())),
+        ];
+        tasks.extend(
+            (0..log.lane_signals.len()).map(|index| spawn_stage(log, pipeline::write_payloads(log.clone(), index))),
+        );
+        Ok(Self { shared, _tasks: tasks.into() })
+    }
+
+    /// Returns the random number that the store was formatted with.
+    pub fn get_store_id(&self) -> u64 {
+        self.shared.store_id
+    }
+
+    /// Returns the last record that was put, which is empty after formatting.
+    pub fn get_server_record(&self) -> Vec<u8> {
+        self.shared.log.state.lock().server_record.clone()
+    }
+
+    /// Durably replaces the small, opaque record of the server, after everything that was committed before.
+    pub async fn put_server_record(&self, record: Vec<u8>) -> Result<(), StoreError> {
+        self.wait_synced(self.shared.log.append_server_record(record)?).await
+    }
+
+    /// Locks `group`, which must be below [`crate::MAX_GROUP_COUNT`].
+    pub fn lock_group(&self, group: GroupIndex) -> GroupGuard<'_, M> {
+        self.shared.lock_group(group)
+    }
+
+    /// Returns all groups that may have state, in ascending order.
+    pub fn list_groups(&self) -> Vec<GroupIndex> {
+        self.shared.groups.list_groups().map(|(group, _)| group).collect()
+    }
+
+    /// Waits until all commits up to `position` are durable. The store syncs continuously.
+    pub async fn wait_synced(&self, position: LogPosition) -> Result<(), StoreError> {
+        self.shared.log.wait_synced(position.0).await
+    }
+
+    /// Waits until everything that was committed before the call is durable.
+    pub async fn sync_all(&self) -> Result<(), StoreError> {
+        self.shared.log.sync_all().await
+    }
+
+    /// Returns the position up to which commits are durable. It never decreases, even across restarts.
+    pub fn get_synced_position(&self) -> u64 {
+        self.shared.log.get_synced_position()
+    }
+
+    /// Returns the bytes at the file offsets `range` of a data extent, after verifying the blocks that they touch.
+    pub async fn read_extent(&self, extent: &StoredExtent, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let extent = extent.clone();
+        run_blocking(move || extent.read_verified(range)).await
+    }
+
+    /// Durably removes the extents of the given files from all groups, staged ones too. It works on a full store.
+    pub async fn delete_data(&self, mut data_ids: Vec<DataId>) -> Result<(), StoreError> {
+        let shared = self.shared.clone();
+        let (position, group_count) = run_blocking(move || {
+            data_ids.sort_unstable();
+            data_ids.dedup();
+            shared.groups.delete_data(&shared.log, data_ids)
+        })
+        .await?;
+        // The replay of a deletion visits every group.
+        self.shared.snapshot_trigger.add_replay_cost(group_count as u64);
+        self.shared.log.compaction_signal.notify_one();
+        self.shared.log.wait_synced(position).await
+    }
+
+    /// Returns the files that have extents in any group, in ascending order. It locks each group in turn.
+    pub fn list_data_ids(&self) -> Vec<DataId> {
+        let groups = self.list_groups().into_iter();
+        groups.flat_map(|group| self.lock_group(group).list_data_ids()).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Returns the capacity and its use, in constant time.
+    pub fn get_usage(&self) -> Usage {
+        self.shared.log.state.lock().allocator.get_usage()
+    }
+
+    /// Waits until a write or a sync has failed. The store then accepts no more commits.
+    pub async fn wait_failed(&self) -> StoreError {
+        self.shared.log.wait_synced(u64::MAX).await.expect_err("the last position is never reached")
+    }
+}
+
+/// Spawns a background task whose error fails the store.
+fn spawn_stage(log: &Arc<Log>, stage: impl Future<Output = Result<Infallible, StoreError>> + Send + 'static) -> Task {
+    let log = log.clone();
+    spawn_owned(async move {
+        let Err(error) = stage.await;
+        log.report_failure(error);
+    })
+}
