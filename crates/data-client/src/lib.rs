@@ -1,1 +1,23 @@
 //! Routing, retries and deduplication of requests to storage servers.
+//!
+//! [`StorageClient`] caches the routing map and sends the requests that need no request ID. [`Writer`] adds the ordered,
+//! exactly-once writes of one session. Every request is retried until it succeeds or fails permanently, so a caller
+//! that needs a deadline applies its own.
+//!
+//! Invariant: the epoch of the cached map never decreases.
+
+mod backoff;
+mod client;
+mod error;
+mod file_size;
+mod load;
+mod read;
+mod routing;
+mod statistics;
+mod write;
+
+pub use client::StorageClient;
+pub use error::DataError;
+pub use read::{ReadResult, split_into_requests};
+pub use statistics::Statistics;
+pub use write::{WriteData, WriteEvent, WriteTarget, Writer};

@@ -1,0 +1,159 @@
+//! The handle to the storage servers, and the steps that all kinds of request share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_map::{Route, RoutingMap};
+use epochfs_protocol::Method;
+use epochfs_protocol::storage::{Fence, Refusal};
+use epochfs_runtime::{Task, spawn_owned};
+use epochfs_transport::{Call, Endpoint, Payload, Reply, TransportError};
+use epochfs_types::{Epoch, GroupIndex, ServerId, SessionId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::timeout;
+
+use crate::Statistics;
+use crate::backoff::Backoff;
+use crate::error::Failure;
+use crate::load::ServerLoad;
+use crate::routing::{Routing, get_route};
+
+/// A request without a reply for this long starts polls for a newer map, because its server may have been replaced.
+pub(crate) const OVERDUE_DELAY: Duration = Duration::from_millis(250);
+/// The last resort against a lost reply. It is long, because resending to a loaded server only adds to its load.
+pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A client of the storage servers. Clones share the map and the connections.
+#[derive(Clone)]
+pub struct StorageClient {
+    pub(crate) shared: Arc<Shared>,
+}
+
+pub(crate) struct Shared {
+    endpoint: Endpoint,
+    pub routing: Arc<Routing>,
+    loads: Mutex<FxHashMap<ServerId, Arc<ServerLoad>>>,
+    /// The servers that are a member of any group, as of an epoch.
+    pub member_ids: Mutex<(Epoch, Arc<[ServerId]>)>,
+    _refresh_task: Task,
+}
+
+/// The receiver of one attempt, and the map from which it was chosen.
+#[derive(Clone, Copy)]
+pub(crate) struct Destination<'a> {
+    pub map: &'a RoutingMap,
+    pub server_id: ServerId,
+}
+
+impl Destination<'_> {
+    pub fn build_fence(&self, session_id: Option<SessionId>) -> Fence {
+        Fence { epoch: self.map.epoch, server_id: self.server_id, session_id }
+    }
+}
+
+impl StorageClient {
+    /// Creates a client that loads the map at its first request. It must be called inside a runtime.
+    pub fn new(endpoint: Endpoint, map_addresses: Vec<String>) -> Self {
+        let routing = Arc::new(Routing::new());
+        let (task_routing, task_endpoint) = (routing.clone(), endpoint.clone());
+        let _refresh_task = spawn_owned(async move { task_routing.run_refresh(task_endpoint, map_addresses).await });
+        let (loads, member_ids) = Default::default();
+        Self { shared: Arc::new(Shared { endpoint, routing, loads, member_ids, _refresh_task }) }
+    }
+
+    /// Returns the epoch of the cached map. It never decreases.
+    pub fn get_epoch(&self) -> Epoch {
+        self.shared.routing.get_map().epoch
+    }
+
+    /// Returns the counters.
+    pub fn get_statistics(&self) -> Statistics {
+        *self.shared.routing.statistics.lock()
+    }
+
+    /// Waits for a map that has groups and at least `minimum_epoch`. All later requests use that epoch or a higher one.
+    pub async fn get_routing(&self, minimum_epoch: Epoch) -> Arc<RoutingMap> {
+        let is_usable = |map: &RoutingMap| map.epoch >= minimum_epoch && !map.routes.is_empty();
+        self.shared.routing.wait_until(Duration::ZERO, is_usable).await
+    }
+
+    pub(crate) fn update_statistics(&self, update: impl FnOnce(&mut Statistics)) {
+        update(&mut self.shared.routing.statistics.lock());
+    }
+
+    pub(crate) fn get_load(&self, server_id: ServerId) -> Arc<ServerLoad> {
+        self.shared.loads.lock().entry(server_id).or_default().clone()
+    }
+
+    /// Waits until `group` has a configuration.
+    pub(crate) async fn wait_for_route(&self, group: GroupIndex) -> (Arc<RoutingMap>, Route) {
+        let map = self.shared.routing.wait_until(Duration::ZERO, |map| get_route(map, group).is_some()).await;
+        let route = get_route(&map, group).expect("the predicate has checked the route");
+        (map, route)
+    }
+
+    /// Waits until `group` has another configuration than `route`.
+    pub(crate) async fn wait_for_route_change(&self, group: GroupIndex, route: Route) {
+        self.shared.routing.wait_until(OVERDUE_DELAY, |map| get_route(map, group) != Some(route)).await;
+    }
+
+    /// Waits for the next delay of `backoff`, or until the map is newer than `attempt_epoch`.
+    pub(crate) async fn wait_before_retry(&self, attempt_epoch: Epoch, backoff: &mut Backoff) {
+        let newer_map = self.shared.routing.wait_until(Duration::ZERO, |map| map.epoch > attempt_epoch);
+        // The timeout is the regular end of the delay.
+        let _ = timeout(backoff.take_delay(), newer_map).await;
+    }
+
+    pub(crate) fn start_call<M: Method>(
+        &self,
+        Destination { map, server_id }: Destination<'_>,
+        lane: u8,
+        request: &M,
+        payload: Payload,
+    ) -> Result<Call<M>, Failure> {
+        let server = map.servers.get(&server_id).ok_or(Failure::Refused(Refusal::Unavailable))?;
+        Ok(self.shared.endpoint.get_channel(&server.address, lane).start_call(request, payload))
+    }
+
+    /// Receives the next reply. After a refusal for an old epoch, it returns once the map has the server's epoch.
+    pub(crate) async fn receive_reply<T, M: Method<Response = Result<T, Refusal>>>(
+        &self,
+        call: &mut Call<M>,
+        reply_timeout: Duration,
+    ) -> Result<Reply<T>, Failure> {
+        let reply = timeout(reply_timeout, call.receive_reply()).await.unwrap_or(Err(TransportError::TimedOut));
+        let Reply { response, payload } = reply.map_err(Failure::Transport)?;
+        let refusal = match response {
+            Ok(response) => return Ok(Reply { response, payload }),
+            Err(refusal) => refusal,
+        };
+        if let Refusal::StaleEpoch { server_epoch, delta } = &refusal {
+            self.update_statistics(|statistics| statistics.stale_refusal_count += 1);
+            if let Some(delta) = delta {
+                self.shared.routing.apply_delta(delta);
+            }
+            self.get_routing(*server_epoch).await;
+        }
+        Err(Failure::Refused(refusal))
+    }
+
+    /// Makes one attempt of a request without payload. It gives up when the map marks the server as down.
+    pub(crate) async fn call_server<T, M: Method<Response = Result<T, Refusal>>>(
+        &self,
+        destination: Destination<'_>,
+        request: &M,
+        reply_timeout: Duration,
+    ) -> Result<T, Failure> {
+        let mut call = self.start_call(destination, 0, request, Payload::default())?;
+        let is_down = |map: &RoutingMap| {
+            map.epoch > destination.map.epoch
+                && map.servers.get(&destination.server_id).is_none_or(|server| !server.is_up)
+        };
+        tokio::select! {
+            biased;
+            reply = self.receive_reply(&mut call, reply_timeout) => Ok(reply?.response),
+            _ = self.shared.routing.wait_until(OVERDUE_DELAY, is_down) => Err(Failure::Transport(TransportError::TimedOut)),
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Permanent errors, and the classification of failed attempts.
+
+use epochfs_protocol::storage::Refusal;
+use epochfs_transport::TransportError;
+use epochfs_types::Generation;
+
+/// A failure that retrying the same request cannot resolve.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DataError {
+    /// The session has ended.
+    #[error("the session was evicted; its unsaved writes are lost")]
+    Evicted,
+    /// The write had no effect.
+    #[error("a storage server is full; delete files or add servers")]
+    NoSpace,
+    /// The write had no effect, because the file was shrunk.
+    #[error("the file was shrunk to generation {generation}")]
+    StaleGeneration {
+        /// The group's generation of the file.
+        generation: Generation,
+    },
+    /// All members lost power before they had synced a shared write.
+    #[error("an acknowledged write was lost before it was saved")]
+    WriteLost,
+    /// No server returned data that matches its checksums.
+    #[error("no reachable server has a valid copy of the data")]
+    Unreadable,
+    /// The server rejects the credentials or the request itself.
+    #[error("a storage server rejected the request: {0}")]
+    Rejected(String),
+}
+
+/// The reason why one attempt did not succeed.
+#[derive(Clone, Debug)]
+pub(crate) enum Failure {
+    Refused(Refusal),
+    Transport(TransportError),
+}
+
+impl Failure {
+    /// Returns an error if the request must not be retried.
+    pub fn check_retryable(&self) -> Result<(), DataError> {
+        match self {
+            Self::Refused(Refusal::Evicted) => Err(DataError::Evicted),
+            Self::Refused(Refusal::NoSpace) => Err(DataError::NoSpace),
+            Self::Refused(Refusal::WriteLost) => Err(DataError::WriteLost),
+            Self::Refused(Refusal::StaleGeneration { generation }) => {
+                Err(DataError::StaleGeneration { generation: *generation })
+            }
+            Self::Refused(refusal @ (Refusal::Duplicate | Refusal::Invalid(_))) => {
+                Err(DataError::Rejected(refusal.to_string()))
+            }
+            Self::Transport(error) if error.is_permanent() => Err(DataError::Rejected(error.to_string())),
+            Self::Refused(_) | Self::Transport(_) => Ok(()),
+        }
+    }
+}
+
+impl std::fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Refused(refusal) => refusal.fmt(formatter),
+            Self::Transport(error) => error.fmt(formatter),
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The requests with which the metadata service shrinks a file and determines its size.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_map::{Layout, RoutingMap};
+use epochfs_protocol::storage::{GetEndOffset, Truncate};
+use epochfs_types::{DataId, Epoch, Generation, GroupIndex, ServerId};
+use futures::future::{join_all, try_join_all};
+
+use crate::backoff::Backoff;
+use crate::client::Destination;
+use crate::routing::get_route;
+use crate::{DataError, StorageClient};
+
+/// These requests are small and idempotent, so resending them early is cheap.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl StorageClient {
+    /// Discards the bytes from `size` on, and makes servers refuse writes of generations below `generation`.
+    ///
+    /// It returns when that is durable in every group that stores a byte below `used_size`. `u64::MAX` selects all.
+    pub async fn truncate(
+        &self,
+        layout: Layout,
+        generation: Generation,
+        size: u64,
+        used_size: u64,
+    ) -> Result<(), DataError> {
+        let group_count = self.get_routing(Epoch(0)).await.routes.len() as u32;
+        let stripe_offsets = (0..used_size).step_by(layout.stripe_size_bytes as usize).take(group_count as usize);
+        let mut remaining_groups: Vec<_> = stripe_offsets.map(|offset| layout.get_group(offset, group_count)).collect();
+        let mut backoff = Backoff::default();
+        loop {
+            let map = self.shared.routing.get_map();
+            let mut groups_by_primary = BTreeMap::<ServerId, Vec<GroupIndex>>::new();
+            remaining_groups.retain(|group| {
+                let route = get_route(&map, *group);
+                route.inspect(|route| groups_by_primary.entry(route.members[0]).or_default().push(*group)).is_none()
+            });
+            let attempts = groups_by_primary.into_iter().map(|(server_id, groups)| {
+                let destination = Destination { map: &map, server_id };
+                let fence = destination.build_fence(None);
+                let request = Truncate { fence, groups, data_id: layout.data_id, generation, size };
+                async move { (self.call_server(destination, &request, ATTEMPT_TIMEOUT).await, request.groups) }
+            });
+            for (result, groups) in join_all(attempts).await {
+                if let Err(failure) = result {
+                    failure.check_retryable()?;
+                    remaining_groups.extend(groups);
+                }
+            }
+            if remaining_groups.is_empty() {
+                return Ok(());
+            }
+            self.wait_before_retry(map.epoch, &mut backoff).await;
+        }
+    }
+
+    /// Returns an offset at least as high as the end of every shared write that was acknowledged before the call.
+    pub async fn get_end_offset(&self, data_id: DataId) -> Result<u64, DataError> {
+        let mut backoff = Backoff::default();
+        loop {
+            let map = self.get_routing(Epoch(0)).await;
+            let member_ids = self.get_member_ids(&map);
+            let attempts = member_ids.iter().map(|server_id| {
+                let destination = Destination { map: &map, server_id: *server_id };
+                let request = GetEndOffset { fence: destination.build_fence(None), data_id };
+                async move { self.call_server(destination, &request, ATTEMPT_TIMEOUT).await }
+            });
+            match try_join_all(attempts).await {
+                Ok(end_offsets) => return Ok(end_offsets.into_iter().max().unwrap_or(0)),
+                Err(failure) => failure.check_retryable()?,
+            }
+            self.wait_before_retry(map.epoch, &mut backoff).await;
+        }
+    }
+
+    fn get_member_ids(&self, map: &RoutingMap) -> Arc<[ServerId]> {
+        let mut cached = self.shared.member_ids.lock();
+        if cached.0 != map.epoch {
+            let mut member_ids = BTreeSet::new();
+            member_ids.extend(map.routes.iter().flatten().flat_map(|route| route.members));
+            *cached = (map.epoch, member_ids.into_iter().collect());
+        }
+        cached.1.clone()
+    }
+}

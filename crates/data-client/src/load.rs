@@ -1,0 +1,71 @@
+//! The bytes that a client has in flight to each server, and their distribution over connections.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Upper limit of the connections to one server.
+const LANE_COUNT: usize = 4;
+/// A further connection is used only while the earlier ones have this much in flight, so light clients need one.
+const LANE_SPILL_BYTES: u64 = 4 << 20;
+/// Upper limit of the unacknowledged payload bytes to one server. An epoch change wastes at most these.
+const WRITE_WINDOW_BYTES: usize = 32 << 20;
+
+/// The requests in flight to one server.
+pub(crate) struct ServerLoad {
+    lane_bytes: Mutex<[u64; LANE_COUNT]>,
+    write_window: Arc<Semaphore>,
+}
+
+/// Counts a request toward its server's load until it is dropped.
+pub(crate) struct LaneReservation {
+    load: Arc<ServerLoad>,
+    pub lane: u8,
+    byte_count: u64,
+}
+
+impl Default for ServerLoad {
+    fn default() -> Self {
+        Self { lane_bytes: Mutex::default(), write_window: Arc::new(Semaphore::new(WRITE_WINDOW_BYTES)) }
+    }
+}
+
+impl ServerLoad {
+    pub fn get_in_flight_bytes(&self) -> u64 {
+        self.lane_bytes.lock().iter().sum()
+    }
+
+    /// Waits, in call order, until a payload of `byte_count` bytes fits in the window.
+    pub async fn acquire_write_window(&self, byte_count: u64) -> OwnedSemaphorePermit {
+        self.write_window.clone().acquire_many_owned(byte_count as u32).await.expect("the window is never closed")
+    }
+
+    /// Chooses the connection for a transfer of `byte_count` bytes.
+    pub fn reserve_lane(self: &Arc<Self>, byte_count: u64) -> LaneReservation {
+        let mut lane_bytes = self.lane_bytes.lock();
+        let lane = (0..LANE_COUNT).min_by_key(|lane| lane_bytes[*lane] / LANE_SPILL_BYTES).unwrap_or(0);
+        lane_bytes[lane] += byte_count;
+        LaneReservation { load: self.clone(), lane: lane as u8, byte_count }
+    }
+}
+
+impl Drop for LaneReservation {
+    fn drop(&mut self) {
+        self.load.lane_bytes.lock()[usize::from(self.lane)] -= self.byte_count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn second_lane_is_used_only_under_load() {
+        let load = Arc::new(ServerLoad::default());
+        let reservations: Vec<_> = (0..3).map(|_| load.reserve_lane(LANE_SPILL_BYTES / 2)).collect();
+        assert_eq!(Vec::from_iter(reservations.iter().map(|reservation| reservation.lane)), [0, 0, 1]);
+        drop(reservations);
+        assert_eq!((load.get_in_flight_bytes(), load.reserve_lane(1).lane), (0, 0));
+    }
+}

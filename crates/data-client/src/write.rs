@@ -1,0 +1,235 @@
+//! The writes of one session. Each write has a task that repeats its attempts until it is saved or has failed.
+
+mod data;
+mod ordering;
+mod retry;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochfs_map::{Layout, Route};
+use epochfs_protocol::storage::{Refusal, Write, WriteContent, WriteStage};
+use epochfs_runtime::{record_coverage, spawn};
+use epochfs_transport::Payload;
+use epochfs_types::{Epoch, Generation, GroupIndex, RequestId, SessionId};
+use parking_lot::Mutex;
+use tokio::sync::{oneshot, watch};
+
+pub use self::data::WriteData;
+use self::ordering::{Footprint, WriteOrder};
+use self::retry::{Retry, RetryState};
+use crate::backoff::Backoff;
+use crate::client::{Destination, REPLY_TIMEOUT};
+use crate::error::Failure;
+use crate::routing::get_route;
+use crate::{DataError, StorageClient};
+
+/// The file that a write changes, and the lease under which it does.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteTarget {
+    /// The file's placement.
+    pub layout: Layout,
+    /// The generation that the metadata service issued.
+    pub generation: Generation,
+    /// If `false`, the caller must keep its exclusive lease until the write has finished. The write is then applied
+    /// again if all members lose it.
+    pub is_shared: bool,
+}
+
+/// The progress of a write.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WriteEvent {
+    /// Every later read returns the write. This event occurs at most once, and always before a successful finish.
+    Acknowledged,
+    /// The write is saved on three servers, or has failed. This event is the last.
+    Finished(Result<(), DataError>),
+}
+
+/// Applies each write of a session once, and overlapping ones in the order of their submission.
+#[derive(Clone)]
+pub struct Writer {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    client: StorageClient,
+    session_id: SessionId,
+    group_count: u32,
+    order: Mutex<WriteOrder<oneshot::Sender<()>>>,
+    is_evicted: watch::Sender<bool>,
+}
+
+impl Writer {
+    /// Creates the writer of `session_id`, once `client` has a map. A session must have only one.
+    pub async fn new(client: StorageClient, session_id: SessionId) -> Self {
+        let group_count = client.get_routing(Epoch(0)).await.routes.len() as u32;
+        let (order, is_evicted) = Default::default();
+        Self { shared: Arc::new(Shared { client, session_id, group_count, order, is_evicted }) }
+    }
+
+    /// Starts a write that is not empty, and reports its progress to `observer`. The caller bounds the unsaved bytes.
+    pub fn start_write(
+        &self,
+        target: WriteTarget,
+        offset: u64,
+        data: WriteData,
+        observer: impl FnMut(WriteEvent) + Send + 'static,
+    ) {
+        let group = target.layout.get_group(offset, self.shared.group_count);
+        let footprint = Footprint { data_id: target.layout.data_id, group, range: offset..offset + data.get_length() };
+        let (start_signal, may_start) = oneshot::channel();
+        let (request_id, start_signal) = self.shared.order.lock().add_write(footprint, start_signal);
+        send_start_signals(start_signal);
+        let writer = self.clone();
+        spawn(async move {
+            let (content, payload) = data.encode_content(offset);
+            let retry_state = RetryState::new(target.is_shared, payload.len() as u64);
+            let write = PendingWrite { request_id, target, group, offset, content, payload };
+            let mut task = WriteTask { shared: &writer.shared, write, retry_state, observer, is_acknowledged: false };
+            let result = tokio::select! {
+                biased;
+                () = writer.wait_evicted() => Err(DataError::Evicted),
+                result = task.run_attempts(may_start) => result,
+            };
+            if result == Err(DataError::Evicted) {
+                writer.mark_evicted();
+            }
+            // In this order, a write finishes before the overlapping writes that wait for it.
+            (task.observer)(WriteEvent::Finished(result));
+            send_start_signals(writer.shared.order.lock().remove_write(request_id));
+        });
+    }
+
+    /// Returns the ranges of the [`WriteData::Zeros`] writes that clear `range`: at most one for each group.
+    pub fn split_hole(&self, layout: Layout, range: Range<u64>) -> Vec<Range<u64>> {
+        let stripe_bytes = u64::from(layout.stripe_size_bytes);
+        let group_count = self.shared.group_count as usize;
+        let stripe_starts = (layout.get_stripe_range(range.start).start..range.end).step_by(stripe_bytes as usize);
+        let spans_stripes = stripe_starts.clone().nth(group_count).is_some();
+        let get_end = |start: u64| if spans_stripes { range.end } else { range.end.min(start + stripe_bytes) };
+        stripe_starts.take(group_count).map(|start| start.max(range.start)..get_end(start)).collect()
+    }
+
+    /// Fails all unsaved and future writes with [`DataError::Evicted`].
+    pub fn mark_evicted(&self) {
+        self.shared.is_evicted.send_if_modified(|is_evicted| !std::mem::replace(is_evicted, true));
+    }
+
+    /// Returns whether a server or [`Self::mark_evicted`] has reported the end of the session.
+    pub fn is_evicted(&self) -> bool {
+        *self.shared.is_evicted.borrow()
+    }
+
+    /// Waits until [`Self::is_evicted`].
+    pub async fn wait_evicted(&self) {
+        let mut receiver = self.shared.is_evicted.subscribe();
+        receiver.wait_for(|is_evicted| *is_evicted).await.expect("self is the sender");
+    }
+}
+
+fn send_start_signals(start_signals: impl IntoIterator<Item = oneshot::Sender<()>>) {
+    for start_signal in start_signals {
+        // The write has already failed if its session was evicted.
+        let _ = start_signal.send(());
+    }
+}
+
+struct PendingWrite {
+    request_id: RequestId,
+    target: WriteTarget,
+    group: GroupIndex,
+    offset: u64,
+    content: WriteContent,
+    payload: Payload,
+}
+
+struct WriteTask<'a, O> {
+    shared: &'a Shared,
+    write: PendingWrite,
+    retry_state: RetryState,
+    observer: O,
+    is_acknowledged: bool,
+}
+
+impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
+    async fn run_attempts(&mut self, may_start: oneshot::Receiver<()>) -> Result<(), DataError> {
+        may_start.await.expect("the order keeps the signal until it is sent");
+        let (client, group) = (&self.shared.client, self.write.group);
+        let mut backoff = Backoff::default();
+        loop {
+            let (map, route) = client.wait_for_route(group).await;
+            let attempt_epoch = map.epoch;
+            drop(map);
+            let result = tokio::select! {
+                biased;
+                result = self.make_attempt(route) => Some(result),
+                () = client.wait_for_route_change(group, route) => None,
+            };
+            match result {
+                Some(Ok(())) => break,
+                Some(Err(failure)) => {
+                    if self.retry_state.apply_failure(&failure)? == Retry::AfterBackoff {
+                        client.wait_before_retry(attempt_epoch, &mut backoff).await;
+                    }
+                }
+                None => {
+                    record_coverage("write: route changed before the reply");
+                    self.retry_state.record_interruption();
+                }
+            }
+            let resent_bytes = if self.retry_state.needs_payload() { self.write.payload.len() as u64 } else { 0 };
+            client.update_statistics(|statistics| {
+                statistics.resent_write_count += 1;
+                statistics.resent_bytes += resent_bytes;
+            });
+        }
+        client.update_statistics(|statistics| statistics.written_bytes += self.write.payload.len() as u64);
+        Ok(())
+    }
+
+    /// Sends the write to the primary of `route`, and returns when it is saved.
+    async fn make_attempt(&mut self, route: Route) -> Result<(), Failure> {
+        let client = &self.shared.client;
+        let PendingWrite { request_id, target: WriteTarget { layout, generation, is_shared }, offset, .. } = self.write;
+        let (content, payload) = match self.retry_state.needs_payload() {
+            true => (self.write.content.clone(), self.write.payload.clone()),
+            false => (WriteContent::Acknowledged, Payload::default()),
+        };
+        let (server_id, payload_bytes) = (route.members[0], payload.len() as u64);
+        let load = client.get_load(server_id);
+        let window = load.acquire_write_window(payload_bytes).await;
+        let reservation = load.reserve_lane(payload_bytes);
+        let mut call = {
+            // The epoch may have risen during the wait for the window. The map must still name this primary.
+            let map = client.shared.routing.get_map();
+            if get_route(&map, self.write.group) != Some(route) {
+                return Err(Failure::Refused(Refusal::Unavailable));
+            }
+            let destination = Destination { map: &map, server_id };
+            let fence = destination.build_fence(Some(self.shared.session_id));
+            let lowest_unsaved_request_id = self.shared.order.lock().get_lowest_unsaved_request_id();
+            let request =
+                Write { fence, request_id, lowest_unsaved_request_id, layout, generation, is_shared, offset, content };
+            client.start_call(destination, reservation.lane, &request, payload)?
+        };
+        let mut stage = client.receive_reply(&mut call, REPLY_TIMEOUT).await?.response;
+        drop((window, reservation));
+        self.record_acknowledgement();
+        while stage != WriteStage::Saved {
+            stage = client.receive_reply(&mut call, REPLY_TIMEOUT).await?.response;
+        }
+        Ok(())
+    }
+
+    fn record_acknowledgement(&mut self) {
+        self.retry_state.record_acknowledgement();
+        if std::mem::replace(&mut self.is_acknowledged, true) {
+            return;
+        }
+        // An acknowledged shared write is never applied again. An exclusive one can be, until it is saved.
+        if self.write.target.is_shared {
+            send_start_signals(self.shared.order.lock().settle_write(self.write.request_id));
+        }
+        (self.observer)(WriteEvent::Acknowledged);
+    }
+}
