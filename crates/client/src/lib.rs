@@ -1,1 +1,42 @@
 //! The epochfs client library.
+//!
+//! A [`Client`] is one session of the cluster. It offers the namespace by inode and by path, and opens [`File`]s.
+//!
+//! - A write that has returned is visible to every later read on any client.
+//! - A write is saved on three servers once [`File::sync`] or [`File::close`] has returned.
+//! - Overlapping writes never mix within a 64 KiB block.
+//!
+//! Calls wait while the cluster is unavailable, so apply a timeout where you need one. Every future is cancel-safe:
+//! dropping it leaks no handle or lock, and its operation may or may not take effect. The library checks no
+//! permissions.
+//!
+//! ```no_run
+//! use epochfs_client::{Client, Error, OpenOptions};
+//!
+//! async fn write_greeting(client: &Client) -> Result<(), Error> {
+//!     let file = client.open_path("/greeting", OpenOptions::CREATE).await?;
+//!     file.write(0, "hello".into()).await?;
+//!     file.close().await
+//! }
+//! ```
+
+mod client;
+mod error;
+mod extent_map;
+mod file;
+mod inode;
+mod metrics;
+mod namespace;
+mod options;
+mod path;
+mod read_ahead;
+mod read_cache;
+mod resources;
+mod session;
+
+pub use client::Client;
+pub use epochfs_data_client::{DataError, Statistics, StorageClient};
+pub use epochfs_protocol::metadata;
+pub use error::Error;
+pub use file::File;
+pub use options::{ClientOptions, OpenOptions};

@@ -1,0 +1,97 @@
+//! The client, which replaces its session after an eviction.
+
+use std::sync::Arc;
+
+use epochfs_data_client::{Statistics, StorageClient};
+use epochfs_protocol::metadata::InodeId;
+use epochfs_runtime::record_coverage;
+use epochfs_transport::Endpoint;
+use epochfs_types::Epoch;
+use parking_lot::Mutex;
+use tokio::sync::broadcast;
+
+use crate::resources::Resources;
+use crate::session::{Session, SessionHandle, run_to_completion};
+use crate::{ClientOptions, Error};
+
+/// A connection to a cluster. Clones share one session, its caches and its write buffer.
+///
+/// If the session is evicted, the files that were open fail with [`Error::SessionEnded`], and other calls continue in a
+/// new session. Dropping the last clone and its files closes the session in the background.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    resources: Arc<Resources>,
+    /// `None` after `close`.
+    session_handle: Mutex<Option<SessionHandle>>,
+    /// Held while the session is replaced or closed.
+    replacement_mutex: tokio::sync::Mutex<()>,
+}
+
+impl Client {
+    /// Opens a session. It waits until the map service and the metadata service answer.
+    pub async fn connect(endpoint: Endpoint, options: ClientOptions) -> Result<Self, Error> {
+        options.check_values()?;
+        let resources = Arc::new(Resources::new(endpoint, options));
+        let session_handle = Mutex::new(Some(Session::open(resources.clone()).await?));
+        Ok(Self { shared: Arc::new(Shared { resources, session_handle, replacement_mutex: Default::default() }) })
+    }
+
+    /// Saves the writes of all files, and ends the session. Later calls fail with [`Error::SessionEnded`].
+    pub async fn close(&self) -> Result<(), Error> {
+        let shared = self.shared.clone();
+        run_to_completion(async move {
+            let _replacement_guard = shared.replacement_mutex.lock().await;
+            let Some(session_handle) = shared.session_handle.lock().take() else { return Ok(()) };
+            session_handle.session.close().await
+        })
+        .await
+    }
+
+    /// Returns the epoch of the cached map. It never decreases.
+    pub fn get_epoch(&self) -> Epoch {
+        self.get_storage_client().get_epoch()
+    }
+
+    /// Returns the counters of the requests to storage servers.
+    pub fn get_statistics(&self) -> Statistics {
+        self.get_storage_client().get_statistics()
+    }
+
+    /// Returns the client of the storage servers, which has the routing map.
+    pub fn get_storage_client(&self) -> &StorageClient {
+        &self.shared.resources.storage
+    }
+
+    /// Returns a receiver of the open inodes that stop being [`crate::File::is_cacheable`].
+    ///
+    /// A receiver that lags must assume that all of them have.
+    pub fn subscribe_lease_losses(&self) -> broadcast::Receiver<InodeId> {
+        self.shared.resources.lease_losses.subscribe()
+    }
+
+    pub(crate) fn get_resources(&self) -> &Arc<Resources> {
+        &self.shared.resources
+    }
+
+    /// Returns a valid session, which is a new one if the current one has been evicted.
+    pub(crate) async fn get_session(&self) -> Result<SessionHandle, Error> {
+        loop {
+            let session_handle = self.shared.session_handle.lock().clone().ok_or(Error::SessionEnded)?;
+            if session_handle.session.wait_valid().await.is_ok() {
+                return Ok(session_handle);
+            }
+            let _replacement_guard = self.shared.replacement_mutex.lock().await;
+            let is_current = |current: &SessionHandle| Arc::ptr_eq(&current.session, &session_handle.session);
+            if self.shared.session_handle.lock().as_ref().is_some_and(is_current) {
+                record_coverage("session: replaced after an eviction");
+                tracing::warn!(session_id = %session_handle.session.id, "the session was evicted; opening a new one");
+                let new_handle = Session::open(self.shared.resources.clone()).await?;
+                *self.shared.session_handle.lock() = Some(new_handle);
+            }
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! An open regular file.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use epochfs_map::Layout;
+use epochfs_protocol::metadata::{Access, Attributes, HeldLock, InodeId, Lease, Lock, MetadataError, Operation};
+use epochfs_types::{MAX_FILE_SIZE_BYTES, RequestId};
+use parking_lot::Mutex;
+
+use crate::inode::Inode;
+use crate::read_ahead::ReadAhead;
+use crate::session::{SessionHandle, run_to_completion};
+use crate::{Error, OpenOptions};
+
+/// An open regular file. It survives unlink and rename.
+///
+/// Any number of tasks may use it at once. All `File`s of one client and inode share their buffers and their write
+/// order. Dropping it saves its writes in the background; use [`Self::close`] to learn whether that succeeded.
+pub struct File {
+    session_handle: SessionHandle,
+    inode: Arc<Inode>,
+    /// `None` once the handle is being closed.
+    handle_id: Option<RequestId>,
+    is_writable: bool,
+    /// The inode's error count at the open. Every sync after a later error fails, because a write is lost.
+    initial_error_count: u64,
+    /// The inode's error count when a write last reported an error.
+    reported_error_count: AtomicU64,
+    read_ahead: Mutex<ReadAhead>,
+    prefetch_token: OnceLock<Arc<()>>,
+}
+
+fn check_range(offset: u64, length: u64) -> Result<Range<u64>, Error> {
+    Ok(offset
+        ..offset.checked_add(length).filter(|end| *end <= MAX_FILE_SIZE_BYTES).ok_or(MetadataError::FileTooLarge)?)
+}
+
+impl File {
+    /// Sends `operation`, which is an open with `options`.
+    pub(crate) async fn open(
+        session_handle: SessionHandle,
+        operation: Operation,
+        options: OpenOptions,
+    ) -> Result<(Self, Attributes), Error> {
+        run_to_completion(async move {
+            let has_write_handle = options.get_access() != Access::Read;
+            let (inode, mut opened) = Inode::open_handle(&session_handle.session, operation, has_write_handle).await?;
+            let initial_error_count = inode.get_error_count();
+            let file = Self {
+                session_handle,
+                inode,
+                handle_id: Some(opened.handle_id),
+                is_writable: options.write,
+                initial_error_count,
+                reported_error_count: AtomicU64::new(initial_error_count),
+                read_ahead: Mutex::default(),
+                prefetch_token: OnceLock::new(),
+            };
+            if opened.needs_truncation {
+                file.inode.resize(0, false).await?;
+                opened.attributes = file.inode.merge_attributes(opened.attributes);
+            }
+            Ok((file, opened.attributes))
+        })
+        .await
+    }
+
+    /// Returns the file's inode.
+    pub fn get_inode(&self) -> InodeId {
+        self.inode.id
+    }
+
+    /// Returns the placement of the file's contents.
+    pub fn get_layout(&self) -> Layout {
+        self.inode.get_layout()
+    }
+
+    /// Returns whether no other client can change the file before [`crate::Client::subscribe_lease_losses`] reports it.
+    pub fn is_cacheable(&self) -> bool {
+        self.inode.get_lease() != Lease::Uncached && self.session_handle.session.is_valid()
+    }
+
+    /// Returns `length` bytes from `offset`, or fewer at the end of the file. Holes are zeros.
+    pub async fn read(&self, offset: u64, length: u64) -> Result<Vec<Bytes>, Error> {
+        let range = offset..offset.saturating_add(length).min(MAX_FILE_SIZE_BYTES);
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
+        let cache = &self.session_handle.session.resources.read_cache;
+        let plan = self.read_ahead.lock().plan_read(range.clone(), cache.get_max_window_bytes());
+        if plan.prefetch_end > range.end {
+            self.prefetch_token.get_or_init(|| cache.get_prefetch_token());
+        }
+        self.inode.read(range, plan).await
+    }
+
+    /// Writes `data` at `offset`, and returns when every later read on any client sees it.
+    ///
+    /// `data` is not copied, and is kept until it is saved. The call also fails, once and without effect, if an earlier
+    /// write has failed in the background. A cancelled call may have written some of its blocks.
+    pub async fn write(&self, offset: u64, data: Bytes) -> Result<(), Error> {
+        self.write_chunks(offset, vec![data]).await
+    }
+
+    /// Like [`Self::write`] with the concatenation of `chunks`.
+    pub async fn write_chunks(&self, offset: u64, chunks: Vec<Bytes>) -> Result<(), Error> {
+        self.check_writable()?;
+        self.inode.write(offset, &chunks).await
+    }
+
+    /// Writes `data` at the end of the file, atomically among all clients, and returns its offset.
+    pub async fn append(&self, data: Bytes) -> Result<u64, Error> {
+        self.check_writable()?;
+        self.inode.append(vec![data]).await
+    }
+
+    /// Returns when all of this client's writes to the file are saved on three servers. It is free if they already are.
+    ///
+    /// Once a write has been lost, every sync of a `File` that was open at that time fails.
+    pub async fn sync(&self) -> Result<(), Error> {
+        self.inode.sync(self.initial_error_count).await
+    }
+
+    /// Saves the writes like [`Self::sync`], and closes the file.
+    pub async fn close(mut self) -> Result<(), Error> {
+        let Some(handle_id) = self.handle_id.take() else { return Ok(()) };
+        run_to_completion(async move {
+            let file = self;
+            file.inode.release_handle(handle_id, file.initial_error_count).await
+        })
+        .await
+    }
+
+    /// Returns the current size.
+    pub async fn get_size(&self) -> Result<u64, Error> {
+        self.inode.get_size().await
+    }
+
+    /// `SEEK_DATA`: returns the first offset from `offset` on that may hold data, or `None` if there is none.
+    ///
+    /// The only hole that it recognizes is a file to which nothing was written.
+    pub async fn seek_data(&self, offset: u64) -> Result<Option<u64>, Error> {
+        let attributes = self.inode.refresh_attributes().await?;
+        Ok((offset < attributes.size && attributes.allocated_bytes > 0).then_some(offset))
+    }
+
+    /// `SEEK_HOLE`: returns the first offset from `offset` on that [`Self::seek_data`] takes for a hole, or the size.
+    ///
+    /// It returns `None` if `offset` is not below the size.
+    pub async fn seek_hole(&self, offset: u64) -> Result<Option<u64>, Error> {
+        let attributes = self.inode.refresh_attributes().await?;
+        Ok((offset < attributes.size).then_some(if attributes.allocated_bytes > 0 { attributes.size } else { offset }))
+    }
+
+    /// Shrinks the file, or extends it with a hole.
+    pub async fn set_size(&self, size: u64) -> Result<(), Error> {
+        self.resize(check_range(0, size)?.end, false).await
+    }
+
+    /// Extends the file with a hole if it ends before `offset + length`. It reserves no space.
+    pub async fn allocate(&self, offset: u64, length: u64) -> Result<(), Error> {
+        self.resize(check_range(offset, length)?.end, true).await
+    }
+
+    /// Makes a range read as zeros and frees its space. The size stays the same.
+    pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<(), Error> {
+        self.check_writable()?;
+        let (inode, range) = (self.inode.clone(), check_range(offset, length)?);
+        run_to_completion(async move { inode.punch_hole(range).await }).await
+    }
+
+    /// Acquires, converts or releases a lock, among all clients.
+    ///
+    /// On a conflict it waits if `should_wait`, and otherwise fails with `EAGAIN`. Dropping the future withdraws the
+    /// request. Releasing is free if the owner holds no lock. The client's last close of the file releases all.
+    pub async fn set_lock(&self, lock: Lock, should_wait: bool) -> Result<(), Error> {
+        if lock.first_offset > lock.last_offset {
+            let Lock { first_offset, last_offset, .. } = lock;
+            return Err(Error::InvalidArgument(format!(
+                "first_offset {first_offset} is above last_offset {last_offset}"
+            )));
+        }
+        self.inode.set_lock(lock, should_wait).await
+    }
+
+    /// Returns a lock of another owner that conflicts with `lock`.
+    pub async fn test_lock(&self, lock: Lock) -> Result<Option<Lock>, Error> {
+        Ok(self.inode.test_lock(lock).await?.map(|HeldLock { lock, .. }| lock))
+    }
+
+    async fn resize(&self, size: u64, is_grow_only: bool) -> Result<(), Error> {
+        if !self.is_writable {
+            return Err(Error::NotWritable);
+        }
+        let inode = self.inode.clone();
+        run_to_completion(async move { inode.resize(size, is_grow_only).await }).await
+    }
+
+    fn check_writable(&self) -> Result<(), Error> {
+        if !self.is_writable {
+            return Err(Error::NotWritable);
+        }
+        self.session_handle.session.check_active()?;
+        self.inode.check_errors(self.reported_error_count.load(Ordering::Relaxed)).inspect_err(|_| {
+            self.reported_error_count.store(self.inode.get_error_count(), Ordering::Relaxed);
+        })
+    }
+}
+
+impl Drop for File {
+    fn drop(&mut self) {
+        if let Some(handle_id) = self.handle_id {
+            self.session_handle.release_in_background(self.inode.clone(), handle_id);
+        }
+    }
+}
+
+impl std::fmt::Debug for File {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("File").field("inode_id", &self.inode.id).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,151 @@
+//! The state of an open regular file, which all of a session's handles of it share.
+
+mod buffer;
+mod lease;
+mod locks;
+mod read;
+mod resize;
+mod size;
+mod sync;
+mod write;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use epochfs_map::Layout;
+use epochfs_protocol::metadata::{Attributes, Contents, GetAttributes, InodeId, Lease, SizeCommit};
+use epochfs_types::RequestId;
+use parking_lot::Mutex;
+use tokio::sync::{RwLock, watch};
+
+use self::buffer::WriteBuffer;
+use self::lease::Handle;
+use self::locks::LockState;
+use self::size::SizeState;
+use crate::Error;
+use crate::session::Session;
+
+/// Lock order: a handle's mutex, `append_mutex`, `gate`, `commit_mutex`, `state`, and last the read cache.
+pub(crate) struct Inode {
+    pub id: InodeId,
+    session: Arc<Session>,
+    /// Reads and writes hold it shared. Changes of the lease, truncations and hole punches hold it exclusively.
+    gate: RwLock<()>,
+    /// Makes concurrent syncs share one commit.
+    commit_mutex: tokio::sync::Mutex<()>,
+    append_mutex: tokio::sync::Mutex<()>,
+    /// The lowest index of a write that has not finished.
+    unfinished_write_index: watch::Sender<u64>,
+    locks: LockState,
+    state: Mutex<State>,
+}
+
+struct State {
+    handles: BTreeMap<RequestId, Handle>,
+    /// The lease that reads and writes use. It changes only while the gate is held exclusively.
+    lease: Lease,
+    size: SizeState,
+    buffer: WriteBuffer,
+    has_flush_timer: bool,
+    /// Number of writes that failed after they had returned to the application.
+    error_count: u64,
+    last_error: Option<Error>,
+}
+
+impl Inode {
+    fn new(session: Arc<Session>, id: InodeId, contents: Contents) -> Self {
+        let state = State {
+            handles: BTreeMap::new(),
+            lease: Lease::Uncached,
+            size: SizeState::new(contents),
+            buffer: WriteBuffer::default(),
+            has_flush_timer: false,
+            error_count: 0,
+            last_error: None,
+        };
+        Self {
+            id,
+            session,
+            gate: RwLock::default(),
+            commit_mutex: Default::default(),
+            append_mutex: Default::default(),
+            unfinished_write_index: watch::Sender::default(),
+            locks: LockState::default(),
+            state: Mutex::new(state),
+        }
+    }
+
+    pub fn get_layout(&self) -> Layout {
+        self.state.lock().size.contents.layout
+    }
+
+    pub fn get_lease(&self) -> Lease {
+        self.state.lock().lease
+    }
+
+    pub fn get_error_count(&self) -> u64 {
+        self.state.lock().error_count
+    }
+
+    /// Fails if more than `known_error_count` writes have failed in the background.
+    pub fn check_errors(&self, known_error_count: u64) -> Result<(), Error> {
+        let state = self.state.lock();
+        state.last_error.as_ref().filter(|_| state.error_count > known_error_count).cloned().map_or(Ok(()), Err)
+    }
+
+    /// Returns whether all changes are saved and committed.
+    pub fn is_clean(&self) -> bool {
+        let state = self.state.lock();
+        state.buffer.is_empty() && state.size.is_committed(state.size.get_cursor())
+    }
+
+    pub fn get_uncommitted(&self) -> Option<SizeCommit> {
+        self.state.lock().size.build_commit(self.session.resources.storage.get_epoch())
+    }
+
+    pub fn merge_attributes(&self, attributes: Attributes) -> Attributes {
+        self.state.lock().size.merge_attributes(attributes)
+    }
+
+    /// Records that the application has set the modification time.
+    pub fn override_modification_time(&self) {
+        self.state.lock().size.override_modification_time();
+    }
+
+    pub fn discard_cached_data(&self) {
+        self.session.resources.read_cache.lock_entries().invalidate_range(self.id, 0..u64::MAX);
+    }
+
+    /// Returns the current size.
+    pub async fn get_size(&self) -> Result<u64, Error> {
+        let _gate = self.gate.read().await;
+        Ok(self.resolve_size().await?.1)
+    }
+
+    fn get_known_size(&self) -> (Contents, u64) {
+        let state = self.state.lock();
+        (state.size.contents, state.size.size)
+    }
+
+    /// Returns the current contents and size. It asks the service unless a lease covers them. The gate must be held.
+    async fn resolve_size(&self) -> Result<(Contents, u64), Error> {
+        if self.get_lease() == Lease::Uncached {
+            self.refresh_attributes().await?;
+        } else {
+            self.session.wait_valid().await?;
+        }
+        Ok(self.get_known_size())
+    }
+
+    /// Updates the known contents and size. It waits for a running truncation.
+    pub async fn refresh_attributes(&self) -> Result<Attributes, Error> {
+        let request = GetAttributes { session_id: Some(self.session.id), inode_id: self.id };
+        self.session.query_attributes(&request).await
+    }
+}
+
+impl Drop for Inode {
+    fn drop(&mut self) {
+        self.session.forget_inode(self.id);
+    }
+}

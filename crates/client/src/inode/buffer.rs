@@ -1,0 +1,146 @@
+//! A file's writes that are not saved yet.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use epochfs_runtime::Buffer;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::extent_map::{ExtentMap, get_total_length};
+
+/// Buffered writes are sent once they use this much of the write buffer.
+const FLUSH_THRESHOLD_BYTES: usize = 1 << 20;
+/// Chunks with a lower mean length are copied into one buffer before they are sent.
+const MIN_CHUNK_BYTES: u64 = 16 << 10;
+
+/// The writes that were buffered and not sent, and those that were sent and have not finished.
+#[derive(Default)]
+pub(super) struct WriteBuffer {
+    dirty: ExtentMap,
+    dirty_permit: Option<OwnedSemaphorePermit>,
+    /// By write index: the range, and the data unless reads can get it from the servers.
+    in_flight: BTreeMap<u64, (Range<u64>, Vec<Bytes>)>,
+    next_write_index: u64,
+    /// By read index: the range of a running read, and the writes that the servers may not return to it.
+    overlays: BTreeMap<u64, (Range<u64>, ExtentMap)>,
+    next_read_index: u64,
+}
+
+impl WriteBuffer {
+    /// Buffers `chunks` at `range`, and returns whether enough has accumulated to send it.
+    pub fn add_dirty(&mut self, range: Range<u64>, chunks: &[Bytes], permit: OwnedSemaphorePermit) -> bool {
+        self.dirty.insert_chunks(range.start, chunks, &range);
+        for (read_range, overlay) in self.overlays.values_mut() {
+            overlay.insert_chunks(range.start, chunks, read_range);
+        }
+        let dirty_permit = match &mut self.dirty_permit {
+            Some(dirty_permit) => {
+                dirty_permit.merge(permit);
+                dirty_permit
+            }
+            None => self.dirty_permit.insert(permit),
+        };
+        dirty_permit.num_permits() >= FLUSH_THRESHOLD_BYTES
+    }
+
+    /// Removes the buffered writes, and returns them with their share of the write buffer.
+    pub fn take_dirty(&mut self) -> Option<(ExtentMap, OwnedSemaphorePermit)> {
+        Some((std::mem::take(&mut self.dirty), self.dirty_permit.take()?))
+    }
+
+    /// Records that a write was sent, and returns its index.
+    pub fn begin_write(&mut self, range: Range<u64>, chunks: Vec<Bytes>) -> u64 {
+        self.in_flight.insert(self.next_write_index, (range, chunks));
+        self.next_write_index += 1;
+        self.next_write_index - 1
+    }
+
+    pub fn finish_write(&mut self, write_index: u64) {
+        self.in_flight.remove(&write_index);
+    }
+
+    pub fn get_next_write_index(&self) -> u64 {
+        self.next_write_index
+    }
+
+    /// Returns the lowest index of a write that has not finished.
+    pub fn get_lowest_unfinished_index(&self) -> u64 {
+        self.in_flight.first_key_value().map_or(self.next_write_index, |(index, _)| *index)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.dirty.is_empty() && self.in_flight.is_empty()
+    }
+
+    /// Starts an overlay of the unsaved bytes in `range`, unless they cover all of it and can be returned as they are.
+    ///
+    /// The overlay also collects later writes. Otherwise a read could combine one of them with older bytes of its block.
+    pub fn begin_read(&mut self, range: Range<u64>) -> Result<Vec<Bytes>, u64> {
+        let mut overlay = ExtentMap::default();
+        for (write_range, chunks) in self.in_flight.values() {
+            overlay.insert_chunks(write_range.start, chunks, &range);
+        }
+        overlay.insert_from(&self.dirty, &range);
+        if overlay.get_byte_count() == range.end - range.start {
+            return Ok(overlay.into_chunks());
+        }
+        self.overlays.insert(self.next_read_index, (range, overlay));
+        self.next_read_index += 1;
+        Err(self.next_read_index - 1)
+    }
+
+    pub fn finish_read(&mut self, read_index: u64) -> ExtentMap {
+        self.overlays.remove(&read_index).map(|(_, overlay)| overlay).unwrap_or_default()
+    }
+}
+
+/// Returns `chunks`, as one buffer if they are many and small.
+pub(super) fn consolidate_chunks(chunks: Vec<Bytes>) -> Vec<Bytes> {
+    let length = get_total_length(&chunks);
+    if chunks.len() < 2 || length / chunks.len() as u64 >= MIN_CHUNK_BYTES {
+        return chunks;
+    }
+    let mut buffer = Buffer::allocate(length as usize);
+    let mut position = 0;
+    for chunk in chunks {
+        buffer[position..position + chunk.len()].copy_from_slice(&chunk);
+        position += chunk.len();
+    }
+    vec![buffer.into_bytes()]
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::sync::Semaphore;
+
+    use super::*;
+
+    fn add_dirty(buffer: &mut WriteBuffer, offset: u64, text: &'static str) {
+        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        buffer.add_dirty(offset..offset + text.len() as u64, &[text.into()], permit);
+    }
+
+    #[test]
+    fn read_returns_the_newest_unsaved_bytes() {
+        let mut buffer = WriteBuffer::default();
+        buffer.begin_write(0..6, vec!["aaaaaa".into()]);
+        buffer.begin_write(2..6, vec!["bb".into(), "cc".into()]);
+        add_dirty(&mut buffer, 5, "ddd");
+        assert_eq!(buffer.begin_read(1..7).unwrap().concat(), b"abbcdd");
+    }
+
+    #[test]
+    fn overlay_keeps_writes_that_start_or_finish_during_the_read() {
+        let mut buffer = WriteBuffer::default();
+        let write_index = buffer.begin_write(0..2, vec!["aa".into()]);
+        let read_index = buffer.begin_read(0..4).unwrap_err();
+        buffer.finish_write(write_index);
+        add_dirty(&mut buffer, 1, "bbbb");
+        buffer.take_dirty();
+        assert!(buffer.is_empty());
+        assert_eq!(buffer.finish_read(read_index).into_chunks().concat(), b"abbb");
+    }
+}

@@ -1,0 +1,140 @@
+//! Handles, and the changes of a file's lease. These functions are not cancel-safe.
+
+use std::sync::Arc;
+
+use epochfs_protocol::metadata::{Lease, Opened, Operation, Outcome};
+use epochfs_runtime::record_coverage;
+use epochfs_types::RequestId;
+
+use super::{Inode, State};
+use crate::Error;
+use crate::session::Session;
+
+pub(super) struct Handle {
+    lease: Lease,
+    is_writable: bool,
+    /// Serializes the requests that change or close the handle.
+    mutex: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl State {
+    /// Returns the lease that the handles other than `excluded_id` give.
+    fn compute_lease(&self, excluded_id: Option<RequestId>) -> Lease {
+        let handles = || self.handles.iter().filter(|(id, _)| Some(**id) != excluded_id).map(|(_, handle)| handle);
+        match handles().map(|handle| handle.lease).max() {
+            // Shared writes do not update the cache.
+            Some(Lease::Read) if handles().any(|handle| handle.is_writable) => Lease::Uncached,
+            lease => lease.unwrap_or(Lease::Uncached),
+        }
+    }
+
+    /// Removes a handle if the others have the same lease and can commit all writes, so that I/O need not stop.
+    fn remove_redundant_handle(&mut self, handle_id: RequestId) -> bool {
+        let writable_count = self.handles.values().filter(|handle| handle.is_writable).count();
+        let is_last_writer = writable_count == 1 && self.handles[&handle_id].is_writable;
+        let is_redundant = !is_last_writer && self.compute_lease(Some(handle_id)) == self.lease;
+        is_redundant && self.handles.remove(&handle_id).is_some()
+    }
+}
+
+impl Inode {
+    /// Sends an open, and registers its handle.
+    pub async fn open_handle(
+        session: &Arc<Session>,
+        operation: Operation,
+        is_writable: bool,
+    ) -> Result<(Arc<Self>, Opened), Error> {
+        let _permit = session.open_permits.acquire().await.expect("the semaphore is never closed");
+        let (outcome, _request_guard) = session.send_mutation(operation).await?;
+        let (mut opened, contents) = match outcome {
+            Outcome::Opened(opened) if let Some(contents) = opened.attributes.contents => (opened, contents),
+            _ => return Err(Error::from_unexpected_reply(outcome)),
+        };
+        session.resources.storage.get_routing(opened.minimum_epoch).await;
+        let inode_id = opened.attributes.inode_id;
+        let inode = session.find_or_insert_inode(inode_id, || Self::new(session.clone(), inode_id, contents));
+        opened.attributes = session.merge_attributes(opened.attributes);
+        let handle = Handle { lease: opened.lease, is_writable, mutex: Arc::default() };
+        inode.state.lock().handles.insert(opened.handle_id, handle);
+        inode.apply_grant().await;
+        Ok((inode, opened))
+    }
+
+    /// Answers a recall.
+    pub async fn return_lease(self: &Arc<Self>, handle_id: RequestId) -> Result<(), Error> {
+        let Some((_handle_guard, Lease::Read | Lease::Exclusive)) = self.lock_handle(handle_id).await else {
+            return Ok(());
+        };
+        record_coverage("lease: returned");
+        let _gate = self.gate.write().await;
+        self.state.lock().handles.entry(handle_id).and_modify(|handle| handle.lease = Lease::Uncached);
+        self.switch_lease().await;
+        self.save_and_commit(|commit| Operation::ReturnLease { inode_id: self.id, handle_id, commit }).await
+    }
+
+    /// Asks for a lease for a handle that has none.
+    pub async fn upgrade_lease(self: &Arc<Self>, handle_id: RequestId) -> Result<(), Error> {
+        let Some((_handle_guard, Lease::Uncached)) = self.lock_handle(handle_id).await else { return Ok(()) };
+        let _permit = self.session.open_permits.acquire().await.expect("the semaphore is never closed");
+        let operation = Operation::UpgradeLease { inode_id: self.id, handle_id };
+        let (outcome, _request_guard) = self.session.send_mutation(operation).await?;
+        let Outcome::Opened(opened) = outcome else { return Err(Error::from_unexpected_reply(outcome)) };
+        record_coverage("lease: upgrade answered");
+        self.session.resources.storage.get_routing(opened.minimum_epoch).await;
+        self.session.merge_attributes(opened.attributes);
+        self.state.lock().handles.entry(handle_id).and_modify(|handle| handle.lease = opened.lease);
+        self.apply_grant().await;
+        Ok(())
+    }
+
+    /// Saves and commits the file's writes and closes a handle. It fails like [`Self::sync`].
+    pub async fn release_handle(self: &Arc<Self>, handle_id: RequestId, known_error_count: u64) -> Result<(), Error> {
+        let Some((_handle_guard, _)) = self.lock_handle(handle_id).await else { return Ok(()) };
+        let build_close = |commit| Operation::Close { inode_id: self.id, handle_id, commit };
+        let is_writable = self.state.lock().handles[&handle_id].is_writable;
+        if self.state.lock().remove_redundant_handle(handle_id) {
+            // The handle is closed also if the sync fails.
+            let sync_result = if is_writable { self.sync(known_error_count).await } else { Ok(()) };
+            self.session.send_mutation(build_close(None)).await?;
+            return sync_result;
+        }
+        let _gate = self.gate.write().await;
+        self.state.lock().handles.remove(&handle_id);
+        self.switch_lease().await;
+        self.save_and_commit(build_close).await?;
+        self.session.retain_inode(self.clone());
+        if is_writable { self.check_errors(known_error_count) } else { Ok(()) }
+    }
+
+    /// Returns the guard of a handle's mutex and its lease, unless the handle is closed.
+    async fn lock_handle(&self, handle_id: RequestId) -> Option<(tokio::sync::OwnedMutexGuard<()>, Lease)> {
+        let mutex = self.state.lock().handles.get(&handle_id)?.mutex.clone();
+        let guard = mutex.lock_owned().await;
+        Some((guard, self.state.lock().handles.get(&handle_id)?.lease))
+    }
+
+    async fn apply_grant(self: &Arc<Self>) {
+        let is_changed = {
+            let state = self.state.lock();
+            state.compute_lease(None) != state.lease
+        };
+        if is_changed {
+            let _gate = self.gate.write().await;
+            self.switch_lease().await;
+        }
+    }
+
+    /// Saves all writes, and then adopts the lease that the handles give. The gate must be held exclusively.
+    async fn switch_lease(self: &Arc<Self>) {
+        self.save_writes().await;
+        let mut state = self.state.lock();
+        let new_lease = state.compute_lease(None);
+        let old_lease = std::mem::replace(&mut state.lease, new_lease);
+        if (old_lease == Lease::Uncached) != (new_lease == Lease::Uncached) {
+            self.discard_cached_data();
+        }
+        if old_lease != Lease::Uncached && new_lease == Lease::Uncached && !state.handles.is_empty() {
+            self.session.resources.report_lease_loss(self.id);
+        }
+    }
+}

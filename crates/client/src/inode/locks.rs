@@ -1,0 +1,203 @@
+//! Advisory locks, and the cancellation of lock requests.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use epochfs_protocol::metadata::{
+    FindConflictingLock, HeldLock, Lock, LockKind, LockMode, LockStatus, Operation, Outcome, WaitForLock,
+};
+use epochfs_runtime::{record_coverage, spawn};
+use parking_lot::Mutex;
+use rangemap::RangeInclusiveMap;
+use tokio::sync::{oneshot, watch};
+
+use super::Inode;
+use crate::Error;
+use crate::session::run_to_completion;
+
+const APPEND_LOCK: Lock = Lock {
+    kind: LockKind::Append,
+    owner: 0,
+    process_id: 0,
+    mode: LockMode::Exclusive,
+    first_offset: 0,
+    last_offset: u64::MAX,
+};
+
+#[derive(Default)]
+pub(super) struct LockState {
+    /// The ranges that each owner has locked.
+    held: Mutex<BTreeMap<(LockKind, u64), RangeInclusiveMap<u64, LockMode>>>,
+    /// Number of cancelled requests that are still being undone. New requests wait, so that they are not undone too.
+    cancellation_count: watch::Sender<usize>,
+}
+
+impl LockState {
+    fn record_lock(&self, lock: Lock) {
+        let mut held = self.held.lock();
+        let ranges = held.entry((lock.kind, lock.owner)).or_default();
+        match lock.mode {
+            LockMode::Unlocked => ranges.remove(lock.first_offset..=lock.last_offset),
+            mode => ranges.insert(lock.first_offset..=lock.last_offset, mode),
+        }
+        if ranges.is_empty() {
+            held.remove(&(lock.kind, lock.owner));
+        }
+    }
+
+    /// Returns the requests that restore the owner's recorded locks in the range of `lock`.
+    fn list_undo_requests(&self, lock: Lock) -> Vec<Lock> {
+        let mut modes = RangeInclusiveMap::from_iter([(lock.first_offset..=lock.last_offset, LockMode::Unlocked)]);
+        // A `flock` conversion that had to wait has already released the previous lock.
+        if lock.kind == LockKind::Range {
+            modes.extend(self.held.lock().get(&(lock.kind, lock.owner)).cloned().unwrap_or_default());
+        }
+        let build_request = |(range, mode): (&std::ops::RangeInclusive<u64>, &LockMode)| Lock {
+            mode: *mode,
+            first_offset: lock.first_offset.max(*range.start()),
+            last_offset: lock.last_offset.min(*range.end()),
+            ..lock
+        };
+        modes.overlapping(lock.first_offset..=lock.last_offset).map(build_request).collect()
+    }
+}
+
+/// Tells a lock request's task, when dropped, that the caller was cancelled.
+struct CancellationGuard<'a> {
+    locks: &'a LockState,
+    sender: Option<oneshot::Sender<()>>,
+}
+
+impl Drop for CancellationGuard<'_> {
+    fn drop(&mut self) {
+        if let Some(sender) = self.sender.take() {
+            self.locks.cancellation_count.send_modify(|count| *count += 1);
+            // The task keeps the receiver until the runtime shuts down.
+            let _ = sender.send(());
+        }
+    }
+}
+
+impl Inode {
+    /// Acquires, converts or releases a lock. If the future of an acquisition is dropped, the request is undone.
+    pub async fn set_lock(self: &Arc<Self>, lock: Lock, is_blocking: bool) -> Result<(), Error> {
+        let inode = self.clone();
+        if lock.mode == LockMode::Unlocked && !self.locks.held.lock().contains_key(&(lock.kind, lock.owner)) {
+            return Ok(());
+        }
+        let mut cancellation_count = self.locks.cancellation_count.subscribe();
+        cancellation_count.wait_for(|count| *count == 0).await.map(drop).expect("self is the sender");
+        if lock.mode == LockMode::Unlocked {
+            return run_to_completion(async move { inode.apply_lock(lock).await }).await;
+        }
+        let (result_sender, result_receiver) = oneshot::channel();
+        let (cancellation_sender, cancellation) = oneshot::channel();
+        spawn(inode.run_lock_request(lock, is_blocking, result_sender, cancellation));
+        let mut guard = CancellationGuard { locks: &self.locks, sender: Some(cancellation_sender) };
+        let result = result_receiver.await.map_err(|_| Error::SessionEnded)?;
+        guard.sender = None;
+        result.inspect(|()| self.locks.record_lock(lock))
+    }
+
+    /// Returns a lock of another owner that conflicts with `lock`.
+    pub async fn test_lock(&self, lock: Lock) -> Result<Option<HeldLock>, Error> {
+        self.session.call_metadata(&FindConflictingLock { session_id: self.session.id, inode_id: self.id, lock }).await
+    }
+
+    /// Runs `future` while no other session appends. It is not cancel-safe, and needs `append_mutex`.
+    pub(super) async fn run_with_append_lock<T>(
+        &self,
+        future: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        self.request_lock(APPEND_LOCK, true, std::future::pending()).await?;
+        let result = future.await;
+        self.apply_lock(Lock { mode: LockMode::Unlocked, ..APPEND_LOCK }).await?;
+        result
+    }
+
+    /// `cancellation` receives a value if the caller is cancelled, and is closed once the caller has the result.
+    async fn run_lock_request(
+        self: Arc<Self>,
+        lock: Lock,
+        is_blocking: bool,
+        mut result_sender: oneshot::Sender<Result<(), Error>>,
+        cancellation: oneshot::Receiver<()>,
+    ) {
+        let result = self.request_lock(lock, is_blocking, result_sender.closed()).await;
+        let is_granted = result == Ok(true);
+        // If the caller is gone, `cancellation` says so.
+        let _ = result_sender.send(result.and_then(|is_granted| is_granted.then_some(()).ok_or(Error::SessionEnded)));
+        if cancellation.await.is_err() {
+            return;
+        }
+        if is_granted {
+            record_coverage("lock: undone after a cancellation");
+            for request in self.locks.list_undo_requests(lock) {
+                if let Err(error) = self.apply_lock(request).await {
+                    tracing::warn!(inode_id = %self.id, ?request, %error, "cannot undo a cancelled lock request");
+                }
+            }
+        }
+        self.locks.cancellation_count.send_modify(|count| *count -= 1);
+    }
+
+    /// Sends a request that does not wait, and records its effect.
+    async fn apply_lock(&self, lock: Lock) -> Result<(), Error> {
+        // An unlock is recorded first, so that it cannot erase the record of a lock that is granted after it.
+        self.locks.record_lock(lock);
+        self.request_lock(lock, false, std::future::pending()).await.map(drop)
+    }
+
+    /// Returns whether the request was granted. It leaves the queue when `cancelled` completes.
+    async fn request_lock(
+        &self,
+        lock: Lock,
+        is_blocking: bool,
+        cancelled: impl Future<Output = ()>,
+    ) -> Result<bool, Error> {
+        let (session, inode_id) = (&self.session, self.id);
+        let (mut outcome, lock_request_id) = {
+            let (outcome, guard) = session.send_mutation(Operation::SetLock { inode_id, lock, is_blocking }).await?;
+            (outcome, guard.get_request_id())
+        };
+        if outcome == Outcome::Lock(LockStatus::Queued) {
+            let wait_request = WaitForLock { session_id: session.id, inode_id, lock_request_id };
+            outcome = tokio::select! {
+                biased;
+                status = session.call_metadata(&wait_request) => Outcome::Lock(status?),
+                () = cancelled => session.send_mutation(Operation::CancelLock { inode_id, lock_request_id }).await?.0,
+            };
+        }
+        match outcome {
+            Outcome::Lock(LockStatus::Granted { minimum_epoch }) => {
+                session.resources.storage.get_routing(minimum_epoch).await;
+                Ok(true)
+            }
+            Outcome::Lock(LockStatus::Cancelled) if is_blocking => Ok(false),
+            _ => Err(Error::from_unexpected_reply(outcome)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_lock(mode: LockMode, first_offset: u64, last_offset: u64) -> Lock {
+        Lock { kind: LockKind::Range, mode, first_offset, last_offset, ..APPEND_LOCK }
+    }
+
+    #[test]
+    fn undo_restores_the_earlier_locks_of_the_owner() {
+        let locks = LockState::default();
+        locks.record_lock(build_lock(LockMode::Shared, 0, 19));
+        locks.record_lock(build_lock(LockMode::Unlocked, 10, 14));
+        let expected_requests = [
+            build_lock(LockMode::Shared, 5, 9),
+            build_lock(LockMode::Unlocked, 10, 14),
+            build_lock(LockMode::Shared, 15, 19),
+            build_lock(LockMode::Unlocked, 20, u64::MAX),
+        ];
+        assert_eq!(locks.list_undo_requests(build_lock(LockMode::Exclusive, 5, u64::MAX)), expected_requests);
+    }
+}

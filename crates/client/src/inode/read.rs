@@ -1,0 +1,167 @@
+//! Reads: through the cache under a lease, and otherwise from the servers.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use epochfs_data_client::{ReadResult, split_into_requests};
+use epochfs_map::Layout;
+use epochfs_protocol::metadata::Lease;
+use epochfs_runtime::{record_coverage, spawn_owned};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+
+use super::Inode;
+use crate::Error;
+use crate::extent_map::{ExtentMap, slice_chunks};
+use crate::read_ahead::ReadPlan;
+use crate::read_cache::Fetch;
+
+/// Cached ranges are aligned to this, so that tiny reads do not each need a request.
+const CACHE_ALIGNMENT_BYTES: u64 = 4096;
+/// Upper limit of the requests that one uncached read has in flight.
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 16;
+
+/// Removes a read's overlay from the write buffer, also if the read is cancelled.
+struct OverlayGuard<'a> {
+    inode: &'a Inode,
+    read_index: u64,
+}
+
+impl OverlayGuard<'_> {
+    fn take_overlay(&self) -> ExtentMap {
+        self.inode.state.lock().buffer.finish_read(self.read_index)
+    }
+}
+
+impl Drop for OverlayGuard<'_> {
+    fn drop(&mut self) {
+        self.take_overlay();
+    }
+}
+
+impl Inode {
+    /// Returns the bytes of `range` that lie before the end of the file. `range` is not empty.
+    pub async fn read(&self, range: Range<u64>, plan: ReadPlan) -> Result<Vec<Bytes>, Error> {
+        let _gate = self.gate.read().await;
+        if self.get_lease() == Lease::Uncached {
+            return self.read_uncached(range).await;
+        }
+        let (contents, size) = self.resolve_size().await?;
+        let range = range.start..range.end.min(size);
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
+        let overlay_guard = match self.state.lock().buffer.begin_read(range.clone()) {
+            Ok(unsaved_chunks) => return Ok(unsaved_chunks),
+            Err(read_index) => OverlayGuard { inode: self, read_index },
+        };
+        let mut extents = match self.read_cached(contents.layout, size, &range, &plan).await {
+            Ok(extents) => extents,
+            // The cache may have held the error of an earlier read.
+            Err(_) => self.read_cached(contents.layout, size, &range, &ReadPlan::default()).await?,
+        };
+        extents.insert_from(&overlay_guard.take_overlay(), &range);
+        Ok(extents.into_chunks())
+    }
+
+    async fn read_cached(
+        &self,
+        layout: Layout,
+        size: u64,
+        range: &Range<u64>,
+        plan: &ReadPlan,
+    ) -> Result<ExtentMap, Error> {
+        let mut extents = ExtentMap::default();
+        for (offset, fetch) in self.start_fetches(layout, size, range, plan) {
+            let data = fetch.await.inspect_err(|_| self.discard_cached_data())?;
+            extents.insert_chunks(offset, &[data], range);
+        }
+        Ok(extents)
+    }
+
+    /// Requests what the cache lacks of `range` and of the read-ahead window, and returns the entries of `range`.
+    fn start_fetches(&self, layout: Layout, size: u64, range: &Range<u64>, plan: &ReadPlan) -> Vec<(u64, Fetch)> {
+        let start = range.start - range.start % CACHE_ALIGNMENT_BYTES;
+        let end = range.end.next_multiple_of(CACHE_ALIGNMENT_BYTES).max(plan.prefetch_end).min(size);
+        let mut entries = self.session.resources.read_cache.lock_entries();
+        // A scan has evicted the bytes before the read, and must not fetch them again.
+        let gaps = entries.list_gaps(self.id, start..end).into_iter().filter(|gap| gap.end > range.start);
+        for piece in gaps.flat_map(|gap| split_into_requests(layout, gap)) {
+            let (session, request_range) = (self.session.clone(), piece.clone());
+            let fetch = spawn_owned(async move {
+                let result = session.resources.storage.read(layout, request_range, Some(session.id)).await;
+                Ok(session.observe_result(result)?.data)
+            });
+            entries.insert_entry(self.id, piece, fetch.shared());
+        }
+        let fetches = entries.use_range(self.id, range.clone());
+        if plan.is_scan {
+            entries.remove_consumed(self.id, range.clone());
+        }
+        entries.evict_excess();
+        fetches
+    }
+
+    /// Reads while other clients may write, extend or shrink the file.
+    ///
+    /// A hole counts as zeros only if the file was known to extend beyond it *before* the read. Otherwise a write that
+    /// lands between the read and the size query would appear as zeros.
+    async fn read_uncached(&self, range: Range<u64>) -> Result<Vec<Bytes>, Error> {
+        let mut is_size_current = false;
+        loop {
+            self.session.check_active()?;
+            let (contents, known_size) = self.get_known_size();
+            // The first attempt probes one request beyond the known size, which spares a growing file the size query.
+            let probe_end = split_into_requests(contents.layout, known_size.max(range.start)..range.end).next();
+            let end = probe_end.filter(|_| !is_size_current).map_or(range.end.min(known_size), |probe| probe.end);
+            let results = self.read_pieces(contents.layout, range.start..end).await?;
+            let is_shrunk = results.iter().any(|result| result.generation > contents.generation);
+            let valid_end = get_valid_end(range.start, known_size, &results);
+            let chunks = Vec::from_iter(results.into_iter().map(|result| result.data));
+            if is_shrunk {
+                record_coverage("read: retried after a truncation");
+            } else if valid_end == range.end || is_size_current {
+                return Ok(chunks);
+            }
+            self.refresh_attributes().await?;
+            is_size_current = true;
+            let (new_contents, size) = self.get_known_size();
+            if !is_shrunk && new_contents == contents && size <= valid_end {
+                return Ok(slice_chunks(range.start, &chunks, &(range.start..size)));
+            }
+        }
+    }
+
+    async fn read_pieces(&self, layout: Layout, range: Range<u64>) -> Result<Vec<ReadResult>, Error> {
+        let read_piece = |piece| self.session.resources.storage.read(layout, piece, Some(self.session.id));
+        let reads = stream::iter(split_into_requests(layout, range)).map(read_piece);
+        self.session.observe_result(reads.buffered(MAX_CONCURRENT_REQUEST_COUNT).try_collect().await)
+    }
+}
+
+/// Returns the offset up to which `results`, which start at `offset`, hold file data or holes inside the file.
+fn get_valid_end(mut offset: u64, known_size: u64, results: &[ReadResult]) -> u64 {
+    for result in results {
+        let piece_end = offset + result.data.len() as u64;
+        offset = result.data_end_offset.max(known_size).clamp(offset, piece_end);
+        if offset < piece_end {
+            break;
+        }
+    }
+    offset
+}
+
+#[cfg(test)]
+mod tests {
+    use epochfs_types::Generation;
+
+    use super::*;
+
+    #[test]
+    fn hole_beyond_the_known_size_ends_the_valid_bytes() {
+        let build_result =
+            |data_end_offset| ReadResult { data: vec![0; 10].into(), data_end_offset, generation: Generation(0) };
+        let results = [110, 115, 130].map(build_result);
+        let valid_ends = [0, 117, 120, 500].map(|known_size| get_valid_end(100, known_size, &results));
+        assert_eq!(valid_ends, [115, 117, 130, 130]);
+    }
+}

@@ -1,0 +1,58 @@
+//! Changes of a file's size, and hole punches. These functions are not cancel-safe.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochfs_data_client::WriteData;
+use epochfs_protocol::metadata::{Lease, Operation};
+use futures::future::try_join_all;
+
+use super::Inode;
+use crate::Error;
+
+impl Inode {
+    /// Sets the size. With `is_grow_only`, a larger size is kept.
+    pub async fn resize(self: &Arc<Self>, size: u64, is_grow_only: bool) -> Result<(), Error> {
+        let _gate = self.gate.write().await;
+        if self.get_lease() == Lease::Exclusive {
+            let (contents, old_size) = self.resolve_size().await?;
+            if size >= old_size || is_grow_only {
+                let time = self.session.estimate_service_time();
+                self.state.lock().size.record_change(contents, size, 0, time);
+                return Ok(());
+            }
+        }
+        let result =
+            self.save_and_commit(|commit| Operation::Resize { inode_id: self.id, size, is_grow_only, commit }).await;
+        self.discard_cached_data();
+        result
+    }
+
+    /// Makes `range` read as zeros, and keeps the size.
+    pub async fn punch_hole(self: &Arc<Self>, range: Range<u64>) -> Result<(), Error> {
+        let _gate = self.gate.write().await;
+        self.save_writes().await;
+        let result = loop {
+            let result = self.write_zeros(range.clone()).await;
+            if !self.prepare_retry(&result).await? {
+                break result;
+            }
+        };
+        // A read has no overlay for the hole, so it must not start while the hole can be lost and applied again.
+        self.save_writes().await;
+        result
+    }
+
+    async fn write_zeros(self: &Arc<Self>, range: Range<u64>) -> Result<(), Error> {
+        let (contents, size) = self.resolve_size().await?;
+        let range = range.start..range.end.min(size);
+        if range.is_empty() {
+            return Ok(());
+        }
+        let pieces = self.session.writer.split_hole(contents.layout, range).into_iter();
+        let start_piece = |piece: Range<u64>| {
+            self.write_through(contents, piece.start, WriteData::Zeros { length: piece.end - piece.start }, None)
+        };
+        try_join_all(Vec::from_iter(pieces.map(start_piece))).await.map(drop)
+    }
+}

@@ -1,0 +1,66 @@
+//! Saving a file's writes, and committing its size.
+
+use std::sync::Arc;
+
+use epochfs_protocol::metadata::{Operation, Outcome, SizeCommit};
+
+use super::Inode;
+use super::size::ChangeCursor;
+use crate::Error;
+use crate::session::run_to_completion;
+
+impl Inode {
+    /// Saves and commits all writes that have returned. It fails if more than `known_error_count` writes have failed.
+    pub async fn sync(self: &Arc<Self>, known_error_count: u64) -> Result<(), Error> {
+        if !self.is_clean() {
+            let inode = self.clone();
+            run_to_completion(async move { inode.commit_changes().await }).await?;
+        }
+        self.check_errors(known_error_count)
+    }
+
+    async fn commit_changes(self: &Arc<Self>) -> Result<(), Error> {
+        let required_cursor = self.state.lock().size.get_cursor();
+        // Sending now overlaps the transfer with an earlier sync's commit.
+        self.flush_dirty(&mut self.state.lock());
+        let _gate = self.gate.read().await;
+        let _commit_guard = self.commit_mutex.lock().await;
+        if self.state.lock().size.is_committed(required_cursor) {
+            return Ok(());
+        }
+        let (commit, cursor) = self.save_writes().await;
+        let Some(commit) = commit else { return Ok(()) };
+        self.session.send_mutation(Operation::Commit { inode_id: self.id, commit }).await?;
+        self.state.lock().size.record_commit(cursor);
+        Ok(())
+    }
+
+    /// Waits until the writes so far are saved or have failed, and returns the commit of those that had returned.
+    pub(super) async fn save_writes(self: &Arc<Self>) -> (Option<SizeCommit>, ChangeCursor) {
+        let storage = &self.session.resources.storage;
+        let (commit, cursor, end_index) = {
+            let mut state = self.state.lock();
+            self.flush_dirty(&mut state);
+            (state.size.build_commit(storage.get_epoch()), state.size.get_cursor(), state.buffer.get_next_write_index())
+        };
+        let mut receiver = self.unfinished_write_index.subscribe();
+        receiver.wait_for(|index| *index >= end_index).await.map(drop).expect("self is the sender");
+        (commit.map(|commit| SizeCommit { epoch: storage.get_epoch(), ..commit }), cursor)
+    }
+
+    /// Saves all writes, and sends an operation that carries their commit. The gate must be held exclusively.
+    pub(super) async fn save_and_commit(
+        self: &Arc<Self>,
+        build_operation: impl FnOnce(Option<SizeCommit>) -> Operation,
+    ) -> Result<(), Error> {
+        // A shared write whose caller was cancelled changes the size when it is acknowledged, so after the first wait.
+        self.save_writes().await;
+        let (commit, cursor) = self.save_writes().await;
+        let (outcome, _request_guard) = self.session.send_mutation(build_operation(commit)).await?;
+        self.state.lock().size.record_commit(cursor);
+        if let Outcome::Attributes(attributes) = outcome {
+            self.session.merge_attributes(attributes);
+        }
+        Ok(())
+    }
+}

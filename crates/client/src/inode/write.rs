@@ -1,0 +1,240 @@
+//! Writes: buffered under an exclusive lease, and otherwise sent at once.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_data_client::{DataError, WriteData, WriteEvent, WriteTarget, split_into_requests};
+use epochfs_protocol::metadata::{Contents, Lease, MetadataError};
+use epochfs_runtime::{record_coverage, spawn};
+use epochfs_types::{BLOCK_SIZE_BYTES, MAX_FILE_SIZE_BYTES};
+use futures::future::try_join_all;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use super::buffer::consolidate_chunks;
+use super::{Inode, State};
+use crate::Error;
+use crate::extent_map::{get_total_length, slice_chunks};
+use crate::session::run_to_completion;
+
+/// Longest time for which a write stays buffered.
+const FLUSH_DELAY: Duration = Duration::from_millis(100);
+/// The share of the write buffer that each write takes besides its data, which limits the number of tiny writes.
+const WRITE_OVERHEAD_BYTES: u64 = 512;
+
+fn get_write_range(offset: u64, chunks: &[Bytes]) -> Result<Range<u64>, Error> {
+    let end = offset.checked_add(get_total_length(chunks)).filter(|end| *end <= MAX_FILE_SIZE_BYTES);
+    Ok(offset..end.ok_or(MetadataError::FileTooLarge)?)
+}
+
+fn build_target(Contents { layout, generation }: Contents, lease: Lease) -> WriteTarget {
+    WriteTarget { layout, generation, is_shared: lease != Lease::Exclusive }
+}
+
+impl Inode {
+    /// Writes `chunks` at `offset`, and returns when every later read sees them.
+    pub async fn write(self: &Arc<Self>, offset: u64, chunks: &[Bytes]) -> Result<(), Error> {
+        let _gate = self.gate.read().await;
+        if self.get_lease() == Lease::Exclusive {
+            return self.write_buffered(offset, chunks).await;
+        }
+        loop {
+            let result = self.write_shared(self.get_known_size(), offset, chunks).await;
+            if !self.prepare_retry(&result).await? {
+                return result;
+            }
+        }
+    }
+
+    /// Writes `chunks` at the end of the file, atomically among all clients, and returns their offset.
+    pub async fn append(self: &Arc<Self>, chunks: Vec<Bytes>) -> Result<u64, Error> {
+        {
+            let _append_guard = self.append_mutex.lock().await;
+            let _gate = self.gate.read().await;
+            if self.get_lease() == Lease::Exclusive {
+                return self.write_at_end(&chunks).await;
+            }
+        }
+        let inode = self.clone();
+        run_to_completion(async move {
+            let _append_guard = inode.append_mutex.lock().await;
+            // The gate is not held during the wait for the lock, because its holder may wait for a recall.
+            let write = async {
+                let _gate = inode.gate.read().await;
+                inode.write_at_end(&chunks).await
+            };
+            inode.run_with_append_lock(write).await
+        })
+        .await
+    }
+
+    async fn write_at_end(self: &Arc<Self>, chunks: &[Bytes]) -> Result<u64, Error> {
+        loop {
+            let (contents, size) = self.resolve_size().await?;
+            let result = match self.get_lease() {
+                Lease::Exclusive => self.write_buffered(size, chunks).await,
+                _ => self.write_shared((contents, size), size, chunks).await,
+            };
+            if !self.prepare_retry(&result).await? {
+                return result.map(|()| size);
+            }
+        }
+    }
+
+    /// If `result` says that another client has shrunk the file, gets the new generation and returns `true`.
+    pub(super) async fn prepare_retry(&self, result: &Result<(), Error>) -> Result<bool, Error> {
+        let is_stale = matches!(result, Err(Error::Data(DataError::StaleGeneration { .. })));
+        if is_stale {
+            record_coverage("write: retried after a truncation");
+            self.refresh_attributes().await?;
+        }
+        Ok(is_stale)
+    }
+
+    /// Splits `range` at block boundaries into parts that fit in the write buffer.
+    fn split_into_segments(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
+        let segment_bytes = self.session.resources.get_segment_bytes();
+        let starts = (range.start - range.start % BLOCK_SIZE_BYTES..range.end).step_by(segment_bytes as usize);
+        starts
+            .map(move |start| start.max(range.start)..range.end.min(start + segment_bytes))
+            .filter(|part| !part.is_empty())
+    }
+
+    /// Waits for the share of the write buffer that a write of `range` needs.
+    async fn reserve_buffer(self: &Arc<Self>, range: &Range<u64>) -> OwnedSemaphorePermit {
+        let budget = &self.session.resources.write_budget;
+        let byte_count = (range.end - range.start + WRITE_OVERHEAD_BYTES) as u32;
+        if let Ok(permit) = budget.clone().try_acquire_many_owned(byte_count) {
+            return permit;
+        }
+        self.flush_dirty(&mut self.state.lock());
+        budget.clone().acquire_many_owned(byte_count).await.expect("the budget is never closed")
+    }
+
+    async fn write_buffered(self: &Arc<Self>, offset: u64, chunks: &[Bytes]) -> Result<(), Error> {
+        for segment in self.split_into_segments(get_write_range(offset, chunks)?) {
+            let permit = self.reserve_buffer(&segment).await;
+            self.session.wait_valid().await?;
+            let (segment_chunks, time) = (slice_chunks(offset, chunks, &segment), self.session.estimate_service_time());
+            let mut state = self.state.lock();
+            let contents = state.size.contents;
+            state.size.record_change(contents, segment.end, segment.end - segment.start, time);
+            if state.buffer.add_dirty(segment, &segment_chunks, permit) {
+                self.flush_dirty(&mut state);
+            } else if !std::mem::replace(&mut state.has_flush_timer, true) {
+                self.start_flush_timer();
+            }
+        }
+        Ok(())
+    }
+
+    fn start_flush_timer(self: &Arc<Self>) {
+        let inode = Arc::downgrade(self);
+        spawn(async move {
+            tokio::time::sleep(FLUSH_DELAY).await;
+            if let Some(inode) = inode.upgrade() {
+                let mut state = inode.state.lock();
+                state.has_flush_timer = false;
+                inode.flush_dirty(&mut state);
+            }
+        });
+    }
+
+    /// Sends the buffered writes. Adjacent ones share a request, and no request ends inside a write's block.
+    pub(super) fn flush_dirty(self: &Arc<Self>, state: &mut State) {
+        let Some((dirty, mut permit)) = state.buffer.take_dirty() else { return };
+        let target = build_target(state.size.contents, state.lease);
+        for (run, chunks) in dirty.into_runs() {
+            for piece in split_into_requests(target.layout, run.clone()) {
+                let chunks = consolidate_chunks(slice_chunks(run.start, &chunks, &piece));
+                let share = permit.num_permits().min((piece.end - piece.start + WRITE_OVERHEAD_BYTES) as usize);
+                let mut piece_permit = permit.split(share);
+                let write_index = state.buffer.begin_write(piece.clone(), chunks.clone());
+                let inode = self.clone();
+                self.session.writer.start_write(target, piece.start, WriteData::Chunks(chunks), move |event| {
+                    if let WriteEvent::Finished(result) = event {
+                        inode.finish_write(write_index, piece.clone(), result.err());
+                        piece_permit.take();
+                    }
+                });
+            }
+        }
+    }
+
+    /// Writes without a lease. `known_size` is a lower bound of the size of `contents`.
+    async fn write_shared(
+        self: &Arc<Self>,
+        (contents, known_size): (Contents, u64),
+        offset: u64,
+        chunks: &[Bytes],
+    ) -> Result<(), Error> {
+        let mut acknowledgements = Vec::new();
+        for segment in self.split_into_segments(get_write_range(offset, chunks)?) {
+            for piece in split_into_requests(contents.layout, segment) {
+                // A piece that extends the file must not overtake an earlier one, or a reader could see zeros there.
+                if piece.end > known_size {
+                    try_join_all(acknowledgements.drain(..)).await?;
+                }
+                let permit = self.reserve_buffer(&piece).await;
+                let data = WriteData::Chunks(slice_chunks(offset, chunks, &piece));
+                acknowledgements.push(self.write_through(contents, piece.start, data, Some(permit)));
+            }
+        }
+        try_join_all(acknowledgements).await.map(drop)
+    }
+
+    /// Starts one request now, and returns a future of its acknowledgement. `permit` is held until it has finished.
+    pub(super) fn write_through(
+        self: &Arc<Self>,
+        contents: Contents,
+        offset: u64,
+        data: WriteData,
+        mut permit: Option<OwnedSemaphorePermit>,
+    ) -> impl Future<Output = Result<(), Error>> + use<> {
+        let range = offset..offset + data.get_length();
+        let written_bytes = if matches!(data, WriteData::Chunks(_)) { range.end - range.start } else { 0 };
+        let (sender, receiver) = oneshot::channel();
+        let (mut sender, inode, time) = (Some(sender), self.clone(), self.session.estimate_service_time());
+        let mut state = self.state.lock();
+        // The service must learn of the contents even if the write fails.
+        state.size.record_change(contents, 0, 0, time);
+        let write_index = state.buffer.begin_write(range.clone(), Vec::new());
+        self.session.writer.start_write(build_target(contents, state.lease), offset, data, move |event| {
+            let caller = sender.take();
+            let result = match event {
+                WriteEvent::Acknowledged => {
+                    inode.state.lock().size.record_change(contents, range.end, written_bytes, time);
+                    Ok(())
+                }
+                WriteEvent::Finished(result) => {
+                    // An error before the acknowledgement goes to the caller, and a later one to the next sync.
+                    inode.finish_write(write_index, range.clone(), result.clone().err().filter(|_| caller.is_none()));
+                    permit.take();
+                    result
+                }
+            };
+            // The caller may have been cancelled.
+            caller.map(|caller| caller.send(result));
+        });
+        async { Ok(receiver.await.map_err(|_| Error::SessionEnded)??) }
+    }
+
+    fn finish_write(&self, write_index: u64, range: Range<u64>, background_error: Option<DataError>) {
+        let mut state = self.state.lock();
+        state.buffer.finish_write(write_index);
+        // Reads stop overlaying the write now, and the cache may hold older bytes.
+        if state.lease != Lease::Uncached {
+            self.session.resources.read_cache.lock_entries().invalidate_range(self.id, range);
+        }
+        if let Some(error) = background_error {
+            if state.last_error.is_none() {
+                tracing::warn!(inode_id = %self.id, %error, "a write failed after it had returned");
+            }
+            state.error_count += 1;
+            state.last_error = Some(error.into());
+        }
+        let lowest_index = state.buffer.get_lowest_unfinished_index();
+        self.unfinished_write_index.send_if_modified(|index| std::mem::replace(index, lowest_index) != lowest_index);
+    }
+}

@@ -1,0 +1,54 @@
+//! The client's Prometheus metrics.
+
+use std::sync::{Arc, Weak};
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+
+use crate::Client;
+use crate::resources::Resources;
+
+#[derive(Debug)]
+struct ClientCollector(Weak<Resources>);
+
+impl Client {
+    /// Adds the client's counters and gauges to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        registry.register_collector(Box::new(ClientCollector(Arc::downgrade(self.get_resources()))));
+    }
+}
+
+impl Collector for ClientCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let Some(resources) = self.0.upgrade() else { return Ok(()) };
+        let statistics = resources.storage.get_statistics();
+        let counters = [
+            ("client_written_bytes", "Bytes that were saved", statistics.written_bytes),
+            ("client_read_bytes", "Bytes that storage servers returned", statistics.read_bytes),
+            ("client_stale_refusals", "Requests that were refused for an old epoch", statistics.stale_refusal_count),
+            ("client_resent_writes", "Attempts of writes after their first", statistics.resent_write_count),
+            ("client_resent_bytes", "Payload bytes that were sent again", statistics.resent_bytes),
+            ("client_map_service_requests", "Requests to the map service", statistics.map_service_request_count),
+        ];
+        for (name, help, value) in counters {
+            encoder
+                .encode_descriptor(name, help, None, MetricType::Counter)?
+                .encode_counter::<NoLabelSet, _, u64>(&value, None)?;
+        }
+        let available_bytes = resources.write_budget.available_permits() as u64;
+        let gauges = [
+            ("client_epoch", "Epoch of the cached map", resources.storage.get_epoch().0),
+            (
+                "client_unsaved_bytes",
+                "Used part of the write buffer",
+                resources.options.write_buffer_bytes - available_bytes,
+            ),
+        ];
+        for (name, help, value) in gauges {
+            encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,173 @@
+//! The calls that name inodes and directory entries.
+
+use epochfs_protocol::Method;
+use epochfs_protocol::metadata::{
+    self, AttributeChanges, Attributes, DirectoryPage, EntryName, GetAttributes, GetExtendedAttribute, GetStatistics,
+    InodeId, ListExtendedAttributes, Lookup, MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES,
+    MetadataError, MetadataResponse, Name, NewNode, Operation, Permissions, ReadDirectory, ReadLink, RenameMode,
+};
+
+use crate::session::run_to_completion;
+use crate::{Client, Error, File, OpenOptions};
+
+/// Refuses an oversized name here, because the service would refuse an oversized message without an `errno`.
+fn check_name(name: &[u8]) -> Result<Name, Error> {
+    if name.len() > MAX_NAME_BYTES { Err(MetadataError::NameTooLong.into()) } else { Ok(name.to_vec()) }
+}
+
+fn build_entry(parent_id: InodeId, name: &[u8]) -> Result<EntryName, Error> {
+    Ok(EntryName { parent_id, name: check_name(name)? })
+}
+
+impl Client {
+    /// Returns the attributes of the entry `name` of a directory.
+    pub async fn lookup(&self, parent_id: InodeId, name: &[u8]) -> Result<Attributes, Error> {
+        let session = self.get_session().await?.session;
+        session.query_attributes(&Lookup { session_id: Some(session.id), parent_id, name: check_name(name)? }).await
+    }
+
+    /// Returns an inode's attributes. The size and times include every write that has returned, on any client.
+    pub async fn get_attributes(&self, inode_id: InodeId) -> Result<Attributes, Error> {
+        let session = self.get_session().await?.session;
+        session.query_attributes(&GetAttributes { session_id: Some(session.id), inode_id }).await
+    }
+
+    /// Changes an inode's owner, mode or times.
+    pub async fn set_attributes(&self, inode_id: InodeId, changes: AttributeChanges) -> Result<Attributes, Error> {
+        if changes.modification_time.is_some()
+            && let Some(inode) = self.get_session().await?.session.find_inode(inode_id)
+        {
+            inode.override_modification_time();
+        }
+        self.mutate_attributes(Operation::SetAttributes { inode_id, changes }).await
+    }
+
+    /// Creates a directory, a symbolic link, a special file or an empty regular file.
+    pub async fn create_node(
+        &self,
+        parent_id: InodeId,
+        name: &[u8],
+        node: NewNode,
+        permissions: Permissions,
+    ) -> Result<Attributes, Error> {
+        if matches!(&node, NewNode::SymbolicLink(target) if target.len() > MAX_LINK_TARGET_BYTES) {
+            return Err(MetadataError::NameTooLong.into());
+        }
+        self.mutate_attributes(Operation::Create { entry: build_entry(parent_id, name)?, node, permissions }).await
+    }
+
+    /// Opens the regular file `name` in one request. With [`OpenOptions::create`], a new file gets `permissions`.
+    pub async fn create_file(
+        &self,
+        parent_id: InodeId,
+        name: &[u8],
+        permissions: Permissions,
+        options: OpenOptions,
+    ) -> Result<(File, Attributes), Error> {
+        let operation = Operation::OpenEntry {
+            entry: build_entry(parent_id, name)?,
+            create: options.create.then_some(permissions),
+            is_exclusive: options.exclusive,
+            access: options.get_access(),
+        };
+        File::open(self.get_session().await?, operation, options).await
+    }
+
+    /// Opens a regular file.
+    pub async fn open_inode(&self, inode_id: InodeId, options: OpenOptions) -> Result<File, Error> {
+        let operation = Operation::Open { inode_id, access: options.get_access() };
+        Ok(File::open(self.get_session().await?, operation, options).await?.0)
+    }
+
+    /// Returns a symbolic link's target.
+    pub async fn read_link(&self, inode_id: InodeId) -> Result<Vec<u8>, Error> {
+        self.query(&ReadLink { inode_id }).await
+    }
+
+    /// Adds a hard link.
+    pub async fn link(&self, inode_id: InodeId, parent_id: InodeId, name: &[u8]) -> Result<Attributes, Error> {
+        self.mutate_attributes(Operation::Link { inode_id, entry: build_entry(parent_id, name)? }).await
+    }
+
+    /// Removes an entry that is not a directory.
+    pub async fn unlink(&self, parent_id: InodeId, name: &[u8]) -> Result<(), Error> {
+        self.mutate(Operation::Unlink(build_entry(parent_id, name)?)).await
+    }
+
+    /// Removes an empty directory.
+    pub async fn remove_directory(&self, parent_id: InodeId, name: &[u8]) -> Result<(), Error> {
+        self.mutate(Operation::RemoveDirectory(build_entry(parent_id, name)?)).await
+    }
+
+    /// Renames an entry atomically.
+    pub async fn rename(
+        &self,
+        parent_id: InodeId,
+        name: &[u8],
+        new_parent_id: InodeId,
+        new_name: &[u8],
+        mode: RenameMode,
+    ) -> Result<(), Error> {
+        let (source, target) = (build_entry(parent_id, name)?, build_entry(new_parent_id, new_name)?);
+        self.mutate(Operation::Rename { source, target, mode }).await
+    }
+
+    /// Returns a directory's entries after the one with `after_cookie`. A listing starts with 0.
+    pub async fn read_directory(
+        &self,
+        inode_id: InodeId,
+        after_cookie: u64,
+        max_entry_count: u32,
+    ) -> Result<DirectoryPage, Error> {
+        self.query(&ReadDirectory { inode_id, after_cookie, max_entry_count }).await
+    }
+
+    /// Returns the value of an extended attribute.
+    pub async fn get_xattr(&self, inode_id: InodeId, name: &[u8]) -> Result<Vec<u8>, Error> {
+        self.query(&GetExtendedAttribute { inode_id, name: check_name(name)? }).await
+    }
+
+    /// Sets an extended attribute. `must_exist` is `Some(false)` for `XATTR_CREATE` and `Some(true)` for `XATTR_REPLACE`.
+    pub async fn set_xattr(
+        &self,
+        inode_id: InodeId,
+        name: &[u8],
+        value: Vec<u8>,
+        must_exist: Option<bool>,
+    ) -> Result<(), Error> {
+        if value.len() > MAX_EXTENDED_ATTRIBUTE_BYTES {
+            return Err(MetadataError::ValueTooLarge.into());
+        }
+        let name = check_name(name)?;
+        self.mutate(Operation::SetExtendedAttribute { inode_id, name, value, must_exist }).await
+    }
+
+    /// Returns the names of an inode's extended attributes.
+    pub async fn list_xattrs(&self, inode_id: InodeId) -> Result<Vec<Name>, Error> {
+        self.query(&ListExtendedAttributes { inode_id }).await
+    }
+
+    /// Removes an extended attribute.
+    pub async fn remove_xattr(&self, inode_id: InodeId, name: &[u8]) -> Result<(), Error> {
+        self.mutate(Operation::RemoveExtendedAttribute { inode_id, name: check_name(name)? }).await
+    }
+
+    /// Returns the figures for `statfs`.
+    pub async fn get_capacity(&self) -> Result<metadata::Statistics, Error> {
+        self.query(&GetStatistics).await
+    }
+
+    async fn query<T>(&self, request: &impl Method<Response = MetadataResponse<T>>) -> Result<T, Error> {
+        self.get_session().await?.session.call_metadata(request).await
+    }
+
+    async fn mutate(&self, operation: Operation) -> Result<(), Error> {
+        let session = self.get_session().await?.session;
+        run_to_completion(async move { session.send_mutation(operation).await.map(drop) }).await
+    }
+
+    async fn mutate_attributes(&self, operation: Operation) -> Result<Attributes, Error> {
+        let session = self.get_session().await?.session;
+        run_to_completion(async move { session.mutate_attributes(operation).await }).await
+    }
+}

@@ -1,0 +1,121 @@
+//! The calls that take paths. A path starts at the root directory, with or without a leading `/`.
+
+use epochfs_protocol::metadata::{
+    Attributes, DirectoryEntry, FileType, InodeId, MAX_PAGE_ENTRY_COUNT, MetadataError, Name, NewNode, Permissions,
+    RenameMode, ResolvePath,
+};
+
+use crate::{Client, Error, File, OpenOptions};
+
+const MAX_PATH_BYTES: usize = 4095;
+const MAX_SYMBOLIC_LINK_COUNT: usize = 40;
+const FILE_MODE: u16 = 0o644;
+const DIRECTORY_MODE: u16 = 0o755;
+
+fn split_path(path: &[u8]) -> Result<Vec<Name>, Error> {
+    if path.len() > MAX_PATH_BYTES {
+        return Err(MetadataError::NameTooLong.into());
+    }
+    Ok(path.split(|byte| *byte == b'/').filter(|name| !name.is_empty()).map(<[u8]>::to_vec).collect())
+}
+
+impl Client {
+    /// Returns the attributes of `path`, following symbolic links.
+    pub async fn resolve_path(&self, path: &str) -> Result<Attributes, Error> {
+        self.resolve_names(split_path(path.as_bytes())?).await
+    }
+
+    /// Opens the regular file at `path`. A new file gets the mode 0644.
+    pub async fn open_path(&self, path: &str, options: OpenOptions) -> Result<File, Error> {
+        let (parent_id, name) = self.resolve_parent(path).await?;
+        match self.create_file(parent_id, &name, self.build_permissions(FILE_MODE), options).await {
+            // The entry may be a symbolic link.
+            Err(Error::Metadata(MetadataError::NotRegularFile)) => {
+                self.open_inode(self.resolve_path(path).await?.inode_id, options).await
+            }
+            result => Ok(result?.0),
+        }
+    }
+
+    /// Creates the directory `path` and its missing ancestors with the mode 0755, and returns its attributes.
+    pub async fn create_directories(&self, path: &str) -> Result<Attributes, Error> {
+        let names = split_path(path.as_bytes())?;
+        let mut directory = self.get_attributes(InodeId::ROOT).await?;
+        for (index, name) in names.iter().enumerate() {
+            let permissions = self.build_permissions(DIRECTORY_MODE);
+            directory = match self.resolve_names(names[..=index].to_vec()).await {
+                Err(Error::Metadata(MetadataError::NotFound)) => {
+                    match self.create_node(directory.inode_id, name, NewNode::Directory, permissions).await {
+                        Err(Error::Metadata(MetadataError::AlreadyExists)) => {
+                            self.lookup(directory.inode_id, name).await
+                        }
+                        result => result,
+                    }
+                }
+                result => result,
+            }?;
+        }
+        if directory.file_type == FileType::Directory { Ok(directory) } else { Err(MetadataError::NotDirectory.into()) }
+    }
+
+    /// Removes the file, symbolic link or empty directory at `path`.
+    pub async fn remove_path(&self, path: &str) -> Result<(), Error> {
+        let (parent_id, name) = self.resolve_parent(path).await?;
+        match self.unlink(parent_id, &name).await {
+            Err(Error::Metadata(MetadataError::IsDirectory)) => self.remove_directory(parent_id, &name).await,
+            result => result,
+        }
+    }
+
+    /// Renames `path` to `new_path` atomically, and replaces what is there.
+    pub async fn rename_path(&self, path: &str, new_path: &str) -> Result<(), Error> {
+        let (parent_id, name) = self.resolve_parent(path).await?;
+        let (new_parent_id, new_name) = self.resolve_parent(new_path).await?;
+        self.rename(parent_id, &name, new_parent_id, &new_name, RenameMode::Replace).await
+    }
+
+    /// Returns all entries of the directory at `path`, without `.` and `..`.
+    pub async fn list_path(&self, path: &str) -> Result<Vec<DirectoryEntry>, Error> {
+        let inode_id = self.resolve_path(path).await?.inode_id;
+        let mut entries = Vec::<DirectoryEntry>::new();
+        loop {
+            let page = self
+                .read_directory(inode_id, entries.last().map_or(0, |entry| entry.cookie), MAX_PAGE_ENTRY_COUNT)
+                .await?;
+            entries.extend(page.entries);
+            if page.is_last {
+                return Ok(entries);
+            }
+        }
+    }
+
+    fn build_permissions(&self, mode: u16) -> Permissions {
+        let options = &self.get_resources().options;
+        Permissions { mode, user_id: options.user_id, group_id: options.group_id }
+    }
+
+    /// Returns the directory that contains `path`, and the last name of `path`.
+    async fn resolve_parent(&self, path: &str) -> Result<(InodeId, Name), Error> {
+        let mut names = split_path(path.as_bytes())?;
+        let name = names.pop().ok_or(MetadataError::IsDirectory)?;
+        let parent_id = if names.is_empty() { InodeId::ROOT } else { self.resolve_names(names).await?.inode_id };
+        Ok((parent_id, name))
+    }
+
+    async fn resolve_names(&self, names: Vec<Name>) -> Result<Attributes, Error> {
+        let session = self.get_session().await?.session;
+        let _request_guard = session.begin_request();
+        let mut request = ResolvePath { session_id: Some(session.id), start_id: InodeId::ROOT, names };
+        for _ in 0..=MAX_SYMBOLIC_LINK_COUNT {
+            let resolved = session.call_metadata(&request).await?;
+            if resolved.attributes.file_type != FileType::SymbolicLink {
+                return Ok(session.merge_attributes(resolved.attributes));
+            }
+            let target = self.read_link(resolved.attributes.inode_id).await?;
+            request.start_id = if target.starts_with(b"/") { InodeId::ROOT } else { resolved.parent_id };
+            let resolved_count = request.names.len().min(resolved.resolved_count as usize);
+            request.names.splice(..resolved_count, split_path(&target)?);
+        }
+        Err(Error::TooManySymbolicLinks)
+    }
+}

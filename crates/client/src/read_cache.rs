@@ -1,0 +1,179 @@
+//! The file data that a client keeps under leases, with least-recently-used eviction.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochfs_protocol::metadata::InodeId;
+use epochfs_runtime::Task;
+use futures::future::Shared;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::Error;
+
+/// Memory of an entry besides its data.
+const ENTRY_OVERHEAD_BYTES: u64 = 512;
+const MAX_WINDOW_BYTES: u64 = 16 << 20;
+
+/// A running or finished read. It is aborted when its last clone is dropped.
+pub(crate) type Fetch = Shared<Task<Result<Bytes, Error>>>;
+
+pub(crate) struct ReadCache<T = Fetch> {
+    entries: Mutex<Entries<T>>,
+    capacity_bytes: u64,
+    /// Each open file that prefetches holds a clone, so the reference count is the number of such files.
+    prefetch_token: Arc<()>,
+}
+
+struct Entry<T> {
+    end_offset: u64,
+    use_index: u64,
+    value: T,
+}
+
+/// Disjoint ranges of files.
+pub(crate) struct Entries<T> {
+    by_offset: BTreeMap<(InodeId, u64), Entry<T>>,
+    by_use_index: BTreeMap<u64, (InodeId, u64)>,
+    next_use_index: u64,
+    available_bytes: i64,
+}
+
+impl<T> ReadCache<T> {
+    pub fn new(capacity_bytes: u64) -> Self {
+        let (by_offset, by_use_index) = Default::default();
+        let available_bytes = i64::try_from(capacity_bytes).unwrap_or(i64::MAX);
+        let entries = Mutex::new(Entries { by_offset, by_use_index, next_use_index: 0, available_bytes });
+        Self { entries, capacity_bytes, prefetch_token: Arc::default() }
+    }
+
+    pub fn lock_entries(&self) -> MutexGuard<'_, Entries<T>> {
+        self.entries.lock()
+    }
+
+    pub fn get_prefetch_token(&self) -> Arc<()> {
+        self.prefetch_token.clone()
+    }
+
+    /// Returns a read-ahead window with which the streams of all files do not evict each other's data.
+    pub fn get_max_window_bytes(&self) -> u64 {
+        (self.capacity_bytes / 2 / Arc::strong_count(&self.prefetch_token) as u64).min(MAX_WINDOW_BYTES)
+    }
+}
+
+impl<T: Clone> Entries<T> {
+    /// Returns the entries that overlap `range`, in order, and marks them as used.
+    pub fn use_range(&mut self, inode_id: InodeId, range: Range<u64>) -> Vec<(u64, T)> {
+        let entry_ranges = Vec::from_iter(self.list_ranges(inode_id, range));
+        let use_entry = |entry_range: Range<u64>| {
+            let key = (inode_id, entry_range.start);
+            let entry = self.by_offset.get_mut(&key)?;
+            self.by_use_index.remove(&std::mem::replace(&mut entry.use_index, self.next_use_index));
+            self.by_use_index.insert(self.next_use_index, key);
+            self.next_use_index += 1;
+            Some((entry_range.start, entry.value.clone()))
+        };
+        entry_ranges.into_iter().filter_map(use_entry).collect()
+    }
+
+    /// Returns the parts of `range` that have no entry.
+    pub fn list_gaps(&self, inode_id: InodeId, range: Range<u64>) -> Vec<Range<u64>> {
+        let mut gaps = Vec::new();
+        let mut gap_start = range.start;
+        for entry_range in self.list_ranges(inode_id, range.clone()).chain(std::iter::once(range.end..range.end)) {
+            if gap_start < entry_range.start {
+                gaps.push(gap_start..entry_range.start);
+            }
+            gap_start = entry_range.end;
+        }
+        gaps
+    }
+
+    /// Adds an entry for `range`, which must lie in a gap. Call [`Self::evict_excess`] afterwards.
+    pub fn insert_entry(&mut self, inode_id: InodeId, range: Range<u64>, value: T) {
+        let (key, use_index) = ((inode_id, range.start), self.next_use_index);
+        self.next_use_index += 1;
+        self.available_bytes -= (range.end - range.start + ENTRY_OVERHEAD_BYTES) as i64;
+        self.by_use_index.insert(use_index, key);
+        self.by_offset.insert(key, Entry { end_offset: range.end, use_index, value });
+    }
+
+    pub fn evict_excess(&mut self) {
+        while self.available_bytes < 0
+            && let Some((_, key)) = self.by_use_index.first_key_value()
+        {
+            self.remove_entry(*key);
+        }
+    }
+
+    /// Removes every entry that overlaps `range`.
+    pub fn invalidate_range(&mut self, inode_id: InodeId, range: Range<u64>) {
+        self.remove_overlapping(inode_id, range, u64::MAX);
+    }
+
+    /// Removes the entries that end in `range`.
+    pub fn remove_consumed(&mut self, inode_id: InodeId, range: Range<u64>) {
+        self.remove_overlapping(inode_id, range.clone(), range.end);
+    }
+
+    fn remove_overlapping(&mut self, inode_id: InodeId, range: Range<u64>, max_end_offset: u64) {
+        for entry_range in Vec::from_iter(self.list_ranges(inode_id, range)) {
+            if entry_range.end <= max_end_offset {
+                self.remove_entry((inode_id, entry_range.start));
+            }
+        }
+    }
+
+    fn remove_entry(&mut self, key: (InodeId, u64)) {
+        if let Some(entry) = self.by_offset.remove(&key) {
+            self.by_use_index.remove(&entry.use_index);
+            self.available_bytes += (entry.end_offset - key.1 + ENTRY_OVERHEAD_BYTES) as i64;
+        }
+    }
+
+    fn list_ranges(&self, inode_id: InodeId, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let previous_entry = self.by_offset.range((inode_id, 0)..(inode_id, range.start)).next_back();
+        let entries =
+            previous_entry.into_iter().chain(self.by_offset.range((inode_id, range.start)..(inode_id, range.end)));
+        entries
+            .map(|((_, start), entry)| *start..entry.end_offset)
+            .filter(move |entry_range| entry_range.end > range.start)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const INODE_ID: InodeId = InodeId(7);
+
+    fn build_cache(entry_capacity: u64) -> ReadCache<char> {
+        let cache = ReadCache::new(entry_capacity * (10 + ENTRY_OVERHEAD_BYTES));
+        cache.lock_entries().insert_entry(INODE_ID, 10..20, 'a');
+        cache.lock_entries().insert_entry(INODE_ID, 30..40, 'b');
+        cache.lock_entries().insert_entry(InodeId(6), 0..10, 'c');
+        cache
+    }
+
+    #[test]
+    fn gaps_and_invalidation_respect_entry_boundaries() {
+        let cache = build_cache(3);
+        let mut entries = cache.lock_entries();
+        assert_eq!(entries.list_gaps(INODE_ID, 0..50), [0..10, 20..30, 40..50]);
+        entries.remove_consumed(INODE_ID, 15..39);
+        assert_eq!(entries.use_range(INODE_ID, 0..50), [(30, 'b')]);
+        entries.invalidate_range(INODE_ID, 39..41);
+        assert_eq!(entries.use_range(INODE_ID, 0..50), []);
+    }
+
+    #[test]
+    fn least_recently_used_entry_is_evicted() {
+        let cache = build_cache(2);
+        let mut entries = cache.lock_entries();
+        assert_eq!(entries.use_range(INODE_ID, 15..30), [(10, 'a')]);
+        entries.evict_excess();
+        assert_eq!(entries.use_range(INODE_ID, 0..50), [(10, 'a')]);
+        assert_eq!(entries.use_range(InodeId(6), 0..50), [(0, 'c')]);
+    }
+}

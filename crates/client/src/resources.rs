@@ -1,0 +1,60 @@
+//! The connections and memory that the successive sessions of a client share.
+
+use std::sync::Arc;
+
+use epochfs_data_client::StorageClient;
+use epochfs_protocol::Method;
+use epochfs_protocol::metadata::{ATTEMPT_TIMEOUT, InodeId, MetadataError, MetadataResponse};
+use epochfs_transport::{Endpoint, ServiceClient};
+use epochfs_types::BLOCK_SIZE_BYTES;
+use tokio::sync::{Semaphore, broadcast};
+
+use crate::read_cache::ReadCache;
+use crate::{ClientOptions, Error};
+
+const LEASE_LOSS_QUEUE_LENGTH: usize = 256;
+const MAX_SEGMENT_BYTES: u64 = 16 << 20;
+
+pub(crate) struct Resources {
+    pub options: ClientOptions,
+    metadata: ServiceClient,
+    pub storage: StorageClient,
+    /// One permit for each byte of the write buffer.
+    pub write_budget: Arc<Semaphore>,
+    pub read_cache: ReadCache,
+    pub lease_losses: broadcast::Sender<InodeId>,
+}
+
+impl Resources {
+    pub fn new(endpoint: Endpoint, options: ClientOptions) -> Self {
+        Self {
+            metadata: ServiceClient::new(endpoint.clone(), options.metadata_addresses.clone()),
+            storage: StorageClient::new(endpoint, options.map_addresses.clone()),
+            write_budget: Arc::new(Semaphore::new((options.write_buffer_bytes as usize).min(Semaphore::MAX_PERMITS))),
+            read_cache: ReadCache::new(options.read_cache_bytes),
+            lease_losses: broadcast::Sender::new(LEASE_LOSS_QUEUE_LENGTH),
+            options,
+        }
+    }
+
+    /// Returns the size of the parts in which a large write takes its share of the write buffer.
+    pub fn get_segment_bytes(&self) -> u64 {
+        (self.options.write_buffer_bytes / 4).min(MAX_SEGMENT_BYTES) / BLOCK_SIZE_BYTES * BLOCK_SIZE_BYTES
+    }
+
+    /// Sends `request` to the metadata service until it has a result.
+    pub async fn call_metadata<T, M: Method<Response = MetadataResponse<T>>>(&self, request: &M) -> Result<T, Error> {
+        loop {
+            match self.metadata.call_leader(request, ATTEMPT_TIMEOUT).await? {
+                // The leader has already held the request, so this is not a busy loop.
+                Err(MetadataError::Pending) => {}
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    pub fn report_lease_loss(&self, inode_id: InodeId) {
+        // Sending fails if nobody has subscribed.
+        let _ = self.lease_losses.send(inode_id);
+    }
+}

@@ -1,0 +1,231 @@
+//! One session with the metadata service: its requests, its validity and its open inodes.
+
+mod background;
+mod clock;
+mod requests;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use epochfs_data_client::Writer;
+use epochfs_protocol::Method;
+use epochfs_protocol::metadata::{
+    Attributes, CloseSession, InodeId, MetadataResponse, Mutate, OpenSession, Operation, Outcome, SLOT_COUNT,
+    SessionGrant, Timestamp,
+};
+use epochfs_runtime::{get_boot_time, get_random_u64, record_coverage, spawn};
+use epochfs_types::{RequestId, SessionId};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+
+pub(crate) use self::background::SessionHandle;
+use self::clock::SessionClock;
+use self::requests::RequestTable;
+use crate::Error;
+use crate::inode::Inode;
+use crate::resources::Resources;
+
+/// Opens can wait for other clients, which may in turn wait for this one, so they must leave slots for other requests.
+const MAX_CONCURRENT_OPEN_COUNT: usize = SLOT_COUNT as usize / 2;
+
+pub(crate) struct Session {
+    pub id: SessionId,
+    pub resources: Arc<Resources>,
+    /// Its eviction flag is the record of whether this session has ended.
+    pub writer: Writer,
+    clock: Mutex<SessionClock>,
+    renewed: Notify,
+    requests: Mutex<RequestTable<Arc<Inode>>>,
+    slot_permits: Semaphore,
+    pub open_permits: Semaphore,
+    inodes: Mutex<BTreeMap<InodeId, Weak<Inode>>>,
+}
+
+/// Marks a request as in flight until its reply has been processed.
+///
+/// Meanwhile a recall of its grant waits, and the state of inodes that close stays available to correct its reply.
+pub(crate) struct RequestGuard<'a> {
+    session: &'a Session,
+    request_id: RequestId,
+}
+
+impl Drop for RequestGuard<'_> {
+    fn drop(&mut self) {
+        let expired_inodes = self.session.requests.lock().finish_request(self.request_id);
+        drop(expired_inodes);
+    }
+}
+
+/// Runs `future` in its own task, so that it finishes even if the caller is cancelled.
+pub(crate) async fn run_to_completion<T: Send + 'static>(
+    future: impl Future<Output = Result<T, Error>> + Send + 'static,
+) -> Result<T, Error> {
+    match spawn(future).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_) => Err(Error::SessionEnded),
+    }
+}
+
+impl Session {
+    /// Starts a session and its background task.
+    pub async fn open(resources: Arc<Resources>) -> Result<SessionHandle, Error> {
+        let request = OpenSession { nonce: get_random_u64(), client_name: resources.options.name.clone() };
+        let sent_at = get_boot_time();
+        let SessionGrant { session_id, timeout, service_time } = resources.call_metadata(&request).await?;
+        let session = Self {
+            id: session_id,
+            writer: Writer::new(resources.storage.clone(), session_id).await,
+            resources,
+            clock: Mutex::new(SessionClock::new(timeout)),
+            renewed: Notify::new(),
+            requests: Mutex::default(),
+            slot_permits: Semaphore::new(SLOT_COUNT.into()),
+            open_permits: Semaphore::new(MAX_CONCURRENT_OPEN_COUNT),
+            inodes: Mutex::default(),
+        };
+        session.record_renewal(sent_at, service_time);
+        Ok(SessionHandle::start(Arc::new(session)))
+    }
+
+    /// Saves the writes of all open files, and ends the session.
+    pub async fn close(&self) -> Result<(), Error> {
+        let inodes = self.list_inodes();
+        let sync_inode = async |inode: &Arc<Inode>| inode.sync(inode.get_error_count()).await;
+        let sync_result = join_all(inodes.iter().map(sync_inode)).await.into_iter().collect();
+        self.writer.mark_evicted();
+        let has_unsaved_writes = self.list_inodes().iter().any(|inode| !inode.is_clean());
+        self.resources.call_metadata(&CloseSession { session_id: self.id, has_unsaved_writes }).await?;
+        sync_result
+    }
+
+    pub fn check_active(&self) -> Result<(), Error> {
+        if self.writer.is_evicted() { Err(Error::SessionEnded) } else { Ok(()) }
+    }
+
+    /// Returns whether the service cannot have given this session's leases to another.
+    pub fn is_valid(&self) -> bool {
+        !self.writer.is_evicted() && self.clock.lock().is_valid(get_boot_time())
+    }
+
+    /// Waits until [`Self::is_valid`], or fails when the session has ended.
+    pub async fn wait_valid(&self) -> Result<(), Error> {
+        while !self.is_valid() {
+            record_coverage("session: waited for a renewal");
+            let renewed = self.renewed.notified();
+            if !self.is_valid() {
+                self.run_until_ended(renewed).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_until_ended<T>(&self, future: impl Future<Output = T>) -> Result<T, Error> {
+        tokio::select! {
+            biased;
+            () = self.writer.wait_evicted() => Err(Error::SessionEnded),
+            output = future => Ok(output),
+        }
+    }
+
+    fn record_renewal(&self, sent_at: Duration, service_time: Timestamp) {
+        self.clock.lock().record_renewal(sent_at, service_time, get_boot_time());
+        self.renewed.notify_waiters();
+    }
+
+    pub fn estimate_service_time(&self) -> Timestamp {
+        self.clock.lock().estimate_service_time(get_boot_time())
+    }
+
+    /// Passes `result` through, and ends the session if it says that a server has.
+    pub fn observe_result<T>(&self, result: Result<T, impl Into<Error>>) -> Result<T, Error> {
+        result.map_err(Into::into).inspect_err(|error| {
+            if *error == Error::SessionEnded {
+                self.writer.mark_evicted();
+            }
+        })
+    }
+
+    /// Sends `request` until it has a result or the session has ended.
+    pub async fn call_metadata<T, M: Method<Response = MetadataResponse<T>>>(&self, request: &M) -> Result<T, Error> {
+        self.observe_result(self.run_until_ended(self.resources.call_metadata(request)).await?)
+    }
+
+    pub fn begin_request(&self) -> RequestGuard<'_> {
+        RequestGuard { session: self, request_id: self.requests.lock().begin_request() }
+    }
+
+    /// Applies `operation` once. It is not cancel-safe, so it must run inside [`run_to_completion`] or its own task.
+    pub async fn send_mutation(&self, operation: Operation) -> Result<(Outcome, RequestGuard<'_>), Error> {
+        let _permit = self.slot_permits.acquire().await.expect("the semaphore is never closed");
+        // The ID is assigned after the slot, so it is above that of the slot's previous request.
+        let slot = self.requests.lock().take_slot();
+        let guard = self.begin_request();
+        let result =
+            self.call_metadata(&Mutate { session_id: self.id, slot, request_id: guard.request_id, operation }).await;
+        self.requests.lock().free_slot(slot);
+        Ok((result?, guard))
+    }
+
+    /// Applies `operation`, and returns the attributes that result. It is not cancel-safe.
+    pub async fn mutate_attributes(&self, operation: Operation) -> Result<Attributes, Error> {
+        match self.send_mutation(operation).await? {
+            (Outcome::Attributes(attributes), _guard) => Ok(self.merge_attributes(attributes)),
+            (outcome, _) => Err(Error::from_unexpected_reply(outcome)),
+        }
+    }
+
+    /// Sends a query whose reply is attributes.
+    pub async fn query_attributes(
+        &self,
+        request: &impl Method<Response = MetadataResponse<Attributes>>,
+    ) -> Result<Attributes, Error> {
+        let _guard = self.begin_request();
+        Ok(self.merge_attributes(self.call_metadata(request).await?))
+    }
+
+    /// Learns from `attributes`, and adds this session's writes to them. The request's guard must still be held.
+    pub fn merge_attributes(&self, attributes: Attributes) -> Attributes {
+        self.clock.lock().observe_service_time(attributes.change_time, get_boot_time());
+        self.find_inode(attributes.inode_id).map_or(attributes, |inode| inode.merge_attributes(attributes))
+    }
+
+    pub fn find_inode(&self, inode_id: InodeId) -> Option<Arc<Inode>> {
+        self.inodes.lock().get(&inode_id)?.upgrade()
+    }
+
+    pub fn find_or_insert_inode(&self, inode_id: InodeId, build_inode: impl FnOnce() -> Inode) -> Arc<Inode> {
+        let mut inodes = self.inodes.lock();
+        let entry = inodes.entry(inode_id).or_default();
+        entry.upgrade().unwrap_or_else(|| {
+            let inode = Arc::new(build_inode());
+            *entry = Arc::downgrade(&inode);
+            inode
+        })
+    }
+
+    /// Keeps `inode` for the requests in flight, whose replies may predate its last commit.
+    pub fn retain_inode(&self, inode: Arc<Inode>) {
+        self.requests.lock().retain_value(inode);
+    }
+
+    /// Removes the entry of an inode that is being dropped, unless a later open has replaced it.
+    pub fn forget_inode(&self, inode_id: InodeId) {
+        let mut inodes = self.inodes.lock();
+        if inodes.get(&inode_id).is_some_and(|inode| inode.strong_count() == 0) {
+            inodes.remove(&inode_id);
+        }
+    }
+
+    fn list_inodes(&self) -> Vec<Arc<Inode>> {
+        self.inodes.lock().values().filter_map(Weak::upgrade).collect()
+    }
+}
+
+impl RequestGuard<'_> {
+    pub fn get_request_id(&self) -> RequestId {
+        self.request_id
+    }
+}

@@ -1,0 +1,126 @@
+//! The task that renews a session, answers its notifications, and closes the files that were dropped.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_protocol::metadata::{Notification, NotificationCursor, PollSession, ReportSize};
+use epochfs_runtime::{get_boot_time, record_coverage, spawn};
+use epochfs_types::RequestId;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::mpsc;
+
+use super::Session;
+use crate::Error;
+use crate::inode::Inode;
+
+/// Keeps a file that is opened and closed in quick succession elsewhere from changing its lease each time.
+const UPGRADE_DELAY: Duration = Duration::from_secs(1);
+const POLL_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Keeps a session alive. When the last clone is dropped, the session closes in the background.
+#[derive(Clone)]
+pub(crate) struct SessionHandle {
+    pub session: Arc<Session>,
+    /// Its length is limited by the number of handles.
+    dropped_handles: mpsc::UnboundedSender<(Arc<Inode>, RequestId)>,
+}
+
+impl SessionHandle {
+    pub(super) fn start(session: Arc<Session>) -> Self {
+        let (dropped_handles, receiver) = mpsc::unbounded_channel();
+        spawn(session.clone().run_background(receiver));
+        Self { session, dropped_handles }
+    }
+
+    /// Saves the writes of `inode` and closes a handle of it, without waiting. It needs no runtime context.
+    pub fn release_in_background(&self, inode: Arc<Inode>, handle_id: RequestId) {
+        // The task ends earlier only with its runtime.
+        let _ = self.dropped_handles.send((inode, handle_id));
+    }
+}
+
+impl Session {
+    async fn run_background(self: Arc<Self>, dropped_handles: mpsc::UnboundedReceiver<(Arc<Inode>, RequestId)>) {
+        let close_when_unused = async {
+            release_dropped_handles(dropped_handles).await;
+            if self.check_active().is_ok()
+                && let Err(error) = self.close().await
+            {
+                tracing::warn!(session_id = %self.id, %error, "the session did not close cleanly");
+            }
+        };
+        futures::join!(close_when_unused, self.run_renewals());
+    }
+
+    /// Polls until the session has ended, and then invalidates what it has cached.
+    async fn run_renewals(self: &Arc<Self>) {
+        let mut cursor = NotificationCursor::default();
+        while self.check_active().is_ok() {
+            let sent_at = get_boot_time();
+            match self.call_metadata(&PollSession { session_id: self.id, cursor }).await {
+                Ok(renewal) => {
+                    self.record_renewal(sent_at, renewal.service_time);
+                    cursor = renewal.cursor;
+                    for notification in renewal.notifications {
+                        spawn(self.clone().handle_notification(notification));
+                    }
+                }
+                Err(Error::SessionEnded) => record_coverage("session: ended"),
+                Err(error) => {
+                    tracing::warn!(session_id = %self.id, %error, "cannot renew the session");
+                    tokio::time::sleep(POLL_RETRY_DELAY).await;
+                }
+            }
+        }
+        tracing::info!(session_id = %self.id, "the session has ended");
+        for inode in self.list_inodes() {
+            inode.discard_cached_data();
+            self.resources.report_lease_loss(inode.id);
+        }
+    }
+
+    async fn handle_notification(self: Arc<Self>, notification: Notification) {
+        if let Err(error) = self.apply_notification(notification).await {
+            tracing::debug!(?notification, %error, "cannot answer a notification");
+        }
+    }
+
+    async fn apply_notification(&self, notification: Notification) -> Result<(), Error> {
+        match notification {
+            Notification::Recall { inode_id, handle_id, granted_by } => {
+                let grant_processed = self.requests.lock().subscribe_to_request(granted_by);
+                // The sender signals by being dropped.
+                let _ = grant_processed.await;
+                let Some(inode) = self.find_inode(inode_id) else { return Ok(()) };
+                inode.return_lease(handle_id).await
+            }
+            Notification::QuerySize { inode_id, query_id } => {
+                let uncommitted = self.find_inode(inode_id).and_then(|inode| inode.get_uncommitted());
+                self.call_metadata(&ReportSize { query_id, uncommitted }).await
+            }
+            Notification::LeaseAvailable { inode_id, handle_id } => {
+                tokio::time::sleep(UPGRADE_DELAY).await;
+                let Some(inode) = self.find_inode(inode_id) else { return Ok(()) };
+                inode.upgrade_lease(handle_id).await
+            }
+        }
+    }
+}
+
+/// Returns when all senders are gone and their handles are closed.
+async fn release_dropped_handles(mut dropped_handles: mpsc::UnboundedReceiver<(Arc<Inode>, RequestId)>) {
+    let mut releases = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(_) = releases.next() => {}
+            Some((inode, handle_id)) = dropped_handles.recv() => releases.push(spawn(async move {
+                if let Err(error) = inode.release_handle(handle_id, inode.get_error_count()).await {
+                    tracing::warn!(inode_id = %inode.id, %error, "cannot save a file that was dropped without close");
+                }
+            })),
+            else => return,
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! The validity of a session, and the estimate of the metadata service's clock.
+
+use std::time::Duration;
+
+use epochfs_protocol::metadata::Timestamp;
+
+/// A renewal whose time is this far below the estimate shows that the service's clock has stepped back.
+const CLOCK_STEP_NANOSECONDS: i64 = 10_000_000_000;
+
+/// All `Duration`s that denote a moment are values of `CLOCK_BOOTTIME`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SessionClock {
+    timeout: Duration,
+    valid_until: Duration,
+    /// The service's clock minus `CLOCK_BOOTTIME`.
+    offset_nanoseconds: i64,
+}
+
+fn get_offset(service_time: Timestamp, now: Duration) -> i64 {
+    service_time.0.saturating_sub(now.as_nanos() as i64)
+}
+
+impl SessionClock {
+    /// Returns the clock of a session that is not valid before its first renewal.
+    pub fn new(timeout: Duration) -> Self {
+        Self { timeout, valid_until: Duration::ZERO, offset_nanoseconds: i64::MIN }
+    }
+
+    /// Records the reply to a renewal that was first sent at `sent_at`.
+    pub fn record_renewal(&mut self, sent_at: Duration, service_time: Timestamp, now: Duration) {
+        // The margin allows for a service clock that runs up to 1% faster than this one.
+        self.valid_until = sent_at + self.timeout - self.timeout / 100;
+        let offset = get_offset(service_time, now);
+        if offset.saturating_add(CLOCK_STEP_NANOSECONDS) < self.offset_nanoseconds {
+            self.offset_nanoseconds = offset;
+        }
+        self.observe_service_time(service_time, now);
+    }
+
+    /// Records that the service's clock has reached `service_time`.
+    pub fn observe_service_time(&mut self, service_time: Timestamp, now: Duration) {
+        self.offset_nanoseconds = self.offset_nanoseconds.max(get_offset(service_time, now));
+    }
+
+    pub fn is_valid(&self, now: Duration) -> bool {
+        now < self.valid_until
+    }
+
+    pub fn estimate_service_time(&self, now: Duration) -> Timestamp {
+        Timestamp(self.offset_nanoseconds.saturating_add(now.as_nanos() as i64))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn build_timestamp(seconds: i64) -> Timestamp {
+        Timestamp(seconds * 1_000_000_000)
+    }
+
+    #[test]
+    fn validity_counts_from_the_sending_of_the_renewal() {
+        let mut clock = SessionClock::new(60 * SECOND);
+        clock.record_renewal(10 * SECOND, build_timestamp(0), 65 * SECOND);
+        assert!(clock.is_valid(69 * SECOND));
+        assert!(!clock.is_valid(70 * SECOND));
+    }
+
+    #[test]
+    fn estimate_ignores_a_delayed_reply_but_follows_a_clock_step() {
+        let mut clock = SessionClock::new(60 * SECOND);
+        clock.record_renewal(SECOND, build_timestamp(1000), SECOND);
+        clock.record_renewal(SECOND, build_timestamp(1000), 3 * SECOND);
+        assert_eq!(clock.estimate_service_time(4 * SECOND), build_timestamp(1003));
+        clock.record_renewal(SECOND, build_timestamp(500), 5 * SECOND);
+        assert_eq!(clock.estimate_service_time(6 * SECOND), build_timestamp(501));
+    }
+}
