@@ -168,6 +168,10 @@ pub enum DiagnosisKind {
     MigrationStalled,
     /// A server has registered, and has not been added.
     ServerStandby,
+    /// The metadata service has no leader. `epochfs status` adds this kind; the map service never reports it.
+    MetadataUnavailable,
+    /// A client has stopped renewing its session. `epochfs status` adds this kind.
+    ClientSilent,
 }
 
 /// Returns the recent epochs and bandwidths.

@@ -1,0 +1,116 @@
+//! Requests to the leaders of the map service and the metadata service.
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use epochfs_config::Config;
+use epochfs_map::ClusterMap;
+use epochfs_protocol::admin::{ChangeReport, ChangeServers, GetMap, GetStatus, ServerChange, Status};
+use epochfs_protocol::metadata::{ClientStatus, ListClients};
+use epochfs_protocol::{LeaderResponse, Method};
+use epochfs_transport::{Endpoint, ServiceClient};
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// One of the two Raft services.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    /// The map service.
+    Map,
+    /// The metadata service.
+    Metadata,
+}
+
+impl fmt::Display for Service {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Map => "map",
+            Self::Metadata => "metadata",
+        })
+    }
+}
+
+/// A connection to a cluster's services.
+#[derive(Clone)]
+pub struct AdminClient {
+    pub(crate) endpoint: Endpoint,
+    map_service: ServiceClient,
+    metadata_service: ServiceClient,
+    timeout: Duration,
+}
+
+impl AdminClient {
+    /// Creates a client. It connects at its first request.
+    pub fn new(config: &Config) -> Result<Self> {
+        let endpoint = config.create_endpoint()?;
+        Ok(Self {
+            map_service: ServiceClient::new(endpoint.clone(), config.cluster.get_map_addresses()),
+            metadata_service: ServiceClient::new(endpoint.clone(), config.cluster.get_metadata_addresses()),
+            endpoint,
+            timeout: DEFAULT_TIMEOUT,
+        })
+    }
+
+    /// Sets the time for which each request waits for a leader's reply.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Sends `request` to the leader of `service`.
+    pub async fn call_service<T, M>(&self, service: Service, request: &M) -> Result<T>
+    where
+        M: Method<Response = LeaderResponse<T>>,
+    {
+        let client = match service {
+            Service::Map => &self.map_service,
+            Service::Metadata => &self.metadata_service,
+        };
+        match tokio::time::timeout(self.timeout, client.call_leader(request, ATTEMPT_TIMEOUT)).await {
+            Ok(result) => result.with_context(|| {
+                format!("the {service} service refused the request; this command needs the cluster's admin.toml")
+            }),
+            Err(_) => Err(anyhow!(
+                "no leader of the {service} service answered within {:?} at {}; check that a majority of its members run",
+                self.timeout,
+                client.get_addresses().join(", ")
+            )),
+        }
+    }
+
+    /// Returns the sessions of the metadata service.
+    pub async fn list_clients(&self) -> Result<Vec<ClientStatus>> {
+        Ok(self.call_service(Service::Metadata, &ListClients).await??)
+    }
+
+    /// Returns the state of the cluster.
+    pub async fn get_status(&self) -> Result<Status> {
+        self.call_service(Service::Map, &GetStatus).await
+    }
+
+    /// Returns the current map.
+    pub async fn get_map(&self) -> Result<ClusterMap> {
+        let delta = self.call_service(Service::Map, &GetMap).await?;
+        let mut map = ClusterMap::default();
+        map.apply_delta(std::sync::Arc::unwrap_or_clone(delta));
+        Ok(map)
+    }
+
+    /// Applies `changes` in one epoch, or with `is_dry_run` only reports their effect.
+    pub async fn change_servers(&self, changes: Vec<(String, ServerChange)>, is_dry_run: bool) -> Result<ChangeReport> {
+        Ok(self.call_service(Service::Map, &ChangeServers { changes, is_dry_run }).await??)
+    }
+
+    /// Polls the status until `is_done` returns `true` or an error, and returns the last status.
+    pub async fn wait_for_status(&self, mut is_done: impl FnMut(&Status) -> Result<bool>) -> Result<Status> {
+        loop {
+            let status = self.get_status().await?;
+            if is_done(&status)? {
+                return Ok(status);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! The operator's client: requests to the services, and the operations that are built from them.
+
+mod client;
+mod status;
+mod verify;
+
+pub use client::{AdminClient, Service};
+pub use status::{MigrationView, ServerView, StatusView};
+pub use verify::{VerifyProblem, VerifyReport};

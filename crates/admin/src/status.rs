@@ -1,0 +1,177 @@
+//! The JSON form of the cluster's status. Scripts and the web page depend on its field names.
+
+use std::time::{Duration, SystemTime};
+
+use epochfs_map::ServerState;
+use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, GroupCounts, Health, MigrationStatus, ServerStatus, Status};
+use epochfs_protocol::map::{Capacity, ServerStatistics};
+use epochfs_protocol::metadata::ClientStatus;
+use serde::Serialize;
+
+use crate::AdminClient;
+
+/// Longer than an election. The status of the storage servers is useful without the metadata service too.
+const METADATA_TIMEOUT: Duration = Duration::from_secs(5);
+/// A running client renews its session about every 2 s.
+const SILENT_CLIENT_TIME: Duration = Duration::from_secs(10);
+
+/// The output of `epochfs status --json`. See [`Status`] for the fields.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct StatusView {
+    pub epoch: u64,
+    pub health: Health,
+    pub capacity: Capacity,
+    pub servers: Vec<ServerView>,
+    pub groups: GroupCounts,
+    pub migration: MigrationView,
+    pub stale_request_count: u64,
+    pub client_request_count: u64,
+    /// Number of sessions. `None` if the metadata service did not answer.
+    pub client_count: Option<usize>,
+    pub diagnoses: Vec<Diagnosis>,
+}
+
+/// One storage server. See [`ServerStatus`] for the fields.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct ServerView {
+    pub name: String,
+    /// `standby`, `active`, `draining`, `drained` or `lost`.
+    pub state: &'static str,
+    pub is_up: bool,
+    pub down_seconds: Option<u64>,
+    pub exclusion_reason: Option<String>,
+    pub address: String,
+    pub failure_domain: String,
+    pub weight: u32,
+    pub capacity_bytes: u64,
+    #[serde(flatten)]
+    pub statistics: ServerStatistics,
+    pub member_group_count: u32,
+    pub primary_group_count: u32,
+    pub incomplete_group_count: u32,
+    pub former_group_count: u32,
+    pub target_group_count: u32,
+}
+
+/// Progress and pace of the migration. See [`MigrationStatus`] for the fields.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct MigrationView {
+    pub is_complete: bool,
+    pub remaining_bytes: u64,
+    pub moved_bytes: u64,
+    pub bytes_per_second: u64,
+    pub eta_seconds: Option<u64>,
+    pub is_paused: bool,
+    pub deadline_seconds: u64,
+    pub max_bytes_per_second: Option<u64>,
+    pub repair_delay_seconds: u64,
+}
+
+impl AdminClient {
+    /// Returns the status, with the clients.
+    pub async fn get_status_view(&self) -> anyhow::Result<StatusView> {
+        let (status, clients) =
+            tokio::join!(self.get_status(), async { self.clone().with_timeout(METADATA_TIMEOUT).list_clients().await });
+        let mut view = StatusView::from(&status?);
+        match clients {
+            Ok(clients) => {
+                view.client_count = Some(clients.len());
+                view.diagnoses.extend(diagnose_clients(&clients));
+            }
+            Err(error) => {
+                view.health = Health::Unavailable;
+                let remedy = "Files cannot be opened or closed until it does; stored data is not affected.".to_owned();
+                let kind = DiagnosisKind::MetadataUnavailable;
+                view.diagnoses
+                    .insert(0, Diagnosis { kind, server_names: Vec::new(), message: format!("{error:#}."), remedy });
+            }
+        }
+        Ok(view)
+    }
+}
+
+fn diagnose_clients(clients: &[ClientStatus]) -> Option<Diagnosis> {
+    let silent_clients: Vec<_> = clients.iter().filter(|client| client.idle_time >= SILENT_CLIENT_TIME).collect();
+    let example = silent_clients.iter().max_by_key(|client| (client.recalled_lease_count, client.idle_time))?;
+    let message = format!(
+        "{} of {} clients are paused, dead or cut off; {} (session {}) has been silent for {} s, and other clients wait \
+         for {} of its files.",
+        silent_clients.len(),
+        clients.len(),
+        example.client_name,
+        example.session_id,
+        example.idle_time.as_secs(),
+        example.recalled_lease_count
+    );
+    let remedy = format!(
+        "It is evicted when its session times out; `epochfs client evict {}` does so now, and fails its unsaved writes.",
+        example.session_id
+    );
+    Some(Diagnosis { kind: DiagnosisKind::ClientSilent, server_names: Vec::new(), message, remedy })
+}
+
+impl From<&Status> for StatusView {
+    fn from(status: &Status) -> Self {
+        Self {
+            epoch: status.epoch.0,
+            health: status.health,
+            capacity: status.capacity,
+            servers: status.servers.iter().map(ServerView::from).collect(),
+            groups: status.groups,
+            migration: MigrationView::from(&status.migration),
+            stale_request_count: status.stale_request_count,
+            client_request_count: status.client_request_count,
+            client_count: None,
+            diagnoses: status.diagnoses.clone(),
+        }
+    }
+}
+
+impl From<&MigrationStatus> for MigrationView {
+    fn from(migration: &MigrationStatus) -> Self {
+        Self {
+            is_complete: migration.is_complete,
+            remaining_bytes: migration.remaining_bytes,
+            moved_bytes: migration.moved_bytes,
+            bytes_per_second: migration.bytes_per_second,
+            eta_seconds: migration.eta_seconds,
+            is_paused: migration.settings.is_paused,
+            deadline_seconds: migration.settings.deadline.as_secs(),
+            max_bytes_per_second: migration.settings.max_bytes_per_second,
+            repair_delay_seconds: migration.settings.repair_delay.as_secs(),
+        }
+    }
+}
+
+impl From<&ServerStatus> for ServerView {
+    fn from(status: &ServerStatus) -> Self {
+        let server = &status.server;
+        let get_elapsed_seconds = |time: SystemTime| time.elapsed().unwrap_or_default().as_secs();
+        Self {
+            name: server.name.clone(),
+            state: match server.state {
+                ServerState::Standby => "standby",
+                ServerState::Active => "active",
+                ServerState::Draining => "draining",
+                ServerState::Drained => "drained",
+                ServerState::Lost => "lost",
+            },
+            is_up: server.down_since.is_none(),
+            down_seconds: server.down_since.map(get_elapsed_seconds),
+            exclusion_reason: status.exclusion_reason.clone(),
+            address: server.address.clone(),
+            failure_domain: server.failure_domain.clone(),
+            weight: server.weight,
+            capacity_bytes: server.capacity_bytes,
+            statistics: status.statistics,
+            member_group_count: status.member_group_count,
+            primary_group_count: status.primary_group_count,
+            incomplete_group_count: status.incomplete_group_count,
+            former_group_count: status.former_group_count,
+            target_group_count: status.target_group_count,
+        }
+    }
+}
