@@ -19,6 +19,12 @@ pub struct ClientOptions {
     pub write_buffer_bytes: u64,
     /// Upper limit of the cached and prefetched file data.
     pub read_cache_bytes: u64,
+    /// Buffers the writes to a file that other clients have open, instead of waiting for a round trip in each.
+    ///
+    /// It makes small writes to a shared file much faster (`journal/shared-writes.md`). It is off because other clients
+    /// then see a write only after `sync`, `close` or an unlock, which corrupts the files of programs that order their
+    /// writes with barriers alone. Turn it on for jobs whose ranks write disjoint ranges and then close.
+    pub buffer_shared_writes: bool,
     /// Owner of the files and directories that the calls by path create. The default is that of the process.
     pub user_id: u32,
     /// Their group.
@@ -33,6 +39,7 @@ impl Default for ClientOptions {
             name: "library client".to_owned(),
             write_buffer_bytes: 256 << 20,
             read_cache_bytes: 256 << 20,
+            buffer_shared_writes: false,
             user_id: rustix::process::geteuid().as_raw(),
             group_id: rustix::process::getegid().as_raw(),
         }

@@ -37,10 +37,13 @@ pub struct WriteTarget {
 }
 
 /// The progress of a write.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub enum WriteEvent {
+    /// The file was shrunk, and the write had no effect. Send the new generation to retry it in its original order, or
+    /// drop the sender to fail it with [`DataError::StaleGeneration`].
+    GenerationRequired(oneshot::Sender<Generation>),
     /// Every later read returns the write. This event occurs at most once, and always before a successful finish.
-    Acknowledged,
+    Acknowledged(Generation),
     /// The write is saved on three servers, or has failed. This event is the last.
     Finished(Result<(), DataError>),
 }
@@ -167,6 +170,12 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
             };
             match result {
                 Some(Ok(())) => break,
+                Some(Err(Failure::Refused(Refusal::StaleGeneration { generation }))) => {
+                    let (sender, receiver) = oneshot::channel();
+                    (self.observer)(WriteEvent::GenerationRequired(sender));
+                    self.write.target.generation =
+                        receiver.await.map_err(|_| DataError::StaleGeneration { generation })?;
+                }
                 Some(Err(failure)) => {
                     if self.retry_state.apply_failure(&failure)? == Retry::AfterBackoff {
                         client.wait_before_retry(attempt_epoch, &mut backoff).await;
@@ -230,6 +239,6 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
         if self.write.target.is_shared {
             send_start_signals(self.shared.order.lock().settle_write(self.write.request_id));
         }
-        (self.observer)(WriteEvent::Acknowledged);
+        (self.observer)(WriteEvent::Acknowledged(self.write.target.generation));
     }
 }

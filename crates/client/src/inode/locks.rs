@@ -85,6 +85,7 @@ impl Inode {
         if lock.mode == LockMode::Unlocked && !self.locks.held.lock().contains_key(&(lock.kind, lock.owner)) {
             return Ok(());
         }
+        self.publish_shared_writes().await;
         let mut cancellation_count = self.locks.cancellation_count.subscribe();
         cancellation_count.wait_for(|count| *count == 0).await.map(drop).expect("self is the sender");
         if lock.mode == LockMode::Unlocked {

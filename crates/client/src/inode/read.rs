@@ -1,6 +1,7 @@
 //! Reads: through the cache under a lease, and otherwise from the servers.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use epochfs_data_client::{ReadResult, split_into_requests};
@@ -40,9 +41,10 @@ impl Drop for OverlayGuard<'_> {
 
 impl Inode {
     /// Returns the bytes of `range` that lie before the end of the file. `range` is not empty.
-    pub async fn read(&self, range: Range<u64>, plan: ReadPlan) -> Result<Vec<Bytes>, Error> {
+    pub async fn read(self: &Arc<Self>, range: Range<u64>, plan: ReadPlan) -> Result<Vec<Bytes>, Error> {
         let _gate = self.gate.read().await;
         if self.get_lease() == Lease::Uncached {
+            self.publish_shared_writes().await;
             return self.read_uncached(range).await;
         }
         let (contents, size) = self.resolve_size().await?;

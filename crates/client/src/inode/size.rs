@@ -33,14 +33,20 @@ impl SizeState {
 
     /// Records a change to `contents` that extends them to at least `end_offset`.
     pub fn record_change(&mut self, contents: Contents, end_offset: u64, written_bytes: u64, time: Timestamp) {
-        if contents == self.contents {
-            self.end_offset = self.end_offset.max(end_offset);
-            self.size = self.size.max(end_offset);
-        }
+        self.record_end_offset(contents, end_offset);
         self.last_change_time = self.last_change_time.max(time);
         self.is_time_overridden = false;
         self.changed.change_count += 1;
         self.changed.written_bytes += written_bytes;
+    }
+
+    /// Records that this client has extended `contents` to at least `end_offset`.
+    pub fn record_end_offset(&mut self, contents: Contents, end_offset: u64) {
+        if contents == self.contents && end_offset > self.end_offset {
+            self.end_offset = end_offset;
+            self.size = self.size.max(end_offset);
+            self.changed.change_count += 1;
+        }
     }
 
     pub fn override_modification_time(&mut self) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochfs_protocol::metadata::{Operation, Outcome, SizeCommit};
+use epochfs_protocol::metadata::{Lease, Operation, Outcome, SizeCommit};
 
 use super::Inode;
 use super::size::ChangeCursor;
@@ -28,11 +28,20 @@ impl Inode {
         if self.state.lock().size.is_committed(required_cursor) {
             return Ok(());
         }
+        // The end offset of a buffered shared write is final only when it is acknowledged.
+        self.publish_shared_writes().await;
         let (commit, cursor) = self.save_writes().await;
         let Some(commit) = commit else { return Ok(()) };
         self.session.send_mutation(Operation::Commit { inode_id: self.id, commit }).await?;
         self.state.lock().size.record_commit(cursor);
         Ok(())
+    }
+
+    /// Makes the writes that `buffer_shared_writes` has deferred visible to uncached reads and to other clients.
+    pub(super) async fn publish_shared_writes(self: &Arc<Self>) {
+        if self.session.resources.options.buffer_shared_writes && self.get_lease() != Lease::Exclusive {
+            self.save_writes().await;
+        }
     }
 
     /// Waits until the writes so far are saved or have failed, and returns the commit of those that had returned.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use epochfs_data_client::{DataError, WriteData, WriteEvent, WriteTarget, split_into_requests};
 use epochfs_protocol::metadata::{Contents, Lease, MetadataError};
 use epochfs_runtime::{record_coverage, spawn};
-use epochfs_types::{BLOCK_SIZE_BYTES, MAX_FILE_SIZE_BYTES};
+use epochfs_types::{BLOCK_SIZE_BYTES, Generation, MAX_FILE_SIZE_BYTES};
 use futures::future::try_join_all;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -36,7 +36,7 @@ impl Inode {
     /// Writes `chunks` at `offset`, and returns when every later read sees them.
     pub async fn write(self: &Arc<Self>, offset: u64, chunks: &[Bytes]) -> Result<(), Error> {
         let _gate = self.gate.read().await;
-        if self.get_lease() == Lease::Exclusive {
+        if self.get_lease() == Lease::Exclusive || self.session.resources.options.buffer_shared_writes {
             return self.write_buffered(offset, chunks).await;
         }
         loop {
@@ -70,6 +70,7 @@ impl Inode {
     }
 
     async fn write_at_end(self: &Arc<Self>, chunks: &[Bytes]) -> Result<u64, Error> {
+        self.publish_shared_writes().await;
         loop {
             let (contents, size) = self.resolve_size().await?;
             let result = match self.get_lease() {
@@ -153,12 +154,32 @@ impl Inode {
                 let write_index = state.buffer.begin_write(piece.clone(), chunks.clone());
                 let inode = self.clone();
                 self.session.writer.start_write(target, piece.start, WriteData::Chunks(chunks), move |event| {
-                    if let WriteEvent::Finished(result) = event {
-                        inode.finish_write(write_index, piece.clone(), result.err());
-                        piece_permit.take();
+                    match event {
+                        WriteEvent::GenerationRequired(sender) => drop(spawn(inode.clone().supply_generation(sender))),
+                        // The write may have been ordered after a truncation that discarded its recorded end offset.
+                        WriteEvent::Acknowledged(generation) if target.is_shared => {
+                            inode
+                                .state
+                                .lock()
+                                .size
+                                .record_end_offset(Contents { layout: target.layout, generation }, piece.end);
+                        }
+                        WriteEvent::Acknowledged(_) => {}
+                        WriteEvent::Finished(result) => {
+                            inode.finish_write(write_index, piece.clone(), result.err());
+                            piece_permit.take();
+                        }
                     }
                 });
             }
+        }
+    }
+
+    async fn supply_generation(self: Arc<Self>, sender: oneshot::Sender<Generation>) {
+        record_coverage("write: buffered write retried after a truncation");
+        if self.refresh_attributes().await.is_ok() {
+            // The write has already failed if the session has ended.
+            let _ = sender.send(self.get_known_size().0.generation);
         }
     }
 
@@ -201,21 +222,22 @@ impl Inode {
         state.size.record_change(contents, 0, 0, time);
         let write_index = state.buffer.begin_write(range.clone(), Vec::new());
         self.session.writer.start_write(build_target(contents, state.lease), offset, data, move |event| {
-            let caller = sender.take();
             let result = match event {
-                WriteEvent::Acknowledged => {
+                // The caller retries all pieces of its call.
+                WriteEvent::GenerationRequired(_) => return,
+                WriteEvent::Acknowledged(_) => {
                     inode.state.lock().size.record_change(contents, range.end, written_bytes, time);
                     Ok(())
                 }
                 WriteEvent::Finished(result) => {
                     // An error before the acknowledgement goes to the caller, and a later one to the next sync.
-                    inode.finish_write(write_index, range.clone(), result.clone().err().filter(|_| caller.is_none()));
+                    inode.finish_write(write_index, range.clone(), result.clone().err().filter(|_| sender.is_none()));
                     permit.take();
                     result
                 }
             };
             // The caller may have been cancelled.
-            caller.map(|caller| caller.send(result));
+            sender.take().map(|caller| caller.send(result));
         });
         async { Ok(receiver.await.map_err(|_| Error::SessionEnded)??) }
     }
