@@ -1,1 +1,106 @@
-//! The storage server.
+//! The storage server: the I/O around [`epochfs_replication`], which makes the protocol's decisions.
+//!
+//! | Concern | Modules |
+//! |---|---|
+//! | Process | `startup`, `server`, `group`, `heartbeat`, `metrics` |
+//! | Map | `map_follower`, `fence` |
+//! | Writes | `write`, `append`, `peer`, `space` |
+//! | Reads | `read`, `confirmation` |
+//! | Configuration changes | `coordinator`, `staging` |
+//! | Copying between servers | `transfer`, `transfer_source`, `backfill`, `pacer` |
+//! | Maintenance | `deletion`, `scrub` |
+
+mod append;
+mod backfill;
+mod batcher;
+mod confirmation;
+mod coordinator;
+mod deletion;
+mod fence;
+mod group;
+mod heartbeat;
+mod map_follower;
+mod metrics;
+mod pacer;
+mod peer;
+mod read;
+mod scrub;
+mod server;
+mod space;
+mod staging;
+mod startup;
+mod transfer;
+mod transfer_source;
+mod write;
+
+use std::time::Duration;
+
+pub use epochfs_store::StoreOptions;
+use epochfs_store::StoreError;
+use epochfs_transport::TransportError;
+use epochfs_types::ClusterId;
+pub use startup::run;
+
+/// The settings of a storage server.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Name that operators use.
+    pub name: String,
+    /// `host:port` at which clients and servers reach this server.
+    pub address: String,
+    /// Failure domain, such as a rack. Without one, the server is its own.
+    pub failure_domain: Option<String>,
+    /// Members of the map service.
+    pub map_addresses: Vec<String>,
+    /// Members of the metadata service.
+    pub metadata_addresses: Vec<String>,
+    /// Settings of the store.
+    pub store: StoreOptions,
+    /// Limit on the buffers that hold file data.
+    pub memory_limit_bytes: u64,
+    /// Time in which the background scrub reads all stored data once.
+    pub scrub_interval: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            name: String::new(),
+            address: String::new(),
+            failure_domain: None,
+            map_addresses: Vec::new(),
+            metadata_addresses: Vec::new(),
+            store: StoreOptions::default(),
+            memory_limit_bytes: 1 << 30,
+            scrub_interval: Duration::from_secs(7 * 24 * 3600),
+        }
+    }
+}
+
+/// The reason why a storage server stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The store cannot be opened, or a write to it has failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// A service refuses this server's credentials or protocol version.
+    #[error("cannot call the map service or the metadata service: {0}")]
+    Service(#[from] TransportError),
+    /// The map service refuses this server.
+    #[error("the map service refused the registration: {0}")]
+    Registration(String),
+    /// The store's identity is not in a known format.
+    #[error("cannot decode the server record of the data directory: {0}")]
+    ServerRecord(#[from] postcard::Error),
+    /// The store belongs to another cluster.
+    #[error("the data directory belongs to cluster {stored_cluster_id}, but the credentials to cluster {cluster_id}")]
+    ForeignStore {
+        /// The cluster that formatted the store.
+        stored_cluster_id: ClusterId,
+        /// The cluster of the credentials.
+        cluster_id: ClusterId,
+    },
+    /// The map no longer has this process.
+    #[error("the server was removed from the map, or another process has registered with a copy of its disk")]
+    Removed,
+}

@@ -1,0 +1,225 @@
+//! The replication of records from the primary to the other members, and the spread of the durable version.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_protocol::peer::{AdvanceDurable, Append, AppendResponse, GroupFence, PeerRefusal, Record, RecordOrigin};
+use epochfs_protocol::storage::Refusal;
+use epochfs_replication::{Acceptance, Assignment, Phase, Update};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
+use epochfs_store::{LogPosition, NewExtent, Operation, StoreError};
+use epochfs_transport::{Call, Request, Responder};
+use epochfs_types::{Checksums, GroupIndex, Version, compute_checksums};
+use futures::future::{join, join3};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::group::LockedGroup;
+use crate::peer::{OVERDUE_INTERVAL, Peer};
+use crate::server::{Backoff, CALL_TIMEOUT, HOLD_TIMEOUT, Server};
+use crate::space::Reservation;
+
+/// Time for which durable versions are collected for one message to a member.
+const DURABLE_NOTICE_DELAY: Duration = Duration::from_millis(20);
+
+/// A version on its way to the other members. It must be passed to [`Server::finish_replication`].
+#[must_use]
+pub struct Replication {
+    group: GroupIndex,
+    phase: Phase,
+    version: Version,
+    local_position: LogPosition,
+    deliveries: [Delivery; 2],
+}
+
+/// A version on its way to one member.
+struct Delivery {
+    peer: Arc<Peer>,
+    request: Append,
+    payload: Bytes,
+    reservation: Option<Reservation>,
+    call: Call<Append>,
+    start_time: Instant,
+    is_synced: bool,
+}
+
+impl Delivery {
+    /// Waits for the member's next reply, and sends the request again after each failure.
+    ///
+    /// The caller abandons this when the configuration is sealed, which is how a failed member ends it.
+    async fn receive_reply(&mut self) {
+        let mut backoff = Backoff::default();
+        loop {
+            match timeout(OVERDUE_INTERVAL, self.call.receive_reply()).await.map(|reply| reply.map(|reply| reply.response)) {
+                Ok(Ok(Ok(response))) => {
+                    self.peer.space.record_available_bytes(response.available_bytes);
+                    (self.request.record, self.payload, self.reservation) = (None, Bytes::new(), None);
+                    self.is_synced = response.is_synced;
+                    return;
+                }
+                Ok(failure) => {
+                    record_coverage("append: sent again");
+                    if matches!(failure, Err(_) | Ok(Err(PeerRefusal::WrongServer))) {
+                        self.peer.suspect_failure();
+                    }
+                    backoff.wait_for_retry().await;
+                    self.call = self.peer.replication.start_call(&self.request, self.payload.clone().into());
+                }
+                Err(_) => {
+                    self.peer.record_sync_latency(self.start_time.elapsed());
+                    self.peer.suspect_failure();
+                }
+            }
+        }
+    }
+
+    async fn wait_synced(&mut self) {
+        while !self.is_synced {
+            self.receive_reply().await;
+        }
+        self.peer.record_sync_latency(self.start_time.elapsed());
+    }
+}
+
+impl Server {
+    /// Stores a new record, and queues it for the other members while the group is locked, so in sequence.
+    ///
+    /// Returns `None` if this server is not the group's primary.
+    pub fn start_replication(
+        &self,
+        group: GroupIndex,
+        locked: &mut LockedGroup,
+        assignment: Assignment,
+        (checksums, payload): (Checksums, Bytes),
+        mut reservations: [Option<Reservation>; 2],
+    ) -> Result<Option<Replication>, StoreError> {
+        let Some(peers) = locked.get_primary_configuration().and_then(|active| self.get_other_members(active)) else {
+            return Ok(None);
+        };
+        let (version, record, payload) = match assignment {
+            Assignment::New(record) => {
+                commit_record(locked, record.clone(), checksums.clone(), payload.clone())?;
+                self.metrics.client_written_bytes.inc_by(payload.len() as u64);
+                (record.extent.version, Some((record, checksums)), payload)
+            }
+            Assignment::Existing(version) => (version, None, Bytes::new()),
+        };
+        let deliveries = std::array::from_fn(|index| {
+            let (peer, reservation) = (peers[index].clone(), reservations[index].take());
+            let fence = GroupFence { server_id: peer.server_id, group, epoch: version.epoch };
+            let request = Append { fence, sequence: version.sequence, record: record.clone() };
+            let call = peer.replication.start_call(&request, payload.clone().into());
+            let (payload, start_time) = (payload.clone(), Instant::now());
+            Delivery { peer, request, payload, reservation, call, start_time, is_synced: false }
+        });
+        let (phase, local_position) = (locked.get_phase(), locked.extents.get_last_position());
+        Ok(Some(Replication { group, phase, version, local_position, deliveries }))
+    }
+
+    /// Calls `on_replicated` when all members have received the version, and returns when all have synced it.
+    pub async fn finish_replication(&self, replication: Replication, on_replicated: impl FnOnce()) -> Result<(), Refusal> {
+        let Replication { group, phase, version, local_position, deliveries: [mut first, mut second] } = replication;
+        let replicate = async {
+            join(first.receive_reply(), second.receive_reply()).await;
+            {
+                let mut locked = self.groups.lock(group);
+                locked.advance_replicated(version);
+                locked.signal_progress();
+            }
+            on_replicated();
+            second.is_synced |= !is_safeguard_enabled(Safeguard::ThirdSync);
+            join3(self.groups.store.wait_synced(local_position), first.wait_synced(), second.wait_synced()).await.0
+        };
+        let result = self.groups.run_in_phase(group, phase, replicate).await;
+        result.and_then(Result::ok).ok_or(Refusal::Unavailable)?;
+        if self.advance_durable(group, version) {
+            for peer in [first.peer, second.peer] {
+                let receiver = peer.clone();
+                peer.durable_notices.submit((group, version), move |versions| send_durable_notices(receiver.clone(), versions));
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets the durable version pass the tail that a new configuration started with.
+    pub async fn save_installed_tail(self: Arc<Self>, group: GroupIndex) {
+        let replication = {
+            let mut locked = self.groups.lock(group);
+            let assignment = Assignment::Existing(locked.get_log_end());
+            self.start_replication(group, &mut locked, assignment, Default::default(), [None, None])
+        };
+        if let Ok(Some(replication)) = replication {
+            // After a refusal, the next configuration saves the tail.
+            let _ = self.finish_replication(replication, || ()).await;
+        }
+    }
+
+    /// Returns whether the durable version has advanced.
+    fn advance_durable(&self, group: GroupIndex, version: Version) -> bool {
+        let mut locked = self.groups.lock(group);
+        locked.advance_durable(version).is_some_and(|update| locked.commit_update(update, Vec::new()).is_ok())
+    }
+
+    pub async fn handle_advance_durable(self: Arc<Self>, request: AdvanceDurable) {
+        // The highest version of each group comes first, which makes the others free.
+        for (group, version) in request.versions.into_iter().rev().filter(|(group, _)| self.groups.contains(*group)) {
+            self.advance_durable(group, version);
+        }
+    }
+
+    pub async fn handle_append(self: Arc<Self>, request: Request<Append>, responder: Responder<Append>) {
+        let create_response =
+            |is_synced| AppendResponse { is_synced, available_bytes: self.groups.store.get_usage().available_bytes };
+        let result = async {
+            let position = self.accept_record(request.message, request.payload).await?;
+            responder.send_progress(&Ok(create_response(false)));
+            self.groups.store.wait_synced(position).await.map_err(|_| PeerRefusal::StoreUnavailable)
+        };
+        let result = result.await;
+        responder.send(&result.map(|()| create_response(true)));
+    }
+
+    /// Stores the record once its predecessor is stored, and returns the log position that makes it durable.
+    async fn accept_record(&self, append: Append, payload: Bytes) -> Result<LogPosition, PeerRefusal> {
+        let Append { fence, sequence, mut record } = append;
+        let version = Version { epoch: fence.epoch, sequence };
+        self.admit_group_request(&fence).await?;
+        if let Some((Record { extent, origin }, checksums)) = &record {
+            if extent.version != version || extent.get_payload_bytes() != payload.len() as u64 {
+                return Err(PeerRefusal::Invalid);
+            }
+            if *checksums != compute_checksums(extent.offset, &payload) {
+                return Err(PeerRefusal::Corrupt);
+            }
+            if let RecordOrigin::Write { session_id, lowest_unsaved_request_id, .. } = *origin {
+                self.sessions.update_session(session_id, |session| session.raise_bound(lowest_unsaved_request_id));
+            }
+            self.pacer.record_client_write(payload.len() as u64);
+        }
+        let accept = pin!(self.groups.wait_for_progress(fence.group, |mut locked| match locked.check_append(version) {
+            Ok(Acceptance::Present) => Some(Ok(locked.extents.get_last_position())),
+            Ok(Acceptance::Next) => record.take().map(|(record, checksums)| {
+                commit_record(&mut locked, record, checksums, payload.clone()).map_err(|_| PeerRefusal::StoreUnavailable)
+            }),
+            Err(PeerRefusal::OutOfSequence) => None,
+            Err(refusal) => Some(Err(refusal)),
+        }));
+        timeout(HOLD_TIMEOUT, accept).await.unwrap_or(Err(PeerRefusal::OutOfSequence))
+    }
+}
+
+fn commit_record(locked: &mut LockedGroup, record: Record, checksums: Checksums, payload: Bytes) -> Result<LogPosition, StoreError> {
+    let operations = vec![Operation::Put(NewExtent { extent: record.extent, checksums, payload })];
+    locked.commit_update(Update::Append(record), operations)
+}
+
+/// A lost notice only makes the member's next tail longer, and delays its reclamation until the group's next write.
+async fn send_durable_notices(peer: Arc<Peer>, versions: Vec<(GroupIndex, Version)>) -> Vec<()> {
+    let request = AdvanceDurable { versions };
+    if peer.control.call(&request, CALL_TIMEOUT).await.is_err() {
+        let _ = peer.control.call(&request, CALL_TIMEOUT).await;
+    }
+    sleep(DURABLE_NOTICE_DELAY).await;
+    Vec::new()
+}

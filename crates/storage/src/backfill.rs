@@ -1,0 +1,185 @@
+//! Copies the versions that this member lacks, and reports the groups in which it has become complete.
+//!
+//! A round lists the oldest missing extents of every incomplete group, and copies them in order of priority and age.
+//! All progress is in the replicas, so a round can be abandoned at any point.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_map::{Group, ServerState};
+use epochfs_protocol::map::ReportComplete;
+use epochfs_replication::{Phase, Update};
+use epochfs_runtime::{get_wall_time, record_coverage, spawn_owned};
+use epochfs_types::{Epoch, Extent, GroupIndex, REPLICA_COUNT, VersionRange};
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, timeout};
+
+use crate::map_follower::View;
+use crate::pacer::{Fetch, MAX_CONCURRENT_FETCHES, Priority};
+use crate::server::{CALL_TIMEOUT, Server};
+use crate::transfer::{Source, list_holders, split_into_fetches};
+
+/// Limit on the groups that are listed at the same time.
+const MAX_CONCURRENT_LISTS: usize = 64;
+/// Time after which groups that could not be copied are tried again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Time after which a round ends if the map has changed, so that new repairs go first and deleted files drop out.
+const ROUND_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The oldest missing extents of one group.
+struct Job {
+    group: GroupIndex,
+    phase: Phase,
+    /// `None` while the repair delay lasts.
+    priority: Option<Priority>,
+    sources: Vec<Source>,
+    extents: Vec<Extent>,
+    /// The versions that are covered once `extents` are copied.
+    versions: Vec<VersionRange>,
+    /// Estimate of the missing bytes beyond `extents`.
+    unlisted_bytes: u64,
+}
+
+/// Returns the priority of a group's backfill, or `None` while a failed server may still return with its copy.
+fn get_priority(row: &Group, view: &View) -> Option<Priority> {
+    let (up_copies, down_copies): (Vec<_>, Vec<_>) = list_holders(row)
+        .filter(|(_, is_complete)| *is_complete)
+        .filter_map(|(server_id, _)| view.servers.get(&server_id).filter(|server| server.state != ServerState::Lost))
+        .partition(|server| server.down_since.is_none());
+    let may_return = |server: &&epochfs_map::Server| {
+        let down_time = server.down_since.and_then(|time| get_wall_time().duration_since(time).ok());
+        // A clock that is behind the map service's cannot tell the down time, and must not postpone the repair.
+        server.state == ServerState::Active && down_time.is_some_and(|time| time < view.migration.repair_delay)
+    };
+    match up_copies.len() {
+        0 | 1 => Some(Priority::LastCopy),
+        REPLICA_COUNT.. => Some(Priority::Migration),
+        _ => (!down_copies.iter().any(may_return)).then_some(Priority::Repair),
+    }
+}
+
+fn sum_payload_bytes(extents: &[Extent]) -> u64 {
+    extents.iter().map(Extent::get_payload_bytes).sum()
+}
+
+impl Server {
+    pub async fn run_backfill(self: Arc<Self>) {
+        loop {
+            let groups = self.follower.list_groups(|sets| &sets.incomplete);
+            if groups.is_empty() {
+                self.pacer.update_schedule(false);
+                self.metrics.backfill_remaining_bytes.set(0);
+                self.backfill_changed.notified().await;
+                continue;
+            }
+            let round_time = Instant::now();
+            let has_progress = self.run_backfill_round(&groups).await;
+            self.report_complete_groups(groups).await;
+            if !has_progress {
+                // Listing thousands of groups that cannot be copied yet must remain a small part of the time.
+                let _ = timeout(RETRY_INTERVAL.max(10 * round_time.elapsed()).min(ROUND_INTERVAL), self.backfill_changed.notified()).await;
+            }
+        }
+    }
+
+    /// Returns whether a gap has shrunk.
+    async fn run_backfill_round(self: &Arc<Self>, groups: &[GroupIndex]) -> bool {
+        let jobs = stream::iter(groups.to_vec()).map(|group| self.create_job(group)).buffer_unordered(MAX_CONCURRENT_LISTS);
+        let mut jobs: Vec<_> = jobs.filter_map(std::future::ready).collect().await;
+        let remaining_bytes: u64 = jobs.iter().map(|job| sum_payload_bytes(&job.extents) + job.unlisted_bytes).sum();
+        self.metrics.backfill_remaining_bytes.set(remaining_bytes as i64);
+        self.pacer.update_schedule(!self.follower.get_view().migration.is_paused);
+
+        // Groups with nothing to copy finish at once, whatever their priority. Data IDs increase with a file's age.
+        jobs.retain(|job| job.priority.is_some() || job.extents.is_empty());
+        jobs.sort_by_key(|job| job.extents.first().map(|extent| (job.priority, extent.data_id)));
+        let round_end = Instant::now() + ROUND_INTERVAL;
+        let epoch = self.follower.get_view().epoch;
+        let tasks = stream::iter(jobs).map(|job| spawn_owned(self.clone().run_job(job, (epoch, round_end))));
+        tasks.buffer_unordered(MAX_CONCURRENT_FETCHES).fold(false, async |first, second| first || second).await
+    }
+
+    async fn create_job(&self, group: GroupIndex) -> Option<Job> {
+        let (phase, gaps, priority) = {
+            let locked = self.groups.lock(group);
+            locked.get_serving_configuration()?;
+            (locked.get_phase(), locked.get_gaps().clone(), get_priority(locked.get_row(), &self.follower.get_view()))
+        };
+        if gaps.is_empty() {
+            return None;
+        }
+        let mut sources = self.list_sources(group, phase);
+        let mut list = self.list_from_sources(&mut sources, &gaps, None).await?;
+        self.retain_missing_extents(group, &mut list.extents);
+        let known_bytes = self.groups.lock(group).extents.get_stored_bytes() + sum_payload_bytes(&list.extents);
+        let unlisted_bytes = list.stored_bytes.unwrap_or(0).saturating_sub(known_bytes);
+        Some(Job { group, phase, priority, sources, extents: list.extents, versions: list.versions, unlisted_bytes })
+    }
+
+    /// Copies the job's extents, and then counts their versions as covered. Returns whether it did.
+    ///
+    /// `round` has the epoch at the round's start, and the time from which a newer epoch ends the round.
+    async fn run_job(self: Arc<Self>, job: Job, round: (Epoch, Instant)) -> bool {
+        let Job { group, phase, priority, sources, extents, versions, .. } = job;
+        let copy = async {
+            for mut extents in split_into_fetches(extents) {
+                let listed_bytes = sum_payload_bytes(&extents);
+                self.retain_missing_extents(group, &mut extents);
+                if !extents.is_empty() {
+                    self.copy_paced(&sources, phase, priority?, extents, round).await?;
+                }
+                self.metrics.backfill_remaining_bytes.dec_by(listed_bytes as i64);
+            }
+            // A crash keeps a prefix of the group's commits, so the coverage is never durable before the extents.
+            self.lock_in_phase(group, phase)?.commit_update(Update::Cover(versions), Vec::new()).ok()
+        };
+        self.groups.run_in_phase(group, phase, copy).await.flatten().is_some()
+    }
+
+    async fn copy_paced(
+        &self,
+        sources: &[Source],
+        phase: Phase,
+        priority: Priority,
+        extents: Vec<Extent>,
+        (round_epoch, round_end): (Epoch, Instant),
+    ) -> Option<()> {
+        let bytes = sum_payload_bytes(&extents);
+        let permit = loop {
+            let (epoch, settings) = {
+                let view = self.follower.get_view();
+                (view.epoch, view.migration.clone())
+            };
+            if Instant::now() > round_end && (epoch > round_epoch || settings.is_paused && priority == Priority::Migration) {
+                return None;
+            }
+            let remaining_bytes = self.metrics.backfill_remaining_bytes.get().max(0) as u64;
+            if let Some(permit) = self.pacer.request_permit(&Fetch { priority, bytes, remaining_bytes }, &settings).await {
+                break permit;
+            }
+        };
+        // The reserve is for tails, compaction and writes in flight.
+        if bytes > self.groups.store.get_usage().available_bytes {
+            record_coverage("backfill: no space");
+            return None;
+        }
+        let moved_bytes = self.copy_extents(sources, phase, extents, permit.is_urgent).await?;
+        self.metrics.backfill_moved_bytes.inc_by(moved_bytes);
+        self.pacer.record_fetched_bytes(moved_bytes);
+        Some(())
+    }
+
+    /// Reports those of `groups` that have no gap, once their coverage is durable.
+    async fn report_complete_groups(&self, groups: Vec<GroupIndex>) {
+        let get_report = |group| {
+            let locked = self.groups.lock(group);
+            let configuration = locked.get_serving_configuration().filter(|_| locked.get_gaps().is_empty())?;
+            Some((group, configuration.epoch))
+        };
+        let groups: Vec<_> = groups.into_iter().filter_map(get_report).collect();
+        if !groups.is_empty() && self.groups.store.sync_all().await.is_ok() {
+            // The call fails only for reasons that also stop the map follower, and with it the server.
+            let _ = self.map_service.call_leader(&ReportComplete { member: self.identity, groups }, CALL_TIMEOUT).await;
+        }
+    }
+}

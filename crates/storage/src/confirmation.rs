@@ -1,0 +1,72 @@
+//! Confirms, after a read has arrived, that its group's configuration has not been replaced.
+
+use std::sync::Arc;
+
+use epochfs_protocol::map::GetRevision;
+use epochfs_protocol::peer::{ConfirmConfigurations, PeerRefusal};
+use epochfs_protocol::storage::Refusal;
+use epochfs_types::{Epoch, GroupIndex, Revision, Version};
+use futures::future::join;
+use tokio::time::timeout;
+
+use crate::peer::Peer;
+use crate::server::{CALL_TIMEOUT, HOLD_TIMEOUT, Server};
+
+impl Server {
+    /// Returns the last versions of the two other members, if both serve the configuration of `epoch`.
+    pub async fn confirm_with_members(
+        self: &Arc<Self>,
+        peers: &[Arc<Peer>; 2],
+        group: GroupIndex,
+        epoch: Epoch,
+    ) -> Result<[Version; 2], Refusal> {
+        let [first, second] = peers.each_ref().map(|peer| {
+            let (server, receiver) = (self.clone(), peer.clone());
+            peer.confirmations.submit((group, epoch), move |groups| server.clone().send_confirmations(receiver.clone(), groups))
+        });
+        match join(first, second).await {
+            (Ok(Some(first)), Ok(Some(second))) => Ok([first, second]),
+            _ => Err(Refusal::Unavailable),
+        }
+    }
+
+    async fn send_confirmations(self: Arc<Self>, peer: Arc<Peer>, groups: Vec<(GroupIndex, Epoch)>) -> Vec<Option<Version>> {
+        let request = ConfirmConfigurations { server_id: peer.server_id, epoch: self.follower.get_view().epoch, groups };
+        let Ok(Ok(log_ends)) = peer.control.call(&request, HOLD_TIMEOUT).await else {
+            peer.suspect_failure();
+            return Vec::new();
+        };
+        log_ends
+    }
+
+    pub async fn handle_confirm_configurations(
+        self: Arc<Self>,
+        request: ConfirmConfigurations,
+    ) -> Result<Vec<Option<Version>>, PeerRefusal> {
+        let groups: Vec<_> = request.groups.iter().map(|(group, _)| *group).collect();
+        self.admit_peer_request(request.server_id, request.epoch, groups).await?;
+        let confirm_group = |(group, epoch)| {
+            let locked = self.groups.lock(group);
+            locked.is_serving(epoch).then(|| locked.get_log_end())
+        };
+        Ok(request.groups.into_iter().map(confirm_group).collect())
+    }
+
+    /// Catches up to every revision that was committed before the call. It replaces the members' confirmation when no
+    /// configuration can be formed.
+    pub async fn confirm_with_map_service(self: &Arc<Self>) -> Result<(), Refusal> {
+        let server = self.clone();
+        let revision = self.revision_queries.submit((), move |waiters| server.clone().query_revision(waiters.len()));
+        match revision.await {
+            Ok(revision) if self.follower.catch_up_to_revision(revision).await => Ok(()),
+            _ => Err(Refusal::Unavailable),
+        }
+    }
+
+    async fn query_revision(self: Arc<Self>, waiter_count: usize) -> Vec<Revision> {
+        match timeout(CALL_TIMEOUT, self.map_service.call_leader(&GetRevision, HOLD_TIMEOUT)).await {
+            Ok(Ok(revision)) => vec![revision; waiter_count],
+            _ => Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! The coordinator's side of configuration changes. All groups of one map revision share their messages and syncs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use epochfs_map::Member;
+use epochfs_protocol::map::{ActivateProposals, Activation};
+use epochfs_protocol::peer::{GetLogEnds, PeerRefusal, StageTails, StagedCopy, Tail};
+use epochfs_replication::select_coordinator;
+use epochfs_runtime::record_coverage;
+use epochfs_types::{Epoch, GroupIndex, REPLICA_COUNT, Revision, Version};
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+
+use crate::server::{Backoff, CALL_TIMEOUT, DISK_CALL_TIMEOUT, Server};
+
+/// Limit on the table entries in one request, which keeps it below the transport's message limit.
+const MAX_BATCH_TABLE_ENTRIES: usize = 65_536;
+
+/// A group with the revision of its proposal.
+type ProposalKey = (GroupIndex, Revision);
+
+/// A tail on its way to the proposed members.
+struct Transfer {
+    tail: Tail,
+    members: [Member; REPLICA_COUNT],
+    copies: [Option<StagedCopy>; REPLICA_COUNT],
+}
+
+impl Server {
+    /// Carries out the proposals that name this server as a candidate. The map has already sealed their groups.
+    pub async fn coordinate_proposals(self: Arc<Self>, proposals: Vec<ProposalKey>) {
+        // Groups with the same candidates are elected together, so that a failed candidate delays only its own.
+        let mut elections: BTreeMap<Vec<Member>, Vec<ProposalKey>> = BTreeMap::new();
+        for (group, revision) in proposals {
+            if let Some(proposal) = self.groups.lock(group).get_proposal(revision) {
+                elections.entry(proposal.coordinator_candidates.to_vec()).or_default().push((group, revision));
+            }
+        }
+        let server = &self;
+        join_all(elections.into_iter().map(|(candidates, proposals)| async move {
+            server.transfer_tails(server.elect_coordinator(&candidates, proposals).await).await;
+        }))
+        .await;
+    }
+
+    /// Returns the proposals for which this server has the longest log among `candidates`.
+    async fn elect_coordinator(self: &Arc<Self>, candidates: &[Member], proposals: Vec<ProposalKey>) -> Vec<ProposalKey> {
+        if candidates.len() > 1 {
+            record_coverage("coordinator: elected among restarted members");
+        }
+        let replies = join_all(candidates.iter().map(|candidate| self.query_log_ends(*candidate, &proposals))).await;
+        let is_elected = |index: usize| {
+            let log_ends: Option<Vec<_>> = replies.iter().map(|reply| *reply.get(index)?).collect();
+            log_ends.and_then(|log_ends| select_coordinator(&log_ends)).is_some_and(|winner| candidates[winner] == self.identity)
+        };
+        (0..proposals.len()).filter(|index| is_elected(*index)).map(|index| proposals[index]).collect()
+    }
+
+    /// Asks `member` until it answers, or until all `proposals` are replaced.
+    async fn query_log_ends(self: &Arc<Self>, member: Member, proposals: &[ProposalKey]) -> Vec<Option<Version>> {
+        let mut backoff = Backoff::default();
+        while proposals.iter().any(|proposal| self.is_proposal_current(*proposal)) {
+            let request = GetLogEnds { member, proposals: proposals.to_vec() };
+            let reply = match self.get_peer(member.server_id) {
+                Some(peer) => peer.control.call(&request, CALL_TIMEOUT).await.inspect_err(|_| peer.suspect_failure()),
+                None => Ok(self.clone().handle_get_log_ends(request).await),
+            };
+            if let Ok(Ok(log_ends)) = reply {
+                return log_ends;
+            }
+            backoff.wait_for_retry().await;
+        }
+        Vec::new()
+    }
+
+    pub async fn handle_get_log_ends(self: Arc<Self>, request: GetLogEnds) -> Result<Vec<Option<Version>>, PeerRefusal> {
+        self.admit_proposals(request.member, &request.proposals).await?;
+        let proposals = request.proposals.into_iter();
+        Ok(proposals.map(|(group, revision)| self.groups.lock(group).get_sealed_log_end(revision)).collect())
+    }
+
+    /// Checks that this process is `member`, and catches up to `proposals`.
+    pub async fn admit_proposals(&self, member: Member, proposals: &[ProposalKey]) -> Result<(), PeerRefusal> {
+        let (groups, revisions): (Vec<_>, Vec<_>) = proposals.iter().copied().unzip();
+        self.admit_peer_request(member.server_id, Epoch(0), groups).await?;
+        if member != self.identity {
+            return Err(PeerRefusal::WrongServer);
+        }
+        let revision = revisions.into_iter().max().unwrap_or_default();
+        self.follower.catch_up_to_revision(revision).await.then_some(()).ok_or(PeerRefusal::MapBehind)
+    }
+
+    fn is_proposal_current(&self, (group, revision): ProposalKey) -> bool {
+        self.groups.lock(group).get_proposal(revision).is_some()
+    }
+
+    /// Stages each group's tail on its proposed members, and asks for its activation once all three have it.
+    async fn transfer_tails(self: &Arc<Self>, proposals: Vec<ProposalKey>) {
+        let mut transfers: BTreeMap<_, _> =
+            proposals.into_iter().filter_map(|proposal| Some((proposal.0, self.create_transfer(proposal)?))).collect();
+        let mut requests: FuturesUnordered<_> = create_batches(&transfers)
+            .into_iter()
+            .map(|(member, tails)| self.send_tails(member, tails, None))
+            .collect();
+        while let Some((member, results, backoff)) = requests.next().await {
+            let mut failed_tails = Vec::new();
+            for (group, copy) in results {
+                let transfer = transfers.get_mut(&group).expect("each result belongs to a transfer");
+                let index = transfer.members.iter().position(|other| *other == member).expect("it was sent to a member");
+                transfer.copies[index] = copy;
+                if let [Some(first), Some(second), Some(third)] = transfer.copies {
+                    self.request_activation(Activation {
+                        group,
+                        proposal_revision: transfer.tail.proposal_revision,
+                        base_version: transfer.tail.versions.after,
+                        is_complete: [first, second, third].map(|copy| copy.is_complete),
+                    });
+                } else if copy.is_none() && self.is_proposal_current((group, transfer.tail.proposal_revision)) {
+                    failed_tails.push((group, transfer.tail.clone()));
+                }
+            }
+            if !failed_tails.is_empty() {
+                record_coverage("coordinator: tail sent again");
+                requests.push(self.send_tails(member, failed_tails, Some(backoff.unwrap_or_default())));
+            }
+        }
+    }
+
+    /// Returns `None` if the proposal was replaced, or has no members and so only makes this server the reader.
+    fn create_transfer(&self, (group, revision): ProposalKey) -> Option<Transfer> {
+        let mut locked = self.groups.lock(group);
+        let has_tail_extents = locked.has_tail_extents();
+        let tail = locked.start_coordination(revision, has_tail_extents)?;
+        Some(Transfer { tail, members: locked.get_proposal(revision)?.members?, copies: [None; REPLICA_COUNT] })
+    }
+
+    /// Makes one attempt to stage `tails` on `member`, after the delay of `backoff` if it is a retry.
+    async fn send_tails(
+        self: &Arc<Self>,
+        member: Member,
+        tails: Vec<(GroupIndex, Tail)>,
+        mut backoff: Option<Backoff>,
+    ) -> (Member, Vec<(GroupIndex, Option<StagedCopy>)>, Option<Backoff>) {
+        if let Some(backoff) = &mut backoff {
+            backoff.wait_for_retry().await;
+        }
+        let groups: Vec<_> = tails.iter().map(|(group, _)| *group).collect();
+        let request = StageTails { member, coordinator: self.identity.server_id, tails };
+        let copies = match self.get_peer(member.server_id) {
+            Some(peer) => peer.call_watched(&request, DISK_CALL_TIMEOUT).await,
+            None => Some(self.clone().handle_stage_tails(request).await),
+        };
+        let copies = copies.and_then(Result::ok).unwrap_or_default().into_iter().chain(std::iter::repeat(None));
+        (member, groups.into_iter().zip(copies).collect(), backoff)
+    }
+
+    fn request_activation(self: &Arc<Self>, activation: Activation) {
+        let server = self.clone();
+        self.activations.submit(activation, move |activations| server.clone().send_activations(activations));
+    }
+
+    async fn send_activations(self: Arc<Self>, activations: Vec<Activation>) -> Vec<()> {
+        let request = ActivateProposals { coordinator: self.identity, activations };
+        // The call fails only for reasons that also stop the map follower, and with it the server.
+        let _ = self.map_service.call_leader(&request, CALL_TIMEOUT).await;
+        Vec::new()
+    }
+}
+
+/// Groups the tails by the member that must stage them.
+fn create_batches(transfers: &BTreeMap<GroupIndex, Transfer>) -> Vec<(Member, Vec<(GroupIndex, Tail)>)> {
+    let mut batches = Vec::new();
+    let mut open_batches: BTreeMap<Member, (usize, Vec<_>)> = BTreeMap::new();
+    for (group, Transfer { tail, members, .. }) in transfers {
+        for member in members {
+            let (entry_count, tails) = open_batches.entry(*member).or_default();
+            *entry_count += 1 + tail.tables.requests.len() + tail.tables.files.len();
+            tails.push((*group, tail.clone()));
+            if *entry_count >= MAX_BATCH_TABLE_ENTRIES {
+                batches.extend(open_batches.remove(member).map(|(_, tails)| (*member, tails)));
+            }
+        }
+    }
+    batches.extend(open_batches.into_iter().map(|(member, (_, tails))| (member, tails)));
+    batches
+}

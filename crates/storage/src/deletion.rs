@@ -1,0 +1,118 @@
+//! Frees the data of deleted files, and the deduplication state of finished requests.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_protocol::reclamation::{DeletedData, FindDeletedData, GetDeletions};
+use epochfs_runtime::record_coverage;
+use epochfs_store::NewExtent;
+use epochfs_transport::ServiceClient;
+use epochfs_types::DataId;
+use rustc_hash::FxHashSet;
+use tokio::time::{Instant, sleep};
+
+use crate::Error;
+use crate::server::{CALL_TIMEOUT, Server};
+use crate::startup::ServerRecord;
+
+/// Time between two checks of all stored files. They find data that a delayed write or copy has restored.
+const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(600);
+const PRUNING_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_RECENT_DELETIONS: usize = 1 << 20;
+const MAX_QUERIED_DATA_IDS: usize = 65_536;
+
+/// The files that this server has deleted most recently. Copies from a server that has not done so yet are dropped.
+#[derive(Default)]
+pub struct RecentDeletions {
+    data_ids: FxHashSet<DataId>,
+    insertion_order: VecDeque<DataId>,
+}
+
+impl RecentDeletions {
+    pub fn contains(&self, data_id: DataId) -> bool {
+        self.data_ids.contains(&data_id)
+    }
+
+    fn insert_all(&mut self, data_ids: &[DataId]) {
+        self.insertion_order.extend(data_ids.iter().filter(|data_id| self.data_ids.insert(**data_id)));
+        for data_id in self.insertion_order.drain(..self.insertion_order.len().saturating_sub(MAX_RECENT_DELETIONS)) {
+            self.data_ids.remove(&data_id);
+        }
+    }
+}
+
+impl Server {
+    /// Removes the extents of recently deleted files. Call it under the lock of the group that stores the rest.
+    pub fn remove_deleted_extents(&self, mut extents: Vec<NewExtent>) -> Vec<NewExtent> {
+        let recent_deletions = self.recent_deletions.lock();
+        extents.retain(|new| !recent_deletions.contains(new.extent.data_id));
+        extents
+    }
+
+    pub async fn run_deletion(self: Arc<Self>, metadata_service: ServiceClient, record: ServerRecord) -> Result<Infallible, Error> {
+        tokio::select! {
+            result = self.follow_deletion_log(&metadata_service, record) => result,
+            never = self.prune_sessions() => match never {},
+        }
+    }
+
+    async fn follow_deletion_log(&self, metadata_service: &ServiceClient, mut record: ServerRecord) -> Result<Infallible, Error> {
+        let mut reconciliation_time = Instant::now();
+        loop {
+            if Instant::now() >= reconciliation_time {
+                self.reconcile_stored_files(metadata_service).await?;
+                reconciliation_time = Instant::now() + RECONCILIATION_INTERVAL;
+            }
+            let request = GetDeletions { cursor: record.deletion_cursor };
+            let deletions = metadata_service.call_leader(&request, 2 * CALL_TIMEOUT).await?;
+            self.delete_files(deletions.deleted).await?;
+            if deletions.has_skipped_entries {
+                record_coverage("deletion: log entries skipped");
+                reconciliation_time = Instant::now();
+            }
+            if deletions.next_cursor != record.deletion_cursor {
+                record.deletion_cursor = deletions.next_cursor;
+                record.save(&self.groups.store).await?;
+            }
+        }
+    }
+
+    /// Asks the metadata service about every file that this server stores anything of.
+    async fn reconcile_stored_files(&self, metadata_service: &ServiceClient) -> Result<(), Error> {
+        let mut data_ids = BTreeSet::from_iter(self.groups.store.list_data_ids());
+        for group in self.follower.list_groups(|sets| &sets.local) {
+            data_ids.extend(self.groups.lock(group).list_files());
+        }
+        for data_ids in Vec::from_iter(data_ids).chunks(MAX_QUERIED_DATA_IDS) {
+            let request = FindDeletedData { data_ids: data_ids.to_vec() };
+            self.delete_files(metadata_service.call_leader(&request, 2 * CALL_TIMEOUT).await?).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_files(&self, DeletedData { data_ids, minimum_epoch }: DeletedData) -> Result<(), Error> {
+        if !data_ids.is_empty() {
+            self.follower.wait_for_view(|view| view.epoch >= minimum_epoch).await;
+            self.recent_deletions.lock().insert_all(&data_ids);
+            self.groups.store.delete_data(data_ids).await?;
+        }
+        Ok(())
+    }
+
+    /// Removes the deduplication entries that idle groups still hold, and the state of ended sessions.
+    async fn prune_sessions(&self) -> Infallible {
+        loop {
+            sleep(PRUNING_INTERVAL).await;
+            let view = self.follower.get_view().clone();
+            for group in self.follower.list_groups(|sets| &sets.local) {
+                self.groups.lock(group).prune_requests(|session_id, request_id| {
+                    view.has_session_ended(session_id)
+                        || self.sessions.update_session(session_id, |session| session.is_finished(request_id))
+                });
+            }
+            self.sessions.remove_sessions(|session_id| view.has_session_ended(session_id));
+        }
+    }
+}

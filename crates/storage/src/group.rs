@@ -1,0 +1,148 @@
+//! Joins each group's replica to its extents in the store, under one lock, and lets tasks wait for its changes.
+
+use std::ops::{Deref, DerefMut};
+use std::pin::pin;
+
+use epochfs_replication::{Phase, Replica, Update};
+use epochfs_store::{GroupGuard, GroupMetadata, LogPosition, Operation, Store, StoreError};
+use epochfs_types::{DataId, GroupIndex, Version, VersionRange};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+/// A replica as the store's per-group metadata.
+#[derive(Default, Serialize, Deserialize)]
+pub struct StoredReplica(Replica);
+
+impl GroupMetadata for StoredReplica {
+    type Update = Update;
+
+    fn apply_update(&mut self, update: &Update) {
+        self.0.apply_update(update);
+    }
+
+    fn remove_data(&mut self, sorted_data_ids: &[DataId]) {
+        self.0.remove_files(sorted_data_ids);
+    }
+}
+
+#[derive(Default)]
+struct Signals {
+    phase_changed: Notify,
+    /// Signals a new phase, a new last record, or a new replicated version.
+    progress_made: Notify,
+}
+
+/// The group table of one server.
+pub struct Groups {
+    pub store: Store<StoredReplica>,
+    signals: Vec<Signals>,
+}
+
+/// A locked group. It dereferences to the replica.
+pub struct LockedGroup<'a> {
+    pub extents: GroupGuard<'a, StoredReplica>,
+    signals: &'a Signals,
+}
+
+impl Groups {
+    pub fn new(store: Store<StoredReplica>, group_count: u32) -> Self {
+        Self { store, signals: (0..group_count).map(|_| Signals::default()).collect() }
+    }
+
+    pub fn get_group_count(&self) -> u32 {
+        self.signals.len() as u32
+    }
+
+    /// Returns whether `group`, which may come from a request, can be locked.
+    pub fn contains(&self, group: GroupIndex) -> bool {
+        group.0 < self.get_group_count()
+    }
+
+    pub fn lock(&self, group: GroupIndex) -> LockedGroup<'_> {
+        LockedGroup { extents: self.store.lock_group(group), signals: &self.signals[group.to_usize()] }
+    }
+
+    /// Calls `check` after each advance of `group` until it returns a value.
+    pub async fn wait_for_progress<T>(&self, group: GroupIndex, check: impl FnMut(LockedGroup) -> Option<T>) -> T {
+        self.wait_until(group, &self.signals[group.to_usize()].progress_made, check).await
+    }
+
+    /// Waits until `group` is no longer in `phase`.
+    pub async fn wait_for_phase_end(&self, group: GroupIndex, phase: Phase) {
+        let signal = &self.signals[group.to_usize()].phase_changed;
+        self.wait_until(group, signal, |locked| (locked.get_phase() != phase).then_some(())).await;
+    }
+
+    /// Runs `operation`, and abandons it with `None` when `group` leaves `phase`.
+    pub async fn run_in_phase<T>(&self, group: GroupIndex, phase: Phase, operation: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            result = operation => Some(result),
+            () = self.wait_for_phase_end(group, phase) => None,
+        }
+    }
+
+    async fn wait_until<T>(&self, group: GroupIndex, signal: &Notify, mut check: impl FnMut(LockedGroup) -> Option<T>) -> T {
+        loop {
+            // Created before the check, so that it sees every later signal.
+            let notified = pin!(signal.notified());
+            if let Some(result) = check(self.lock(group)) {
+                return result;
+            }
+            notified.await;
+        }
+    }
+}
+
+impl LockedGroup<'_> {
+    /// Logs `update` atomically with `operations` and with the store operations that it implies, and applies it.
+    pub fn commit_update(&mut self, update: Update, mut operations: Vec<Operation>) -> Result<LogPosition, StoreError> {
+        match update {
+            Update::Append(_) => self.signal_progress(),
+            Update::Cover(_) | Update::StageExtents(_) | Update::StageTail { .. } => {}
+            Update::AdvanceDurable(version) => operations.push(Operation::SetDurableVersion(version)),
+            Update::DiscardStaged => operations.push(Operation::DiscardStaged),
+            Update::Install { base_version, kept_version, .. } => operations.extend([
+                Operation::DiscardAbove(kept_version),
+                Operation::SetDurableVersion(base_version),
+                Operation::InstallStaged,
+            ]),
+            Update::Leave(last_version) => operations.extend([
+                Operation::DiscardAbove(last_version),
+                Operation::SetDurableVersion(self.get_durable_version().min(last_version)),
+            ]),
+        }
+        self.extents.commit(operations, Some(update))
+    }
+
+    /// Returns whether the store has an extent above the durable version.
+    pub fn has_tail_extents(&self) -> bool {
+        let versions = VersionRange { after: self.get_durable_version(), until: Version::MAX };
+        !self.extents.list_extents(versions, None, 1).is_empty()
+    }
+
+    /// Wakes the tasks in [`Groups::wait_for_progress`]. They run after this lock is released.
+    pub fn signal_progress(&self) {
+        self.signals.progress_made.notify_waiters();
+    }
+
+    /// Wakes all tasks that wait for this group.
+    pub fn signal_phase_change(&self) {
+        self.signals.phase_changed.notify_waiters();
+        self.signal_progress();
+    }
+}
+
+impl Deref for LockedGroup<'_> {
+    type Target = Replica;
+
+    fn deref(&self) -> &Replica {
+        &self.extents.get_metadata().0
+    }
+}
+
+impl DerefMut for LockedGroup<'_> {
+    fn deref_mut(&mut self) -> &mut Replica {
+        &mut self.extents.get_metadata_mut().0
+    }
+}

@@ -1,0 +1,57 @@
+//! Reports this server's liveness, statistics and view of its peers to the map service.
+
+use std::sync::Arc;
+
+use epochfs_protocol::map::{HEARTBEAT_INTERVAL, Heartbeat, ServerStatistics};
+use epochfs_transport::ServiceClient;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::server::Server;
+
+impl Server {
+    /// Runs on its own thread and connection, and takes no lock that is held across bulk work.
+    pub async fn send_heartbeats(self: Arc<Self>) {
+        let map_service = ServiceClient::new(self.endpoint.new_isolated(), self.map_service.get_addresses());
+        loop {
+            let next_time = Instant::now() + HEARTBEAT_INTERVAL;
+            let heartbeat = self.create_heartbeat();
+            // A heartbeat that found no leader is outdated, so a new one replaces it.
+            let _ = timeout(8 * HEARTBEAT_INTERVAL, map_service.call_leader(&heartbeat, 2 * HEARTBEAT_INTERVAL)).await;
+            tokio::select! {
+                () = sleep_until(next_time) => {}
+                () = self.peer_refused.notified() => {}
+            }
+        }
+    }
+
+    fn create_heartbeat(&self) -> Heartbeat {
+        let (usage, metrics) = (self.groups.store.get_usage(), &self.metrics);
+        metrics.capacity_bytes.set(usage.capacity_bytes as i64);
+        metrics.stored_bytes.set(usage.stored_bytes as i64);
+        metrics.available_bytes.set(usage.available_bytes as i64);
+        let (mut unreachable_peers, mut peer_latencies) = (Vec::new(), Vec::new());
+        for peer in self.peers.read().values() {
+            let (failure, latency) = peer.take_report();
+            unreachable_peers.extend(failure);
+            peer_latencies.extend(latency.map(|latency| (peer.server_id, latency)));
+        }
+        Heartbeat {
+            member: self.identity,
+            revision: self.follower.get_view().revision,
+            log_position: self.groups.store.get_synced_position(),
+            statistics: ServerStatistics {
+                stored_bytes: usage.stored_bytes,
+                available_bytes: usage.available_bytes,
+                backfill_remaining_bytes: metrics.backfill_remaining_bytes.get().max(0) as u64,
+                backfill_moved_bytes: metrics.backfill_moved_bytes.get(),
+                client_written_bytes: metrics.client_written_bytes.get(),
+                client_read_bytes: metrics.client_read_bytes.get(),
+                stale_request_count: metrics.stale_requests.get(),
+                corrupt_extent_count: metrics.corrupt_extents.get(),
+                repaired_extent_count: metrics.repaired_extents.get(),
+            },
+            unreachable_peers,
+            peer_latencies,
+        }
+    }
+}

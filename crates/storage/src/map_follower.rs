@@ -1,0 +1,248 @@
+//! Keeps the server's map current, and applies each change to the groups before requests can see it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_map::{ClusterMap, Group, MapDelta, MigrationSettings, RoutingDelta};
+use epochfs_protocol::map::WatchMap;
+use epochfs_protocol::peer::GetMapDelta;
+use epochfs_runtime::{get_random_u64, record_coverage};
+use epochfs_types::{Epoch, GroupIndex, Revision, ServerId, SessionId};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+
+use crate::Error;
+use crate::server::{CALL_TIMEOUT, HOLD_TIMEOUT, Server};
+
+/// Time for which a server that is behind waits for the map service before it asks another storage server.
+const PEER_MAP_DELAY: Duration = Duration::from_millis(200);
+const MAX_CACHED_ROUTING_DELTAS: usize = 16;
+
+/// The map without its group table, whose rows are in the replicas.
+#[derive(Clone, Default)]
+pub struct View {
+    pub epoch: Epoch,
+    pub revision: Revision,
+    pub servers: Arc<BTreeMap<ServerId, epochfs_map::Server>>,
+    pub migration: MigrationSettings,
+    ended_sessions: Arc<RangeSet<u64>>,
+    /// Whether this server is a member of a configuration that it does not serve.
+    pub has_sealed_group: bool,
+}
+
+impl View {
+    pub fn has_session_ended(&self, session_id: SessionId) -> bool {
+        self.ended_sessions.contains(&session_id.0)
+    }
+
+    pub fn is_server_up(&self, server_id: ServerId) -> bool {
+        self.servers.get(&server_id).is_some_and(|server| server.down_since.is_none())
+    }
+}
+
+/// The groups that concern this server, by its role in them.
+#[derive(Default)]
+pub struct GroupSets {
+    /// Groups whose row names this server, or of which it stores a copy.
+    pub local: BTreeSet<GroupIndex>,
+    /// Groups in which it assigns versions.
+    pub primary: BTreeSet<GroupIndex>,
+    /// Groups of which it is a member, and which it does not serve.
+    sealed: BTreeSet<GroupIndex>,
+    /// Groups that it serves, and in which the map does not show it as complete.
+    pub incomplete: BTreeSet<GroupIndex>,
+}
+
+#[derive(Default)]
+struct FollowedMap {
+    map: ClusterMap,
+    sets: GroupSets,
+    /// Deltas to the current epoch, by base epoch.
+    routing_deltas: BTreeMap<Epoch, Arc<RoutingDelta>>,
+}
+
+/// The server's copy of the map.
+pub struct MapFollower {
+    state: Mutex<FollowedMap>,
+    view: watch::Sender<View>,
+    fell_behind: Notify,
+}
+
+impl MapFollower {
+    pub fn new(stored_groups: Vec<GroupIndex>) -> Self {
+        let sets = GroupSets { local: stored_groups.into_iter().collect(), ..Default::default() };
+        let state = Mutex::new(FollowedMap { sets, ..Default::default() });
+        Self { state, view: watch::Sender::default(), fell_behind: Notify::new() }
+    }
+
+    /// Returns the current view. It blocks map changes, so hold it briefly and lock no group meanwhile.
+    pub fn get_view(&self) -> watch::Ref<'_, View> {
+        self.view.borrow()
+    }
+
+    /// Returns the groups of the set that `select_set` chooses.
+    pub fn list_groups(&self, select_set: impl FnOnce(&GroupSets) -> &BTreeSet<GroupIndex>) -> Vec<GroupIndex> {
+        select_set(&self.state.lock().sets).iter().copied().collect()
+    }
+
+    /// Returns what a client at `base_epoch` needs to reach this server's epoch.
+    pub fn get_routing_delta(&self, base_epoch: Epoch) -> Arc<RoutingDelta> {
+        let FollowedMap { map, routing_deltas, .. } = &mut *self.state.lock();
+        if routing_deltas.len() > MAX_CACHED_ROUTING_DELTAS {
+            routing_deltas.clear();
+        }
+        routing_deltas.entry(base_epoch).or_insert_with(|| Arc::new(map.compute_routing_delta(base_epoch))).clone()
+    }
+
+    /// Waits until the view satisfies `predicate`.
+    pub async fn wait_for_view(&self, predicate: impl Fn(&View) -> bool) {
+        // The sender is a field of `self`, so the channel stays open.
+        let _ = self.view.subscribe().wait_for(predicate).await;
+    }
+
+    /// Waits for a map that another node claims to have seen. Returns `false` after [`HOLD_TIMEOUT`].
+    async fn catch_up(&self, is_current: impl Fn(&View) -> bool) -> bool {
+        if is_current(&self.get_view()) {
+            return true;
+        }
+        for _ in 0..HOLD_TIMEOUT.div_duration_f32(PEER_MAP_DELAY) as u32 {
+            if timeout(PEER_MAP_DELAY, self.wait_for_view(&is_current)).await.is_ok() {
+                return true;
+            }
+            self.fell_behind.notify_one();
+        }
+        false
+    }
+
+    /// Returns whether this server has reached `epoch`, after waiting for a bounded time.
+    pub async fn catch_up_to_epoch(&self, epoch: Epoch) -> bool {
+        self.catch_up(|view| view.epoch >= epoch).await
+    }
+
+    /// Returns whether this server has reached `revision`, after waiting for a bounded time.
+    pub async fn catch_up_to_revision(&self, revision: Revision) -> bool {
+        self.catch_up(|view| view.revision >= revision).await
+    }
+}
+
+/// Work that a map change starts, once the change is published.
+#[derive(Default)]
+struct RowEffects {
+    proposals: Vec<(GroupIndex, Revision)>,
+    installed_tails: Vec<GroupIndex>,
+}
+
+impl Server {
+    pub async fn follow_map_service(self: Arc<Self>) -> Result<Infallible, Error> {
+        loop {
+            let request = WatchMap { known_revision: self.follower.get_view().revision };
+            let delta = self.map_service.call_leader(&request, CALL_TIMEOUT).await?;
+            self.apply_map_delta(Arc::unwrap_or_clone(delta))?;
+        }
+    }
+
+    /// Asks a random server for its map whenever a request has waited too long for the map service.
+    pub async fn follow_peer_maps(self: Arc<Self>) -> Result<Infallible, Error> {
+        loop {
+            self.follower.fell_behind.notified().await;
+            let view = self.follower.get_view().clone();
+            let server_id = view.servers.keys().nth(get_random_u64() as usize % view.servers.len());
+            let Some(peer) = server_id.and_then(|server_id| self.get_peer(*server_id)) else { continue };
+            if let Ok(delta) = peer.control.call(&GetMapDelta { known_revision: view.revision }, HOLD_TIMEOUT / 2).await {
+                record_coverage("map: asked a storage server");
+                self.apply_map_delta(delta)?;
+            }
+        }
+    }
+
+    pub async fn handle_get_map_delta(self: Arc<Self>, request: GetMapDelta) -> MapDelta {
+        self.follower.state.lock().map.compute_delta(request.known_revision)
+    }
+
+    /// Applies `delta` to the groups, and only then publishes its epoch. A request that has caught up to an epoch
+    /// therefore finds every group at that epoch or later.
+    pub fn apply_map_delta(self: &Arc<Self>, delta: MapDelta) -> Result<(), Error> {
+        let FollowedMap { map, sets, routing_deltas } = &mut *self.follower.state.lock();
+        let (previous_epoch, previous_revision) = (map.epoch, map.revision);
+        let changed_groups: Vec<_> = delta.groups.iter().map(|(group, _)| *group).collect();
+        if !map.apply_delta(delta) {
+            return Ok(());
+        }
+        if map.servers.get(&self.identity.server_id).map(|server| server.incarnation) != Some(self.identity.incarnation) {
+            return Err(Error::Removed);
+        }
+        let mut view = self.follower.get_view().clone();
+        if map.servers_revision > previous_revision {
+            view.servers = Arc::new(map.servers.clone());
+            self.update_peers(&map.servers);
+        }
+        if map.ended_sessions_revision > previous_revision {
+            view.ended_sessions = Arc::new(map.ended_sessions.clone());
+        }
+        let mut effects = RowEffects::default();
+        for group in changed_groups {
+            self.apply_row(group, &map.groups[group.to_usize()], sets, &mut effects)?;
+        }
+        if map.epoch > previous_epoch {
+            routing_deltas.clear();
+        }
+        (view.epoch, view.revision, view.migration) = (map.epoch, map.revision, map.migration.clone());
+        view.has_sealed_group = !sets.sealed.is_empty();
+        self.follower.view.send_replace(view);
+        self.metrics.epoch.set(map.epoch.0 as i64);
+        self.metrics.sealed_groups.set(sets.sealed.len() as i64);
+
+        if !effects.proposals.is_empty() {
+            epochfs_runtime::spawn(self.clone().coordinate_proposals(effects.proposals));
+        }
+        for group in effects.installed_tails {
+            epochfs_runtime::spawn(self.clone().save_installed_tail(group));
+        }
+        self.backfill_changed.notify_one();
+        Ok(())
+    }
+
+    fn apply_row(&self, group: GroupIndex, row: &Group, sets: &mut GroupSets, effects: &mut RowEffects) -> Result<(), Error> {
+        let server_id = self.identity.server_id;
+        let member_index = row.configuration.as_ref().and_then(|configuration| configuration.find_member(server_id));
+        let is_named = member_index.is_some()
+            || row.former_members.iter().any(|former| former.server_id == server_id)
+            || row.proposal.iter().flat_map(|proposal| proposal.members).flatten().any(|member| member == self.identity);
+        if !is_named && !sets.local.contains(&group) {
+            return Ok(());
+        }
+        let mut locked = self.groups.lock(group);
+        let previous_phase = locked.get_phase();
+        while let Some(update) = locked.plan_row_update(server_id, row) {
+            locked.commit_update(update, Vec::new())?;
+        }
+        locked.set_row(self.identity, row.clone());
+
+        let serving = locked.get_serving_configuration();
+        let is_primary = locked.get_primary_configuration().is_some();
+        let is_incomplete = serving.zip(member_index).is_some_and(|(active, index)| !active.is_complete[index]);
+        for (set, is_element) in [
+            (&mut sets.local, is_named),
+            (&mut sets.primary, is_primary),
+            (&mut sets.sealed, member_index.is_some() && serving.is_none()),
+            (&mut sets.incomplete, is_incomplete),
+        ] {
+            let _ = if is_element { set.insert(group) } else { set.remove(&group) };
+        }
+        if locked.get_phase() != previous_phase {
+            locked.signal_phase_change();
+            if let Some(proposal) = &row.proposal
+                && proposal.coordinator_candidates.contains(&self.identity)
+            {
+                effects.proposals.push((group, proposal.revision));
+            } else if is_primary && locked.has_tail_extents() {
+                effects.installed_tails.push(group);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,38 @@
+//! The counters and gauges that a storage server exports and reports in its heartbeats.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+macro_rules! define_metrics {
+    ($($name:ident: $kind:ty = $help:literal,)*) => {
+        #[derive(Default)]
+        pub struct Metrics {
+            $(#[doc = $help] pub $name: $kind,)*
+        }
+
+        impl Metrics {
+            pub fn register(registry: &mut Registry) -> Self {
+                let (metrics, registry) = (Self::default(), registry.sub_registry_with_prefix("storage"));
+                $(registry.register(stringify!($name), $help, metrics.$name.clone());)*
+                metrics
+            }
+        }
+    };
+}
+
+define_metrics! {
+    epoch: Gauge = "Epoch of the server's map",
+    sealed_groups: Gauge = "Groups of which the server is a member, and which accept no writes",
+    capacity_bytes: Gauge = "Bytes of file data that the store can hold",
+    stored_bytes: Gauge = "Bytes of file data in the store",
+    available_bytes: Gauge = "Bytes of new file data that the store can accept",
+    client_written_bytes: Counter = "Bytes accepted from clients as a primary",
+    client_read_bytes: Counter = "Bytes returned to clients",
+    stale_requests: Counter = "Client requests refused for an old epoch",
+    tail_bytes: Counter = "Bytes received in tail transfers",
+    backfill_moved_bytes: Counter = "Bytes received by backfill",
+    backfill_remaining_bytes: Gauge = "Estimate of the bytes that backfill has yet to receive",
+    corrupt_extents: Counter = "Extents that failed their checksums",
+    repaired_extents: Counter = "Corrupt extents that were replaced with a valid copy",
+}

@@ -1,0 +1,204 @@
+//! Reads: the selection of extents, its confirmation, and the assembly of the reply.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochfs_protocol::storage::{Read, ReadResponse, Refusal};
+use epochfs_replication::Phase;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
+use epochfs_store::StoredExtent;
+use epochfs_transport::{Payload, Request, Responder};
+use epochfs_types::{DataId, ExtentKind, Generation, GroupIndex, Version, compute_checksums};
+use futures::future::join;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::group::LockedGroup;
+use crate::peer::Peer;
+use crate::server::{Backoff, Server, attach_permit};
+
+/// Limit on the extents of one read that are read from the store at the same time.
+const MAX_CONCURRENT_PIECES: usize = 16;
+
+/// A read in one phase of its group.
+struct Query {
+    group: GroupIndex,
+    phase: Phase,
+    data_id: DataId,
+    range: Range<u64>,
+    may_redirect: bool,
+    /// The other members, of which the first is the primary unless this server is. `None` for a degraded read.
+    peers: Option<[Arc<Peer>; 2]>,
+}
+
+/// For each byte of a read's range that is not a hole, the extent with the highest version.
+struct Selection {
+    pieces: Vec<(Range<u64>, StoredExtent)>,
+    generation: Generation,
+}
+
+impl Selection {
+    fn iter_versions(&self) -> impl Iterator<Item = (&Range<u64>, Version)> {
+        self.pieces.iter().map(|(range, stored)| (range, stored.get_extent().version))
+    }
+
+    fn iter_data(&self) -> impl Iterator<Item = &(Range<u64>, StoredExtent)> {
+        self.pieces.iter().filter(|(_, stored)| stored.get_extent().kind == ExtentKind::Data)
+    }
+
+    /// Returns the version below which no missing extent can change the result.
+    fn get_lowest_version(&self, range: &Range<u64>) -> Version {
+        let selected_bytes: u64 = self.pieces.iter().map(|(piece, _)| piece.end - piece.start).sum();
+        let lowest_version = self.iter_versions().map(|(_, version)| version).min();
+        lowest_version.filter(|_| selected_bytes == range.end - range.start).unwrap_or(Version::ZERO)
+    }
+}
+
+impl Server {
+    pub async fn handle_read(self: Arc<Self>, request: Request<Read>, responder: Responder<Read>) {
+        match self.read_range(&request.message).await {
+            Ok((response, data)) => responder.send_with_payload(&Ok(response), Payload::from(data)),
+            Err(refusal) => responder.send(&Err(self.attach_delta(&request.message.fence, refusal))),
+        }
+    }
+
+    async fn read_range(self: &Arc<Self>, read: &Read) -> Result<(ReadResponse, Bytes), Refusal> {
+        let group = self.locate_range(&read.layout, read.offset, read.length.into(), ExtentKind::Data)?;
+        self.admit_request(&read.fence).await?;
+        let Some(query) = self.create_query(group, read)? else {
+            return Err(self.wait_for_next_epoch(&read.fence).await);
+        };
+        let permit = self.read_budget.clone().acquire_many_owned(read.length).await.expect("the budget stays open");
+        self.pacer.record_client_read();
+        let result = self.groups.run_in_phase(group, query.phase, self.read_confirmed(&query)).await;
+        // An eviction is followed by deletions that no version orders, so the session is checked after the selection.
+        if let Err(Refusal::Evicted) = self.check_fence(&read.fence) {
+            return Err(Refusal::Evicted);
+        }
+        let (selection, data) = result.ok_or(Refusal::Unavailable)??;
+        self.metrics.client_read_bytes.inc_by(read.length.into());
+        let response = ReadResponse {
+            checksums: compute_checksums(read.offset, &data),
+            data_end_offset: selection.iter_data().last().map_or(read.offset, |(piece, _)| piece.end),
+            generation: selection.generation,
+        };
+        Ok((response, attach_permit(data, permit)))
+    }
+
+    /// Returns `None` if the group is changing its configuration.
+    fn create_query(&self, group: GroupIndex, read: &Read) -> Result<Option<Query>, Refusal> {
+        let locked = self.groups.lock(group);
+        self.check_fence(&read.fence)?;
+        let peers = match (locked.get_serving_configuration(), &locked.get_row().proposal) {
+            (Some(configuration), _) => Some(self.get_other_members(configuration).ok_or(Refusal::Unavailable)?),
+            _ if locked.is_degraded_reader() => None,
+            (None, Some(proposal)) if proposal.members.is_none() => return Err(Refusal::Unavailable),
+            (None, _) => return Ok(None),
+        };
+        let (data_id, range) = (read.layout.data_id, read.offset..read.offset + u64::from(read.length));
+        Ok(Some(Query { group, phase: locked.get_phase(), data_id, range, may_redirect: read.may_redirect, peers }))
+    }
+
+    /// Reads from the store while the confirmation is in flight, and reads again if the result is outdated by then.
+    async fn read_confirmed(self: &Arc<Self>, query: &Query) -> Result<(Selection, Bytes), Refusal> {
+        self.pull_missing_extents(query).await?;
+        let early_selection = self.select_extents(query)?;
+        let (selection, early_data) = join(self.confirm_selection(query), self.assemble_data(query, &early_selection)).await;
+        let selection = selection?;
+        if selection.iter_versions().eq(early_selection.iter_versions()) {
+            return Ok((selection, early_data?));
+        }
+        record_coverage("read: selection changed during the confirmation");
+        let data = self.assemble_data(query, &selection).await?;
+        Ok((selection, data))
+    }
+
+    /// Copies the extents of the range that this member's gaps may hide. A missing extent is never returned as zeros.
+    async fn pull_missing_extents(self: &Arc<Self>, query: &Query) -> Result<(), Refusal> {
+        let (gaps, complete_member) = {
+            let locked = self.groups.lock(query.group);
+            if locked.get_gaps().is_empty() {
+                return Ok(());
+            }
+            let lowest_version = resolve_query(&locked, query).get_lowest_version(&query.range);
+            let gaps: Vec<_> = locked.get_gaps().iter().filter(|gap| gap.until > lowest_version).collect();
+            let members = locked.get_serving_configuration().map(|active| active.members.iter().zip(active.is_complete));
+            let complete_member = members.and_then(|mut members| members.find(|(_, is_complete)| *is_complete));
+            (gaps, complete_member.map(|(member, _)| member.server_id))
+        };
+        if gaps.is_empty() {
+            return Ok(());
+        }
+        if let Some(server_id) = complete_member.filter(|_| query.may_redirect) {
+            record_coverage("read: redirected");
+            return Err(Refusal::Redirect { server_id });
+        }
+        record_coverage("read: pulled missing extents");
+        let file_range = (query.data_id, query.range.clone());
+        let is_pulled = self.pull_file_range(query.group, query.phase, gaps.into_iter().collect(), file_range).await;
+        if is_pulled { Ok(()) } else { Err(Refusal::DataUnreadable) }
+    }
+
+    fn select_extents(&self, query: &Query) -> Result<Selection, Refusal> {
+        let locked = self.groups.lock(query.group);
+        if locked.get_phase() == query.phase { Ok(resolve_query(&locked, query)) } else { Err(Refusal::Unavailable) }
+    }
+
+    /// Returns a selection that includes every write that was ordered before the read, and only replicated ones.
+    async fn confirm_selection(self: &Arc<Self>, query: &Query) -> Result<Selection, Refusal> {
+        let Query { group, phase, .. } = *query;
+        if !is_safeguard_enabled(Safeguard::ReadConfirmation) {
+            return self.select_extents(query);
+        }
+        let Some(peers) = &query.peers else {
+            record_coverage("read: degraded");
+            self.confirm_with_map_service().await?;
+            return self.select_extents(query);
+        };
+        let mut log_ends = self.confirm_with_members(peers, group, phase.epoch).await?;
+        // The primary's log is the longest, so this waits for its last assigned version.
+        let last_version = log_ends[0].max(log_ends[1]);
+        self.groups.wait_for_progress(group, |locked| (locked.get_log_end() >= last_version).then_some(())).await;
+        let selection = self.select_extents(query)?;
+        let highest_version = selection.iter_versions().map(|(_, version)| version).max().unwrap_or(Version::ZERO);
+        let mut backoff = None::<Backoff>;
+        while log_ends.iter().any(|log_end| *log_end < highest_version) {
+            record_coverage("read: waited for replication");
+            match &mut backoff {
+                Some(backoff) => backoff.wait_for_retry().await,
+                None => backoff = Some(Backoff::default()),
+            }
+            log_ends = self.confirm_with_members(peers, group, phase.epoch).await?;
+        }
+        Ok(selection)
+    }
+
+    /// Returns the bytes of the query's range, with zeros for holes and tombstones.
+    async fn assemble_data(self: &Arc<Self>, query: &Query, selection: &Selection) -> Result<Bytes, Refusal> {
+        let read_piece = |(piece, stored): (Range<u64>, StoredExtent)| async move {
+            let data = self.read_or_repair(query.group, &stored, piece.clone()).await;
+            data.map(|data| (piece, data)).ok_or(Refusal::DataUnreadable)
+        };
+        let pieces: Vec<_> = selection.iter_data().cloned().collect();
+        if let [(piece, _)] = pieces.as_slice()
+            && *piece == query.range
+        {
+            return Ok(read_piece(pieces[0].clone()).await?.1);
+        }
+        let mut buffer = Vec::with_capacity((query.range.end - query.range.start) as usize);
+        let mut results = stream::iter(pieces).map(read_piece).buffered(MAX_CONCURRENT_PIECES);
+        while let Some((piece, data)) = results.try_next().await? {
+            buffer.resize((piece.start - query.range.start) as usize, 0);
+            buffer.extend_from_slice(&data);
+        }
+        buffer.resize((query.range.end - query.range.start) as usize, 0);
+        Ok(buffer.into())
+    }
+}
+
+fn resolve_query(locked: &LockedGroup, query: &Query) -> Selection {
+    Selection {
+        pieces: locked.extents.resolve_range(query.data_id, query.range.clone()),
+        generation: locked.get_file_state(query.data_id).generation,
+    }
+}

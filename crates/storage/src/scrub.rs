@@ -1,0 +1,152 @@
+//! Finds corrupt extents, and replaces them with another server's copy.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
+use epochfs_protocol::peer::PeerRefusal;
+use epochfs_protocol::storage::{FileDigest, GroupDigest, Refusal, VerifyGroups};
+use epochfs_runtime::{get_random_u64, record_coverage, spawn_owned};
+use epochfs_store::{NewExtent, Operation, StoreError, StoredExtent};
+use epochfs_types::{DataId, Extent, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, Version, compute_checksums, split_into_blocks};
+use futures::{StreamExt, stream};
+use tokio::time::{sleep, timeout};
+
+use crate::server::{HOLD_TIMEOUT, Server};
+
+/// Limit on the groups of one request that are verified at the same time.
+const MAX_CONCURRENT_GROUPS: usize = 8;
+
+impl Server {
+    /// Reads `range` of a data extent. If this copy is corrupt, it returns another server's, and stores that.
+    pub async fn read_or_repair(&self, group: GroupIndex, stored: &StoredExtent, range: Range<u64>) -> Option<Bytes> {
+        match self.groups.store.read_extent(stored, range.clone()).await {
+            Ok(data) => Some(data),
+            Err(error) => self.repair_extent(group, stored, range, &error).await,
+        }
+    }
+
+    /// Repairs `stored` in the background, and returns the refusal for the request that could not read it.
+    pub fn start_repair(self: &Arc<Self>, group: GroupIndex, stored: StoredExtent, error: &StoreError) -> PeerRefusal {
+        let (server, error) = (self.clone(), error.clone());
+        // Two servers with a corrupt copy of one extent would otherwise keep starting each other's repair.
+        if self.repairs.lock().insert((group, stored.get_extent())) {
+            epochfs_runtime::spawn(async move {
+                server.repair_extent(group, &stored, stored.get_extent().get_range(), &error).await;
+                sleep(HOLD_TIMEOUT).await;
+                server.repairs.lock().remove(&(group, stored.get_extent()));
+            });
+        }
+        PeerRefusal::Corrupt
+    }
+
+    /// Replaces `stored`, and returns its bytes in `range`.
+    async fn repair_extent(&self, group: GroupIndex, stored: &StoredExtent, range: Range<u64>, error: &StoreError) -> Option<Bytes> {
+        let extent = stored.get_extent();
+        tracing::warn!(%group, data_id = %extent.data_id, offset = extent.offset, %error, "cannot read an extent");
+        self.metrics.corrupt_extents.inc();
+        let phase = self.groups.lock(group).get_phase();
+        let sources = self.list_sources(group, phase);
+        // Each block comes from any valid copy, so the extent survives even if every copy has a corrupt block.
+        let mut data = Vec::with_capacity(extent.length as usize);
+        for block in split_into_blocks(extent.get_range()) {
+            let fragment = Extent { offset: block.start, length: block.end - block.start, ..extent };
+            let mut block_data = self.groups.store.read_extent(stored, block).await.ok();
+            for source in &sources {
+                if block_data.is_none() {
+                    let fetched = self.fetch_extents(source, vec![fragment], true).await.unwrap_or_default();
+                    let payloads: Vec<_> = fetched.into_iter().map(|new| new.payload).collect();
+                    block_data = Some(Bytes::from(payloads.concat())).filter(|data| data.len() as u64 == fragment.length);
+                }
+            }
+            data.extend_from_slice(&block_data?);
+        }
+        let payload = Bytes::from(data);
+        if let Some(mut locked) = self.lock_in_phase(group, phase).filter(|locked| extent.version <= locked.get_log_end()) {
+            let checksums = compute_checksums(extent.offset, &payload);
+            let replacement = self.remove_deleted_extents(vec![NewExtent { extent, checksums, payload: payload.clone() }]);
+            if locked.extents.commit(replacement.into_iter().map(Operation::Put).collect(), None).is_ok() {
+                record_coverage("scrub: extent repaired");
+                self.metrics.repaired_extents.inc();
+            }
+        }
+        Some(payload.slice((range.start - extent.offset) as usize..(range.end - extent.offset) as usize))
+    }
+
+    /// Reads every group once per `scrub_interval`. It starts at a random group, so that restarts do not starve any.
+    pub async fn run_scrub(self: Arc<Self>, scrub_interval: Duration) {
+        let group_count = self.groups.get_group_count();
+        let mut next_group = GroupIndex(get_random_u64() as u32 % group_count);
+        loop {
+            let groups = self.follower.list_groups(|sets| &sets.local);
+            sleep(scrub_interval / (groups.len() as u32).max(16)).await;
+            if let Some(group) = groups.iter().find(|group| **group >= next_group).or(groups.first()) {
+                self.clone().verify_group(*group, true).await;
+                next_group = GroupIndex(group.0 + 1);
+            }
+        }
+    }
+
+    pub async fn handle_verify_groups(self: Arc<Self>, request: VerifyGroups) -> Result<Vec<GroupDigest>, Refusal> {
+        self.check_group_indexes(&request.groups)?;
+        self.admit_request(&request.fence).await.map_err(|refusal| self.attach_delta(&request.fence, refusal))?;
+        let tasks = stream::iter(request.groups).map(|group| spawn_owned(self.clone().verify_group(group, false)));
+        let digests = tasks.buffered(MAX_CONCURRENT_GROUPS).collect().await;
+        self.check_fence(&request.fence).map_err(|refusal| self.attach_delta(&request.fence, refusal))?;
+        Ok(digests)
+    }
+
+    async fn verify_group(self: Arc<Self>, group: GroupIndex, is_background: bool) -> GroupDigest {
+        let (is_complete, mut data_ids) = {
+            let locked = self.groups.lock(group);
+            (locked.get_installed_configuration().is_some() && locked.get_gaps().is_empty(), locked.extents.list_data_ids())
+        };
+        data_ids.sort_unstable();
+        let mut digest = GroupDigest { group, is_complete, files: Vec::new(), repaired_extent_count: 0, corrupt_extent_count: 0 };
+        for data_id in data_ids {
+            self.verify_file(data_id, is_background, &mut digest).await;
+        }
+        digest
+    }
+
+    /// Adds one file to `group_digest`. The result does not depend on how the store has fragmented the extents.
+    async fn verify_file(&self, data_id: DataId, is_background: bool, group_digest: &mut GroupDigest) {
+        let group = group_digest.group;
+        let pieces = self.groups.lock(group).extents.resolve_range(data_id, 0..MAX_FILE_SIZE_BYTES);
+        let mut hasher = Digest::new(CrcAlgorithm::Crc64Nvme);
+        let mut file = FileDigest { data_id, last_version: Version::ZERO, data_bytes: 0, digest: 0 };
+        let mut previous_piece = (Version::ZERO, 0);
+        for (range, stored) in pieces {
+            let Extent { version, kind, .. } = stored.get_extent();
+            if previous_piece != (version, range.start) {
+                let fields = [previous_piece.1, range.start, version.epoch.0, version.sequence];
+                hasher.update(fields.map(u64::to_le_bytes).as_flattened());
+            }
+            (previous_piece, file.last_version) = ((version, range.end), file.last_version.max(version));
+            if kind == ExtentKind::Tombstone {
+                continue;
+            }
+            if is_background {
+                // Scrub yields to client writes, but still advances slowly if they never pause.
+                let _ = timeout(HOLD_TIMEOUT, self.pacer.wait_until_idle()).await;
+            }
+            file.data_bytes += range.end - range.start;
+            match self.groups.store.read_extent(&stored, range.clone()).await {
+                Ok(data) => hasher.update(&data),
+                Err(error) => match self.repair_extent(group, &stored, range, &error).await {
+                    Some(data) => {
+                        hasher.update(&data);
+                        group_digest.repaired_extent_count += 1;
+                    }
+                    None => group_digest.corrupt_extent_count += 1,
+                },
+            }
+        }
+        if file.last_version > Version::ZERO {
+            hasher.update(&previous_piece.1.to_le_bytes());
+            group_digest.files.push(FileDigest { digest: hasher.finalize(), ..file });
+        }
+    }
+}

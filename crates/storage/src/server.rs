@@ -1,0 +1,114 @@
+//! The state that all tasks of a storage server share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_map::Member;
+use epochfs_protocol::map::Activation;
+use epochfs_replication::SessionState;
+use epochfs_transport::{Endpoint, ServiceClient};
+use epochfs_types::{Extent, GroupIndex, Revision, ServerId, SessionId};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+use crate::batcher::Batcher;
+use crate::deletion::RecentDeletions;
+use crate::group::Groups;
+use crate::map_follower::MapFollower;
+use crate::metrics::Metrics;
+use crate::pacer::Pacer;
+use crate::peer::Peer;
+
+/// Longest time for which a request waits for a map, a configuration change or an earlier record.
+pub const HOLD_TIMEOUT: Duration = Duration::from_secs(2);
+/// Timeout of one attempt to call another node, for requests that wait for no disk.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Timeout of one attempt to call another node, for requests that wait for a disk.
+pub const DISK_CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+const SESSION_SHARD_COUNT: usize = 64;
+
+/// One storage server.
+///
+/// Lock order: the follower's map, then one group, then any other lock.
+pub struct Server {
+    pub identity: Member,
+    pub groups: Groups,
+    pub follower: MapFollower,
+    pub endpoint: Endpoint,
+    pub map_service: ServiceClient,
+    pub peers: RwLock<BTreeMap<ServerId, Arc<Peer>>>,
+    pub sessions: SessionTable,
+    pub activations: Batcher<Activation, ()>,
+    pub revision_queries: Batcher<(), Revision>,
+    pub recent_deletions: Mutex<RecentDeletions>,
+    /// One permit for each byte of the replies to reads.
+    pub read_budget: Arc<Semaphore>,
+    /// One permit for each byte that this server is fetching from others.
+    pub fetch_budget: Arc<Semaphore>,
+    /// Signals that the set of groups that need backfill may have changed.
+    pub backfill_changed: Notify,
+    /// Signals that a peer has begun to refuse connections, which the next heartbeat should report at once.
+    pub peer_refused: Arc<Notify>,
+    /// Extents whose repair is running in the background.
+    pub repairs: Mutex<BTreeSet<(GroupIndex, Extent)>>,
+    pub pacer: Pacer,
+    pub metrics: Metrics,
+}
+
+/// The sessions that have sent requests to this server, sharded so that clients do not contend for one lock.
+pub struct SessionTable([Mutex<FxHashMap<SessionId, SessionState>>; SESSION_SHARD_COUNT]);
+
+impl Default for SessionTable {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Mutex::default()))
+    }
+}
+
+impl SessionTable {
+    /// Calls `operation` with the state of `session_id`.
+    pub fn update_session<T>(&self, session_id: SessionId, operation: impl FnOnce(&mut SessionState) -> T) -> T {
+        operation(self.0[session_id.0 as usize % SESSION_SHARD_COUNT].lock().entry(session_id).or_default())
+    }
+
+    /// Forgets the sessions for which `has_ended` returns `true`.
+    pub fn remove_sessions(&self, has_ended: impl Fn(SessionId) -> bool) {
+        self.0.iter().for_each(|shard| shard.lock().retain(|session_id, _| !has_ended(*session_id)));
+    }
+}
+
+/// Delays between the attempts of one operation, doubling from 2 ms to 500 ms.
+pub struct Backoff(Duration);
+
+impl Default for Backoff {
+    fn default() -> Self {
+        Self(Duration::from_millis(2))
+    }
+}
+
+impl Backoff {
+    /// Sleeps until the next attempt is due.
+    pub async fn wait_for_retry(&mut self) {
+        tokio::time::sleep(self.0).await;
+        self.0 = (self.0 * 2).min(Duration::from_millis(500));
+    }
+}
+
+/// Returns `data` as bytes that hold `permit`, their share of a memory budget, until their last clone is dropped.
+pub fn attach_permit(data: Bytes, permit: OwnedSemaphorePermit) -> Bytes {
+    struct BudgetedBytes {
+        data: Bytes,
+        _permit: OwnedSemaphorePermit,
+    }
+
+    impl AsRef<[u8]> for BudgetedBytes {
+        fn as_ref(&self) -> &[u8] {
+            &self.data
+        }
+    }
+
+    Bytes::from_owner(BudgetedBytes { data, _permit: permit })
+}

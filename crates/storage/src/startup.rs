@@ -1,0 +1,172 @@
+//! Opens the store, registers a new incarnation, and runs the server's tasks.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use epochfs_map::MapDelta;
+use epochfs_protocol::Method;
+use epochfs_protocol::map::{RegisterServer, Registration, WatchMap};
+use epochfs_runtime::{get_random_u64, spawn_isolated, spawn_owned};
+use epochfs_store::Store;
+use epochfs_transport::{NodeResources, Request, Responder, Router, ServerOptions, ServiceClient};
+use epochfs_types::{ClusterId, Incarnation, MAX_EXTENT_BYTES, Revision};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::group::{Groups, StoredReplica};
+use crate::map_follower::MapFollower;
+use crate::metrics::Metrics;
+use crate::server::{Backoff, CALL_TIMEOUT, Server};
+use crate::{Error, Options};
+
+/// What a server stores about itself. It is part of the store's format.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ServerRecord {
+    cluster_id: ClusterId,
+    incarnation: Incarnation,
+    /// Position in the metadata service's deletion log up to which this store has deleted.
+    pub deletion_cursor: u64,
+}
+
+impl ServerRecord {
+    fn load(store: &Store<StoredReplica>, cluster_id: ClusterId) -> Result<Self, Error> {
+        let bytes = store.get_server_record();
+        if bytes.is_empty() {
+            return Ok(Self { cluster_id, incarnation: Incarnation(0), deletion_cursor: 0 });
+        }
+        let record: Self = postcard::from_bytes(&bytes)?;
+        if record.cluster_id != cluster_id {
+            return Err(Error::ForeignStore { stored_cluster_id: record.cluster_id, cluster_id });
+        }
+        Ok(record)
+    }
+
+    pub async fn save(&self, store: &Store<StoredReplica>) -> Result<(), Error> {
+        Ok(store.put_server_record(postcard::to_stdvec(self)?).await?)
+    }
+}
+
+/// Runs a storage server until its store fails or the cluster refuses it. The caller must then end the process.
+pub async fn run(options: Options, resources: NodeResources) -> Result<Infallible, Error> {
+    let NodeResources { endpoint, listener, disks, registry } = resources;
+    let store = Store::open(disks, options.store.clone()).await?;
+    let mut record = ServerRecord::load(&store, endpoint.get_credentials().get_cluster_id())?;
+    let map_service = ServiceClient::new(endpoint.clone(), options.map_addresses.clone());
+    let registration = register_server(&options, &store, &map_service, record.incarnation).await?;
+    record.incarnation = registration.member.incarnation;
+    record.save(&store).await?;
+    let map = load_map(&map_service, registration.revision).await?;
+
+    // Requests from clients, records from primaries, replies to reads and fetched extents each get a quarter.
+    let budget_bytes = (options.memory_limit_bytes / 4).max(2 * MAX_EXTENT_BYTES) as usize;
+    let server = Arc::new(Server {
+        identity: registration.member,
+        follower: MapFollower::new(store.list_groups()),
+        groups: Groups::new(store, map.group_count),
+        endpoint: endpoint.clone(),
+        map_service,
+        peers: Default::default(),
+        sessions: Default::default(),
+        activations: Default::default(),
+        revision_queries: Default::default(),
+        recent_deletions: Default::default(),
+        read_budget: Arc::new(Semaphore::new(budget_bytes)),
+        fetch_budget: Arc::new(Semaphore::new(budget_bytes)),
+        backfill_changed: Default::default(),
+        peer_refused: Default::default(),
+        repairs: Default::default(),
+        pacer: Default::default(),
+        metrics: Metrics::register(&mut registry.lock()),
+    });
+    let _heartbeats = spawn_isolated("heartbeat", server.clone().send_heartbeats());
+    server.apply_map_delta(map)?;
+    tracing::info!(server_id = %server.identity.server_id, incarnation = %record.incarnation, "storage server started");
+
+    let server_options = ServerOptions { receive_buffer_bytes: budget_bytes, ..Default::default() };
+    let _listener = endpoint.serve(listener, create_router(&server), server_options);
+    let _backfill = spawn_owned(server.clone().run_backfill());
+    let _scrub = spawn_owned(server.clone().run_scrub(options.scrub_interval));
+    let metadata_service = ServiceClient::new(endpoint, options.metadata_addresses);
+    tokio::select! {
+        error = server.groups.store.wait_failed() => Err(error.into()),
+        result = spawn_owned(server.clone().follow_map_service()) => result,
+        result = spawn_owned(server.clone().follow_peer_maps()) => result,
+        result = spawn_owned(server.clone().run_deletion(metadata_service, record)) => result,
+    }
+}
+
+async fn register_server(
+    options: &Options,
+    store: &Store<StoredReplica>,
+    map_service: &ServiceClient,
+    stored_incarnation: Incarnation,
+) -> Result<Registration, Error> {
+    let request = RegisterServer {
+        store_id: store.get_store_id(),
+        start_id: get_random_u64(),
+        stored_incarnation,
+        log_position: store.get_synced_position(),
+        name: options.name.clone(),
+        address: options.address.clone(),
+        failure_domain: options.failure_domain.clone(),
+        capacity_bytes: store.get_usage().capacity_bytes,
+    };
+    tracing::info!(map_addresses = ?options.map_addresses, "registering with the map service");
+    map_service.call_leader(&request, CALL_TIMEOUT).await?.map_err(Error::Registration)
+}
+
+/// Returns the whole map, at `minimum_revision` or later.
+async fn load_map(map_service: &ServiceClient, minimum_revision: Revision) -> Result<MapDelta, Error> {
+    let mut backoff = Backoff::default();
+    loop {
+        let map = map_service.call_leader(&WatchMap { known_revision: Revision(0) }, CALL_TIMEOUT).await?;
+        if map.revision >= minimum_revision {
+            return Ok(Arc::unwrap_or_clone(map));
+        }
+        backoff.wait_for_retry().await;
+    }
+}
+
+fn create_router(server: &Arc<Server>) -> Router {
+    let mut routes = Routes { router: Router::default(), server };
+    routes.add_handler(Server::handle_write);
+    routes.add_handler(Server::handle_read);
+    routes.add_handler(Server::handle_append);
+    routes.add_handler(Server::handle_fetch_extents);
+    routes.add_method(Server::handle_get_routing);
+    routes.add_method(Server::handle_truncate);
+    routes.add_method(Server::handle_get_end_offset);
+    routes.add_method(Server::handle_verify_groups);
+    routes.add_method(Server::handle_advance_durable);
+    routes.add_method(Server::handle_confirm_configurations);
+    routes.add_method(Server::handle_get_log_ends);
+    routes.add_method(Server::handle_stage_tails);
+    routes.add_method(Server::handle_list_extents);
+    routes.add_method(Server::handle_ping);
+    routes.add_method(Server::handle_get_map_delta);
+    routes.router
+}
+
+/// Binds the methods of one server to a router.
+struct Routes<'a> {
+    router: Router,
+    server: &'a Arc<Server>,
+}
+
+impl Routes<'_> {
+    fn add_handler<M: Method, F>(&mut self, handler: fn(Arc<Server>, Request<M>, Responder<M>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let server = self.server.clone();
+        self.router.add_handler(move |request, responder| handler(server.clone(), request, responder));
+    }
+
+    fn add_method<M: Method, F>(&mut self, handler: fn(Arc<Server>, M) -> F)
+    where
+        F: Future<Output = M::Response> + Send + 'static,
+    {
+        let server = self.server.clone();
+        self.router.add_method(move |request| handler(server.clone(), request));
+    }
+}

@@ -1,0 +1,179 @@
+//! The side of a copy between servers that lacks the extents. Tail transfer, backfill, reads and repair all use it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochfs_map::Group;
+use epochfs_protocol::peer::{ExtentList, FetchExtents, GroupFence, ListExtents, PeerRefusal};
+use epochfs_replication::{Phase, VersionSet};
+use epochfs_runtime::{get_random_u64, record_coverage};
+use epochfs_store::{NewExtent, Operation};
+use epochfs_transport::{Payload, Reply};
+use epochfs_types::{DataId, Epoch, Extent, GroupIndex, MAX_EXTENT_BYTES, ServerId, compute_checksums};
+
+use crate::group::LockedGroup;
+use crate::peer::Peer;
+use crate::server::{DISK_CALL_TIMEOUT, Server, attach_permit};
+use crate::transfer_source::MAX_LISTED_EXTENTS;
+
+/// Payload size from which a fetch takes no further extent. It bounds the delay that a fetch can cause a client.
+const FETCH_TARGET_BYTES: u64 = 1024 * 1024;
+
+/// Another server's copy of a group, in the configuration of `epoch`.
+pub struct Source {
+    pub peer: Arc<Peer>,
+    pub group: GroupIndex,
+    pub epoch: Epoch,
+}
+
+impl Source {
+    fn get_fence(&self) -> GroupFence {
+        GroupFence { server_id: self.peer.server_id, group: self.group, epoch: self.epoch }
+    }
+
+    /// Lists the lowest extents within `versions`. Returns `None` if the source fails or covers none of them.
+    pub async fn list_extents(&self, versions: &VersionSet, file_range: Option<(DataId, Range<u64>)>) -> Option<ExtentList> {
+        let request = ListExtents { fence: self.get_fence(), versions: versions.iter().collect(), file_range };
+        self.peer.call_watched(&request, DISK_CALL_TIMEOUT).await?.ok().filter(|list| !list.versions.is_empty())
+    }
+}
+
+/// Splits `extents` into the batches of one [`FetchExtents`] each, in their order.
+pub fn split_into_fetches(extents: Vec<Extent>) -> Vec<Vec<Extent>> {
+    let (mut batches, mut batch_bytes) = (Vec::<Vec<Extent>>::new(), 0);
+    for extent in extents {
+        let sum_bytes = batch_bytes + extent.get_payload_bytes();
+        match batches.last_mut() {
+            Some(batch) if sum_bytes <= FETCH_TARGET_BYTES && batch.len() < MAX_LISTED_EXTENTS => {
+                batch.push(extent);
+                batch_bytes = sum_bytes;
+            }
+            _ => {
+                batches.push(vec![extent]);
+                batch_bytes = extent.get_payload_bytes();
+            }
+        }
+    }
+    batches
+}
+
+/// Returns the servers that may hold copies of a group, with whether each is known to be complete.
+pub fn list_holders(row: &Group) -> impl Iterator<Item = (ServerId, bool)> + '_ {
+    let members = row.configuration.iter().flat_map(|active| active.members.iter().zip(active.is_complete));
+    let former_members = row.former_members.iter().map(|former| (former.server_id, former.was_complete));
+    members.map(|(member, is_complete)| (member.server_id, is_complete)).chain(former_members)
+}
+
+impl Server {
+    /// Locks `group` if it is still in `phase`.
+    pub fn lock_in_phase(&self, group: GroupIndex, phase: Phase) -> Option<LockedGroup<'_>> {
+        Some(self.groups.lock(group)).filter(|locked| locked.get_phase() == phase)
+    }
+
+    /// Returns the other copies of `group` that are up: complete ones first, and otherwise in random order.
+    pub fn list_sources(&self, group: GroupIndex, phase: Phase) -> Vec<Source> {
+        let mut holders: Vec<_> = list_holders(self.groups.lock(group).get_row()).collect();
+        holders.retain(|(server_id, _)| self.follower.get_view().is_server_up(*server_id));
+        holders.sort_by_cached_key(|(_, is_complete)| (!is_complete, get_random_u64()));
+        let peers = holders.into_iter().filter_map(|(server_id, _)| self.get_peer(server_id));
+        peers.map(|peer| Source { peer, group, epoch: phase.epoch }).collect()
+    }
+
+    /// Fetches one batch of [`split_into_fetches`], and verifies its checksums.
+    pub async fn fetch_extents(&self, source: &Source, extents: Vec<Extent>, is_urgent: bool) -> Result<Vec<NewExtent>, PeerRefusal> {
+        let expected_bytes = extents.iter().map(Extent::get_payload_bytes).sum::<u64>().min(MAX_EXTENT_BYTES);
+        let permit = self.fetch_budget.clone().acquire_many_owned(expected_bytes as u32).await.expect("the budget stays open");
+        let request = FetchExtents { fence: source.get_fence(), extents, is_urgent };
+        let call = source.peer.transfer.start_call(&request, Payload::default());
+        let reply = source.peer.receive_watched(call, DISK_CALL_TIMEOUT).await.ok_or(PeerRefusal::WrongServer)?;
+        let Reply { response, payload } = reply;
+        let mut payloads = attach_permit(payload, permit);
+        let verify_fragment = |(extent, checksums): (Extent, _)| {
+            let length = Some(extent.get_payload_bytes() as usize).filter(|length| *length <= payloads.len());
+            let payload = payloads.split_to(length.ok_or(PeerRefusal::Corrupt)?);
+            let is_valid = checksums == compute_checksums(extent.offset, &payload);
+            is_valid.then_some(NewExtent { extent, checksums, payload }).ok_or(PeerRefusal::Corrupt)
+        };
+        response?.into_iter().map(verify_fragment).collect()
+    }
+
+    /// Copies one batch of [`split_into_fetches`] from the first of `sources` that has it, and returns its size.
+    ///
+    /// Returns `None` if none has, if the store is full, or if the group has left `phase`.
+    pub async fn copy_extents(&self, sources: &[Source], phase: Phase, extents: Vec<Extent>, is_urgent: bool) -> Option<u64> {
+        for source in sources {
+            let Ok(fetched) = self.fetch_extents(source, extents.clone(), is_urgent).await else {
+                record_coverage("transfer: source failed");
+                continue;
+            };
+            let mut locked = self.lock_in_phase(source.group, phase)?;
+            let fetched = self.remove_deleted_extents(fetched);
+            let payload_bytes = fetched.iter().map(|new| new.payload.len() as u64).sum();
+            locked.extents.commit(fetched.into_iter().map(Operation::Put).collect(), None).ok()?;
+            return Some(payload_bytes);
+        }
+        None
+    }
+
+    /// Lists the lowest extents of `versions` on the first of `sources` that covers any, and moves it to the front.
+    pub async fn list_from_sources(
+        &self,
+        sources: &mut [Source],
+        versions: &VersionSet,
+        file_range: Option<(DataId, Range<u64>)>,
+    ) -> Option<ExtentList> {
+        for index in 0..sources.len() {
+            if let Some(list) = sources[index].list_extents(versions, file_range.clone()).await {
+                sources[..=index].rotate_right(1);
+                return Some(list);
+            }
+        }
+        None
+    }
+
+    /// Removes the extents that this copy has, or that durable records supersede, or whose file was deleted.
+    pub fn retain_missing_extents(&self, group: GroupIndex, extents: &mut Vec<Extent>) {
+        let locked = self.groups.lock(group);
+        let (durable_version, recent_deletions) = (locked.get_durable_version(), self.recent_deletions.lock());
+        extents.retain(|extent| {
+            let pieces = locked.extents.resolve_range(extent.data_id, extent.get_range());
+            let is_settled = |version| version == extent.version || (extent.version..=durable_version).contains(&version);
+            let settled_pieces = pieces.iter().filter(|(_, stored)| is_settled(stored.get_extent().version));
+            let settled_bytes: u64 = settled_pieces.map(|(piece, _)| piece.end - piece.start).sum();
+            settled_bytes < extent.length && !recent_deletions.contains(extent.data_id)
+        });
+    }
+
+    /// Copies every extent of `versions` that overlaps `file_range`. Returns whether it succeeded.
+    pub async fn pull_file_range(&self, group: GroupIndex, phase: Phase, mut versions: VersionSet, file_range: (DataId, Range<u64>)) -> bool {
+        let mut sources = self.list_sources(group, phase);
+        while !versions.is_empty() {
+            let Some(mut list) = self.list_from_sources(&mut sources, &versions, Some(file_range.clone())).await else {
+                return false;
+            };
+            self.retain_missing_extents(group, &mut list.extents);
+            for extents in split_into_fetches(list.extents) {
+                let Some(payload_bytes) = self.copy_extents(&sources, phase, extents, true).await else { return false };
+                self.metrics.backfill_moved_bytes.inc_by(payload_bytes);
+            }
+            list.versions.into_iter().for_each(|range| versions.remove(range));
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochfs_types::{ExtentKind, Version};
+
+    use super::*;
+
+    #[test]
+    fn small_extents_share_a_fetch_and_large_ones_do_not() {
+        let create_extent =
+            |length| Extent { version: Version::ZERO, data_id: DataId(1), offset: 0, length, kind: ExtentKind::Data };
+        let lengths = [10, 20, MAX_EXTENT_BYTES, FETCH_TARGET_BYTES - 1, 1, 1];
+        let batches = split_into_fetches(lengths.map(create_extent).to_vec());
+        assert_eq!(batches.iter().map(Vec::len).collect::<Vec<_>>(), [2, 1, 2, 1]);
+    }
+}

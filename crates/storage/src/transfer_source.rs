@@ -1,0 +1,100 @@
+//! The side of a copy between servers that has the extents.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochfs_protocol::peer::{ExtentList, FetchExtents, GroupFence, ListExtents, PeerRefusal};
+use epochfs_store::StoredExtent;
+use epochfs_transport::{Request, Responder};
+use epochfs_types::{Checksums, Extent, ExtentKind, MAX_EXTENT_BYTES, Version, VersionRange, compute_checksums};
+use tokio::time::timeout;
+
+use crate::group::LockedGroup;
+use crate::server::{HOLD_TIMEOUT, Server};
+
+/// Number of extents after which a list is cut off.
+pub const MAX_LISTED_EXTENTS: usize = 4096;
+
+impl Server {
+    pub async fn handle_list_extents(self: Arc<Self>, request: ListExtents) -> Result<ExtentList, PeerRefusal> {
+        self.admit_group_request(&request.fence).await?;
+        let locked = self.lock_source(&request.fence)?;
+        let mut list = ExtentList::default();
+        for mut range in locked.intersect_coverage(request.versions).iter() {
+            let limit = MAX_LISTED_EXTENTS - list.extents.len();
+            let stored = locked.extents.list_extents(range, request.file_range.clone(), limit);
+            list.extents.extend(stored.iter().map(StoredExtent::get_extent));
+            if let Some(last) = list.extents.last().filter(|_| stored.len() >= limit) {
+                range.until = last.version;
+                list.stored_bytes = Some(locked.extents.get_stored_bytes());
+            }
+            list.versions.push(range);
+            if list.stored_bytes.is_some() {
+                break;
+            }
+        }
+        Ok(list)
+    }
+
+    /// Locks a group that is in the configuration that `fence` names, sealed or not.
+    fn lock_source(&self, fence: &GroupFence) -> Result<LockedGroup<'_>, PeerRefusal> {
+        let locked = self.groups.lock(fence.group);
+        if locked.get_phase().epoch == fence.epoch { Ok(locked) } else { Err(PeerRefusal::WrongConfiguration) }
+    }
+
+    pub async fn handle_fetch_extents(self: Arc<Self>, request: Request<FetchExtents>, responder: Responder<FetchExtents>) {
+        match self.read_fragments(request.message).await {
+            Ok((fragments, payloads)) => responder.send_with_payload(&Ok(fragments), payloads.into_iter().collect()),
+            Err(refusal) => responder.send(&Err(refusal)),
+        }
+    }
+
+    async fn read_fragments(self: &Arc<Self>, request: FetchExtents) -> Result<(Vec<(Extent, Checksums)>, Vec<Bytes>), PeerRefusal> {
+        let FetchExtents { fence, extents, is_urgent } = request;
+        let payload_bytes = extents.iter().try_fold(0u64, |sum, extent| {
+            extent.offset.checked_add(extent.length).filter(|_| extent.version.sequence > 0)?;
+            sum.checked_add(extent.get_payload_bytes())
+        });
+        payload_bytes.filter(|bytes| *bytes <= MAX_EXTENT_BYTES).ok_or(PeerRefusal::Invalid)?;
+        self.admit_group_request(&fence).await?;
+        if !is_urgent {
+            timeout(HOLD_TIMEOUT, self.pacer.wait_until_idle()).await.map_err(|_| PeerRefusal::Busy)?;
+        }
+        let (mut fragments, mut payloads) = (Vec::new(), Vec::new());
+        for (fragment, stored) in self.find_fragments(&fence, &extents)? {
+            let mut payload = Bytes::new();
+            if fragment.kind == ExtentKind::Data {
+                let result = self.groups.store.read_extent(&stored, fragment.get_range()).await;
+                // The reply does not wait for the repair, which could otherwise wait for this server in turn.
+                payload = result.map_err(|error| self.start_repair(fence.group, stored, &error))?;
+            }
+            fragments.push((fragment, compute_checksums(fragment.offset, &payload)));
+            payloads.push(payload);
+        }
+        Ok((fragments, payloads))
+    }
+
+    /// Returns the disjoint parts of `extents` that the store holds.
+    fn find_fragments(&self, fence: &GroupFence, extents: &[Extent]) -> Result<Vec<(Extent, StoredExtent)>, PeerRefusal> {
+        let locked = self.lock_source(fence)?;
+        let mut fragments = Vec::new();
+        for extent in extents {
+            if !locked.covers(extent.version) {
+                return Err(PeerRefusal::NotCovered);
+            }
+            let after = Version { sequence: extent.version.sequence - 1, ..extent.version };
+            let (versions, mut remaining) = (VersionRange { after, until: extent.version }, extent.get_range());
+            let mut stored = locked.extents.list_extents(versions, Some((extent.data_id, extent.get_range())), usize::MAX);
+            stored.sort_by_key(|stored| stored.get_extent().offset);
+            for stored in stored {
+                let range = stored.get_extent().get_range();
+                let (offset, end) = (range.start.max(remaining.start), range.end.min(remaining.end));
+                if offset < end {
+                    remaining.start = end;
+                    fragments.push((Extent { offset, length: end - offset, ..stored.get_extent() }, stored));
+                }
+            }
+        }
+        Ok(fragments)
+    }
+}

@@ -1,0 +1,155 @@
+//! The primary's side of the requests that change a file, and the query of the end offset that they imply.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochfs_protocol::storage::{Fence, GetEndOffset, Refusal, Truncate, Write, WriteContent, WriteStage};
+use epochfs_store::StoreError;
+use epochfs_transport::{Request, Responder};
+use epochfs_types::{Checksums, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, compute_checksums};
+use futures::future::try_join_all;
+
+use crate::append::Replication;
+use crate::server::Server;
+use crate::space::Reservation;
+
+impl Server {
+    pub async fn handle_write(self: Arc<Self>, request: Request<Write>, responder: Responder<Write>) {
+        let Request { message: write, payload, .. } = request;
+        let result = async {
+            let replication = self.order_write(&write, payload).await?;
+            self.finish_replication(replication, || responder.send_progress(&Ok(WriteStage::Acknowledged))).await
+        };
+        let result = self.complete_refusal(&write.fence, result.await).await;
+        responder.send(&result.map(|()| WriteStage::Saved));
+    }
+
+    /// Turns the refusal of a sealed group into one that carries the next map, if that arrives in time.
+    async fn complete_refusal<T>(&self, fence: &Fence, result: Result<T, Refusal>) -> Result<T, Refusal> {
+        match result {
+            Ok(value) => Ok(value),
+            Err(Refusal::Unavailable) => Err(self.attach_delta(fence, self.wait_for_next_epoch(fence).await)),
+            Err(refusal) => Err(self.attach_delta(fence, refusal)),
+        }
+    }
+
+    /// Gives `write` its version, stores it, and starts sending it to the other members.
+    async fn order_write(&self, write: &Write, payload: Bytes) -> Result<Replication, Refusal> {
+        let session_id = write.fence.session_id.ok_or_else(|| Refusal::Invalid("a write needs a session".into()))?;
+        let (group, checksums) = self.validate_write(write, &payload)?;
+        self.admit_request(&write.fence).await?;
+        if checksums != compute_checksums(write.offset, &payload) {
+            return Err(Refusal::ChecksumMismatch);
+        }
+        let payload_bytes = payload.len() as u64;
+        let reservations = self.reserve_member_space(group, payload_bytes).await?;
+        self.pacer.record_client_write(payload_bytes);
+
+        let mut locked = self.groups.lock(group);
+        self.check_fence(&write.fence)?;
+        let assign_write = |replica: &_, has_space| {
+            self.sessions.update_session(session_id, |session| {
+                epochfs_replication::Replica::assign_write(replica, write, (session_id, session), payload_bytes, has_space)
+            })
+        };
+        let has_space = reservations.is_some() && payload_bytes <= self.groups.store.get_usage().available_bytes;
+        let assignment = assign_write(&locked, has_space)?;
+        let reservations = reservations.unwrap_or_default();
+        match self.start_replication(group, &mut locked, assignment, (checksums, payload), reservations) {
+            Ok(Some(replication)) => Ok(replication),
+            Err(StoreError::Full) => Err(assign_write(&locked, false).err().unwrap_or(Refusal::NoSpace)),
+            Ok(None) | Err(_) => Err(Refusal::Unavailable),
+        }
+    }
+
+    /// Returns the group of `write`, and the checksums that its payload must have.
+    fn validate_write(&self, write: &Write, payload: &Bytes) -> Result<(GroupIndex, Checksums), Refusal> {
+        let (length, kind, checksums) = match &write.content {
+            WriteContent::Data(checksums) => (payload.len() as u64, ExtentKind::Data, checksums.clone()),
+            WriteContent::Zeros { length } => (*length, ExtentKind::Tombstone, Checksums::new()),
+            WriteContent::Acknowledged => (1, ExtentKind::Tombstone, Checksums::new()),
+        };
+        Ok((self.locate_range(&write.layout, write.offset, length, kind)?, checksums))
+    }
+
+    /// Reserves `bytes` on the other members, in their order. Returns `None` if one of them is full.
+    async fn reserve_member_space(&self, group: GroupIndex, bytes: u64) -> Result<Option<[Option<Reservation>; 2]>, Refusal> {
+        let mut reservations = [None, None];
+        if bytes == 0 {
+            return Ok(Some(reservations));
+        }
+        let (phase, peers) = {
+            let locked = self.groups.lock(group);
+            (locked.get_phase(), locked.get_primary_configuration().and_then(|active| self.get_other_members(active)))
+        };
+        let peers = peers.ok_or(Refusal::Unavailable)?;
+        let primary_count = self.follower.get_view().servers.len() as u64;
+        // Reserving in the order of the server IDs prevents two writes from waiting for each other.
+        let order = if peers[0].server_id < peers[1].server_id { [0, 1] } else { [1, 0] };
+        let reserve = async {
+            for index in order {
+                reservations[index] = Some(peers[index].reserve_space(bytes, primary_count).await?);
+            }
+            Some(reservations)
+        };
+        self.groups.run_in_phase(group, phase, reserve).await.ok_or(Refusal::Unavailable)
+    }
+
+    pub async fn handle_truncate(self: Arc<Self>, truncate: Truncate) -> Result<(), Refusal> {
+        let result = async {
+            self.check_group_indexes(&truncate.groups)?;
+            if truncate.size >= MAX_FILE_SIZE_BYTES {
+                return Err(Refusal::Invalid(format!("size {} is not below {MAX_FILE_SIZE_BYTES}", truncate.size)));
+            }
+            self.admit_request(&truncate.fence).await?;
+            // Each record is replicated by its own task: an abandoned record would stall the later ones of its group.
+            let tasks = truncate.groups.iter().map(|group| {
+                let (server, replication) = (self.clone(), self.order_truncate(&truncate, *group)?);
+                Ok(epochfs_runtime::spawn(async move { server.finish_replication(replication, || ()).await }))
+            });
+            for task in tasks.collect::<Result<Vec<_>, Refusal>>()? {
+                task.await.map_err(|_| Refusal::Unavailable)??;
+            }
+            Ok(())
+        };
+        self.complete_refusal(&truncate.fence, result.await).await
+    }
+
+    fn order_truncate(&self, truncate: &Truncate, group: GroupIndex) -> Result<Replication, Refusal> {
+        let mut locked = self.groups.lock(group);
+        self.check_fence(&truncate.fence)?;
+        let assignment = locked.assign_truncate(truncate)?;
+        let replication = self.start_replication(group, &mut locked, assignment, Default::default(), [None, None]);
+        replication.ok().flatten().ok_or(Refusal::Unavailable)
+    }
+
+    pub async fn handle_get_end_offset(self: Arc<Self>, request: GetEndOffset) -> Result<u64, Refusal> {
+        let result = self.find_end_offset(&request).await;
+        self.complete_refusal(&request.fence, result).await
+    }
+
+    async fn find_end_offset(&self, request: &GetEndOffset) -> Result<u64, Refusal> {
+        self.admit_request(&request.fence).await?;
+        let (mut end_offset, mut replications) = (0, Vec::new());
+        for group in self.follower.list_groups(|sets| &sets.primary) {
+            let locked = self.groups.lock(group);
+            let (phase, file) = (locked.get_phase(), locked.get_file_state(request.data_id));
+            locked.get_primary_configuration().ok_or(Refusal::Unavailable)?;
+            end_offset = end_offset.max(file.end_offset);
+            if !locked.is_replicated(file.version) {
+                let replication =
+                    self.groups.wait_for_progress(group, move |locked| locked.is_replicated(file.version).then_some(()));
+                replications.push(async move {
+                    self.groups.run_in_phase(group, phase, replication).await.ok_or(Refusal::Unavailable)
+                });
+            }
+        }
+        try_join_all(replications).await?;
+        // A coordinator publishes its seal before it transfers a tail, and keeps it until it publishes a newer epoch.
+        if self.follower.get_view().has_sealed_group {
+            return Err(Refusal::Unavailable);
+        }
+        self.check_fence(&request.fence)?;
+        Ok(end_offset)
+    }
+}
