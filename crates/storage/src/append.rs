@@ -51,7 +51,10 @@ impl Delivery {
     async fn receive_reply(&mut self) {
         let mut backoff = Backoff::default();
         loop {
-            match timeout(OVERDUE_INTERVAL, self.call.receive_reply()).await.map(|reply| reply.map(|reply| reply.response)) {
+            match timeout(OVERDUE_INTERVAL, self.call.receive_reply())
+                .await
+                .map(|reply| reply.map(|reply| reply.response))
+            {
                 Ok(Ok(Ok(response))) => {
                     self.peer.space.record_available_bytes(response.available_bytes);
                     (self.request.record, self.payload, self.reservation) = (None, Bytes::new(), None);
@@ -118,7 +121,11 @@ impl Server {
     }
 
     /// Calls `on_replicated` when all members have received the version, and returns when all have synced it.
-    pub async fn finish_replication(&self, replication: Replication, on_replicated: impl FnOnce()) -> Result<(), Refusal> {
+    pub async fn finish_replication(
+        &self,
+        replication: Replication,
+        on_replicated: impl FnOnce(),
+    ) -> Result<(), Refusal> {
         let Replication { group, phase, version, local_position, deliveries: [mut first, mut second] } = replication;
         let replicate = async {
             join(first.receive_reply(), second.receive_reply()).await;
@@ -136,7 +143,8 @@ impl Server {
         if self.advance_durable(group, version) {
             for peer in [first.peer, second.peer] {
                 let receiver = peer.clone();
-                peer.durable_notices.submit((group, version), move |versions| send_durable_notices(receiver.clone(), versions));
+                peer.durable_notices
+                    .submit((group, version), move |versions| send_durable_notices(receiver.clone(), versions));
             }
         }
         Ok(())
@@ -197,19 +205,26 @@ impl Server {
             }
             self.pacer.record_client_write(payload.len() as u64);
         }
-        let accept = pin!(self.groups.wait_for_progress(fence.group, |mut locked| match locked.check_append(version) {
-            Ok(Acceptance::Present) => Some(Ok(locked.extents.get_last_position())),
-            Ok(Acceptance::Next) => record.take().map(|(record, checksums)| {
-                commit_record(&mut locked, record, checksums, payload.clone()).map_err(|_| PeerRefusal::StoreUnavailable)
-            }),
-            Err(PeerRefusal::OutOfSequence) => None,
-            Err(refusal) => Some(Err(refusal)),
-        }));
+        let accept =
+            pin!(self.groups.wait_for_progress(fence.group, |mut locked| match locked.check_append(version) {
+                Ok(Acceptance::Present) => Some(Ok(locked.extents.get_last_position())),
+                Ok(Acceptance::Next) => record.take().map(|(record, checksums)| {
+                    commit_record(&mut locked, record, checksums, payload.clone())
+                        .map_err(|_| PeerRefusal::StoreUnavailable)
+                }),
+                Err(PeerRefusal::OutOfSequence) => None,
+                Err(refusal) => Some(Err(refusal)),
+            }));
         timeout(HOLD_TIMEOUT, accept).await.unwrap_or(Err(PeerRefusal::OutOfSequence))
     }
 }
 
-fn commit_record(locked: &mut LockedGroup, record: Record, checksums: Checksums, payload: Bytes) -> Result<LogPosition, StoreError> {
+fn commit_record(
+    locked: &mut LockedGroup,
+    record: Record,
+    checksums: Checksums,
+    payload: Bytes,
+) -> Result<LogPosition, StoreError> {
     let operations = vec![Operation::Put(NewExtent { extent: record.extent, checksums, payload })];
     locked.commit_update(Update::Append(record), operations)
 }

@@ -12,7 +12,7 @@ use epochfs_replication::{Phase, Update};
 use epochfs_runtime::{get_wall_time, record_coverage, spawn_owned};
 use epochfs_types::{Epoch, Extent, GroupIndex, REPLICA_COUNT, VersionRange};
 use futures::{StreamExt, stream};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::map_follower::View;
 use crate::pacer::{Fetch, MAX_CONCURRENT_FETCHES, Priority};
@@ -22,7 +22,9 @@ use crate::transfer::{Source, list_holders, split_into_fetches};
 /// Limit on the groups that are listed at the same time.
 const MAX_CONCURRENT_LISTS: usize = 64;
 /// Time after which groups that could not be copied are tried again.
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// Shortest time between two completeness reports, each of which is a map revision.
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// Time after which a round ends if the map has changed, so that new repairs go first and deleted files drop out.
 const ROUND_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -62,52 +64,55 @@ fn sum_payload_bytes(extents: &[Extent]) -> u64 {
     extents.iter().map(Extent::get_payload_bytes).sum()
 }
 
+/// Decides when a round ends before its jobs do.
+#[derive(Clone, Copy)]
+struct Round {
+    epoch: Epoch,
+    earliest_end: Instant,
+    /// Whether a repair is waiting for its delay, which a later round must notice the end of.
+    has_delayed_repair: bool,
+}
+
+impl Round {
+    fn is_over(&self, view: &View, priority: Priority) -> bool {
+        let is_paused = view.migration.is_paused && priority == Priority::Migration;
+        Instant::now() > self.earliest_end && (view.epoch > self.epoch || self.has_delayed_repair || is_paused)
+    }
+}
+
 impl Server {
     pub async fn run_backfill(self: Arc<Self>) {
         loop {
             let groups = self.follower.list_groups(|sets| &sets.incomplete);
+            let (jobs, listing_time) = (self.create_jobs(&groups), Instant::now());
+            let (jobs, listing_duration) = (jobs.await, listing_time.elapsed());
+            let remaining_bytes: u64 = jobs.iter().map(|job| sum_payload_bytes(&job.extents) + job.unlisted_bytes).sum();
+            self.metrics.backfill_remaining_bytes.set(remaining_bytes as i64);
+            self.pacer.update_schedule(!groups.is_empty() && !self.follower.get_view().migration.is_paused);
             if groups.is_empty() {
-                self.pacer.update_schedule(false);
-                self.metrics.backfill_remaining_bytes.set(0);
                 self.backfill_changed.notified().await;
-                continue;
-            }
-            let round_time = Instant::now();
-            let has_progress = self.run_backfill_round(&groups).await;
-            self.report_complete_groups(groups).await;
-            if !has_progress {
-                // Listing thousands of groups that cannot be copied yet must remain a small part of the time.
-                let _ = timeout(RETRY_INTERVAL.max(10 * round_time.elapsed()).min(ROUND_INTERVAL), self.backfill_changed.notified()).await;
+            } else if !self.run_round(jobs).await {
+                // Listing groups that cannot be copied yet must remain a small part of the time.
+                sleep(RETRY_INTERVAL.max(4 * listing_duration).min(ROUND_INTERVAL)).await;
             }
         }
     }
 
-    /// Returns whether a gap has shrunk.
-    async fn run_backfill_round(self: &Arc<Self>, groups: &[GroupIndex]) -> bool {
-        let jobs = stream::iter(groups.to_vec()).map(|group| self.create_job(group)).buffer_unordered(MAX_CONCURRENT_LISTS);
-        let mut jobs: Vec<_> = jobs.filter_map(std::future::ready).collect().await;
-        let remaining_bytes: u64 = jobs.iter().map(|job| sum_payload_bytes(&job.extents) + job.unlisted_bytes).sum();
-        self.metrics.backfill_remaining_bytes.set(remaining_bytes as i64);
-        self.pacer.update_schedule(!self.follower.get_view().migration.is_paused);
-
-        // Groups with nothing to copy finish at once, whatever their priority. Data IDs increase with a file's age.
-        jobs.retain(|job| job.priority.is_some() || job.extents.is_empty());
-        jobs.sort_by_key(|job| job.extents.first().map(|extent| (job.priority, extent.data_id)));
-        let round_end = Instant::now() + ROUND_INTERVAL;
-        let epoch = self.follower.get_view().epoch;
-        let tasks = stream::iter(jobs).map(|job| spawn_owned(self.clone().run_job(job, (epoch, round_end))));
-        tasks.buffer_unordered(MAX_CONCURRENT_FETCHES).fold(false, async |first, second| first || second).await
+    async fn create_jobs(self: &Arc<Self>, groups: &[GroupIndex]) -> Vec<Job> {
+        let jobs = stream::iter(groups.to_vec()).map(|group| self.create_job(group));
+        jobs.buffer_unordered(MAX_CONCURRENT_LISTS).filter_map(std::future::ready).collect().await
     }
 
-    async fn create_job(&self, group: GroupIndex) -> Option<Job> {
+    async fn create_job(self: &Arc<Self>, group: GroupIndex) -> Option<Job> {
         let (phase, gaps, priority) = {
             let locked = self.groups.lock(group);
             locked.get_serving_configuration()?;
+            if locked.get_gaps().is_empty() {
+                self.report_complete(group, locked.get_phase().epoch);
+                return None;
+            }
             (locked.get_phase(), locked.get_gaps().clone(), get_priority(locked.get_row(), &self.follower.get_view()))
         };
-        if gaps.is_empty() {
-            return None;
-        }
         let mut sources = self.list_sources(group, phase);
         let mut list = self.list_from_sources(&mut sources, &gaps, None).await?;
         self.retain_missing_extents(group, &mut list.extents);
@@ -116,10 +121,20 @@ impl Server {
         Some(Job { group, phase, priority, sources, extents: list.extents, versions: list.versions, unlisted_bytes })
     }
 
+    /// Returns whether a gap has shrunk.
+    async fn run_round(self: &Arc<Self>, mut jobs: Vec<Job>) -> bool {
+        let job_count = jobs.len();
+        // Groups with nothing to copy finish at once, whatever their priority. Data IDs increase with a file's age.
+        jobs.retain(|job| job.priority.is_some() || job.extents.is_empty());
+        jobs.sort_by_key(|job| job.extents.first().map(|extent| (job.priority, extent.data_id)));
+        let (epoch, earliest_end) = (self.follower.get_view().epoch, Instant::now() + ROUND_INTERVAL);
+        let round = Round { epoch, earliest_end, has_delayed_repair: jobs.len() < job_count };
+        let tasks = stream::iter(jobs).map(|job| spawn_owned(self.clone().run_job(job, round)));
+        tasks.buffer_unordered(MAX_CONCURRENT_FETCHES).collect::<Vec<_>>().await.contains(&true)
+    }
+
     /// Copies the job's extents, and then counts their versions as covered. Returns whether it did.
-    ///
-    /// `round` has the epoch at the round's start, and the time from which a newer epoch ends the round.
-    async fn run_job(self: Arc<Self>, job: Job, round: (Epoch, Instant)) -> bool {
+    async fn run_job(self: Arc<Self>, job: Job, round: Round) -> bool {
         let Job { group, phase, priority, sources, extents, versions, .. } = job;
         let copy = async {
             for mut extents in split_into_fetches(extents) {
@@ -131,30 +146,26 @@ impl Server {
                 self.metrics.backfill_remaining_bytes.dec_by(listed_bytes as i64);
             }
             // A crash keeps a prefix of the group's commits, so the coverage is never durable before the extents.
-            self.lock_in_phase(group, phase)?.commit_update(Update::Cover(versions), Vec::new()).ok()
+            let mut locked = self.lock_in_phase(group, phase)?;
+            locked.commit_update(Update::Cover(versions), Vec::new()).ok()?;
+            if locked.get_gaps().is_empty() {
+                self.report_complete(group, phase.epoch);
+            }
+            Some(())
         };
         self.groups.run_in_phase(group, phase, copy).await.flatten().is_some()
     }
 
-    async fn copy_paced(
-        &self,
-        sources: &[Source],
-        phase: Phase,
-        priority: Priority,
-        extents: Vec<Extent>,
-        (round_epoch, round_end): (Epoch, Instant),
-    ) -> Option<()> {
+    async fn copy_paced(&self, sources: &[Source], phase: Phase, priority: Priority, extents: Vec<Extent>, round: Round) -> Option<()> {
         let bytes = sum_payload_bytes(&extents);
         let permit = loop {
-            let (epoch, settings) = {
-                let view = self.follower.get_view();
-                (view.epoch, view.migration.clone())
-            };
-            if Instant::now() > round_end && (epoch > round_epoch || settings.is_paused && priority == Priority::Migration) {
+            let view = self.follower.get_view().clone();
+            if round.is_over(&view, priority) {
                 return None;
             }
             let remaining_bytes = self.metrics.backfill_remaining_bytes.get().max(0) as u64;
-            if let Some(permit) = self.pacer.request_permit(&Fetch { priority, bytes, remaining_bytes }, &settings).await {
+            let fetch = Fetch { priority, bytes, remaining_bytes };
+            if let Some(permit) = self.pacer.request_permit(&fetch, &view.migration).await {
                 break permit;
             }
         };
@@ -169,17 +180,20 @@ impl Server {
         Some(())
     }
 
-    /// Reports those of `groups` that have no gap, once their coverage is durable.
-    async fn report_complete_groups(&self, groups: Vec<GroupIndex>) {
-        let get_report = |group| {
-            let locked = self.groups.lock(group);
-            let configuration = locked.get_serving_configuration().filter(|_| locked.get_gaps().is_empty())?;
-            Some((group, configuration.epoch))
-        };
-        let groups: Vec<_> = groups.into_iter().filter_map(get_report).collect();
-        if !groups.is_empty() && self.groups.store.sync_all().await.is_ok() {
+    /// Tells the map service that `group` has no gap in the configuration of `epoch`, once that is durable.
+    fn report_complete(self: &Arc<Self>, group: GroupIndex, epoch: Epoch) {
+        let server = self.clone();
+        self.completeness_reports.submit((group, epoch), move |groups| server.clone().send_completeness_report(groups));
+    }
+
+    async fn send_completeness_report(self: Arc<Self>, mut groups: Vec<(GroupIndex, Epoch)>) -> Vec<()> {
+        groups.sort_unstable();
+        groups.dedup();
+        if self.groups.store.sync_all().await.is_ok() {
             // The call fails only for reasons that also stop the map follower, and with it the server.
             let _ = self.map_service.call_leader(&ReportComplete { member: self.identity, groups }, CALL_TIMEOUT).await;
         }
+        sleep(REPORT_INTERVAL).await;
+        Vec::new()
     }
 }

@@ -22,7 +22,8 @@ impl Server {
     ) -> Result<[Version; 2], Refusal> {
         let [first, second] = peers.each_ref().map(|peer| {
             let (server, receiver) = (self.clone(), peer.clone());
-            peer.confirmations.submit((group, epoch), move |groups| server.clone().send_confirmations(receiver.clone(), groups))
+            peer.confirmations
+                .submit((group, epoch), move |groups| server.clone().send_confirmations(receiver.clone(), groups))
         });
         match join(first, second).await {
             (Ok(Some(first)), Ok(Some(second))) => Ok([first, second]),
@@ -30,8 +31,13 @@ impl Server {
         }
     }
 
-    async fn send_confirmations(self: Arc<Self>, peer: Arc<Peer>, groups: Vec<(GroupIndex, Epoch)>) -> Vec<Option<Version>> {
-        let request = ConfirmConfigurations { server_id: peer.server_id, epoch: self.follower.get_view().epoch, groups };
+    async fn send_confirmations(
+        self: Arc<Self>,
+        peer: Arc<Peer>,
+        groups: Vec<(GroupIndex, Epoch)>,
+    ) -> Vec<Option<Version>> {
+        let request =
+            ConfirmConfigurations { server_id: peer.server_id, epoch: self.follower.get_view().epoch, groups };
         let Ok(Ok(log_ends)) = peer.control.call(&request, HOLD_TIMEOUT).await else {
             peer.suspect_failure();
             return Vec::new();

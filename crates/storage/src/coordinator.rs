@@ -46,14 +46,20 @@ impl Server {
     }
 
     /// Returns the proposals for which this server has the longest log among `candidates`.
-    async fn elect_coordinator(self: &Arc<Self>, candidates: &[Member], proposals: Vec<ProposalKey>) -> Vec<ProposalKey> {
+    async fn elect_coordinator(
+        self: &Arc<Self>,
+        candidates: &[Member],
+        proposals: Vec<ProposalKey>,
+    ) -> Vec<ProposalKey> {
         if candidates.len() > 1 {
             record_coverage("coordinator: elected among restarted members");
         }
         let replies = join_all(candidates.iter().map(|candidate| self.query_log_ends(*candidate, &proposals))).await;
         let is_elected = |index: usize| {
             let log_ends: Option<Vec<_>> = replies.iter().map(|reply| *reply.get(index)?).collect();
-            log_ends.and_then(|log_ends| select_coordinator(&log_ends)).is_some_and(|winner| candidates[winner] == self.identity)
+            log_ends
+                .and_then(|log_ends| select_coordinator(&log_ends))
+                .is_some_and(|winner| candidates[winner] == self.identity)
         };
         (0..proposals.len()).filter(|index| is_elected(*index)).map(|index| proposals[index]).collect()
     }
@@ -75,7 +81,10 @@ impl Server {
         Vec::new()
     }
 
-    pub async fn handle_get_log_ends(self: Arc<Self>, request: GetLogEnds) -> Result<Vec<Option<Version>>, PeerRefusal> {
+    pub async fn handle_get_log_ends(
+        self: Arc<Self>,
+        request: GetLogEnds,
+    ) -> Result<Vec<Option<Version>>, PeerRefusal> {
         self.admit_proposals(request.member, &request.proposals).await?;
         let proposals = request.proposals.into_iter();
         Ok(proposals.map(|(group, revision)| self.groups.lock(group).get_sealed_log_end(revision)).collect())
@@ -108,7 +117,8 @@ impl Server {
             let mut failed_tails = Vec::new();
             for (group, copy) in results {
                 let transfer = transfers.get_mut(&group).expect("each result belongs to a transfer");
-                let index = transfer.members.iter().position(|other| *other == member).expect("it was sent to a member");
+                let index =
+                    transfer.members.iter().position(|other| *other == member).expect("it was sent to a member");
                 transfer.copies[index] = copy;
                 if let [Some(first), Some(second), Some(third)] = transfer.copies {
                     self.request_activation(Activation {

@@ -51,14 +51,22 @@ impl Server {
         extents
     }
 
-    pub async fn run_deletion(self: Arc<Self>, metadata_service: ServiceClient, record: ServerRecord) -> Result<Infallible, Error> {
+    pub async fn run_deletion(
+        self: Arc<Self>,
+        metadata_service: ServiceClient,
+        record: ServerRecord,
+    ) -> Result<Infallible, Error> {
         tokio::select! {
             result = self.follow_deletion_log(&metadata_service, record) => result,
             never = self.prune_sessions() => match never {},
         }
     }
 
-    async fn follow_deletion_log(&self, metadata_service: &ServiceClient, mut record: ServerRecord) -> Result<Infallible, Error> {
+    async fn follow_deletion_log(
+        &self,
+        metadata_service: &ServiceClient,
+        mut record: ServerRecord,
+    ) -> Result<Infallible, Error> {
         let mut reconciliation_time = Instant::now();
         loop {
             if Instant::now() >= reconciliation_time {

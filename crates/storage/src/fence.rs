@@ -62,10 +62,17 @@ impl Server {
     }
 
     /// Validates the byte range of a client's request, and returns the group that stores it.
-    pub fn locate_range(&self, layout: &Layout, offset: u64, length: u64, kind: ExtentKind) -> Result<GroupIndex, Refusal> {
+    pub fn locate_range(
+        &self,
+        layout: &Layout,
+        offset: u64,
+        length: u64,
+        kind: ExtentKind,
+    ) -> Result<GroupIndex, Refusal> {
         let stripe_size_bytes = u64::from(layout.stripe_size_bytes);
         if stripe_size_bytes == 0 || !stripe_size_bytes.is_multiple_of(BLOCK_SIZE_BYTES) {
-            let text = format!("stripe_size_bytes {stripe_size_bytes} is not a positive multiple of {BLOCK_SIZE_BYTES}");
+            let text =
+                format!("stripe_size_bytes {stripe_size_bytes} is not a positive multiple of {BLOCK_SIZE_BYTES}");
             return Err(Refusal::Invalid(text));
         }
         let max_length = match kind {

@@ -74,7 +74,12 @@ impl Groups {
     }
 
     /// Runs `operation`, and abandons it with `None` when `group` leaves `phase`.
-    pub async fn run_in_phase<T>(&self, group: GroupIndex, phase: Phase, operation: impl Future<Output = T>) -> Option<T> {
+    pub async fn run_in_phase<T>(
+        &self,
+        group: GroupIndex,
+        phase: Phase,
+        operation: impl Future<Output = T>,
+    ) -> Option<T> {
         tokio::select! {
             biased;
             result = operation => Some(result),
@@ -82,7 +87,12 @@ impl Groups {
         }
     }
 
-    async fn wait_until<T>(&self, group: GroupIndex, signal: &Notify, mut check: impl FnMut(LockedGroup) -> Option<T>) -> T {
+    async fn wait_until<T>(
+        &self,
+        group: GroupIndex,
+        signal: &Notify,
+        mut check: impl FnMut(LockedGroup) -> Option<T>,
+    ) -> T {
         loop {
             // Created before the check, so that it sees every later signal.
             let notified = pin!(signal.notified());

@@ -35,8 +35,8 @@ mod write;
 
 use std::time::Duration;
 
-pub use epochfs_store::StoreOptions;
 use epochfs_store::StoreError;
+pub use epochfs_store::StoreOptions;
 use epochfs_transport::TransportError;
 use epochfs_types::ClusterId;
 pub use startup::run;

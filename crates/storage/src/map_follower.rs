@@ -152,7 +152,8 @@ impl Server {
             let view = self.follower.get_view().clone();
             let server_id = view.servers.keys().nth(get_random_u64() as usize % view.servers.len());
             let Some(peer) = server_id.and_then(|server_id| self.get_peer(*server_id)) else { continue };
-            if let Ok(delta) = peer.control.call(&GetMapDelta { known_revision: view.revision }, HOLD_TIMEOUT / 2).await {
+            if let Ok(delta) = peer.control.call(&GetMapDelta { known_revision: view.revision }, HOLD_TIMEOUT / 2).await
+            {
                 record_coverage("map: asked a storage server");
                 self.apply_map_delta(delta)?;
             }
@@ -172,7 +173,8 @@ impl Server {
         if !map.apply_delta(delta) {
             return Ok(());
         }
-        if map.servers.get(&self.identity.server_id).map(|server| server.incarnation) != Some(self.identity.incarnation) {
+        if map.servers.get(&self.identity.server_id).map(|server| server.incarnation) != Some(self.identity.incarnation)
+        {
             return Err(Error::Removed);
         }
         let mut view = self.follower.get_view().clone();
@@ -206,12 +208,23 @@ impl Server {
         Ok(())
     }
 
-    fn apply_row(&self, group: GroupIndex, row: &Group, sets: &mut GroupSets, effects: &mut RowEffects) -> Result<(), Error> {
+    fn apply_row(
+        &self,
+        group: GroupIndex,
+        row: &Group,
+        sets: &mut GroupSets,
+        effects: &mut RowEffects,
+    ) -> Result<(), Error> {
         let server_id = self.identity.server_id;
         let member_index = row.configuration.as_ref().and_then(|configuration| configuration.find_member(server_id));
         let is_named = member_index.is_some()
             || row.former_members.iter().any(|former| former.server_id == server_id)
-            || row.proposal.iter().flat_map(|proposal| proposal.members).flatten().any(|member| member == self.identity);
+            || row
+                .proposal
+                .iter()
+                .flat_map(|proposal| proposal.members)
+                .flatten()
+                .any(|member| member == self.identity);
         if !is_named && !sets.local.contains(&group) {
             return Ok(());
         }

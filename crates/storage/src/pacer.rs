@@ -92,7 +92,8 @@ impl State {
             return Decision::WaitForFetch;
         }
         self.fetch_count += 1;
-        self.next_fetch_time = rate_limit.map(|rate| now + Duration::from_secs_f64(fetch.bytes as f64 / rate.max(1) as f64));
+        self.next_fetch_time =
+            rate_limit.map(|rate| now + Duration::from_secs_f64(fetch.bytes as f64 / rate.max(1) as f64));
         Decision::Start { is_urgent }
     }
 }

@@ -71,7 +71,8 @@ impl Peer {
             Ok(Err(_)) | Err(TransportError::ConnectionRefused) => true,
             Err(_) => false,
         };
-        let previous_failure = self.health.lock().failure.replace((Instant::now(), PeerFailure { server_id, is_refused }));
+        let previous_failure =
+            self.health.lock().failure.replace((Instant::now(), PeerFailure { server_id, is_refused }));
         if is_refused && !previous_failure.is_some_and(|(_, failure)| failure.is_refused) {
             self.refused.notify_one();
         }
@@ -90,7 +91,11 @@ impl Peer {
     }
 
     /// Waits for the reply to `call`, and gives up early if the peer stops answering pings.
-    pub async fn receive_watched<M: Method>(self: &Arc<Self>, mut call: Call<M>, timeout: Duration) -> Option<Reply<M::Response>> {
+    pub async fn receive_watched<M: Method>(
+        self: &Arc<Self>,
+        mut call: Call<M>,
+        timeout: Duration,
+    ) -> Option<Reply<M::Response>> {
         let watch = async {
             let deadline = Instant::now() + timeout;
             while Instant::now() < deadline {
@@ -128,7 +133,8 @@ impl Server {
         peers.retain(|server_id, peer| servers.get(server_id).is_some_and(|row| row.incarnation == peer.incarnation));
         for (server_id, row) in servers.iter().filter(|(server_id, _)| **server_id != self.identity.server_id) {
             peers.entry(*server_id).or_insert_with(|| {
-                let [control, replication, transfer] = [0, 1, 2].map(|lane| self.endpoint.get_channel(&row.address, lane));
+                let [control, replication, transfer] =
+                    [0, 1, 2].map(|lane| self.endpoint.get_channel(&row.address, lane));
                 Arc::new(Peer {
                     server_id: *server_id,
                     incarnation: row.incarnation,
@@ -140,7 +146,7 @@ impl Server {
                     durable_notices: Batcher::default(),
                     pings: Batcher::default(),
                     health: Mutex::default(),
-refused: self.peer_refused.clone(),
+                    refused: self.peer_refused.clone(),
                 })
             });
         }

@@ -103,7 +103,8 @@ impl Server {
     async fn read_confirmed(self: &Arc<Self>, query: &Query) -> Result<(Selection, Bytes), Refusal> {
         self.pull_missing_extents(query).await?;
         let early_selection = self.select_extents(query)?;
-        let (selection, early_data) = join(self.confirm_selection(query), self.assemble_data(query, &early_selection)).await;
+        let (selection, early_data) =
+            join(self.confirm_selection(query), self.assemble_data(query, &early_selection)).await;
         let selection = selection?;
         if selection.iter_versions().eq(early_selection.iter_versions()) {
             return Ok((selection, early_data?));
@@ -122,7 +123,8 @@ impl Server {
             }
             let lowest_version = resolve_query(&locked, query).get_lowest_version(&query.range);
             let gaps: Vec<_> = locked.get_gaps().iter().filter(|gap| gap.until > lowest_version).collect();
-            let members = locked.get_serving_configuration().map(|active| active.members.iter().zip(active.is_complete));
+            let members =
+                locked.get_serving_configuration().map(|active| active.members.iter().zip(active.is_complete));
             let complete_member = members.and_then(|mut members| members.find(|(_, is_complete)| *is_complete));
             (gaps, complete_member.map(|(member, _)| member.server_id))
         };

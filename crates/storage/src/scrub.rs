@@ -10,7 +10,9 @@ use epochfs_protocol::peer::PeerRefusal;
 use epochfs_protocol::storage::{FileDigest, GroupDigest, Refusal, VerifyGroups};
 use epochfs_runtime::{get_random_u64, record_coverage, spawn_owned};
 use epochfs_store::{NewExtent, Operation, StoreError, StoredExtent};
-use epochfs_types::{DataId, Extent, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, Version, compute_checksums, split_into_blocks};
+use epochfs_types::{
+    DataId, Extent, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, Version, compute_checksums, split_into_blocks,
+};
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
@@ -43,7 +45,13 @@ impl Server {
     }
 
     /// Replaces `stored`, and returns its bytes in `range`.
-    async fn repair_extent(&self, group: GroupIndex, stored: &StoredExtent, range: Range<u64>, error: &StoreError) -> Option<Bytes> {
+    async fn repair_extent(
+        &self,
+        group: GroupIndex,
+        stored: &StoredExtent,
+        range: Range<u64>,
+        error: &StoreError,
+    ) -> Option<Bytes> {
         let extent = stored.get_extent();
         tracing::warn!(%group, data_id = %extent.data_id, offset = extent.offset, %error, "cannot read an extent");
         self.metrics.corrupt_extents.inc();
@@ -58,15 +66,19 @@ impl Server {
                 if block_data.is_none() {
                     let fetched = self.fetch_extents(source, vec![fragment], true).await.unwrap_or_default();
                     let payloads: Vec<_> = fetched.into_iter().map(|new| new.payload).collect();
-                    block_data = Some(Bytes::from(payloads.concat())).filter(|data| data.len() as u64 == fragment.length);
+                    block_data =
+                        Some(Bytes::from(payloads.concat())).filter(|data| data.len() as u64 == fragment.length);
                 }
             }
             data.extend_from_slice(&block_data?);
         }
         let payload = Bytes::from(data);
-        if let Some(mut locked) = self.lock_in_phase(group, phase).filter(|locked| extent.version <= locked.get_log_end()) {
+        if let Some(mut locked) =
+            self.lock_in_phase(group, phase).filter(|locked| extent.version <= locked.get_log_end())
+        {
             let checksums = compute_checksums(extent.offset, &payload);
-            let replacement = self.remove_deleted_extents(vec![NewExtent { extent, checksums, payload: payload.clone() }]);
+            let replacement =
+                self.remove_deleted_extents(vec![NewExtent { extent, checksums, payload: payload.clone() }]);
             if locked.extents.commit(replacement.into_iter().map(Operation::Put).collect(), None).is_ok() {
                 record_coverage("scrub: extent repaired");
                 self.metrics.repaired_extents.inc();
@@ -101,10 +113,14 @@ impl Server {
     async fn verify_group(self: Arc<Self>, group: GroupIndex, is_background: bool) -> GroupDigest {
         let (is_complete, mut data_ids) = {
             let locked = self.groups.lock(group);
-            (locked.get_installed_configuration().is_some() && locked.get_gaps().is_empty(), locked.extents.list_data_ids())
+            (
+                locked.get_installed_configuration().is_some() && locked.get_gaps().is_empty(),
+                locked.extents.list_data_ids(),
+            )
         };
         data_ids.sort_unstable();
-        let mut digest = GroupDigest { group, is_complete, files: Vec::new(), repaired_extent_count: 0, corrupt_extent_count: 0 };
+        let mut digest =
+            GroupDigest { group, is_complete, files: Vec::new(), repaired_extent_count: 0, corrupt_extent_count: 0 };
         for data_id in data_ids {
             self.verify_file(data_id, is_background, &mut digest).await;
         }

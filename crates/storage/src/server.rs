@@ -9,7 +9,7 @@ use epochfs_map::Member;
 use epochfs_protocol::map::Activation;
 use epochfs_replication::SessionState;
 use epochfs_transport::{Endpoint, ServiceClient};
-use epochfs_types::{Extent, GroupIndex, Revision, ServerId, SessionId};
+use epochfs_types::{Epoch, Extent, GroupIndex, Revision, ServerId, SessionId};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
@@ -43,6 +43,7 @@ pub struct Server {
     pub peers: RwLock<BTreeMap<ServerId, Arc<Peer>>>,
     pub sessions: SessionTable,
     pub activations: Batcher<Activation, ()>,
+    pub completeness_reports: Batcher<(GroupIndex, Epoch), ()>,
     pub revision_queries: Batcher<(), Revision>,
     pub recent_deletions: Mutex<RecentDeletions>,
     /// One permit for each byte of the replies to reads.

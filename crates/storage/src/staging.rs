@@ -16,14 +16,20 @@ use crate::transfer::{Source, split_into_fetches};
 const MAX_CONCURRENT_TAILS: usize = 64;
 
 impl Server {
-    pub async fn handle_stage_tails(self: Arc<Self>, request: StageTails) -> Result<Vec<Option<StagedCopy>>, PeerRefusal> {
+    pub async fn handle_stage_tails(
+        self: Arc<Self>,
+        request: StageTails,
+    ) -> Result<Vec<Option<StagedCopy>>, PeerRefusal> {
         let proposals: Vec<_> = request.tails.iter().map(|(group, tail)| (*group, tail.proposal_revision)).collect();
         self.admit_proposals(request.member, &proposals).await?;
         let mut copies = vec![None; proposals.len()];
         let server = &self;
-        let mut results = stream::iter(request.tails.into_iter().enumerate())
-            .map(|(index, (group, tail))| async move { (index, server.stage_tail(request.coordinator, group, tail).await) })
-            .buffer_unordered(MAX_CONCURRENT_TAILS);
+        let mut results =
+            stream::iter(request.tails.into_iter().enumerate())
+                .map(|(index, (group, tail))| async move {
+                    (index, server.stage_tail(request.coordinator, group, tail).await)
+                })
+                .buffer_unordered(MAX_CONCURRENT_TAILS);
         while let Some((index, copy)) = results.next().await {
             copies[index] = copy;
         }

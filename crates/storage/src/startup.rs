@@ -68,6 +68,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         peers: Default::default(),
         sessions: Default::default(),
         activations: Default::default(),
+        completeness_reports: Default::default(),
         revision_queries: Default::default(),
         recent_deletions: Default::default(),
         read_budget: Arc::new(Semaphore::new(budget_bytes)),

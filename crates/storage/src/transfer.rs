@@ -32,7 +32,11 @@ impl Source {
     }
 
     /// Lists the lowest extents within `versions`. Returns `None` if the source fails or covers none of them.
-    pub async fn list_extents(&self, versions: &VersionSet, file_range: Option<(DataId, Range<u64>)>) -> Option<ExtentList> {
+    pub async fn list_extents(
+        &self,
+        versions: &VersionSet,
+        file_range: Option<(DataId, Range<u64>)>,
+    ) -> Option<ExtentList> {
         let request = ListExtents { fence: self.get_fence(), versions: versions.iter().collect(), file_range };
         self.peer.call_watched(&request, DISK_CALL_TIMEOUT).await?.ok().filter(|list| !list.versions.is_empty())
     }
@@ -80,9 +84,15 @@ impl Server {
     }
 
     /// Fetches one batch of [`split_into_fetches`], and verifies its checksums.
-    pub async fn fetch_extents(&self, source: &Source, extents: Vec<Extent>, is_urgent: bool) -> Result<Vec<NewExtent>, PeerRefusal> {
+    pub async fn fetch_extents(
+        &self,
+        source: &Source,
+        extents: Vec<Extent>,
+        is_urgent: bool,
+    ) -> Result<Vec<NewExtent>, PeerRefusal> {
         let expected_bytes = extents.iter().map(Extent::get_payload_bytes).sum::<u64>().min(MAX_EXTENT_BYTES);
-        let permit = self.fetch_budget.clone().acquire_many_owned(expected_bytes as u32).await.expect("the budget stays open");
+        let permit =
+            self.fetch_budget.clone().acquire_many_owned(expected_bytes as u32).await.expect("the budget stays open");
         let request = FetchExtents { fence: source.get_fence(), extents, is_urgent };
         let call = source.peer.transfer.start_call(&request, Payload::default());
         let reply = source.peer.receive_watched(call, DISK_CALL_TIMEOUT).await.ok_or(PeerRefusal::WrongServer)?;
@@ -100,7 +110,13 @@ impl Server {
     /// Copies one batch of [`split_into_fetches`] from the first of `sources` that has it, and returns its size.
     ///
     /// Returns `None` if none has, if the store is full, or if the group has left `phase`.
-    pub async fn copy_extents(&self, sources: &[Source], phase: Phase, extents: Vec<Extent>, is_urgent: bool) -> Option<u64> {
+    pub async fn copy_extents(
+        &self,
+        sources: &[Source],
+        phase: Phase,
+        extents: Vec<Extent>,
+        is_urgent: bool,
+    ) -> Option<u64> {
         for source in sources {
             let Ok(fetched) = self.fetch_extents(source, extents.clone(), is_urgent).await else {
                 record_coverage("transfer: source failed");
@@ -137,7 +153,8 @@ impl Server {
         let (durable_version, recent_deletions) = (locked.get_durable_version(), self.recent_deletions.lock());
         extents.retain(|extent| {
             let pieces = locked.extents.resolve_range(extent.data_id, extent.get_range());
-            let is_settled = |version| version == extent.version || (extent.version..=durable_version).contains(&version);
+            let is_settled =
+                |version| version == extent.version || (extent.version..=durable_version).contains(&version);
             let settled_pieces = pieces.iter().filter(|(_, stored)| is_settled(stored.get_extent().version));
             let settled_bytes: u64 = settled_pieces.map(|(piece, _)| piece.end - piece.start).sum();
             settled_bytes < extent.length && !recent_deletions.contains(extent.data_id)
@@ -145,7 +162,13 @@ impl Server {
     }
 
     /// Copies every extent of `versions` that overlaps `file_range`. Returns whether it succeeded.
-    pub async fn pull_file_range(&self, group: GroupIndex, phase: Phase, mut versions: VersionSet, file_range: (DataId, Range<u64>)) -> bool {
+    pub async fn pull_file_range(
+        &self,
+        group: GroupIndex,
+        phase: Phase,
+        mut versions: VersionSet,
+        file_range: (DataId, Range<u64>),
+    ) -> bool {
         let mut sources = self.list_sources(group, phase);
         while !versions.is_empty() {
             let Some(mut list) = self.list_from_sources(&mut sources, &versions, Some(file_range.clone())).await else {

@@ -42,14 +42,21 @@ impl Server {
         if locked.get_phase().epoch == fence.epoch { Ok(locked) } else { Err(PeerRefusal::WrongConfiguration) }
     }
 
-    pub async fn handle_fetch_extents(self: Arc<Self>, request: Request<FetchExtents>, responder: Responder<FetchExtents>) {
+    pub async fn handle_fetch_extents(
+        self: Arc<Self>,
+        request: Request<FetchExtents>,
+        responder: Responder<FetchExtents>,
+    ) {
         match self.read_fragments(request.message).await {
             Ok((fragments, payloads)) => responder.send_with_payload(&Ok(fragments), payloads.into_iter().collect()),
             Err(refusal) => responder.send(&Err(refusal)),
         }
     }
 
-    async fn read_fragments(self: &Arc<Self>, request: FetchExtents) -> Result<(Vec<(Extent, Checksums)>, Vec<Bytes>), PeerRefusal> {
+    async fn read_fragments(
+        self: &Arc<Self>,
+        request: FetchExtents,
+    ) -> Result<(Vec<(Extent, Checksums)>, Vec<Bytes>), PeerRefusal> {
         let FetchExtents { fence, extents, is_urgent } = request;
         let payload_bytes = extents.iter().try_fold(0u64, |sum, extent| {
             extent.offset.checked_add(extent.length).filter(|_| extent.version.sequence > 0)?;
@@ -75,7 +82,11 @@ impl Server {
     }
 
     /// Returns the disjoint parts of `extents` that the store holds.
-    fn find_fragments(&self, fence: &GroupFence, extents: &[Extent]) -> Result<Vec<(Extent, StoredExtent)>, PeerRefusal> {
+    fn find_fragments(
+        &self,
+        fence: &GroupFence,
+        extents: &[Extent],
+    ) -> Result<Vec<(Extent, StoredExtent)>, PeerRefusal> {
         let locked = self.lock_source(fence)?;
         let mut fragments = Vec::new();
         for extent in extents {
@@ -84,7 +95,8 @@ impl Server {
             }
             let after = Version { sequence: extent.version.sequence - 1, ..extent.version };
             let (versions, mut remaining) = (VersionRange { after, until: extent.version }, extent.get_range());
-            let mut stored = locked.extents.list_extents(versions, Some((extent.data_id, extent.get_range())), usize::MAX);
+            let mut stored =
+                locked.extents.list_extents(versions, Some((extent.data_id, extent.get_range())), usize::MAX);
             stored.sort_by_key(|stored| stored.get_extent().offset);
             for stored in stored {
                 let range = stored.get_extent().get_range();

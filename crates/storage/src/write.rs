@@ -49,7 +49,13 @@ impl Server {
         self.check_fence(&write.fence)?;
         let assign_write = |replica: &_, has_space| {
             self.sessions.update_session(session_id, |session| {
-                epochfs_replication::Replica::assign_write(replica, write, (session_id, session), payload_bytes, has_space)
+                epochfs_replication::Replica::assign_write(
+                    replica,
+                    write,
+                    (session_id, session),
+                    payload_bytes,
+                    has_space,
+                )
             })
         };
         let has_space = reservations.is_some() && payload_bytes <= self.groups.store.get_usage().available_bytes;
@@ -73,7 +79,11 @@ impl Server {
     }
 
     /// Reserves `bytes` on the other members, in their order. Returns `None` if one of them is full.
-    async fn reserve_member_space(&self, group: GroupIndex, bytes: u64) -> Result<Option<[Option<Reservation>; 2]>, Refusal> {
+    async fn reserve_member_space(
+        &self,
+        group: GroupIndex,
+        bytes: u64,
+    ) -> Result<Option<[Option<Reservation>; 2]>, Refusal> {
         let mut reservations = [None, None];
         if bytes == 0 {
             return Ok(Some(reservations));
@@ -137,8 +147,9 @@ impl Server {
             locked.get_primary_configuration().ok_or(Refusal::Unavailable)?;
             end_offset = end_offset.max(file.end_offset);
             if !locked.is_replicated(file.version) {
-                let replication =
-                    self.groups.wait_for_progress(group, move |locked| locked.is_replicated(file.version).then_some(()));
+                let replication = self
+                    .groups
+                    .wait_for_progress(group, move |locked| locked.is_replicated(file.version).then_some(()));
                 replications.push(async move {
                     self.groups.run_in_phase(group, phase, replication).await.ok_or(Refusal::Unavailable)
                 });
