@@ -86,7 +86,8 @@ impl Server {
             let groups = self.follower.list_groups(|sets| &sets.incomplete);
             let (jobs, listing_time) = (self.create_jobs(&groups), Instant::now());
             let (jobs, listing_duration) = (jobs.await, listing_time.elapsed());
-            let remaining_bytes: u64 = jobs.iter().map(|job| sum_payload_bytes(&job.extents) + job.unlisted_bytes).sum();
+            let remaining_bytes: u64 =
+                jobs.iter().map(|job| sum_payload_bytes(&job.extents) + job.unlisted_bytes).sum();
             self.metrics.backfill_remaining_bytes.set(remaining_bytes as i64);
             self.pacer.update_schedule(!groups.is_empty() && !self.follower.get_view().migration.is_paused);
             if groups.is_empty() {
@@ -156,7 +157,14 @@ impl Server {
         self.groups.run_in_phase(group, phase, copy).await.flatten().is_some()
     }
 
-    async fn copy_paced(&self, sources: &[Source], phase: Phase, priority: Priority, extents: Vec<Extent>, round: Round) -> Option<()> {
+    async fn copy_paced(
+        &self,
+        sources: &[Source],
+        phase: Phase,
+        priority: Priority,
+        extents: Vec<Extent>,
+        round: Round,
+    ) -> Option<()> {
         let bytes = sum_payload_bytes(&extents);
         let permit = loop {
             let view = self.follower.get_view().clone();

@@ -91,7 +91,7 @@ pub enum Error {
     Registration(String),
     /// The store's identity is not in a known format.
     #[error("cannot decode the server record of the data directory: {0}")]
-    ServerRecord(#[from] postcard::Error),
+    ServerRecord(String),
     /// The store belongs to another cluster.
     #[error("the data directory belongs to cluster {stored_cluster_id}, but the credentials to cluster {cluster_id}")]
     ForeignStore {

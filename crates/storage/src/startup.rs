@@ -34,7 +34,7 @@ impl ServerRecord {
         if bytes.is_empty() {
             return Ok(Self { cluster_id, incarnation: Incarnation(0), deletion_cursor: 0 });
         }
-        let record: Self = postcard::from_bytes(&bytes)?;
+        let record: Self = postcard::from_bytes(&bytes).map_err(|error| Error::ServerRecord(error.to_string()))?;
         if record.cluster_id != cluster_id {
             return Err(Error::ForeignStore { stored_cluster_id: record.cluster_id, cluster_id });
         }
@@ -42,7 +42,7 @@ impl ServerRecord {
     }
 
     pub async fn save(&self, store: &Store<StoredReplica>) -> Result<(), Error> {
-        Ok(store.put_server_record(postcard::to_stdvec(self)?).await?)
+        Ok(store.put_server_record(postcard::to_vec(self).expect("integers can be encoded")).await?)
     }
 }
 
