@@ -1,1 +1,24 @@
-//! The replicated service that owns the cluster map.
+//! The map service: a Raft group that holds the server list, the group table and the epoch.
+//!
+//! | Module | Job | I/O and clocks |
+//! |---|---|---|
+//! | `state` | The replicated state machine, with every safety rule | No |
+//! | `detector` | The leader's verdicts about which servers are down, partitioned or slow | No |
+//! | `traffic` | The leader's bandwidth samples and migration rate | No |
+//! | `status` | Health, diagnoses and `ok-to-stop` | No |
+//! | `replica` | The state's tables, and its published views | Disk |
+//! | `service`, `handlers`, `leader`, `progress` | Requests, timers and Raft commands | Yes |
+
+mod detector;
+mod handlers;
+mod leader;
+mod metrics;
+mod progress;
+mod replica;
+mod service;
+mod state;
+mod status;
+mod text;
+mod traffic;
+
+pub use service::{Error, Options, run};

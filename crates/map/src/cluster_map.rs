@@ -45,6 +45,13 @@ pub struct Server {
     pub down_since: Option<SystemTime>,
 }
 
+impl Server {
+    /// Returns whether the server may be a member of groups.
+    pub fn is_in_service(&self) -> bool {
+        matches!(self.state, ServerState::Active | ServerState::Draining)
+    }
+}
+
 /// Controls the pace of backfill.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MigrationSettings {

@@ -37,7 +37,7 @@ pub struct GetStatus;
 pub enum Health {
     /// Every group accepts writes, and all data has three copies on servers that are up. A migration may be running.
     Ok,
-    /// Every group accepts reads and writes, but a server is down or some data has fewer than three copies.
+    /// Every group accepts reads and writes, but some data has fewer than three copies on servers that are up.
     Degraded,
     /// Some group does not accept writes, or some data has no copy on a server that is up.
     Unavailable,
@@ -50,7 +50,7 @@ pub struct Status {
     pub epoch: Epoch,
     /// The map's revision.
     pub revision: Revision,
-    /// Summary of `groups` and `servers`.
+    /// Summary of `groups`.
     pub health: Health,
     /// The pool's capacity.
     pub capacity: Capacity,
@@ -96,7 +96,7 @@ pub struct ServerStatus {
 pub struct GroupCounts {
     /// All groups.
     pub total: u32,
-    /// Groups with three complete members in their final placement, no former member and no proposal.
+    /// Groups with three complete members that are up, no former member and no proposal.
     pub clean: u32,
     /// Groups with a proposal that can activate.
     pub changing: u32,

@@ -1,0 +1,202 @@
+//! Answers the requests of storage servers, the metadata service, clients and operators.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_map::{MapDelta, MigrationSettings, RoutingDelta};
+use epochfs_protocol::admin::{
+    AdminRefusal, ChangeReport, ChangeServers, CheckStop, DamagedGroup, GetHistory, GetMap, GetStatus, History,
+    ListDamagedGroups, SetMigration, Status,
+};
+use epochfs_protocol::map::{
+    Capacity, EndSessions, GetCapacity, GetRevision, Heartbeat, HeartbeatResponse, RegisterServer, Registration,
+    WatchMap,
+};
+use epochfs_protocol::storage::GetRouting;
+use epochfs_protocol::{LeaderResponse, Method};
+use epochfs_raft::MAX_COMMAND_BYTES;
+use epochfs_runtime::run_blocking;
+use epochfs_transport::Router;
+use epochfs_types::{Epoch, Revision};
+use tokio::time::timeout;
+
+use crate::replica::View;
+use crate::service::Service;
+use crate::state::{MapState, Operation, Outcome, validate_labels};
+use crate::status;
+
+const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_ROUTING_WAIT: Duration = Duration::from_secs(60);
+const MAX_SESSIONS_PER_COMMAND: usize = 65_536;
+
+impl Service {
+    pub fn add_handlers(self: &Arc<Self>, router: &mut Router) {
+        self.add_method(router, Self::register_server);
+        self.add_method(router, Self::watch_map);
+        self.add_method(router, Self::record_heartbeat);
+        self.add_method(router, Self::activate_proposals);
+        self.add_method(router, Self::report_complete);
+        self.add_method(router, Self::get_revision);
+        self.add_method(router, Self::end_sessions);
+        self.add_method(router, Self::get_capacity);
+        self.add_method(router, Self::get_routing);
+        self.add_method(router, Self::get_status);
+        self.add_method(router, Self::get_history);
+        self.add_method(router, Self::get_map);
+        self.add_method(router, Self::change_servers);
+        self.add_method(router, Self::check_stop);
+        self.add_method(router, Self::set_migration);
+        self.add_method(router, Self::list_damaged_groups);
+    }
+
+    fn add_method<M: Method, F: Future<Output = M::Response> + Send + 'static>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        handler: fn(Arc<Self>, M) -> F,
+    ) {
+        let service = self.clone();
+        router.add_method(move |request| handler(service.clone(), request));
+    }
+
+    async fn register_server(self: Arc<Self>, request: RegisterServer) -> LeaderResponse<Result<Registration, String>> {
+        if let Err(reason) = validate_labels(&request) {
+            return Ok(Err(reason));
+        }
+        match self.node.write(&self.create_informed_command(Operation::Register(request))?).await? {
+            Outcome::Registered(result) => Ok(result),
+            outcome => unreachable!("a registration has the outcome {outcome:?}"),
+        }
+    }
+
+    async fn watch_map(self: Arc<Self>, WatchMap { known_revision }: WatchMap) -> LeaderResponse<Arc<MapDelta>> {
+        self.access_observations(|_| ())?;
+        let view = self.wait_for_view(WATCH_TIMEOUT, |view| view.state.map.revision > known_revision).await;
+        self.metrics.server_map_requests.inc();
+        Ok(view.get_map_delta(known_revision))
+    }
+
+    /// Every member answers. One that lags returns an older epoch, which the client ignores.
+    async fn get_routing(self: Arc<Self>, request: GetRouting) -> Arc<RoutingDelta> {
+        self.metrics.client_map_requests.inc();
+        let max_wait = Duration::from_millis(request.wait_milliseconds.into()).min(MAX_ROUTING_WAIT);
+        let view = self.wait_for_view(max_wait, |view| view.state.map.epoch > request.known_epoch).await;
+        view.get_routing_delta(request.known_epoch)
+    }
+
+    async fn wait_for_view(&self, max_wait: Duration, is_new: impl Fn(&View) -> bool) -> Arc<View> {
+        let mut views = self.node.get_state().view.subscribe();
+        _ = timeout(max_wait, views.wait_for(|view| is_new(view))).await;
+        self.get_view()
+    }
+
+    async fn record_heartbeat(self: Arc<Self>, heartbeat: Heartbeat) -> LeaderResponse<HeartbeatResponse> {
+        let view = self.get_view();
+        let has_refusal = heartbeat.unreachable_peers.iter().any(|failure| failure.is_refused);
+        self.access_observations(|observations| observations.record_heartbeat(&view.state, heartbeat))?;
+        if has_refusal {
+            self.failure_suspected.notify_one();
+        }
+        Ok(HeartbeatResponse { revision: view.state.map.revision })
+    }
+
+    async fn get_revision(self: Arc<Self>, _: GetRevision) -> LeaderResponse<Revision> {
+        self.node.confirm_leadership().await?;
+        Ok(self.get_view().state.map.revision)
+    }
+
+    async fn end_sessions(
+        self: Arc<Self>,
+        EndSessions { mut closed, mut evicted }: EndSessions,
+    ) -> LeaderResponse<Epoch> {
+        let take_part = |ids: &mut Vec<_>| ids.split_off(ids.len().saturating_sub(MAX_SESSIONS_PER_COMMAND));
+        loop {
+            let part = EndSessions { closed: take_part(&mut closed), evicted: take_part(&mut evicted) };
+            self.commit_operation(Operation::EndSessions(part)).await?;
+            if closed.is_empty() && evicted.is_empty() {
+                return Ok(self.get_view().state.map.epoch);
+            }
+        }
+    }
+
+    /// Returns a copy of the state with the latest heartbeats.
+    pub fn copy_current_state(&self) -> LeaderResponse<MapState> {
+        let mut state = self.get_view().state.clone();
+        state.record_reports(&self.list_new_reports()?);
+        Ok(state)
+    }
+
+    async fn get_capacity(self: Arc<Self>, _: GetCapacity) -> LeaderResponse<Capacity> {
+        Ok(status::compute_capacity(&self.copy_current_state()?))
+    }
+
+    async fn get_status(self: Arc<Self>, _: GetStatus) -> LeaderResponse<Status> {
+        self.node.confirm_leadership().await?;
+        run_blocking(move || self.create_status()).await
+    }
+
+    pub fn create_status(&self) -> LeaderResponse<Status> {
+        let state = self.copy_current_state()?;
+        let live_figures = self.access_observations(|observations| status::LiveFigures {
+            migration_rate: observations.traffic.get_migration_rate(),
+            unreachable_pairs: observations.detector.list_unreachable_pairs(),
+            client_request_count: self.metrics.client_map_requests.get(),
+        })?;
+        Ok(status::create_status(&state, &live_figures))
+    }
+
+    async fn get_history(self: Arc<Self>, _: GetHistory) -> LeaderResponse<History> {
+        let samples = self.access_observations(|observations| observations.traffic.list_samples())?;
+        Ok(History { epochs: self.get_view().state.epoch_records.iter().cloned().collect(), samples })
+    }
+
+    async fn get_map(self: Arc<Self>, _: GetMap) -> LeaderResponse<Arc<MapDelta>> {
+        self.node.confirm_leadership().await?;
+        self.metrics.client_map_requests.inc();
+        Ok(self.get_view().get_map_delta(Revision(0)))
+    }
+
+    async fn change_servers(
+        self: Arc<Self>,
+        request: ChangeServers,
+    ) -> LeaderResponse<Result<ChangeReport, AdminRefusal>> {
+        let change_count = request.changes.len();
+        let command = self.create_informed_command(Operation::ChangeServers(request.changes))?;
+        if !postcard::to_vec(&command).is_ok_and(|bytes| bytes.len() <= MAX_COMMAND_BYTES) {
+            let reason = format!("the change of {change_count} servers exceeds {MAX_COMMAND_BYTES} bytes. Split it.");
+            return Ok(Err(AdminRefusal(reason)));
+        }
+        let (outcome, current_epoch) = if request.is_dry_run {
+            self.node.confirm_leadership().await?;
+            let view = self.get_view();
+            let epoch = view.state.map.epoch;
+            (run_blocking(move || view.state.clone().apply_command(command)).await, Some(epoch))
+        } else {
+            (self.node.write(&command).await?, None)
+        };
+        let Outcome::ServersChanged(result) = outcome else { unreachable!("a change has the outcome {outcome:?}") };
+        Ok(result.map(|report| ChangeReport { epoch: current_epoch.unwrap_or(report.epoch), ..report }))
+    }
+
+    async fn check_stop(self: Arc<Self>, CheckStop { names }: CheckStop) -> LeaderResponse<Result<(), AdminRefusal>> {
+        self.node.confirm_leadership().await?;
+        let view = self.get_view();
+        let silent_ids = self.access_observations(|observations| observations.detector.list_silent_servers())?;
+        Ok(run_blocking(move || status::check_stop(&view.state, &names, &silent_ids)).await)
+    }
+
+    async fn set_migration(
+        self: Arc<Self>,
+        request: SetMigration,
+    ) -> LeaderResponse<Result<MigrationSettings, AdminRefusal>> {
+        match self.commit_operation(Operation::SetMigration(request)).await? {
+            Outcome::MigrationSet(result) => Ok(result),
+            outcome => unreachable!("a migration setting has the outcome {outcome:?}"),
+        }
+    }
+
+    async fn list_damaged_groups(self: Arc<Self>, _: ListDamagedGroups) -> LeaderResponse<Vec<DamagedGroup>> {
+        self.node.confirm_leadership().await?;
+        let view = self.get_view();
+        Ok(run_blocking(move || status::list_damaged_groups(&view.state)).await)
+    }
+}

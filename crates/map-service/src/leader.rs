@@ -1,0 +1,142 @@
+//! The leader's periodic work: it probes silent servers, and commits verdicts and heartbeats.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_map::Member;
+use epochfs_protocol::LeaderResponse;
+use epochfs_protocol::map::Heartbeat;
+use epochfs_protocol::peer::Ping;
+use epochfs_runtime::{Task, get_wall_time, spawn_owned};
+use epochfs_transport::TransportError;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::detector::{Detector, ProbeResult};
+use crate::service::Service;
+use crate::state::{MapState, Operation};
+use crate::traffic::Traffic;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Time between two commits of the servers' log positions. A disk that is older by less may go undetected.
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What the leader has learned from heartbeats in its term. None of it is needed for safety.
+#[derive(Default)]
+pub struct Observations {
+    pub detector: Detector,
+    pub traffic: Traffic,
+}
+
+impl Observations {
+    pub fn record_heartbeat(&mut self, state: &MapState, heartbeat: Heartbeat) {
+        if state.is_current(heartbeat.member) {
+            self.traffic.record_statistics(heartbeat.member, heartbeat.statistics);
+            self.detector.record_heartbeat(heartbeat);
+        }
+    }
+}
+
+impl Service {
+    pub async fn lead_when_elected(self: &Arc<Self>, group_count: u32) -> Infallible {
+        let mut leadership = self.node.watch_leadership();
+        loop {
+            let is_leader = leadership.borrow_and_update().is_some();
+            tokio::select! {
+                biased;
+                _ = leadership.changed() => {}
+                _ = self.lead_term(group_count), if is_leader => sleep(TICK_INTERVAL).await,
+            }
+            *self.observations.lock() = None;
+        }
+    }
+
+    async fn lead_term(self: &Arc<Self>, group_count: u32) -> LeaderResponse<Infallible> {
+        if self.get_view().state.map.groups.is_empty() {
+            self.commit_operation(Operation::Format { group_count }).await?;
+        }
+        tracing::info!(epoch = %self.get_view().state.map.epoch, "this member leads the map service");
+        *self.observations.lock() = Some(Observations::default());
+        tokio::select! {
+            biased;
+            result = self.detect_failures() => result,
+            result = self.commit_reports() => result,
+            result = self.sample_traffic() => result,
+            never = self.log_epochs() => match never {},
+        }
+    }
+
+    async fn detect_failures(self: &Arc<Self>) -> LeaderResponse<Infallible> {
+        let mut probes = FuturesUnordered::<Task>::new();
+        let mut last_tick_time = Instant::now();
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = probes.next() => {}
+                _ = timeout(TICK_INTERVAL, self.failure_suspected.notified()) => {}
+            }
+            let (view, now) = (self.get_view(), Instant::now());
+            let elapsed_time = now - std::mem::replace(&mut last_tick_time, now);
+            let actions =
+                self.access_observations(|observations| observations.detector.evaluate(&view.state, elapsed_time))?;
+            for member in actions.probes {
+                let address = view.state.map.servers[&member.server_id].address.clone();
+                probes.push(spawn_owned(self.clone().probe_server(member, address)));
+            }
+            if !actions.verdicts.is_empty() {
+                self.node.write(&self.create_informed_command(Operation::SetLiveness(actions.verdicts))?).await?;
+            }
+        }
+    }
+
+    async fn probe_server(self: Arc<Self>, member: Member, address: String) {
+        // A new connection shows at once whether the process has ended.
+        let channel = self.endpoint.new_isolated().get_channel(&address, 0);
+        let result = match channel.call(&Ping { server_id: member.server_id }, PROBE_TIMEOUT).await {
+            Ok(Ok(_)) => ProbeResult::Answered,
+            Ok(Err(_)) | Err(TransportError::ConnectionRefused) => ProbeResult::Refused,
+            Err(_) => ProbeResult::Unanswered,
+        };
+        _ = self.access_observations(|observations| observations.detector.record_probe(member, result));
+    }
+
+    async fn commit_reports(&self) -> LeaderResponse<Infallible> {
+        loop {
+            sleep(REPORT_INTERVAL).await;
+            let command = self.create_informed_command(Operation::RecordReports)?;
+            if !command.reports.is_empty() {
+                self.node.write(&command).await?;
+            }
+        }
+    }
+
+    async fn sample_traffic(&self) -> LeaderResponse<Infallible> {
+        loop {
+            let start_time = Instant::now();
+            sleep(SAMPLE_INTERVAL).await;
+            let view = self.get_view();
+            let finished_rate = self.access_observations(|observations| {
+                observations.traffic.take_sample(&view.state, get_wall_time(), start_time.elapsed())
+            })?;
+            if let Some(bytes_per_second) = finished_rate {
+                self.commit_operation(Operation::RecordMigrationRate { bytes_per_second }).await?;
+            }
+        }
+    }
+
+    async fn log_epochs(&self) -> Infallible {
+        let mut logged_epoch = self.get_view().state.map.epoch;
+        loop {
+            sleep(SAMPLE_INTERVAL).await;
+            let view = self.get_view();
+            for record in view.state.epoch_records.iter().filter(|record| record.epoch > logged_epoch) {
+                tracing::info!(epoch = %record.epoch, cause = record.description, "new epoch");
+            }
+            logged_epoch = view.state.map.epoch;
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! This member's copy of the state: its tables, and the immutable views that requests read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use epochfs_map::{Group, MapDelta, RoutingDelta};
+use epochfs_raft::{StateError, StateMachine, Table};
+use epochfs_types::{Epoch, Revision};
+use parking_lot::Mutex;
+use redb::{ReadTransaction, ReadableTable, TableError, WriteTransaction};
+use tokio::sync::watch;
+
+use crate::state::{Command, GroupRecord, MapState, Outcome};
+
+/// The empty key has the state without its groups. A big-endian `u32` key has that chunk of the groups.
+const TABLE: Table = Table::new("map");
+const GROUPS_PER_CHUNK: usize = 32;
+/// Watchers are nearly always at one of the last few revisions.
+const MAX_CACHED_DELTAS: usize = 16;
+
+/// The state after one command, with the deltas that were computed from it.
+#[derive(Default)]
+pub struct View {
+    pub state: MapState,
+    map_deltas: DeltaCache<Revision, MapDelta>,
+    routing_deltas: DeltaCache<Epoch, RoutingDelta>,
+}
+
+impl View {
+    pub fn get_map_delta(&self, base_revision: Revision) -> Arc<MapDelta> {
+        self.map_deltas.get_or_compute(base_revision, || self.state.map.compute_delta(base_revision))
+    }
+
+    pub fn get_routing_delta(&self, base_epoch: Epoch) -> Arc<RoutingDelta> {
+        self.routing_deltas.get_or_compute(base_epoch, || self.state.map.compute_routing_delta(base_epoch))
+    }
+}
+
+struct DeltaCache<K, V>(Mutex<BTreeMap<K, Arc<V>>>);
+
+impl<K, V> Default for DeltaCache<K, V> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Ord, V> DeltaCache<K, V> {
+    fn get_or_compute(&self, base: K, compute_delta: impl FnOnce() -> V) -> Arc<V> {
+        let mut deltas = self.0.lock();
+        if deltas.len() >= MAX_CACHED_DELTAS && !deltas.contains_key(&base) {
+            deltas.pop_first();
+        }
+        deltas.entry(base).or_insert_with(|| Arc::new(compute_delta())).clone()
+    }
+}
+
+/// The state machine that Raft drives.
+#[derive(Default)]
+pub struct Replica {
+    pub view: watch::Sender<Arc<View>>,
+}
+
+impl Replica {
+    pub fn get_view(&self) -> Arc<View> {
+        self.view.borrow().clone()
+    }
+
+    fn publish_view(&self, state: MapState) {
+        self.view.send_replace(Arc::new(View { state, ..View::default() }));
+    }
+}
+
+impl StateMachine for Replica {
+    const SERVICE_NAME: &'static str = "map";
+    const FORMAT_VERSION: u32 = 1;
+    type Command = Command;
+    type Response = Outcome;
+
+    fn load(&self, transaction: &ReadTransaction) -> Result<(), StateError> {
+        let table = match transaction.open_table(TABLE) {
+            Err(TableError::TableDoesNotExist(_)) => return Ok(()),
+            result => result?,
+        };
+        let mut state = MapState::default();
+        for entry in table.iter()? {
+            let (key, value) = entry?;
+            if key.value().is_empty() {
+                state = postcard::from_bytes(value.value())?;
+            } else {
+                let (groups, records): (Vec<Group>, Vec<GroupRecord>) = postcard::from_bytes(value.value())?;
+                state.map.groups.extend(groups);
+                state.group_records.extend(records);
+            }
+        }
+        self.publish_view(state);
+        Ok(())
+    }
+
+    /// The commands are committed, so their result is published without waiting for the transaction.
+    fn apply(&self, transaction: &WriteTransaction, commands: Vec<Command>) -> Result<Vec<Outcome>, StateError> {
+        let previous = self.get_view();
+        let mut state = previous.state.clone();
+        let outcomes = commands.into_iter().map(|command| state.apply_command(command)).collect();
+        store_changes(transaction, &previous.state, &mut state)?;
+        self.publish_view(state);
+        Ok(outcomes)
+    }
+}
+
+fn store_changes(transaction: &WriteTransaction, previous: &MapState, state: &mut MapState) -> Result<(), StateError> {
+    let mut table = transaction.open_table(TABLE)?;
+    let mut previous_chunks = iter_chunks(previous);
+    for (index, chunk) in (0u32..).zip(iter_chunks(state)) {
+        if previous_chunks.next() != Some(chunk) {
+            table.insert(index.to_be_bytes().as_slice(), postcard::to_vec(&chunk)?.as_slice())?;
+        }
+    }
+    let groups = (std::mem::take(&mut state.map.groups), std::mem::take(&mut state.group_records));
+    let header = postcard::to_vec(state);
+    (state.map.groups, state.group_records) = groups;
+    table.insert([].as_slice(), header?.as_slice())?;
+    Ok(())
+}
+
+fn iter_chunks(state: &MapState) -> impl Iterator<Item = (&[Group], &[GroupRecord])> {
+    state.map.groups.chunks(GROUPS_PER_CHUNK).zip(state.group_records.chunks(GROUPS_PER_CHUNK))
+}

@@ -1,0 +1,117 @@
+//! Starts a member, and holds what its tasks share.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use epochfs_protocol::LeaderResponse;
+use epochfs_raft::{RaftError, RaftNode};
+use epochfs_runtime::{get_wall_time, spawn_owned};
+use epochfs_transport::{Endpoint, NodeResources, Router, ServerOptions};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+
+use crate::leader::Observations;
+use crate::metrics::Metrics;
+use crate::progress::{MAX_QUEUED_REPORTS, QueuedProgress};
+use crate::replica::{Replica, View};
+use crate::state::{Command, Operation, Outcome, ServerReport};
+
+const MAX_GROUP_COUNT: u32 = 65_536;
+
+/// Settings of one member of the map service.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The member's name and address, and the service's initial members.
+    pub raft: epochfs_raft::Options,
+    /// Number of placement groups, from 1 to 65,536. It is used only when the cluster is formatted.
+    pub group_count: u32,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { raft: epochfs_raft::Options::default(), group_count: 16_384 }
+    }
+}
+
+/// A member cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// [`Options::group_count`] is out of range.
+    #[error("group_count is {0}. Use 1 to {MAX_GROUP_COUNT}")]
+    GroupCount(u32),
+    /// The member was not given exactly one directory.
+    #[error("the map service has {0} directories. Configure exactly one")]
+    DirectoryCount(usize),
+    /// The directory or the Raft member has failed.
+    #[error(transparent)]
+    Raft(#[from] RaftError),
+}
+
+pub struct Service {
+    pub node: RaftNode<Replica>,
+    pub endpoint: Endpoint,
+    /// `Some` while this member is the leader of a formatted cluster.
+    pub observations: Mutex<Option<Observations>>,
+    /// Makes the leader evaluate its observations before the next tick.
+    pub failure_suspected: Notify,
+    pub progress_queue: mpsc::Sender<QueuedProgress>,
+    pub metrics: Metrics,
+}
+
+impl Service {
+    pub fn get_view(&self) -> Arc<View> {
+        self.node.get_state().get_view()
+    }
+
+    /// Calls `function` if this member is the leader.
+    pub fn access_observations<T>(&self, function: impl FnOnce(&mut Observations) -> T) -> LeaderResponse<T> {
+        let result = self.observations.lock().as_mut().map(function);
+        result.ok_or_else(|| self.node.get_not_leader())
+    }
+
+    /// Returns the heartbeats that differ from the committed ones.
+    pub fn list_new_reports(&self) -> LeaderResponse<Vec<ServerReport>> {
+        let view = self.get_view();
+        self.access_observations(|observations| observations.detector.list_new_reports(&view.state))
+    }
+
+    /// Returns a command that also commits the latest heartbeats, so that `operation` is decided on current figures.
+    pub fn create_informed_command(&self, operation: Operation) -> LeaderResponse<Command> {
+        Ok(Command { time: get_wall_time(), reports: self.list_new_reports()?, operation })
+    }
+
+    pub async fn commit_operation(&self, operation: Operation) -> LeaderResponse<Outcome> {
+        self.node.write(&Command { time: get_wall_time(), reports: Vec::new(), operation }).await
+    }
+}
+
+/// Runs a member of the map service until it fails. The caller must then end the process.
+pub async fn run(options: Options, resources: NodeResources) -> Result<Infallible, Error> {
+    let NodeResources { endpoint, listener, disks, registry } = resources;
+    if !(1..=MAX_GROUP_COUNT).contains(&options.group_count) {
+        return Err(Error::GroupCount(options.group_count));
+    }
+    let [disk] = <[_; 1]>::try_from(disks).map_err(|disks| Error::DirectoryCount(disks.len()))?;
+    let mut router = Router::default();
+    let node = RaftNode::start(options.raft, Arc::new(Replica::default()), disk, &endpoint, &mut router).await?;
+    node.register_metrics(&mut registry.lock());
+
+    let (progress_queue, queued_progress) = mpsc::channel(MAX_QUEUED_REPORTS);
+    let service = Arc::new(Service {
+        node,
+        endpoint: endpoint.clone(),
+        observations: Mutex::default(),
+        failure_suspected: Notify::new(),
+        progress_queue,
+        metrics: Metrics::default(),
+    });
+    service.register_metrics(&mut registry.lock());
+    service.add_handlers(&mut router);
+    let _listener = endpoint.serve(listener, router, ServerOptions::default());
+    let _progress = spawn_owned(service.clone().commit_progress(queued_progress));
+    tokio::select! {
+        biased;
+        error = service.node.wait_failed() => Err(error.into()),
+        never = service.lead_when_elected(options.group_count) => match never {},
+    }
+}

@@ -1,0 +1,99 @@
+//! Activation of proposals, and completeness.
+
+use epochfs_map::{Configuration, FormerMember, Member, ServerState};
+use epochfs_protocol::map::{ActivateProposals, Activation, ReportComplete};
+use epochfs_runtime::record_coverage;
+
+use super::{Change, MapState};
+
+impl MapState {
+    pub(super) fn activate_proposals(&mut self, requests: &[ActivateProposals], change: &mut Change) {
+        let mut activated_count = 0;
+        for request in requests {
+            for activation in &request.activations {
+                match self.create_configuration(request.coordinator, activation, change) {
+                    Some(configuration) => {
+                        self.install_configuration(activation.group.to_usize(), configuration);
+                        self.map.groups[activation.group.to_usize()].changed_revision = change.use_revision();
+                        change.groups.push(activation.group);
+                        activated_count += 1;
+                    }
+                    None => record_coverage("map: an outdated activation is ignored"),
+                }
+            }
+        }
+        if activated_count > 0 {
+            change.start_epoch(format!("activated {activated_count} groups"));
+        }
+    }
+
+    /// Returns `None` unless `activation` is for the group's current proposal, and comes from one of its candidates.
+    fn create_configuration(
+        &self,
+        coordinator: Member,
+        activation: &Activation,
+        change: &Change,
+    ) -> Option<Configuration> {
+        let proposal = self.map.groups.get(activation.group.to_usize())?.proposal.as_ref()?;
+        let members = proposal.members?;
+        // A proposal outlives a restart of one of its servers when the group has no eligible coordinator.
+        let is_current = proposal.revision == activation.proposal_revision
+            && proposal.coordinator_candidates.contains(&coordinator)
+            && members
+                .iter()
+                .chain([&coordinator])
+                .all(|member| self.is_current(*member) && self.has_trusted_disk(*member));
+        is_current.then_some(Configuration {
+            epoch: change.epoch,
+            proposal_revision: proposal.revision,
+            base_version: activation.base_version,
+            members,
+            is_complete: activation.is_complete,
+        })
+    }
+
+    fn install_configuration(&mut self, index: usize, configuration: Configuration) {
+        if let Some(previous) = self.map.groups[index].configuration.take() {
+            if configuration.base_version > previous.base_version {
+                let holders = previous.members.iter().filter(|member| self.has_trusted_disk(**member));
+                let holder_ids = holders.map(|member| member.server_id).collect();
+                self.group_records[index].copies.add_range(holder_ids);
+            }
+            for (Member { server_id, .. }, was_complete) in previous.members.into_iter().zip(previous.is_complete) {
+                if self.map.servers[&server_id].state != ServerState::Lost {
+                    let former_member =
+                        FormerMember { server_id, last_version: configuration.base_version, was_complete };
+                    self.map.groups[index].former_members.push(former_member);
+                }
+            }
+        }
+        for (member, _) in configuration.members.iter().zip(configuration.is_complete).filter(|(_, flag)| *flag) {
+            self.group_records[index].copies.add_complete_holder(member.server_id);
+        }
+        let group = &mut self.map.groups[index];
+        group.former_members.retain(|former| configuration.find_member(former.server_id).is_none());
+        (group.configuration, group.proposal) = (Some(configuration), None);
+    }
+
+    pub(super) fn record_completions(
+        &mut self,
+        ReportComplete { member, groups }: &ReportComplete,
+        change: &mut Change,
+    ) {
+        if !self.is_current(*member) || !self.has_trusted_disk(*member) {
+            return;
+        }
+        for (index, epoch) in groups {
+            if let Some(group) = self.map.groups.get_mut(index.to_usize())
+                && let Some(configuration) = group.configuration.as_mut().filter(|active| active.epoch == *epoch)
+                && let Some(position) = configuration.members.iter().position(|other| other == member)
+                && !configuration.is_complete[position]
+            {
+                configuration.is_complete[position] = true;
+                group.changed_revision = change.use_revision();
+                self.group_records[index.to_usize()].copies.add_complete_holder(member.server_id);
+                change.groups.push(*index);
+            }
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! Operators' changes to servers, and the rules that refuse them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochfs_map::{Candidate, Server, ServerState, compute_replica_quotas, plan_placement};
+use epochfs_protocol::admin::{AdminRefusal, ChangeReport, ServerChange, ServerForecast};
+use epochfs_types::{REPLICA_COUNT, ServerId};
+
+use super::{Change, MapState};
+use crate::text::{format_bytes, join_names, validate_label};
+
+const MAX_WEIGHT: u32 = 1_000_000;
+/// A change may fill a server to this percentage. The rest absorbs the differences between the groups' sizes.
+const MAX_FILL_PERCENT: u64 = 95;
+
+type ServerTable = BTreeMap<ServerId, Server>;
+
+impl MapState {
+    /// Applies all of `changes` or none.
+    pub(super) fn change_servers(
+        &mut self,
+        changes: &[(String, ServerChange)],
+        mut change: Change,
+    ) -> Result<ChangeReport, AdminRefusal> {
+        let (mut servers, mut names) = (self.map.servers.clone(), BTreeSet::new());
+        for (name, server_change) in changes {
+            if !names.insert(name) {
+                return Err(AdminRefusal(format!("server {name} appears twice in the change. Name it once.")));
+            }
+            self.edit_server(&mut servers, name, server_change).map_err(AdminRefusal)?;
+        }
+        self.check_remaining_servers(&servers).map_err(AdminRefusal)?;
+        let previous = self.clone();
+        self.replace_servers(servers, &mut change);
+        self.commit_change(change);
+        Ok(self.create_report(&previous))
+    }
+
+    fn edit_server(&self, servers: &mut ServerTable, name: &str, server_change: &ServerChange) -> Result<(), String> {
+        use ServerChange::{Add, CancelDrain, Configure, Drain, Remove, RemoveLost};
+        use ServerState::{Active, Drained, Draining, Lost, Standby};
+
+        let Some((server_id, server)) = self.find_server(name).and_then(|id| Some((id, servers.get_mut(&id)?))) else {
+            return match server_change {
+                Remove | RemoveLost => Ok(()),
+                _ => Err(format!("no server is named {name}. Start it first, or see `epochfs status` for the names.")),
+            };
+        };
+        let is_up = server.down_since.is_none();
+        match (server_change, server.state) {
+            (Remove | RemoveLost, Lost) | (Add | CancelDrain, Active) | (Drain, Draining | Drained) => {}
+            (_, Lost) => return Err(format!("server {name} was declared lost. Start it with empty data directories.")),
+            (Add | CancelDrain, _) if self.server_records[&server_id].is_superseded => {
+                return Err(format!("server {name} is a replaced disk. To use it again, start a server on it."));
+            }
+            (CancelDrain, Standby) => return Err(format!("server {name} was never added. Run `epochfs server add`.")),
+            (Add | CancelDrain, Standby | Drained) if !is_up => {
+                return Err(format!("server {name} is down. Start it, and retry."));
+            }
+            (Add | CancelDrain, _) => server.state = Active,
+            (Drain, Standby) => server.state = Drained,
+            (Drain, Active) => server.state = Draining,
+            (Remove | RemoveLost, Standby | Drained) => _ = servers.remove(&server_id),
+            (Remove, _) => {
+                return Err(format!(
+                    "server {name} holds data. Run `epochfs server drain --wait` first, or, if its disks are gone for \
+                     good, `epochfs server remove --lost`."
+                ));
+            }
+            (RemoveLost, _) if is_up => {
+                return Err(format!("server {name} is up, so it is not lost. Drain it, or stop it and retry."));
+            }
+            (RemoveLost, _) => server.state = Lost,
+            (Configure { weight, failure_domain }, _) => configure_server(server, *weight, failure_domain.as_deref())?,
+        }
+        Ok(())
+    }
+
+    /// Refuses a change that moves data unless the active servers that are up can hold three copies of everything.
+    fn check_remaining_servers(&self, servers: &ServerTable) -> Result<(), String> {
+        let list_changed = |is_changed: fn(&Server, &Server) -> bool| -> Vec<_> {
+            let pairs = servers.iter().map(|(server_id, server)| (&self.map.servers[server_id], server));
+            let pairs = pairs.filter(|(old, new)| old.state == ServerState::Active && is_changed(old, new));
+            pairs.map(|(_, server)| &server.name).collect()
+        };
+        let drained_names = list_changed(|_, new| new.state == ServerState::Draining);
+        let configured_names =
+            list_changed(|old, new| old.weight != new.weight || old.failure_domain != new.failure_domain);
+        let has_plan = self.group_records.iter().any(|record| record.target.is_some());
+        let action = match (drained_names.is_empty(), configured_names.is_empty()) {
+            (false, _) => format!("drain {}", join_names(&drained_names)),
+            (true, false) if has_plan => format!("change {}", join_names(&configured_names)),
+            (true, _) => return Ok(()),
+        };
+        self.check_capacity(servers).map_err(|reason| format!("cannot {action}: {reason}"))
+    }
+
+    /// Returns the reason and the remedy if the active servers that are up cannot hold three copies of everything.
+    pub(crate) fn check_capacity(&self, servers: &ServerTable) -> Result<(), String> {
+        let candidates = list_candidates(servers, |server| server.down_since.is_none());
+        let Some(quotas) = compute_replica_quotas(&candidates, self.map.groups.len() as u32) else {
+            let domains: BTreeSet<_> = candidates.iter().map(|candidate| candidate.failure_domain).collect();
+            return Err(format!(
+                "remaining_server_count is {} (active and up) in {} failure domains, and replica_count is {REPLICA_COUNT}. \
+                 Add or restart servers in {} more failure domains, or cancel another drain.",
+                candidates.len(),
+                domains.len(),
+                REPLICA_COUNT - domains.len()
+            ));
+        };
+        let group_bytes = self.estimate_group_bytes();
+        for (candidate, quota) in candidates.iter().zip(quotas) {
+            let (server, required_bytes) = (&servers[&candidate.server_id], group_bytes.saturating_mul(quota as u64));
+            if required_bytes > server.capacity_bytes / 100 * MAX_FILL_PERCENT {
+                return Err(format!(
+                    "server {} would store {}, which is more than {MAX_FILL_PERCENT}% of its capacity of {}. Add \
+                     servers, delete files or lower its weight.",
+                    server.name,
+                    format_bytes(required_bytes),
+                    format_bytes(server.capacity_bytes)
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the mean size of one copy of a group. Partial copies make it an overestimate during a migration.
+    pub(crate) fn estimate_group_bytes(&self) -> u64 {
+        let mut copy_count = 0;
+        for group in &self.map.groups {
+            let members = group.configuration.iter().flat_map(|active| active.members.iter().zip(active.is_complete));
+            let former_members = group.former_members.iter().map(|former| (former.server_id, former.was_complete));
+            let copies = members.map(|(member, is_complete)| (member.server_id, is_complete)).chain(former_members);
+            copy_count +=
+                copies.filter(|(id, is_complete)| *is_complete && self.get_live_member(*id).is_some()).count();
+        }
+        let live_servers = self.iter_servers().filter(|(_, server, _)| server.down_since.is_none());
+        let stored_bytes: u128 = live_servers.map(|(.., record)| u128::from(record.statistics.stored_bytes)).sum();
+        stored_bytes.checked_div(copy_count as u128).unwrap_or(0) as u64
+    }
+
+    fn replace_servers(&mut self, servers: ServerTable, change: &mut Change) {
+        for (server_id, old_server) in self.map.servers.clone() {
+            let Some(server) = servers.get(&server_id) else {
+                change.start_epoch(format!("{} is removed", old_server.name));
+                self.forget_server(server_id, change);
+                continue;
+            };
+            if *server == old_server {
+                continue;
+            }
+            self.map.servers.insert(server_id, server.clone());
+            self.mark_servers_changed(change);
+            let event =
+                if server.state == old_server.state { "reconfigured".into() } else { format!("{:?}", server.state) };
+            change.start_epoch(format!("{} is {}", server.name, event.to_lowercase()));
+            match (old_server.state, server.state) {
+                (ServerState::Draining, ServerState::Active) => self.restore_targets(server_id),
+                (_, ServerState::Lost) => self.forget_copies(server_id, change),
+                _ => {}
+            }
+        }
+        if change.has_server_change {
+            self.plan_targets();
+        }
+    }
+
+    /// Returns to a server the groups whose data it still has, in place of servers that have not yet copied them.
+    fn restore_targets(&mut self, server_id: ServerId) {
+        for (group, record) in self.map.groups.iter().zip(&mut self.group_records) {
+            let (Some(configuration), Some(target)) = (&group.configuration, &mut record.target) else { continue };
+            let has_copy = |server_id: ServerId| {
+                configuration.find_member(server_id).is_some_and(|position| configuration.is_complete[position])
+                    || group.former_members.iter().any(|former| former.server_id == server_id && former.was_complete)
+            };
+            if has_copy(server_id) && !target.contains(&server_id) {
+                target.iter_mut().filter(|other| !has_copy(**other)).take(1).for_each(|other| *other = server_id);
+            }
+        }
+    }
+
+    /// Plans the groups on the active servers, up or down. With too few of them, the previous targets stay.
+    pub(super) fn plan_targets(&mut self) {
+        let current: Vec<_> = self.group_records.iter().filter_map(|record| record.target).collect();
+        let candidates = list_candidates(&self.map.servers, |_| true);
+        let targets = plan_placement(&current, &candidates, self.map.groups.len() as u32).unwrap_or(current);
+        self.group_records.iter_mut().zip(targets).for_each(|(record, target)| record.target = Some(target));
+    }
+
+    /// Returns the number of groups that target each server.
+    pub(crate) fn count_targets(&self) -> BTreeMap<ServerId, u32> {
+        let mut counts = BTreeMap::new();
+        let server_ids = self.group_records.iter().filter_map(|record| record.target).flatten();
+        server_ids.for_each(|server_id| *counts.entry(server_id).or_default() += 1);
+        counts
+    }
+
+    fn create_report(&self, previous: &MapState) -> ChangeReport {
+        let mut gains = BTreeMap::<ServerId, u32>::new();
+        for (old, new) in previous.group_records.iter().zip(&self.group_records) {
+            let Some((old_target, new_target)) = old.target.zip(new.target) else { continue };
+            new_target.iter().filter(|id| !old_target.contains(id)).for_each(|id| *gains.entry(*id).or_default() += 1);
+        }
+        let group_bytes = previous.estimate_group_bytes();
+        let get_bytes = |group_count: u32| group_bytes.saturating_mul(group_count.into());
+        let (old_counts, new_counts) = (previous.count_targets(), self.count_targets());
+        let forecasts = previous.iter_servers().map(|(server_id, server, record)| {
+            let [group_count, resulting_group_count] =
+                [&old_counts, &new_counts].map(|counts| counts.get(&server_id).copied().unwrap_or(0));
+            ServerForecast {
+                name: server.name.clone(),
+                capacity_bytes: server.capacity_bytes,
+                stored_bytes: record.statistics.stored_bytes,
+                resulting_stored_bytes: get_bytes(resulting_group_count),
+                group_count,
+                resulting_group_count,
+            }
+        });
+        // The server that receives most finishes last.
+        let rate =
+            [self.migration_rate_per_server, self.map.migration.max_bytes_per_second].into_iter().flatten().min();
+        let max_gain_bytes = get_bytes(gains.values().copied().max().unwrap_or(0));
+        let moved_replica_count = gains.values().sum();
+        ChangeReport {
+            is_changed: self.map.revision != previous.map.revision,
+            epoch: self.map.epoch,
+            moved_replica_count,
+            total_replica_count: (self.map.groups.len() * REPLICA_COUNT) as u32,
+            move_bytes: get_bytes(moved_replica_count),
+            estimated_seconds: rate.map(|rate| max_gain_bytes.div_ceil(rate)).or((max_gain_bytes == 0).then_some(0)),
+            damaged_group_count: self.count_damaged_groups().saturating_sub(previous.count_damaged_groups()),
+            servers: forecasts.filter(|server| server.group_count + server.resulting_group_count > 0).collect(),
+        }
+    }
+}
+
+fn configure_server(server: &mut Server, weight: Option<u32>, failure_domain: Option<&str>) -> Result<(), String> {
+    if let Some(weight) = weight {
+        if !(1..=MAX_WEIGHT).contains(&weight) {
+            return Err(format!(
+                "weight is {weight}. Use 1 to {MAX_WEIGHT}; to empty server {}, drain it.",
+                server.name
+            ));
+        }
+        server.weight = weight;
+    }
+    if let Some(failure_domain) = failure_domain {
+        validate_label("failure_domain", failure_domain)?;
+        server.failure_domain = failure_domain.to_owned();
+    }
+    Ok(())
+}
+
+fn list_candidates(servers: &ServerTable, is_included: impl Fn(&Server) -> bool) -> Vec<Candidate<'_>> {
+    let active_servers =
+        servers.iter().filter(|(_, server)| server.state == ServerState::Active && is_included(server));
+    active_servers
+        .map(|(id, server)| Candidate { server_id: *id, weight: server.weight, failure_domain: &server.failure_domain })
+        .collect()
+}

@@ -1,0 +1,52 @@
+//! The rule for which members may coordinate a configuration change.
+
+use epochfs_map::{Configuration, Member, ServerState};
+use epochfs_runtime::record_coverage;
+use smallvec::{SmallVec, smallvec};
+
+use super::{Liveness, MapState};
+
+impl MapState {
+    /// Returns members of `configuration` of which the one with the longest log has every saved write.
+    ///
+    /// Returns `None` if the servers that are up cannot guarantee that.
+    pub(crate) fn select_coordinator_candidates(&self, configuration: &Configuration) -> Option<SmallVec<[Member; 1]>> {
+        let is_partitioned = |member: &Member| self.get_liveness(*member) == Liveness::Partitioned;
+        let is_running = |member: &Member| self.get_live_member(member.server_id) == Some(*member);
+        let running_members = configuration.members.into_iter().filter(is_running);
+        let running_member = running_members.min_by_key(|member| self.get_liveness(*member) as u8);
+        if let Some(member) = running_member.filter(|member| !is_partitioned(member)) {
+            return Some(smallvec![member]);
+        }
+
+        // A restarted server's disk may be an old one that was not detected, so one disk alone proves nothing.
+        let get_live_member = |member: &Member| self.get_live_member(member.server_id);
+        let trusted_members = configuration.members.iter().filter(|member| self.has_trusted_disk(**member));
+        let trusted_members: SmallVec<[Member; 1]> = trusted_members.filter_map(get_live_member).collect();
+        let reachable_members: SmallVec<_> = trusted_members.iter().copied().filter(|m| !is_partitioned(m)).collect();
+        if reachable_members.len() >= 2 {
+            record_coverage("map: restarted members compare their logs");
+            return Some(reachable_members);
+        }
+        if let Some(member) = running_member {
+            return Some(smallvec![member]);
+        }
+
+        // The other members are lost or have old disks. Those are the two failures that a group tolerates.
+        let is_lost = |member: &&Member| self.map.servers[&member.server_id].state == ServerState::Lost;
+        let remaining_members = configuration.members.iter().filter(|member| !is_lost(member));
+        let remaining_members: SmallVec<_> = remaining_members.map(get_live_member).collect::<Option<_>>()?;
+        let is_eligible = !trusted_members.is_empty() || remaining_members.len() == 1;
+        is_eligible.then_some(remaining_members).inspect(|_| record_coverage("map: last members coordinate"))
+    }
+
+    /// Returns whether the server is known neither to be lost nor to have lost what `member` stored.
+    pub(super) fn has_trusted_disk(&self, member: Member) -> bool {
+        self.map.servers[&member.server_id].state != ServerState::Lost
+            && self.server_records[&member.server_id].old_disk_incarnation <= member.incarnation
+    }
+
+    fn get_liveness(&self, member: Member) -> Liveness {
+        self.server_records[&member.server_id].liveness
+    }
+}

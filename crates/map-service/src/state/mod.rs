@@ -1,0 +1,274 @@
+//! The replicated state of the map service, and the commands that change it.
+//!
+//! Invariant: [`MapState::apply_command`] is deterministic, and checks every safety rule against the committed state.
+//! A command from a deposed leader or a delayed request can therefore cost time, but never data.
+
+mod activation;
+mod admission;
+mod change;
+mod coordinators;
+mod members;
+mod reconciliation;
+mod redundancy;
+mod registration;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, SystemTime};
+
+use epochfs_map::{ClusterMap, Group, GroupPlacement, Member, MigrationSettings, Server};
+use epochfs_protocol::admin::{AdminRefusal, ChangeReport, EpochRecord, ServerChange, SetMigration};
+use epochfs_protocol::map::{
+    ActivateProposals, EndSessions, RegisterServer, Registration, ReportComplete, ServerStatistics,
+};
+use epochfs_types::{Incarnation, Revision, ServerId};
+use serde::{Deserialize, Serialize};
+
+use change::Change;
+use redundancy::CopyHistory;
+pub use registration::validate_labels;
+
+/// Number of epochs whose causes are kept.
+const MAX_EPOCH_RECORDS: usize = 256;
+
+/// One entry of the Raft log. It is part of the stored format: variants may only be appended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Command {
+    /// The leader's wall time.
+    pub time: SystemTime,
+    /// Storage servers' latest heartbeats, which are recorded before the operation.
+    pub reports: Vec<ServerReport>,
+    pub operation: Operation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operation {
+    /// Creates the group table, unless it exists.
+    Format {
+        group_count: u32,
+    },
+    Register(RegisterServer),
+    SetLiveness(Vec<(Member, Liveness)>),
+    ReportProgress {
+        activations: Vec<ActivateProposals>,
+        completions: Vec<ReportComplete>,
+    },
+    EndSessions(EndSessions),
+    ChangeServers(Vec<(String, ServerChange)>),
+    SetMigration(SetMigration),
+    /// Records the rate at which each receiving server was backfilled, for later estimates.
+    RecordMigrationRate {
+        bytes_per_second: u64,
+    },
+    /// Does nothing but record the command's reports.
+    RecordReports,
+}
+
+/// The result of a [`Command`].
+#[derive(Debug)]
+pub enum Outcome {
+    Applied,
+    Registered(Result<Registration, String>),
+    ServersChanged(Result<ChangeReport, AdminRefusal>),
+    MigrationSet(Result<MigrationSettings, AdminRefusal>),
+}
+
+/// The durable part of a heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerReport {
+    pub member: Member,
+    pub log_position: u64,
+    pub statistics: ServerStatistics,
+}
+
+/// The failure detector's verdict about one incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Liveness {
+    Healthy,
+    /// Is running, and is a member only where no healthy server can be.
+    Slow,
+    /// Sends heartbeats, but cannot exchange records with other servers. It is never proposed as a member.
+    Partitioned,
+    Down,
+}
+
+/// What the map service knows about a server, beyond its row of the map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerRecord {
+    pub store_id: u64,
+    pub start_id: u64,
+    /// `Down` exactly when the row's `down_since` is set.
+    pub liveness: Liveness,
+    /// The failure domain of the last registration. The row differs from it after an operator has set one.
+    pub configured_failure_domain: Option<String>,
+    /// The store has recorded this incarnation or a later one.
+    pub stored_incarnation: Incarnation,
+    /// The store has synced its log at least this far.
+    pub log_position: u64,
+    /// The last incarnation that started with an old disk. What earlier incarnations stored may be missing.
+    pub old_disk_incarnation: Incarnation,
+    /// Whether another store has registered under this server's name.
+    pub is_superseded: bool,
+    pub statistics: ServerStatistics,
+}
+
+/// What the map service knows about a group, beyond its row of the map.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupRecord {
+    /// The planner's members. `None` until three failure domains have an active server.
+    pub target: Option<GroupPlacement>,
+    pub copies: CopyHistory,
+}
+
+/// Counters since the cluster was formatted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub moved_bytes: u64,
+    pub stale_request_count: u64,
+}
+
+impl Totals {
+    pub fn add_statistics(&mut self, statistics: &ServerStatistics) {
+        self.moved_bytes = self.moved_bytes.saturating_add(statistics.backfill_moved_bytes);
+        self.stale_request_count = self.stale_request_count.saturating_add(statistics.stale_request_count);
+    }
+}
+
+/// The whole state. Its size depends on the numbers of servers, groups and live sessions, and not on the epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapState {
+    pub map: ClusterMap,
+    /// Has the keys of `map.servers`.
+    pub server_records: BTreeMap<ServerId, ServerRecord>,
+    /// Has the length of `map.groups`.
+    pub group_records: Vec<GroupRecord>,
+    pub next_server_id: ServerId,
+    /// The counters of incarnations that have ended.
+    pub retired_totals: Totals,
+    pub epoch_records: VecDeque<EpochRecord>,
+    /// See [`Operation::RecordMigrationRate`].
+    pub migration_rate_per_server: Option<u64>,
+}
+
+impl MapState {
+    pub fn apply_command(&mut self, Command { time, reports, operation }: Command) -> Outcome {
+        self.record_reports(&reports);
+        let mut change = Change::new(self, time);
+        match operation {
+            Operation::Format { group_count } => self.format_groups(group_count, &mut change),
+            Operation::Register(request) => {
+                let result = self.register_server(request, &mut change);
+                self.commit_change(change);
+                let revision = self.map.revision;
+                return Outcome::Registered(result.map(|member| Registration { member, revision }));
+            }
+            Operation::SetLiveness(verdicts) => {
+                verdicts.into_iter().for_each(|(member, liveness)| self.set_liveness(member, liveness, &mut change));
+            }
+            Operation::ReportProgress { activations, completions } => {
+                self.activate_proposals(&activations, &mut change);
+                completions.iter().for_each(|report| self.record_completions(report, &mut change));
+            }
+            Operation::EndSessions(request) => self.end_sessions(&request, &mut change),
+            Operation::ChangeServers(changes) => return Outcome::ServersChanged(self.change_servers(&changes, change)),
+            Operation::SetMigration(request) => {
+                let result = self.set_migration(&request, &mut change);
+                self.commit_change(change);
+                return Outcome::MigrationSet(result);
+            }
+            Operation::RecordReports => {}
+            Operation::RecordMigrationRate { bytes_per_second } => {
+                self.migration_rate_per_server = Some(bytes_per_second).filter(|rate| *rate > 0);
+            }
+        }
+        self.commit_change(change);
+        Outcome::Applied
+    }
+
+    /// Returns every server's ID, row and record.
+    pub fn iter_servers(&self) -> impl Iterator<Item = (ServerId, &Server, &ServerRecord)> {
+        self.map.servers.iter().zip(self.server_records.values()).map(|((id, server), record)| (*id, server, record))
+    }
+
+    pub fn find_server(&self, name: &str) -> Option<ServerId> {
+        self.map.servers.iter().find(|(_, server)| server.name == name).map(|(server_id, _)| *server_id)
+    }
+
+    /// Returns the server's current incarnation, if it is up.
+    pub fn get_live_member(&self, server_id: ServerId) -> Option<Member> {
+        let server = self.map.servers.get(&server_id).filter(|server| server.down_since.is_none())?;
+        Some(Member { server_id, incarnation: server.incarnation })
+    }
+
+    /// Returns whether `member` is the latest incarnation of a server in the map.
+    pub fn is_current(&self, member: Member) -> bool {
+        self.map.servers.get(&member.server_id).is_some_and(|server| server.incarnation == member.incarnation)
+    }
+
+    fn format_groups(&mut self, group_count: u32, change: &mut Change) {
+        if self.map.groups.is_empty() {
+            let group = Group { changed_revision: change.revision, ..Group::default() };
+            self.map.groups = vec![group; group_count as usize];
+            self.group_records = vec![GroupRecord::default(); group_count as usize];
+            change.start_epoch(format!("formatted {group_count} groups"));
+        }
+    }
+
+    fn end_sessions(&mut self, EndSessions { closed, evicted }: &EndSessions, change: &mut Change) {
+        let eviction_count = evicted.iter().filter(|session_id| !self.map.has_session_ended(**session_id)).count();
+        if eviction_count > 0 {
+            change.start_epoch(format!("evicted {eviction_count} clients"));
+        }
+        for session_id in closed.iter().chain(evicted) {
+            if session_id.0 < u64::MAX && !self.map.has_session_ended(*session_id) {
+                self.map.ended_sessions.insert(session_id.0..session_id.0 + 1);
+                self.map.ended_sessions_revision = change.use_revision();
+            }
+        }
+    }
+
+    fn set_migration(
+        &mut self,
+        request: &SetMigration,
+        change: &mut Change,
+    ) -> Result<MigrationSettings, AdminRefusal> {
+        const MAX_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
+        let current = &self.map.migration;
+        let settings = MigrationSettings {
+            is_paused: request.is_paused.unwrap_or(current.is_paused),
+            deadline: request.deadline.unwrap_or(current.deadline),
+            max_bytes_per_second: request.max_bytes_per_second.unwrap_or(current.max_bytes_per_second),
+            repair_delay: request.repair_delay.unwrap_or(current.repair_delay),
+        };
+        if settings.deadline.is_zero() || settings.deadline.max(settings.repair_delay) > MAX_DURATION {
+            return Err(AdminRefusal(format!(
+                "deadline is {:?} and repair_delay is {:?}. Use a positive deadline, and at most 365 days for both.",
+                settings.deadline, settings.repair_delay
+            )));
+        }
+        if settings.max_bytes_per_second == Some(0) {
+            return Err(AdminRefusal(
+                "the maximum rate is 0. To stop the migration, run `epochfs migration pause`.".into(),
+            ));
+        }
+        if settings != *current {
+            change.use_revision();
+            self.map.migration = settings.clone();
+        }
+        Ok(settings)
+    }
+
+    /// Brings the groups into line with `change`, and increments the revision and the epoch as it requires.
+    fn commit_change(&mut self, mut change: Change) {
+        self.reconcile_groups(&mut change);
+        if change.is_revision_used {
+            self.map.revision = Revision(self.map.revision.0 + 1);
+        }
+        if let Some(description) = change.describe_epoch() {
+            self.map.epoch = change.epoch;
+            self.epoch_records.push_back(EpochRecord { epoch: change.epoch, time: change.time, description });
+            self.epoch_records.drain(..self.epoch_records.len().saturating_sub(MAX_EPOCH_RECORDS));
+        }
+    }
+}

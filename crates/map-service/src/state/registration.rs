@@ -1,0 +1,204 @@
+//! Incarnations, liveness, and the detection of old and empty disks.
+
+use epochfs_map::{Member, Server, ServerState};
+use epochfs_protocol::map::{RegisterServer, ServerStatistics};
+use epochfs_runtime::record_coverage;
+use epochfs_types::{Incarnation, ServerId};
+
+use super::{Change, Liveness, MapState, ServerRecord, ServerReport};
+use crate::text::validate_label;
+
+const DEFAULT_WEIGHT: u32 = 100;
+const MAX_SERVER_COUNT: usize = 8192;
+
+impl MapState {
+    pub(super) fn register_server(&mut self, request: RegisterServer, change: &mut Change) -> Result<Member, String> {
+        let known_id = self.iter_servers().find(|(_, _, record)| record.store_id == request.store_id).map(|row| row.0);
+        let namesake_id = self.find_server(&request.name).filter(|server_id| Some(*server_id) != known_id);
+        self.validate_registration(&request, known_id, namesake_id)?;
+        if let Some(server_id) = known_id.filter(|id| self.server_records[id].start_id == request.start_id) {
+            return Ok(Member { server_id, incarnation: self.map.servers[&server_id].incarnation });
+        }
+
+        // Only one process can listen on an address.
+        let evicted =
+            self.iter_servers().filter(|(id, row, _)| row.address == request.address && Some(*id) != known_id);
+        for member in evicted.filter_map(|(server_id, ..)| self.get_live_member(server_id)).collect::<Vec<_>>() {
+            self.set_liveness(member, Liveness::Down, change);
+        }
+        let server_id = known_id.unwrap_or_else(|| self.insert_server(&request, namesake_id));
+        let needs_plan = self.start_incarnation(server_id, request, change);
+        if let Some(namesake_id) = namesake_id {
+            self.supersede_server(namesake_id, server_id, change);
+        }
+        if needs_plan || namesake_id.is_some() {
+            self.plan_targets();
+        }
+        Ok(Member { server_id, incarnation: self.map.servers[&server_id].incarnation })
+    }
+
+    fn validate_registration(
+        &self,
+        request: &RegisterServer,
+        known_id: Option<ServerId>,
+        namesake_id: Option<ServerId>,
+    ) -> Result<(), String> {
+        let RegisterServer { name, address, stored_incarnation, .. } = request;
+        validate_labels(request)?;
+        let is_removed =
+            known_id.map_or(stored_incarnation.0 > 0, |id| self.map.servers[&id].state == ServerState::Lost);
+        if is_removed {
+            return Err(format!(
+                "the store of {name} (incarnation {stored_incarnation}) is not in the map: it was removed or declared \
+                 lost. To join as a new server, start with empty data directories."
+            ));
+        }
+        if known_id.is_none() && self.map.servers.len() >= MAX_SERVER_COUNT {
+            return Err(format!("the map has {MAX_SERVER_COUNT} servers, which is the limit. Remove drained servers."));
+        }
+        let rivals = [namesake_id, known_id].into_iter().flatten().map(|server_id| &self.map.servers[&server_id]);
+        match rivals.into_iter().find(|server| server.down_since.is_none() && server.address != *address) {
+            Some(rival) => Err(format!(
+                "server {} is running at {} with the same name or store as {name} at {address}. Stop it first, or give \
+                 this server its own name and data directories.",
+                rival.name, rival.address
+            )),
+            None => Ok(()),
+        }
+    }
+
+    fn insert_server(&mut self, request: &RegisterServer, namesake_id: Option<ServerId>) -> ServerId {
+        let server_id = self.next_server_id;
+        self.next_server_id.0 += 1;
+        let namesake = namesake_id.map(|server_id| &self.map.servers[&server_id]);
+        let server = Server {
+            name: request.name.clone(),
+            address: request.address.clone(),
+            failure_domain: namesake.map_or(&request.name, |server| &server.failure_domain).clone(),
+            weight: namesake.map_or(DEFAULT_WEIGHT, |server| server.weight),
+            capacity_bytes: request.capacity_bytes,
+            state: ServerState::Standby,
+            incarnation: Incarnation(0),
+            down_since: None,
+        };
+        let record = ServerRecord {
+            store_id: request.store_id,
+            start_id: request.start_id,
+            liveness: Liveness::Healthy,
+            configured_failure_domain: namesake_id
+                .and_then(|id| self.server_records[&id].configured_failure_domain.clone()),
+            stored_incarnation: Incarnation(0),
+            log_position: 0,
+            old_disk_incarnation: Incarnation(0),
+            is_superseded: false,
+            statistics: ServerStatistics::default(),
+        };
+        self.map.servers.insert(server_id, server);
+        self.server_records.insert(server_id, record);
+        server_id
+    }
+
+    /// Returns whether the server's failure domain changed.
+    fn start_incarnation(&mut self, server_id: ServerId, request: RegisterServer, change: &mut Change) -> bool {
+        self.mark_servers_changed(change);
+        let (Some(server), Some(record)) =
+            (self.map.servers.get_mut(&server_id), self.server_records.get_mut(&server_id))
+        else {
+            return false;
+        };
+        server.incarnation = Incarnation(server.incarnation.max(request.stored_incarnation).0.saturating_add(1));
+        let is_old_disk =
+            request.stored_incarnation < record.stored_incarnation || request.log_position < record.log_position;
+        if is_old_disk {
+            record_coverage("map: old disk detected");
+            record.old_disk_incarnation = server.incarnation;
+        }
+        let has_new_domain = request.failure_domain != record.configured_failure_domain;
+        if has_new_domain {
+            server.failure_domain = request.failure_domain.clone().unwrap_or_else(|| request.name.clone());
+            record.configured_failure_domain = request.failure_domain;
+        }
+        (server.name, server.address) = (request.name, request.address);
+        (server.capacity_bytes, server.down_since) = (request.capacity_bytes, None);
+        (record.stored_incarnation, record.log_position) = (request.stored_incarnation, request.log_position);
+        (record.start_id, record.liveness, record.is_superseded) = (request.start_id, Liveness::Healthy, false);
+        self.retired_totals.add_statistics(&record.statistics);
+        let stored_bytes = record.statistics.stored_bytes;
+        let available_bytes = request.capacity_bytes.saturating_sub(stored_bytes);
+        record.statistics = ServerStatistics { stored_bytes, available_bytes, ..ServerStatistics::default() };
+
+        if server.is_in_service() {
+            let detail = if is_old_disk { " with an old disk" } else { "" };
+            change.start_epoch(format!("{} restarted{detail}", server.name));
+        }
+        if is_old_disk {
+            self.forget_copies(server_id, change);
+        }
+        has_new_domain
+    }
+
+    /// Gives the groups of a server to the new store with its name.
+    ///
+    /// The old store is drained and not declared lost, because it may only be unmounted. It is forgotten once its data
+    /// has three copies elsewhere.
+    fn supersede_server(&mut self, old_id: ServerId, new_id: ServerId, change: &mut Change) {
+        record_coverage("map: another store takes over a name");
+        self.server_records.entry(old_id).and_modify(|record| record.is_superseded = true);
+        let Some(old_server) = self.map.servers.get_mut(&old_id) else { return };
+        let name = old_server.name.clone();
+        old_server.name = format!("{name}~{old_id}");
+        if old_server.state != ServerState::Active {
+            return;
+        }
+        old_server.state = ServerState::Draining;
+        self.map.servers.entry(new_id).and_modify(|server| server.state = ServerState::Active);
+        for target in self.group_records.iter_mut().filter_map(|record| record.target.as_mut()) {
+            if !target.contains(&new_id) {
+                target.iter_mut().filter(|server_id| **server_id == old_id).for_each(|server_id| *server_id = new_id);
+            }
+        }
+        change.start_epoch(format!("{name} has another disk"));
+    }
+
+    pub(super) fn set_liveness(&mut self, member: Member, liveness: Liveness, change: &mut Change) {
+        let is_current = self.is_current(member);
+        let (Some(server), Some(record)) =
+            (self.map.servers.get_mut(&member.server_id), self.server_records.get_mut(&member.server_id))
+        else {
+            return;
+        };
+        if !is_current || record.liveness == liveness || server.state == ServerState::Lost {
+            return;
+        }
+        record.liveness = liveness;
+        server.down_since = (liveness == Liveness::Down).then_some(change.time);
+        if server.is_in_service() {
+            change.start_epoch(format!("{} is {}", server.name, format!("{liveness:?}").to_lowercase()));
+        }
+        self.mark_servers_changed(change);
+    }
+
+    /// A server sends heartbeats only after its store has recorded the incarnation.
+    pub(crate) fn record_reports(&mut self, reports: &[ServerReport]) {
+        for report in reports {
+            let is_current = self.is_current(report.member);
+            if let Some(record) = self.server_records.get_mut(&report.member.server_id).filter(|_| is_current) {
+                record.stored_incarnation = report.member.incarnation;
+                record.log_position = record.log_position.max(report.log_position);
+                record.statistics = report.statistics;
+            }
+        }
+    }
+}
+
+/// Checks the text fields of a registration.
+pub fn validate_labels(request: &RegisterServer) -> Result<(), String> {
+    let RegisterServer { name, address, .. } = request;
+    validate_label("name", name)?;
+    validate_label("address", address)?;
+    request.failure_domain.iter().try_for_each(|domain| validate_label("failure_domain", domain))?;
+    if name.contains('~') {
+        return Err(format!("name {name:?} contains `~`, which is reserved for replaced disks. Choose another name."));
+    }
+    Ok(())
+}

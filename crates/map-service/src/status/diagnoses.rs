@@ -1,0 +1,159 @@
+//! Says why anything is degraded or stalled, and what the operator can do.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use epochfs_map::ServerState;
+use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, ServerStatus, Status};
+
+use super::{LiveFigures, list_damaged_groups};
+use crate::state::MapState;
+use crate::text::{format_bytes, join_names};
+
+/// A server is full when less than this part of its capacity is available.
+const FULL_DIVISOR: u64 = 20;
+const STALL_TIME: Duration = Duration::from_secs(180);
+
+pub fn list_diagnoses(state: &MapState, status: &Status, live_figures: &LiveFigures) -> Vec<Diagnosis> {
+    let mut diagnoses = diagnose_servers(state, status);
+    diagnoses.extend(diagnose_unreadable_data(state, status));
+    diagnoses.extend(diagnose_blocked_writes(status));
+    diagnoses.extend(diagnose_blocked_drain(state, status));
+    diagnoses.extend(diagnose_unreachable_pairs(state, live_figures));
+    diagnoses.extend(diagnose_migration(status, live_figures));
+    diagnoses.sort_by_key(|diagnosis| diagnosis.kind);
+    diagnoses
+}
+
+fn list_names(status: &Status, is_included: impl Fn(&ServerStatus) -> bool) -> Vec<String> {
+    status.servers.iter().filter(|entry| is_included(entry)).map(|entry| entry.server.name.clone()).collect()
+}
+
+fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
+    let mut diagnoses = Vec::new();
+    let mut check = |kind, label: &str, remedy: &str, is_affected: &dyn Fn(&ServerStatus) -> bool| {
+        let server_names = list_names(status, is_affected);
+        let message = format!("{label}: {}.", join_names(&server_names));
+        diagnoses.extend((!server_names.is_empty()).then(|| Diagnosis {
+            kind,
+            server_names,
+            message,
+            remedy: remedy.into(),
+        }));
+    };
+    check(
+        DiagnosisKind::ServerDown,
+        "Down",
+        "Restart them. Their data is copied to other servers meanwhile. If their disks are gone, run `epochfs server remove --lost`.",
+        &|entry| entry.server.is_in_service() && entry.server.down_since.is_some(),
+    );
+    check(
+        DiagnosisKind::OldDisk,
+        "Restarted with a disk that lacks data which it had synced",
+        "They catch up by themselves. Unless you restored them from a copy, check that their disks honor fsync.",
+        &|entry| {
+            let is_old = state.server_records[&entry.server_id].old_disk_incarnation == entry.server.incarnation;
+            is_old && !status.migration.is_complete
+        },
+    );
+    check(
+        DiagnosisKind::ServerFull,
+        &format!("Less than {}% of capacity is available", 100 / FULL_DIVISOR),
+        "Delete files, add servers, or lower these servers' weights.",
+        &|entry| {
+            entry.server.is_in_service()
+                && entry.statistics.available_bytes < entry.server.capacity_bytes / FULL_DIVISOR
+        },
+    );
+    check(
+        DiagnosisKind::ServerExcluded,
+        "Slow or cut off from other servers, and replaced for new writes",
+        "Check their disks and networks. They are tried again automatically, or at once after a restart.",
+        &|entry| entry.exclusion_reason.is_some(),
+    );
+    check(
+        DiagnosisKind::CorruptExtents,
+        "Corrupt extents are not repaired yet",
+        "Run `epochfs verify`. If the count keeps rising, drain these servers and replace their disks.",
+        &|entry| entry.statistics.corrupt_extent_count > entry.statistics.repaired_extent_count,
+    );
+    check(DiagnosisKind::ServerStandby, "Started but not in service", "Run `epochfs server add`.", &|entry| {
+        entry.server.state == ServerState::Standby && entry.server.down_since.is_none()
+    });
+    diagnoses
+}
+
+fn diagnose_unreadable_data(state: &MapState, status: &Status) -> Option<Diagnosis> {
+    let groups = (status.groups.unreadable > 0).then(|| list_damaged_groups(state))?;
+    let lost_count = groups.iter().filter(|group| group.down_server_names.is_empty()).count();
+    let server_names =
+        Vec::from_iter(BTreeSet::from_iter(groups.into_iter().flat_map(|group| group.down_server_names)));
+    let remedy = match server_names.is_empty() {
+        true => "List the affected files with `epochfs locate --damaged`, and restore them from a backup.".to_owned(),
+        false => format!(
+            "Restart {}. Only if their disks are gone, run `epochfs server remove --lost`.",
+            join_names(&server_names)
+        ),
+    };
+    let message =
+        format!("{} groups have unreadable data; in {lost_count} of them no copy is left.", status.groups.unreadable);
+    Some(Diagnosis { kind: DiagnosisKind::DataUnreadable, server_names, message, remedy })
+}
+
+fn diagnose_blocked_writes(status: &Status) -> Option<Diagnosis> {
+    let is_usable = |entry: &ServerStatus| entry.server.is_in_service() && entry.server.down_since.is_none();
+    let usable_servers = status.servers.iter().filter(|entry| is_usable(entry));
+    let domains: BTreeSet<_> = usable_servers.clone().map(|entry| &entry.server.failure_domain).collect();
+    (status.groups.unwritable > 0).then(|| Diagnosis {
+        kind: DiagnosisKind::WritesBlocked,
+        server_names: list_names(status, |entry| entry.server.is_in_service() && !is_usable(entry)),
+        message: format!(
+            "Writes to {} groups wait: {} servers in {} failure domains are up and in service.",
+            status.groups.unwritable,
+            usable_servers.count(),
+            domains.len()
+        ),
+        remedy: "Restart the servers that are down, or add servers. A new cluster needs three failure domains."
+            .to_owned(),
+    })
+}
+
+fn diagnose_blocked_drain(state: &MapState, status: &Status) -> Option<Diagnosis> {
+    let server_names = list_names(status, |entry| entry.server.state == ServerState::Draining);
+    let reason = (!server_names.is_empty()).then(|| state.check_capacity(&state.map.servers).err())??;
+    let (cause, remedy) = reason.rsplit_once(". ")?;
+    let message = format!("The drain of {} is blocked: {cause}.", join_names(&server_names));
+    Some(Diagnosis { kind: DiagnosisKind::DrainBlocked, server_names, message, remedy: remedy.to_owned() })
+}
+
+fn diagnose_unreachable_pairs(state: &MapState, live_figures: &LiveFigures) -> Option<Diagnosis> {
+    let get_name = |server_id| Some(state.map.servers.get(server_id)?.name.clone());
+    let pairs = live_figures.unreachable_pairs.iter().filter_map(|(from, to)| Some([get_name(from)?, get_name(to)?]));
+    let descriptions: Vec<_> = pairs.clone().map(|pair| pair.join(" to ")).collect();
+    (!descriptions.is_empty()).then(|| Diagnosis {
+        kind: DiagnosisKind::PeerUnreachable,
+        server_names: Vec::from_iter(BTreeSet::from_iter(pairs.flatten())),
+        message: format!("Requests get no answer from {}.", join_names(&descriptions)),
+        remedy: "Check the routes and firewalls between them, and the addresses in their configuration files."
+            .to_owned(),
+    })
+}
+
+fn diagnose_migration(status: &Status, live_figures: &LiveFigures) -> Option<Diagnosis> {
+    let (remaining, idle_time) =
+        (format_bytes(status.migration.remaining_bytes), live_figures.migration_rate.idle_time);
+    let (kind, message, remedy) = if status.migration.is_complete {
+        return None;
+    } else if status.migration.settings.is_paused {
+        let message = format!("The migration is paused with {remaining} left. Repair continues.");
+        (DiagnosisKind::MigrationPaused, message, "Run `epochfs migration resume`.")
+    } else if idle_time > STALL_TIME.max(status.migration.settings.repair_delay) {
+        let message = format!("No data has moved for {} s, with {remaining} left.", idle_time.as_secs());
+        let remedy = "Resolve the conditions above. If clients write without pause, set a shorter migration deadline.";
+        (DiagnosisKind::MigrationStalled, message, remedy)
+    } else {
+        return None;
+    };
+    let server_names = list_names(status, |entry| entry.incomplete_group_count > 0);
+    Some(Diagnosis { kind, server_names, message, remedy: remedy.to_owned() })
+}
