@@ -1,1 +1,29 @@
-//! The FUSE mount.
+//! The FUSE mount: POSIX system calls on top of the client library.
+//!
+//! Invariants:
+//! - The kernel caches no names or attributes, and no data for `read` or `write`. All caching is the client library's,
+//!   under its leases.
+//! - A FUSE thread never waits for the cluster, so a blocked request does not delay others.
+//! - This is the only crate that depends on `fuser`.
+
+mod attributes;
+mod caller;
+mod directory;
+mod dispatcher;
+mod extended_attributes;
+mod file_system;
+mod file_table;
+mod kernel_settings;
+mod locks;
+mod mount;
+mod mount_state;
+mod open_file;
+mod open_inode;
+mod page_cache;
+mod write_joiner;
+
+pub use mount::{Mount, MountError, MountOptions};
+
+fn convert_error(error: epochfs_client::Error) -> fuser::Errno {
+    fuser::Errno::from_i32(error.get_errno())
+}

@@ -1,0 +1,110 @@
+//! Conversion of attributes between the kernel and the metadata service, and `setattr`.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use epochfs_client::metadata::{AttributeChanges, Attributes, FileType, InodeId, NewNode, NewTime, Permissions};
+use epochfs_client::{Client, Error, OpenOptions};
+use fuser::{FileAttr, INodeNo, Mode, Owner, SetAttr, TimeOrNow};
+
+use crate::open_file::OpenFile;
+
+/// `st_blksize`. `cp`, stdio and netCDF size their buffers by it.
+pub const PREFERRED_IO_BYTES: u32 = 1024 * 1024;
+
+const FILE_TYPES: [(FileType, fuser::FileType); 7] = [
+    (FileType::Regular, fuser::FileType::RegularFile),
+    (FileType::Directory, fuser::FileType::Directory),
+    (FileType::SymbolicLink, fuser::FileType::Symlink),
+    (FileType::Fifo, fuser::FileType::NamedPipe),
+    (FileType::Socket, fuser::FileType::Socket),
+    (FileType::CharacterDevice, fuser::FileType::CharDevice),
+    (FileType::BlockDevice, fuser::FileType::BlockDevice),
+];
+
+pub fn convert_file_type(file_type: FileType) -> fuser::FileType {
+    FILE_TYPES.iter().find(|pair| pair.0 == file_type).expect("FILE_TYPES lists every type").1
+}
+
+pub fn build_node(kind: fuser::FileType, device: u32) -> NewNode {
+    match FILE_TYPES.iter().find(|pair| pair.1 == kind).expect("FILE_TYPES lists every type").0 {
+        FileType::Regular => NewNode::Regular,
+        file_type => NewNode::Special { file_type, device },
+    }
+}
+
+pub fn build_permissions(mode: Mode, owner: Owner) -> Permissions {
+    Permissions { mode: mode.bits(), user_id: owner.uid, group_id: owner.gid }
+}
+
+pub fn convert_attributes(attributes: &Attributes) -> FileAttr {
+    FileAttr {
+        ino: INodeNo(attributes.inode_id.0),
+        size: attributes.size,
+        blocks: attributes.allocated_bytes.div_ceil(512),
+        atime: attributes.access_time.into(),
+        mtime: attributes.modification_time.into(),
+        ctime: attributes.change_time.into(),
+        crtime: SystemTime::UNIX_EPOCH,
+        kind: convert_file_type(attributes.file_type),
+        perm: attributes.mode,
+        nlink: attributes.link_count,
+        uid: attributes.user_id,
+        gid: attributes.group_id,
+        rdev: attributes.device,
+        blksize: PREFERRED_IO_BYTES,
+        flags: 0,
+    }
+}
+
+/// Returns `mode` without the bits that a write, truncation or change of owner clears. Without group execute
+/// permission, the setgid bit grants nothing and stays.
+pub fn remove_set_id_bits(mode: u16) -> u16 {
+    let mut mode = Mode::from_bits_retain(mode) - Mode::S_ISUID;
+    if mode.contains(Mode::S_IXGRP) {
+        mode -= Mode::S_ISGID;
+    }
+    mode.bits()
+}
+
+/// Clears the setuid and setgid bits of `inode_id`, if it has any.
+pub async fn clear_set_id_bits(client: &Client, inode_id: InodeId) -> Result<(), Error> {
+    let mode = client.get_attributes(inode_id).await?.mode;
+    if remove_set_id_bits(mode) != mode {
+        let changes = AttributeChanges { mode: Some(remove_set_id_bits(mode)), ..AttributeChanges::default() };
+        client.set_attributes(inode_id, changes).await?;
+    }
+    Ok(())
+}
+
+/// Applies `request`. `file` is the descriptor of an `ftruncate`.
+pub async fn change_attributes(
+    client: &Client,
+    inode_id: InodeId,
+    file: Option<Arc<OpenFile>>,
+    request: SetAttr,
+) -> Result<Attributes, Error> {
+    let convert_time = |time| match time {
+        TimeOrNow::Now => NewTime::Now,
+        TimeOrNow::SpecificTime(time) => NewTime::At(time.into()),
+    };
+    let mut changes = AttributeChanges {
+        mode: request.mode.map(|mode| mode.bits()),
+        user_id: request.uid,
+        group_id: request.gid,
+        access_time: request.atime.map(convert_time),
+        modification_time: request.mtime.map(convert_time),
+    };
+    if let Some(size) = request.size {
+        match file {
+            Some(file) => file.get_file().set_size(size).await?,
+            None => client.open_inode(inode_id, OpenOptions::WRITE).await?.set_size(size).await?,
+        }
+        // Setting the size has set the modification time.
+        changes.modification_time.take_if(|time| *time == NewTime::Now);
+        if changes == AttributeChanges::default() {
+            return client.get_attributes(inode_id).await;
+        }
+    }
+    client.set_attributes(inode_id, changes).await
+}

@@ -1,0 +1,205 @@
+//! Inspection, through `/proc`, of the thread that waits for a FUSE reply.
+//!
+//! FUSE requests say neither which system call caused them nor whether a signal is fatal.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+/// Upper limit of the `/proc/TID/syscall` descriptors that stay open.
+const MAX_CACHED_FILE_COUNT: usize = 256;
+/// Upper limit of the segments in one vectored call (`IOV_MAX`).
+pub const MAX_SEGMENT_COUNT: u64 = 1024;
+/// The kernel shortens a longer call to this length (`MAX_RW_COUNT`).
+const MAX_CALL_BYTES: u64 = 0x7fff_f000;
+/// A caller that has queued its request but is not asleep yet gets this many yields, and then sleeps.
+const YIELD_ATTEMPT_COUNT: u32 = 8;
+const MAX_ATTEMPT_COUNT: u32 = 100_000;
+const RETRY_DELAY: Duration = Duration::from_micros(20);
+
+/// A system call in which a thread is blocked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SystemCall {
+    number: i64,
+    arguments: [u64; 6],
+}
+
+/// A call of `write`, `pwrite`, `writev`, `pwritev` or `pwritev2`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteCall {
+    /// Distinguishes this call from a later one of the same thread.
+    pub system_call: SystemCall,
+    pub byte_count: u64,
+    pub segment_count: u64,
+}
+
+#[cfg(test)]
+impl WriteCall {
+    pub fn new(byte_count: u64, segment_count: u64) -> Self {
+        let system_call = SystemCall { number: libc::SYS_writev, arguments: [3, byte_count, segment_count, 0, 0, 0] };
+        Self { system_call, byte_count, segment_count }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum ThreadState {
+    Running,
+    Blocked(SystemCall),
+    /// The thread has exited, is outside a system call, or this process may not trace it.
+    Unknown,
+}
+
+/// Reads the system calls of other threads.
+#[derive(Default)]
+pub struct CallInspector {
+    /// Opening the file costs several times as much as reading it.
+    files_by_thread_id: Mutex<FxHashMap<u32, Arc<File>>>,
+}
+
+impl CallInspector {
+    /// Returns the write call of `thread_id`, which must be waiting for a reply from this process.
+    ///
+    /// Returns `None` if the thread cannot be inspected, or writes with another system call.
+    pub fn find_write_call(&self, thread_id: u32) -> Option<WriteCall> {
+        for attempt_index in 0..MAX_ATTEMPT_COUNT {
+            match self.read_state(thread_id) {
+                ThreadState::Blocked(system_call) => return decode_write_call(thread_id, system_call),
+                ThreadState::Unknown => return None,
+                ThreadState::Running if attempt_index < YIELD_ATTEMPT_COUNT => std::thread::yield_now(),
+                ThreadState::Running => std::thread::sleep(RETRY_DELAY),
+            }
+        }
+        None
+    }
+
+    /// Returns false if `thread_id` has certainly returned from `system_call`.
+    pub fn may_be_in_call(&self, thread_id: u32, system_call: SystemCall) -> bool {
+        let state = self.read_state(thread_id);
+        state == ThreadState::Running || state == ThreadState::Blocked(system_call)
+    }
+
+    fn read_state(&self, thread_id: u32) -> ThreadState {
+        let cached_file = self.files_by_thread_id.lock().get(&thread_id).cloned();
+        // The cached descriptor fails once its thread has exited, and a new thread can have the same ID.
+        let state = cached_file.and_then(|file| read_syscall_file(&file));
+        state.or_else(|| read_syscall_file(&*self.open_syscall_file(thread_id)?)).unwrap_or(ThreadState::Unknown)
+    }
+
+    fn open_syscall_file(&self, thread_id: u32) -> Option<Arc<File>> {
+        let file = Arc::new(File::open(format!("/proc/{thread_id}/syscall")).ok()?);
+        let mut files = self.files_by_thread_id.lock();
+        if files.len() >= MAX_CACHED_FILE_COUNT {
+            files.clear();
+        }
+        files.insert(thread_id, file.clone());
+        Some(file)
+    }
+}
+
+fn read_syscall_file(file: &File) -> Option<ThreadState> {
+    let mut buffer = [0; 256];
+    let length = file.read_at(&mut buffer, 0).ok()?;
+    let text = std::str::from_utf8(&buffer[..length]).ok()?;
+    if text.starts_with("running") {
+        return Some(ThreadState::Running);
+    }
+    Some(parse_system_call(text).map_or(ThreadState::Unknown, ThreadState::Blocked))
+}
+
+fn parse_system_call(text: &str) -> Option<SystemCall> {
+    let mut fields = text.split_ascii_whitespace();
+    let number = fields.next()?.parse().ok()?;
+    let mut arguments = [0; 6];
+    for argument in &mut arguments {
+        *argument = u64::from_str_radix(fields.next()?.strip_prefix("0x")?, 16).ok()?;
+    }
+    Some(SystemCall { number, arguments })
+}
+
+fn decode_write_call(thread_id: u32, system_call: SystemCall) -> Option<WriteCall> {
+    let [_, address, count, ..] = system_call.arguments;
+    let (byte_count, segment_count) = match system_call.number {
+        libc::SYS_write | libc::SYS_pwrite64 => (count, 1),
+        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
+            // The kernel reads only the low half of the register.
+            let segment_count = u64::from(count as u32).min(MAX_SEGMENT_COUNT);
+            (sum_segment_lengths(thread_id, address, segment_count)?, segment_count)
+        }
+        _ => return None,
+    };
+    Some(WriteCall { system_call, byte_count: byte_count.min(MAX_CALL_BYTES), segment_count })
+}
+
+/// Returns the total length of the `iovec` array at `address` in the memory of `thread_id`.
+fn sum_segment_lengths(thread_id: u32, address: u64, segment_count: u64) -> Option<u64> {
+    let mut vector = vec![0; segment_count as usize * size_of::<libc::iovec>()];
+    File::open(format!("/proc/{thread_id}/mem")).ok()?.read_exact_at(&mut vector, address).ok()?;
+    let (words, _) = vector.as_chunks();
+    let lengths = words.iter().skip(1).step_by(2).map(|word| usize::from_ne_bytes(*word) as u64);
+    Some(lengths.fold(0, u64::saturating_add))
+}
+
+/// Returns whether a signal is terminating `thread_id`.
+pub fn is_being_killed(thread_id: u32) -> bool {
+    std::fs::read_to_string(format!("/proc/{thread_id}/stat")).is_ok_and(|text| shows_fatal_signal(&text))
+}
+
+/// Interprets `/proc/TID/stat`. The kernel turns every fatal signal into a pending `SIGKILL` for each thread. A thread
+/// that has dequeued it has `PF_SIGNALED`, and closes its files next.
+fn shows_fatal_signal(stat_text: &str) -> bool {
+    const PF_SIGNALED: u64 = 0x400;
+    const SIGKILL_MASK: u64 = 1 << (libc::SIGKILL - 1);
+    // The field numbers are those of proc_pid_stat(5). Field 2, the command, can contain spaces and parentheses.
+    let (_, fields_from_third) = stat_text.rsplit_once(')').unwrap_or_default();
+    let get_field = |number: usize| fields_from_third.split_ascii_whitespace().nth(number - 3)?.parse::<u64>().ok();
+    get_field(9).is_some_and(|flags| flags & PF_SIGNALED != 0)
+        || get_field(31).is_some_and(|pending_signals| pending_signals & SIGKILL_MASK != 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{IoSlice, Read, Write};
+
+    use super::*;
+
+    #[test]
+    fn finds_the_total_length_of_a_blocked_vectored_write() {
+        let (mut reader, mut writer) = std::io::pipe().unwrap();
+        let writing_thread = std::thread::spawn(move || {
+            let thread_link = std::fs::read_link("/proc/thread-self").unwrap();
+            let thread_id: u32 = thread_link.file_name().unwrap().to_str().unwrap().parse().unwrap();
+            let (thread_id_bytes, data) = (thread_id.to_ne_bytes(), vec![7; 4 << 20]);
+            writer.write_vectored(&[IoSlice::new(&thread_id_bytes), IoSlice::new(&data), IoSlice::new(b"end")]).unwrap()
+        });
+        let mut thread_id_bytes = [0; 4];
+        reader.read_exact(&mut thread_id_bytes).unwrap();
+        let thread_id = u32::from_ne_bytes(thread_id_bytes);
+
+        let inspector = CallInspector::default();
+        let call = inspector.find_write_call(thread_id).unwrap();
+        assert!(inspector.may_be_in_call(thread_id, call.system_call));
+
+        std::io::copy(&mut reader, &mut std::io::sink()).unwrap();
+        assert_eq!((call.byte_count, call.segment_count), (writing_thread.join().unwrap() as u64, 3));
+    }
+
+    #[test]
+    fn thread_in_another_pid_namespace_has_no_write_call() {
+        assert_eq!(CallInspector::default().find_write_call(0), None);
+    }
+
+    #[test]
+    fn only_fatal_signals_count_as_being_killed() {
+        let format_stat = |flags: u64, pending_signals: u64| {
+            format!("7 (a) b) S 1 7 7 0 -1 {flags} {}{pending_signals} 0 0", "0 ".repeat(21))
+        };
+        assert!(!shows_fatal_signal(&format_stat(0x40_0000, 1 << (libc::SIGALRM - 1))));
+        assert!(!shows_fatal_signal(&format_stat(0x40_0004, 0)), "a normal exit waits for its data to be saved");
+        assert!(shows_fatal_signal(&format_stat(0x40_0000, 0x100)));
+        assert!(shows_fatal_signal(&format_stat(0x40_0404, 0)));
+    }
+}

@@ -1,0 +1,125 @@
+//! Runs the asynchronous operation behind each FUSE request, and sends its reply.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use fuser::{Errno, Request, RequestId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+use crate::caller::is_being_killed;
+
+/// Interval at which the caller of a blocked operation is checked for a fatal signal.
+const KILL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A fuser reply object.
+pub trait Reply: Send + 'static {
+    fn send_error(self, errno: Errno);
+}
+
+macro_rules! implement_reply {
+    ($($name:ident),*) => {
+        $(impl Reply for fuser::$name {
+            fn send_error(self, errno: Errno) {
+                self.error(errno);
+            }
+        })*
+    };
+}
+
+implement_reply!(ReplyAttr, ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry);
+implement_reply!(ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr);
+
+pub struct Dispatcher {
+    runtime: Handle,
+    /// Dropping a sender interrupts its request.
+    interruptible_requests: Arc<Mutex<FxHashMap<RequestId, oneshot::Sender<()>>>>,
+}
+
+impl Dispatcher {
+    pub fn new(runtime: Handle) -> Self {
+        Self { runtime, interruptible_requests: Arc::default() }
+    }
+
+    /// Runs `operation` to completion, and passes its result to `send_result`.
+    ///
+    /// An operation that does not wait, such as a buffered write, finishes on the calling thread. Signals do not
+    /// interrupt it, as on a local disk. A caller that is being killed gets `EINTR` while the operation continues,
+    /// because the kernel does not let a process exit before the reply.
+    pub fn run<R: Reply, T: Send + 'static>(
+        &self,
+        request: &Request,
+        reply: R,
+        operation: impl Future<Output = Result<T, Errno>> + Send + 'static,
+        send_result: impl FnOnce(R, T) + Send + 'static,
+    ) {
+        let _runtime_context = self.runtime.enter();
+        let mut operation = Box::pin(operation);
+        if let Poll::Ready(result) = operation.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            return send_reply(reply, result, send_result);
+        }
+        let thread_id = request.pid();
+        self.runtime.spawn(async move {
+            tokio::select! {
+                biased;
+                result = &mut operation => send_reply(reply, result, send_result),
+                () = wait_until_killed(thread_id) => {
+                    reply.send_error(Errno::EINTR);
+                    drop(operation.await);
+                }
+            }
+        });
+    }
+
+    /// Like [`Self::run`], but any signal drops `operation` and makes the call fail with `EINTR`.
+    pub fn run_interruptible(
+        &self,
+        request: &Request,
+        reply: fuser::ReplyEmpty,
+        operation: impl Future<Output = Result<(), Errno>> + Send + 'static,
+    ) {
+        let (request_id, requests) = (request.request_id(), self.interruptible_requests.clone());
+        let (interrupt_sender, interrupted) = oneshot::channel();
+        requests.lock().insert(request_id, interrupt_sender);
+        let interruptible_operation = async move {
+            let result = tokio::select! {
+                biased;
+                result = operation => result,
+                _ = interrupted => Err(Errno::EINTR),
+            };
+            requests.lock().remove(&request_id);
+            result
+        };
+        self.run(request, reply, interruptible_operation, send_ok);
+    }
+
+    /// Handles `FUSE_INTERRUPT`. fuser repeats the call if it came before the request's handler had returned.
+    pub fn interrupt_request(&self, request_id: RequestId) {
+        self.interruptible_requests.lock().remove(&request_id);
+    }
+}
+
+pub fn send_ok(reply: fuser::ReplyEmpty, (): ()) {
+    reply.ok();
+}
+
+fn send_reply<R: Reply, T>(reply: R, result: Result<T, Errno>, send_result: impl FnOnce(R, T)) {
+    match result {
+        Ok(value) => send_result(reply, value),
+        Err(errno) => reply.send_error(errno),
+    }
+}
+
+/// Polls instead of waiting for `FUSE_INTERRUPT`, which the kernel sends only for a request's first signal, and not at
+/// all when a killed process closes its files.
+async fn wait_until_killed(thread_id: u32) {
+    loop {
+        tokio::time::sleep(KILL_CHECK_INTERVAL).await;
+        if is_being_killed(thread_id) {
+            return;
+        }
+    }
+}

@@ -1,0 +1,586 @@
+//! The FUSE request handlers. Each one converts its arguments, starts one operation, and converts the result.
+
+use std::ffi::OsStr;
+use std::io::{self, IoSlice};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_client::Error;
+use epochfs_client::metadata::{Attributes, InodeId, LockKind, MAX_NAME_BYTES, NewNode, Permissions, RenameMode};
+use fuser::*;
+
+use crate::attributes::{PREFERRED_IO_BYTES, build_node, build_permissions, convert_attributes};
+use crate::dispatcher::{Dispatcher, Reply, send_ok};
+use crate::mount_state::MountState;
+use crate::open_file::OpenFile;
+use crate::write_joiner::{JoinedWrite, Piece, RequestLimit};
+use crate::{convert_error, directory, extended_attributes, kernel_settings, locks};
+
+/// The kernel asks again each time that it needs a name or attributes, because another client can change them.
+const NO_CACHING: Duration = Duration::ZERO;
+/// Inode numbers are never reused.
+const GENERATION: Generation = Generation(0);
+/// The unit of the figures of `statfs`.
+const STATFS_UNIT_BYTES: u64 = 4096;
+
+pub struct FileSystem {
+    state: Arc<MountState>,
+    dispatcher: Dispatcher,
+    request_limit: RequestLimit,
+}
+
+impl FileSystem {
+    pub fn new(state: Arc<MountState>) -> Self {
+        let dispatcher = Dispatcher::new(tokio::runtime::Handle::current());
+        Self { state, dispatcher, request_limit: kernel_settings::read_request_limit() }
+    }
+
+    /// Runs an operation on the mount's state, and replies with its result.
+    fn run<R: Reply, T: Send + 'static, F: Future<Output = Result<T, Errno>> + Send + 'static>(
+        &self,
+        request: &Request,
+        reply: R,
+        start_operation: impl FnOnce(Arc<MountState>) -> F,
+        send_result: impl FnOnce(R, T) + Send + 'static,
+    ) {
+        self.dispatcher.run(request, reply, start_operation(self.state.clone()), send_result);
+    }
+
+    /// Like [`Self::run`], for a call of the client library.
+    fn call_client<R: Reply, T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
+        &self,
+        request: &Request,
+        reply: R,
+        start_call: impl FnOnce(Arc<MountState>) -> F + Send + 'static,
+        send_result: impl FnOnce(R, T) + Send + 'static,
+    ) {
+        self.run(request, reply, async |state| start_call(state).await.map_err(convert_error), send_result);
+    }
+
+    /// Like [`Self::run`], for an operation on the open file `handle`.
+    fn run_on_file<R: Reply, T: Send + 'static, F: Future<Output = Result<T, Errno>> + Send + 'static>(
+        &self,
+        request: &Request,
+        reply: R,
+        handle: FileHandle,
+        start_operation: impl FnOnce(Arc<OpenFile>) -> F + Send + 'static,
+        send_result: impl FnOnce(R, T) + Send + 'static,
+    ) {
+        let (state, thread_id) = (self.state.clone(), request.pid());
+        let operation = async move { start_operation(state.get_current_file(handle, thread_id).await?).await };
+        self.dispatcher.run(request, reply, operation, send_result);
+    }
+
+    fn create_node(
+        &self,
+        request: &Request,
+        (parent, name): (INodeNo, &OsStr),
+        node: NewNode,
+        permissions: Permissions,
+        reply: ReplyEntry,
+    ) {
+        let name = name.as_bytes().to_vec();
+        let call = async move |state: Arc<MountState>| {
+            state.client.create_node(InodeId(parent.0), &name, node, permissions).await
+        };
+        self.call_client(request, reply, call, send_entry);
+    }
+
+    fn set_lock(
+        &self,
+        request: &Request,
+        handle: FileHandle,
+        lock: epochfs_client::metadata::Lock,
+        should_wait: bool,
+        reply: ReplyEmpty,
+    ) {
+        let (state, thread_id) = (self.state.clone(), request.pid());
+        let operation = async move {
+            let file = state.get_current_file(handle, thread_id).await?;
+            locks::set_lock(&file, lock, should_wait).await.map_err(convert_error)
+        };
+        if should_wait && lock.mode != epochfs_client::metadata::LockMode::Unlocked {
+            self.dispatcher.run_interruptible(request, reply, operation);
+        } else {
+            self.dispatcher.run(request, reply, operation, send_ok);
+        }
+    }
+}
+
+fn send_entry(reply: ReplyEntry, attributes: Attributes) {
+    reply.entry(&NO_CACHING, &convert_attributes(&attributes), GENERATION);
+}
+
+fn send_attributes(reply: ReplyAttr, attributes: Attributes) {
+    reply.attr(&NO_CACHING, &convert_attributes(&attributes));
+}
+
+fn send_chunks(reply: ReplyData, chunks: Vec<Bytes>) {
+    reply.data_vectored(&chunks.iter().map(|chunk| IoSlice::new(chunk)).collect::<Vec<_>>());
+}
+
+impl Filesystem for FileSystem {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        kernel_settings::configure_kernel(config, self.request_limit)
+    }
+
+    fn interrupt(&self, _: &Request, request_id: RequestId) -> Result<(), Errno> {
+        self.dispatcher.interrupt_request(request_id);
+        Ok(())
+    }
+
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = name.as_bytes().to_vec();
+        self.call_client(
+            request,
+            reply,
+            async move |state| state.client.lookup(InodeId(parent.0), &name).await,
+            send_entry,
+        );
+    }
+
+    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let thread_id = request.pid();
+        self.run(
+            request,
+            reply,
+            async move |state| state.get_attributes(InodeId(inode.0), thread_id).await,
+            send_attributes,
+        );
+    }
+
+    fn setattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        changes: SetAttr,
+        handle: Option<FileHandle>,
+        should_clear_set_id_bits: bool,
+        reply: ReplyAttr,
+    ) {
+        let operation = async move |state: Arc<MountState>| {
+            state.set_attributes(InodeId(inode.0), handle, changes, should_clear_set_id_bits).await
+        };
+        self.run(request, reply, operation, send_attributes);
+    }
+
+    fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
+        let call = async move |state: Arc<MountState>| state.client.read_link(InodeId(inode.0)).await;
+        self.call_client(request, reply, call, |reply, target| reply.data(&target));
+    }
+
+    fn mknod(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        kind: FileType,
+        mode: Mode,
+        _: Mode,
+        device: u32,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        self.create_node(request, (parent, name), build_node(kind, device), build_permissions(mode, owner), reply);
+    }
+
+    fn mkdir(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        self.create_node(request, (parent, name), NewNode::Directory, build_permissions(mode, owner), reply);
+    }
+
+    fn symlink(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let node = NewNode::SymbolicLink(target.as_os_str().as_bytes().to_vec());
+        self.create_node(request, (parent, name), node, build_permissions(Mode::from_bits_retain(0o777), owner), reply);
+    }
+
+    fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = name.as_bytes().to_vec();
+        let call =
+            async move |state: Arc<MountState>| state.client.link(InodeId(inode.0), InodeId(parent.0), &name).await;
+        self.call_client(request, reply, call, send_entry);
+    }
+
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = name.as_bytes().to_vec();
+        self.call_client(
+            request,
+            reply,
+            async move |state| state.client.unlink(InodeId(parent.0), &name).await,
+            send_ok,
+        );
+    }
+
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = name.as_bytes().to_vec();
+        let call = async move |state: Arc<MountState>| state.client.remove_directory(InodeId(parent.0), &name).await;
+        self.call_client(request, reply, call, send_ok);
+    }
+
+    fn rename(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        new_parent: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let mode = match flags {
+            RenameFlags::RENAME_NOREPLACE => RenameMode::NoReplace,
+            RenameFlags::RENAME_EXCHANGE => RenameMode::Exchange,
+            _ if flags.is_empty() => RenameMode::Replace,
+            _ => return reply.error(Errno::EINVAL),
+        };
+        let (name, new_name) = (name.as_bytes().to_vec(), new_name.as_bytes().to_vec());
+        let call = async move |state: Arc<MountState>| {
+            state.client.rename(InodeId(parent.0), &name, InodeId(new_parent.0), &new_name, mode).await
+        };
+        self.call_client(request, reply, call, send_ok);
+    }
+
+    fn open(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        flags: OpenFlags,
+        should_clear_set_id_bits: bool,
+        reply: ReplyOpen,
+    ) {
+        let thread_id = request.pid();
+        let operation = async move |state: Arc<MountState>| {
+            state.complete_returned_call(InodeId(inode.0), thread_id).await;
+            Ok((state.open_file(InodeId(inode.0), flags, should_clear_set_id_bits).await?, state))
+        };
+        self.run(request, reply, operation, |reply, (file, state)| {
+            reply.opened(state.register_file(file, None), FopenFlags::FOPEN_DIRECT_IO);
+        });
+    }
+
+    fn create(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        flags: OpenFlags,
+        _: bool,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        let name = name.as_bytes().to_vec();
+        let operation = async move |state: Arc<MountState>| {
+            Ok((state.create_file(InodeId(parent.0), &name, build_permissions(mode, owner), flags).await?, state))
+        };
+        self.run(request, reply, operation, |reply, ((file, attributes), state)| {
+            let handle = state.register_file(file, Some(&attributes));
+            reply.created(
+                &NO_CACHING,
+                &convert_attributes(&attributes),
+                GENERATION,
+                handle,
+                FopenFlags::FOPEN_DIRECT_IO,
+            );
+        });
+    }
+
+    fn read(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u32,
+        _: OpenFlags,
+        owner: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        // Only direct I/O names its lock owner.
+        let (state, is_for_page_cache) = (self.state.clone(), owner.is_none());
+        let operation =
+            async move |file: Arc<OpenFile>| state.read_file(&file, offset, length, is_for_page_cache).await;
+        self.run_on_file(request, reply, handle, operation, send_chunks);
+    }
+
+    fn write(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+        write_flags: WriteFlags,
+        flags: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let length = data.len() as u32;
+        let send_length = move |reply: ReplyWrite, ()| reply.written(length);
+        let file = match self.state.files.get_file(handle) {
+            Ok(file) => file,
+            Err(errno) => return reply.error(errno),
+        };
+        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            let write = JoinedWrite { offset: Some(offset), data: Bytes::copy_from_slice(data) };
+            return self.dispatcher.run(request, reply, async move { file.apply_write(write).await }, send_length);
+        }
+        let thread_id = request.pid();
+        let needs_inspection = self.request_limit.may_split_any_call(length.into());
+        let call = needs_inspection.then(|| self.state.inspector.find_write_call(thread_id)).flatten();
+        let piece = Piece { thread_id, call, offset, is_append: flags.0 & libc::O_APPEND != 0 };
+        let write = file.get_inode().write_piece(file.clone(), piece, data, self.request_limit);
+        let operation = async move |state: Arc<MountState>| {
+            let call_continues = write.await?;
+            if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
+                state.clear_set_id_bits_of_file(&file).await?;
+            }
+            // With direct I/O, the kernel sends no FSYNC for `O_SYNC` and `O_DSYNC`.
+            if flags.0 & libc::O_DSYNC != 0 && !call_continues {
+                file.get_inode().complete_call_if(|_, _| true).await;
+                file.sync().await?;
+            }
+            Ok(())
+        };
+        self.run(request, reply, operation, send_length);
+    }
+
+    fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        self.run_on_file(request, reply, handle, async move |file| file.flush(owner).await, send_ok);
+    }
+
+    fn release(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        flock_owner: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        let operation = async move |state: Arc<MountState>| {
+            let file = state.files.remove_file(handle).ok_or(Errno::EBADF)?;
+            // The kernel discards the error of a release.
+            let result = file.release(flock_owner).await;
+            result.inspect_err(|errno| tracing::warn!(inode = inode.0, ?errno, "cannot save or unlock a closed file"))
+        };
+        self.run(request, reply, operation, send_ok);
+    }
+
+    fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        let operation = async |file: Arc<OpenFile>| {
+            // The kernel holds the inode lock, so no write call is running.
+            file.get_inode().complete_call_if(|_, _| true).await;
+            file.sync().await
+        };
+        self.run_on_file(request, reply, handle, operation, send_ok);
+    }
+
+    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        let thread_id = request.pid();
+        self.run(request, reply, async move |state| state.sync_all_files(thread_id).await, send_ok);
+    }
+
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        // Every change of a directory is durable when it returns.
+        reply.ok();
+    }
+
+    fn readdir(&self, request: &Request, inode: INodeNo, _: FileHandle, offset: u64, reply: ReplyDirectory) {
+        if offset == directory::END_OFFSET {
+            return reply.ok();
+        }
+        let entry_count = directory::get_entry_capacity(&reply);
+        let call = async move |state: Arc<MountState>| {
+            state.client.read_directory(InodeId(inode.0), offset, entry_count).await
+        };
+        self.call_client(request, reply, call, move |reply, page| directory::send_page(reply, inode, offset, &page));
+    }
+
+    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+        self.call_client(
+            request,
+            reply,
+            async |state| state.client.get_capacity().await,
+            |reply, statistics| {
+                let unit_count = statistics.capacity.total_bytes / STATFS_UNIT_BYTES;
+                let free_unit_count = statistics.capacity.available_bytes / STATFS_UNIT_BYTES;
+                let free_inode_count = statistics.max_inode_count.saturating_sub(statistics.inode_count);
+                reply.statfs(
+                    unit_count,
+                    free_unit_count,
+                    free_unit_count,
+                    statistics.max_inode_count,
+                    free_inode_count,
+                    PREFERRED_IO_BYTES,
+                    MAX_NAME_BYTES as u32,
+                    STATFS_UNIT_BYTES as u32,
+                );
+            },
+        );
+    }
+
+    fn setxattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: XattrFlags,
+        _: u32,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        let must_exist = (!flags.is_empty()).then_some(flags.contains(XattrFlags::XATTR_REPLACE));
+        let (name, value) = (extended_attributes::check_name(name), value.to_vec());
+        let operation = async move |state: Arc<MountState>| {
+            state.client.set_xattr(InodeId(inode.0), &name?, value, must_exist).await.map_err(convert_error)
+        };
+        self.run(request, reply, operation, send_ok);
+    }
+
+    fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, buffer_bytes: u32, reply: ReplyXattr) {
+        let name = extended_attributes::check_name(name);
+        let operation = async move |state: Arc<MountState>| {
+            state.client.get_xattr(InodeId(inode.0), &name?).await.map_err(convert_error)
+        };
+        self.run(request, reply, operation, move |reply, value| {
+            extended_attributes::send_value(reply, buffer_bytes, &value)
+        });
+    }
+
+    fn listxattr(&self, request: &Request, inode: INodeNo, buffer_bytes: u32, reply: ReplyXattr) {
+        let user_id = request.uid();
+        let call = async move |state: Arc<MountState>| state.client.list_xattrs(InodeId(inode.0)).await;
+        self.call_client(request, reply, call, move |reply, names| {
+            extended_attributes::send_value(reply, buffer_bytes, &extended_attributes::encode_names(names, user_id));
+        });
+    }
+
+    fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = extended_attributes::check_name(name);
+        let operation = async move |state: Arc<MountState>| {
+            state.client.remove_xattr(InodeId(inode.0), &name?).await.map_err(convert_error)
+        };
+        self.run(request, reply, operation, send_ok);
+    }
+
+    fn getlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first_offset: u64,
+        last_offset: u64,
+        lock_type: LockType,
+        reply: ReplyLock,
+    ) {
+        let lock = locks::build_lock(LockKind::Range, owner, first_offset..=last_offset, lock_type, 0);
+        let operation = async move |file: Arc<OpenFile>| file.get_file().test_lock(lock).await.map_err(convert_error);
+        self.run_on_file(request, reply, handle, operation, locks::send_conflicting_lock);
+    }
+
+    fn setlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first_offset: u64,
+        last_offset: u64,
+        lock_type: LockType,
+        process_id: u32,
+        should_wait: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = locks::build_lock(LockKind::Range, owner, first_offset..=last_offset, lock_type, process_id);
+        self.set_lock(request, handle, lock, should_wait, reply);
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        lock_type: LockType,
+        process_id: u32,
+        should_wait: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = locks::build_lock(LockKind::WholeFile, owner, locks::WHOLE_FILE, lock_type, process_id);
+        self.set_lock(request, handle, lock, should_wait, reply);
+    }
+
+    fn fallocate(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        self.run_on_file(request, reply, handle, async move |file| file.allocate(offset, length, mode).await, send_ok);
+    }
+
+    fn lseek(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
+        let operation = async move |file: Arc<OpenFile>| {
+            let result = match whence {
+                Whence::Data => file.get_file().seek_data(offset).await,
+                Whence::Hole => file.get_file().seek_hole(offset).await,
+            };
+            result.map_err(convert_error)?.ok_or(Errno::ENXIO)
+        };
+        self.run_on_file(request, reply, handle, operation, ReplyLseek::offset);
+    }
+
+    fn copy_file_range(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        source_handle: FileHandle,
+        source_offset: u64,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        _: CopyFileRangeFlags,
+        reply: ReplyCopyFileRange,
+    ) {
+        let (state, thread_id) = (self.state.clone(), request.pid());
+        let operation = async move |file: Arc<OpenFile>| {
+            let source = state.get_current_file(source_handle, thread_id).await?;
+            file.copy_from(&source, source_offset, offset, length).await
+        };
+        self.run_on_file(request, reply, handle, operation, ReplyCopyFileRange::copied);
+    }
+}

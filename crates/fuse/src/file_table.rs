@@ -1,0 +1,60 @@
+//! The mount's open files, by FUSE file handle and by inode.
+
+use std::sync::Arc;
+
+use epochfs_client::File;
+use epochfs_client::metadata::InodeId;
+use fuser::{Errno, FileHandle};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+
+use crate::open_file::OpenFile;
+use crate::open_inode::OpenInode;
+
+#[derive(Default)]
+pub struct FileTable(RwLock<Entries>);
+
+#[derive(Default)]
+struct Entries {
+    last_handle: u64,
+    files: FxHashMap<FileHandle, Arc<OpenFile>>,
+    /// Each inode with the number of its entries in `files`.
+    inodes: FxHashMap<InodeId, (Arc<OpenInode>, usize)>,
+}
+
+impl FileTable {
+    pub fn insert_file(&self, file: File, is_writable: bool) -> FileHandle {
+        let mut entries = self.0.write();
+        entries.last_handle += 1;
+        let handle = FileHandle(entries.last_handle);
+        let (inode, file_count) = entries.inodes.entry(file.get_inode()).or_default();
+        *file_count += 1;
+        let open_file = Arc::new(OpenFile::new(handle, file, inode.clone(), is_writable));
+        entries.files.insert(handle, open_file);
+        handle
+    }
+
+    pub fn remove_file(&self, handle: FileHandle) -> Option<Arc<OpenFile>> {
+        let mut entries = self.0.write();
+        let file = entries.files.remove(&handle)?;
+        let inode_id = file.get_file().get_inode();
+        let (_, file_count) = entries.inodes.get_mut(&inode_id).expect("every open file has an inode entry");
+        *file_count -= 1;
+        if *file_count == 0 {
+            entries.inodes.remove(&inode_id);
+        }
+        Some(file)
+    }
+
+    pub fn get_file(&self, handle: FileHandle) -> Result<Arc<OpenFile>, Errno> {
+        self.0.read().files.get(&handle).cloned().ok_or(Errno::EBADF)
+    }
+
+    pub fn find_inode(&self, inode_id: InodeId) -> Option<Arc<OpenInode>> {
+        self.0.read().inodes.get(&inode_id).map(|(inode, _)| inode.clone())
+    }
+
+    pub fn list_files(&self) -> Vec<Arc<OpenFile>> {
+        self.0.read().files.values().cloned().collect()
+    }
+}

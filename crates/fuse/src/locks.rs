@@ -1,0 +1,61 @@
+//! `fcntl` and `flock` locks.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use epochfs_client::metadata::{Lock, LockKind, LockMode};
+use epochfs_client::{Error, File};
+use fuser::{LockOwner, LockType, ReplyLock};
+
+use crate::open_file::OpenFile;
+
+pub const WHOLE_FILE: RangeInclusive<u64> = 0..=u64::MAX;
+
+/// `close` returns before the kernel tells the mount to release the file's `flock`. HDF5 and netCDF-4 fail to open a
+/// file if one non-blocking attempt fails, so such an attempt is repeated after each of these delays.
+const FLOCK_RETRY_DELAYS: [Duration; 4] =
+    [Duration::from_millis(2), Duration::from_millis(8), Duration::from_millis(40), Duration::from_millis(200)];
+
+pub fn build_lock(
+    kind: LockKind,
+    owner: LockOwner,
+    range: RangeInclusive<u64>,
+    lock_type: LockType,
+    process_id: u32,
+) -> Lock {
+    let mode = match lock_type {
+        LockType::Read => LockMode::Shared,
+        LockType::Write => LockMode::Exclusive,
+        LockType::Unlock => LockMode::Unlocked,
+    };
+    Lock { kind, owner: owner.0, process_id, mode, first_offset: *range.start(), last_offset: *range.end() }
+}
+
+pub async fn set_lock(open_file: &OpenFile, lock: Lock, should_wait: bool) -> Result<(), Error> {
+    let file = open_file.get_file();
+    if lock.kind == LockKind::Range && lock.mode != LockMode::Unlocked {
+        open_file.record_range_lock_owner(LockOwner(lock.owner));
+    }
+    if lock.kind == LockKind::WholeFile && !should_wait {
+        for delay in FLOCK_RETRY_DELAYS {
+            match file.set_lock(lock, false).await {
+                Err(error) if error.get_errno() == libc::EAGAIN => tokio::time::sleep(delay).await,
+                result => return result,
+            }
+        }
+    }
+    file.set_lock(lock, should_wait).await
+}
+
+/// Releases all locks of `kind` that `owner` holds. It sends no request if there are none.
+pub async fn release_locks(file: &File, kind: LockKind, owner: LockOwner) -> Result<(), Error> {
+    file.set_lock(build_lock(kind, owner, WHOLE_FILE, LockType::Unlock, 0), false).await
+}
+
+pub fn send_conflicting_lock(reply: ReplyLock, lock: Option<Lock>) {
+    let Some(lock) = lock else {
+        return reply.locked(0, 0, LockType::Unlock, 0);
+    };
+    let lock_type = if lock.mode == LockMode::Shared { LockType::Read } else { LockType::Write };
+    reply.locked(lock.first_offset, lock.last_offset.min(i64::MAX as u64), lock_type, lock.process_id);
+}

@@ -1,0 +1,130 @@
+//! Mounting and unmounting.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use epochfs_client::Client;
+use epochfs_runtime::{Task, spawn_owned};
+use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
+use tokio::sync::oneshot;
+
+use crate::file_system::FileSystem;
+use crate::mount_state::MountState;
+
+/// The settings of one mount.
+#[derive(Clone, Debug)]
+pub struct MountOptions {
+    /// Whether users other than the mounting one have access, under their own permissions. The default is true for
+    /// root. Other users need `user_allow_other` in `/etc/fuse.conf` to set it.
+    pub allow_other: bool,
+    /// Whether the kernel refuses all changes.
+    pub read_only: bool,
+    /// Number of threads that read requests from the kernel.
+    pub thread_count: usize,
+    /// The source that `df` and `/proc/mounts` show.
+    pub source_name: String,
+}
+
+impl Default for MountOptions {
+    fn default() -> Self {
+        Self {
+            allow_other: rustix::process::geteuid().is_root(),
+            read_only: false,
+            thread_count: std::thread::available_parallelism().map_or(2, |count| count.get().clamp(2, 8)),
+            source_name: "epochfs".to_owned(),
+        }
+    }
+}
+
+/// The reason why a mount did not start or did not end cleanly.
+#[derive(Debug, thiserror::Error)]
+pub enum MountError {
+    /// The kernel has no FUSE device.
+    #[error("cannot mount {0}: /dev/fuse does not exist. Run `modprobe fuse`, or pass the device into the container")]
+    MissingDevice(PathBuf),
+    /// The mount point is unusable.
+    #[error("cannot mount {0}: {1}. The mount point must be an existing directory")]
+    BadMountPoint(PathBuf, io::Error),
+    /// The mount point belongs to a mount whose process has ended.
+    #[error("cannot mount {0}: the process of an earlier mount has ended. Run `fusermount3 -uz {0}` first")]
+    Disconnected(PathBuf),
+    /// The kernel or `fusermount3` refused the mount.
+    #[error("cannot mount {0}: {1}. Mounting needs root, or `fusermount3` from the fuse3 package")]
+    Refused(PathBuf, io::Error),
+    /// The connection to the kernel failed, or the kernel refused to unmount.
+    #[error("the mount at {0} failed: {1}")]
+    Failed(PathBuf, io::Error),
+}
+
+/// A mounted file system.
+pub struct Mount {
+    mount_point: PathBuf,
+    state: Arc<MountState>,
+    unmounter: SessionUnmounter,
+    session_result: oneshot::Receiver<io::Result<()>>,
+    _tasks: [Task; 2],
+}
+
+impl Mount {
+    /// Mounts the file system of `client`, and returns when it is usable. Call it in a multi-threaded tokio runtime.
+    pub fn start(client: Client, mount_point: &Path, options: &MountOptions) -> Result<Self, MountError> {
+        let mount_point = mount_point.to_owned();
+        check_mount_point(&mount_point)?;
+        let state = Arc::new(MountState::new(client));
+        let mut session = Session::new(FileSystem::new(state.clone()), &mount_point, &build_config(options))
+            .map_err(|error| MountError::Refused(mount_point.clone(), error))?;
+        let tasks = [
+            spawn_owned(state.page_cache.clone().send_invalidations(session.notifier())),
+            spawn_owned(state.clone().forward_invalidations()),
+        ];
+        let unmounter = session.unmount_callable();
+        let (result_sender, session_result) = oneshot::channel();
+        let session_thread = std::thread::Builder::new().name("fuse-session".to_owned());
+        session_thread
+            .spawn(move || drop(result_sender.send(session.run())))
+            .map_err(|error| MountError::Failed(mount_point.clone(), error))?;
+        Ok(Self { mount_point, state, unmounter, session_result, _tasks: tasks })
+    }
+
+    /// Serves requests until someone unmounts the file system, or `shutdown` resolves, which detaches it even if it is
+    /// in use. All returned writes have then been passed to the client: close it to save them.
+    pub async fn serve_until(mut self, shutdown: impl Future<Output = ()>) -> Result<(), MountError> {
+        let result = tokio::select! {
+            result = &mut self.session_result => result.unwrap_or_else(|error| Err(io::Error::other(error))),
+            () = shutdown => epochfs_runtime::run_blocking(move || self.unmounter.unmount()).await,
+        };
+        for file in self.state.files.list_files() {
+            file.get_inode().complete_returned_call(&self.state.inspector, 0).await;
+        }
+        result.map_err(|error| MountError::Failed(self.mount_point, error))
+    }
+}
+
+fn check_mount_point(mount_point: &Path) -> Result<(), MountError> {
+    if !Path::new("/dev/fuse").exists() {
+        return Err(MountError::MissingDevice(mount_point.to_owned()));
+    }
+    match std::fs::read_dir(mount_point) {
+        Ok(_) => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotConnected => Err(MountError::Disconnected(mount_point.into())),
+        Err(error) => Err(MountError::BadMountPoint(mount_point.to_owned(), error)),
+    }
+}
+
+fn build_config(options: &MountOptions) -> Config {
+    let mut config = Config::default();
+    config.mount_options = vec![
+        MountOption::FSName(options.source_name.clone()),
+        MountOption::Subtype("epochfs".to_owned()),
+        MountOption::DefaultPermissions,
+        MountOption::NoAtime,
+        MountOption::NoSuid,
+        MountOption::NoDev,
+        if options.read_only { MountOption::RO } else { MountOption::RW },
+    ];
+    config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
+    config.n_threads = Some(options.thread_count.max(1));
+    config.clone_fd = true;
+    config
+}

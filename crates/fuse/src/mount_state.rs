@@ -1,0 +1,194 @@
+//! The state that all requests share, and the operations that involve several parts of it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochfs_client::metadata::{Attributes, FileType, InodeId, Permissions};
+use epochfs_client::{Client, OpenOptions};
+use fuser::{Errno, FileHandle, OpenAccMode, OpenFlags, SetAttr};
+use tokio::sync::broadcast::error::RecvError;
+
+use crate::attributes::{change_attributes, clear_set_id_bits, remove_set_id_bits};
+use crate::caller::CallInspector;
+use crate::convert_error;
+use crate::file_table::FileTable;
+use crate::open_file::OpenFile;
+use crate::page_cache::PageCache;
+
+pub struct MountState {
+    pub client: Client,
+    pub files: FileTable,
+    pub inspector: CallInspector,
+    pub page_cache: Arc<PageCache>,
+}
+
+/// An open file whose handle the kernel has not received yet. Dropping it closes the file.
+pub struct NewFile {
+    file: epochfs_client::File,
+    is_writable: bool,
+}
+
+impl MountState {
+    pub fn new(client: Client) -> Self {
+        Self { client, files: FileTable::default(), inspector: CallInspector::default(), page_cache: Arc::default() }
+    }
+
+    /// Drops the cached pages of each file whose lease ends.
+    pub async fn forward_invalidations(self: Arc<Self>) {
+        let mut lease_losses = self.client.subscribe_lease_losses();
+        loop {
+            match lease_losses.recv().await {
+                Ok(inode_id) => self.page_cache.schedule_invalidation(inode_id),
+                Err(RecvError::Lagged(_)) => {
+                    for file in self.files.list_files() {
+                        self.page_cache.schedule_invalidation(file.get_file().get_inode());
+                    }
+                }
+                Err(RecvError::Closed) => return,
+            }
+        }
+    }
+
+    /// Returns the file of `handle`, once all write calls to it that have returned are visible to `thread_id`.
+    pub async fn get_current_file(&self, handle: FileHandle, thread_id: u32) -> Result<Arc<OpenFile>, Errno> {
+        let file = self.files.get_file(handle)?;
+        file.get_inode().complete_returned_call(&self.inspector, thread_id).await;
+        Ok(file)
+    }
+
+    /// Makes all write calls to `inode_id` that have returned visible to `thread_id`.
+    pub async fn complete_returned_call(&self, inode_id: InodeId, thread_id: u32) {
+        if let Some(inode) = self.files.find_inode(inode_id) {
+            inode.complete_returned_call(&self.inspector, thread_id).await;
+        }
+    }
+
+    pub async fn get_attributes(&self, inode_id: InodeId, thread_id: u32) -> Result<Attributes, Errno> {
+        self.complete_returned_call(inode_id, thread_id).await;
+        self.client.get_attributes(inode_id).await.map_err(convert_error)
+    }
+
+    pub async fn set_attributes(
+        &self,
+        inode_id: InodeId,
+        handle: Option<FileHandle>,
+        request: SetAttr,
+        should_clear_set_id_bits: bool,
+    ) -> Result<Attributes, Errno> {
+        let inode = self.files.find_inode(inode_id);
+        if let Some(inode) = &inode {
+            // The kernel holds the inode lock, so no write call is running.
+            inode.complete_call_if(|_, _| true).await;
+        }
+        if should_clear_set_id_bits && inode.as_ref().is_none_or(|inode| inode.may_have_set_id_bits()) {
+            clear_set_id_bits(&self.client, inode_id).await.map_err(convert_error)?;
+        }
+        let file = handle.and_then(|handle| self.files.get_file(handle).ok());
+        let attributes = change_attributes(&self.client, inode_id, file, request).await.map_err(convert_error)?;
+        self.record_mode(&attributes);
+        Ok(attributes)
+    }
+
+    fn record_mode(&self, attributes: &Attributes) {
+        if let Some(inode) = self.files.find_inode(attributes.inode_id) {
+            inode.record_set_id_bits(remove_set_id_bits(attributes.mode) != attributes.mode);
+        }
+    }
+
+    /// Clears the setuid and setgid bits for an unprivileged write. Only a file's first write costs a request.
+    pub async fn clear_set_id_bits_of_file(&self, file: &OpenFile) -> Result<(), Errno> {
+        if file.get_inode().may_have_set_id_bits() {
+            clear_set_id_bits(&self.client, file.get_file().get_inode()).await.map_err(convert_error)?;
+            file.get_inode().record_set_id_bits(false);
+        }
+        Ok(())
+    }
+
+    pub async fn open_file(
+        &self,
+        inode_id: InodeId,
+        flags: OpenFlags,
+        should_clear_set_id_bits: bool,
+    ) -> Result<NewFile, Errno> {
+        let options = convert_open_flags(flags);
+        let file = self.client.open_inode(inode_id, options).await.map_err(convert_error)?;
+        if should_clear_set_id_bits {
+            clear_set_id_bits(&self.client, inode_id).await.map_err(convert_error)?;
+        }
+        Ok(NewFile { file, is_writable: options.write })
+    }
+
+    /// Handles `O_CREAT` for a name that the kernel has just failed to look up.
+    pub async fn create_file(
+        &self,
+        parent_id: InodeId,
+        name: &[u8],
+        permissions: Permissions,
+        flags: OpenFlags,
+    ) -> Result<(NewFile, Attributes), Errno> {
+        let options = OpenOptions { create: true, exclusive: true, ..convert_open_flags(flags) };
+        loop {
+            match self.client.create_file(parent_id, name, permissions, options).await {
+                Ok((file, attributes)) => return Ok((NewFile { file, is_writable: options.write }, attributes)),
+                Err(error) if error.get_errno() == libc::EEXIST && flags.0 & libc::O_EXCL == 0 => {}
+                Err(error) => return Err(convert_error(error)),
+            }
+            // Another client has created the name, and may delete it again.
+            let attributes = match self.client.lookup(parent_id, name).await {
+                Err(error) if error.get_errno() == libc::ENOENT => continue,
+                result => result.map_err(convert_error)?,
+            };
+            // The kernel checks no permission after a create. `ESTALE` makes it repeat the lookup and open normally.
+            if !is_plain_file_of_user(&attributes, permissions.user_id) {
+                return Err(Errno::ESTALE);
+            }
+            match self.open_file(attributes.inode_id, flags, false).await {
+                Err(errno) if errno == Errno::ESTALE => {}
+                result => return Ok((result?, attributes)),
+            }
+        }
+    }
+
+    pub fn register_file(&self, new_file: NewFile, attributes: Option<&Attributes>) -> FileHandle {
+        let handle = self.files.insert_file(new_file.file, new_file.is_writable);
+        attributes.inspect(|attributes| self.record_mode(attributes));
+        handle
+    }
+
+    /// Reads for a system call or, if `is_for_page_cache`, for the page cache.
+    pub async fn read_file(
+        &self,
+        file: &OpenFile,
+        offset: u64,
+        length: u32,
+        is_for_page_cache: bool,
+    ) -> Result<Vec<Bytes>, Errno> {
+        let file = file.get_file();
+        let was_cacheable = is_for_page_cache && file.is_cacheable();
+        let chunks = file.read(offset, length.into()).await.map_err(convert_error)?;
+        if is_for_page_cache && !was_cacheable {
+            self.page_cache.schedule_invalidation(file.get_inode());
+        }
+        Ok(chunks)
+    }
+
+    /// `syncfs`. An error also stays on its descriptor, whose `close` must report it.
+    pub async fn sync_all_files(&self, thread_id: u32) -> Result<(), Errno> {
+        let mut result = Ok(());
+        for file in self.files.list_files() {
+            file.get_inode().complete_returned_call(&self.inspector, thread_id).await;
+            result = result.and(file.sync().await.inspect_err(|errno| file.defer_error(*errno)));
+        }
+        result
+    }
+}
+
+fn convert_open_flags(flags: OpenFlags) -> OpenOptions {
+    let truncate = flags.0 & libc::O_TRUNC != 0;
+    OpenOptions { write: truncate || flags.acc_mode() != OpenAccMode::O_RDONLY, truncate, ..OpenOptions::READ }
+}
+
+/// Returns whether `user_id` may open the file in any mode, without clearing a setuid or setgid bit.
+fn is_plain_file_of_user(attributes: &Attributes, user_id: u32) -> bool {
+    attributes.file_type == FileType::Regular && attributes.user_id == user_id && attributes.mode & 0o6600 == 0o600
+}

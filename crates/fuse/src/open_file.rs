@@ -1,0 +1,134 @@
+//! The operations on one open file description.
+
+use std::sync::Arc;
+
+use epochfs_client::File;
+use epochfs_client::metadata::LockKind;
+use epochfs_types::MAX_EXTENT_BYTES;
+use fuser::{Errno, FallocateFlags, FileHandle, LockOwner};
+use parking_lot::Mutex;
+
+use crate::convert_error;
+use crate::locks::release_locks;
+use crate::open_inode::OpenInode;
+use crate::write_joiner::JoinedWrite;
+
+/// Upper limit of one `copy_file_range`, which holds the target's inode lock.
+const MAX_COPY_BYTES: u64 = 256 * 1024 * 1024;
+
+pub struct OpenFile {
+    handle: FileHandle,
+    file: File,
+    inode: Arc<OpenInode>,
+    is_writable: bool,
+    /// The failure of bytes that a `write` had reported as written. The next `fsync` or `close` returns it.
+    deferred_error: Mutex<Option<Errno>>,
+}
+
+impl OpenFile {
+    pub fn new(handle: FileHandle, file: File, inode: Arc<OpenInode>, is_writable: bool) -> Self {
+        Self { handle, file, inode, is_writable, deferred_error: Mutex::default() }
+    }
+
+    pub fn get_file(&self) -> &File {
+        &self.file
+    }
+
+    pub fn get_inode(&self) -> &Arc<OpenInode> {
+        &self.inode
+    }
+
+    pub async fn apply_write(&self, write: JoinedWrite) -> Result<(), Errno> {
+        let result = match write.offset {
+            Some(offset) => self.file.write(offset, write.data).await,
+            None => self.file.append(write.data).await.map(drop),
+        };
+        result.map_err(convert_error)
+    }
+
+    /// Applies a write whose system call cannot return an error any more.
+    pub async fn apply_answered_write(&self, write: JoinedWrite) {
+        if let Err(errno) = self.apply_write(write).await {
+            self.defer_error(errno);
+        }
+    }
+
+    pub fn defer_error(&self, errno: Errno) {
+        self.deferred_error.lock().get_or_insert(errno);
+    }
+
+    pub fn record_range_lock_owner(&self, owner: LockOwner) {
+        self.inode.range_lock_owners.lock().insert(owner.0, self.handle);
+    }
+
+    /// Returns when all writes to the inode that the client library has accepted are saved.
+    pub async fn sync(&self) -> Result<(), Errno> {
+        let result = self.file.sync().await.map_err(convert_error);
+        self.deferred_error.lock().take().map_or(result, Err)
+    }
+
+    /// Handles the `close` of one descriptor: saves, and then releases the `fcntl` locks of `owner`.
+    pub async fn flush(&self, owner: LockOwner) -> Result<(), Errno> {
+        let sync_result = if self.is_writable { self.sync().await } else { Ok(()) };
+        if self.inode.range_lock_owners.lock().remove(&owner.0).is_some() {
+            let unlock_result = release_locks(&self.file, LockKind::Range, owner).await;
+            return sync_result.and(unlock_result.map_err(convert_error));
+        }
+        sync_result
+    }
+
+    /// Handles the end of the last descriptor and mapping. Stores to a mapping can arrive after the last flush, and
+    /// open file description locks have an owner that no flush names.
+    pub async fn release(&self, flock_owner: Option<LockOwner>) -> Result<(), Errno> {
+        self.inode.complete_call_if(|_, file| file.handle == self.handle).await;
+        let mut result = if self.is_writable { self.sync().await } else { Ok(()) };
+        let mut owners: Vec<_> = (self.inode.range_lock_owners.lock())
+            .extract_if(|_, handle| *handle == self.handle)
+            .map(|(owner, _)| (LockKind::Range, LockOwner(owner)))
+            .collect();
+        owners.extend(flock_owner.map(|owner| (LockKind::WholeFile, owner)));
+        for (kind, owner) in owners {
+            result = result.and(release_locks(&self.file, kind, owner).await.map_err(convert_error));
+        }
+        result
+    }
+
+    /// `fallocate`. No space is reserved, so a call that would do nothing else fails.
+    pub async fn allocate(&self, offset: u64, length: u64, mode: FallocateFlags) -> Result<(), Errno> {
+        let clears_range = mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE);
+        let keeps_size = mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
+        if keeps_size && !clears_range {
+            return Err(Errno::EOPNOTSUPP);
+        }
+        if clears_range {
+            self.file.punch_hole(offset, length).await.map_err(convert_error)?;
+        }
+        if !keeps_size {
+            self.file.allocate(offset, length).await.map_err(convert_error)?;
+        }
+        Ok(())
+    }
+
+    /// `copy_file_range`. Returns the number of bytes copied, or an error if none were.
+    pub async fn copy_from(&self, source: &Self, source_offset: u64, offset: u64, length: u64) -> Result<u64, Errno> {
+        let length = length.min(MAX_COPY_BYTES);
+        let mut copied_bytes = 0;
+        while copied_bytes < length {
+            // Steps end at the target's block boundaries, so that no block is written in two parts.
+            let step_offset = offset + copied_bytes;
+            let step_bytes = (MAX_EXTENT_BYTES - step_offset % MAX_EXTENT_BYTES).min(length - copied_bytes);
+            let step = async {
+                let chunks = source.file.read(source_offset + copied_bytes, step_bytes).await?;
+                let read_bytes: u64 = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+                self.file.write_chunks(step_offset, chunks).await.map(|()| read_bytes)
+            };
+            match step.await {
+                Ok(read_bytes) if read_bytes == step_bytes => copied_bytes += read_bytes,
+                Ok(read_bytes) => return Ok(copied_bytes + read_bytes),
+                Err(error) if copied_bytes == 0 => return Err(convert_error(error)),
+                Err(_) => break,
+            }
+        }
+        Ok(copied_bytes)
+    }
+}
