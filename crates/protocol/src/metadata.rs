@@ -29,13 +29,13 @@
 //!
 //! | Open | Lease | Condition |
 //! |---|---|---|
-//! | For writing | `Exclusive` | All handles belong to this session, and none is `Uncached` |
+//! | For writing | `Exclusive` | All handles belong to this session |
 //! | For reading | `Read` | No other session is `Exclusive`, and no handle for writing is `Uncached` |
 //! | Any other | `Uncached` | |
 //!
-//! An `Uncached` handle recalls every `Exclusive` lease; if it is for writing, also every `Read` lease, in its own
-//! session too. Its open returns when those are gone, so concurrent opens share one recall. A client must therefore be
-//! able to answer a [`Notification::Recall`] while one of its own opens of that file is in flight.
+//! Another session's handle recalls an `Exclusive` lease. An `Uncached` handle for writing recalls every `Read` lease,
+//! in its own session too. The open returns when those are gone, so concurrent opens share one recall. A client must
+//! therefore be able to answer a [`Notification::Recall`] while one of its own opens of that file is in flight.
 //!
 //! # Size and times
 //!

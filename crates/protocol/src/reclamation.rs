@@ -10,7 +10,7 @@ crate::define_methods! {
     601, Server: FindDeletedData => LeaderResponse<DeletedData>;
 }
 
-/// Returns entries of the metadata service's deletion log. It waits up to 5 s for the first one.
+/// Returns entries of the metadata service's deletion log. It waits up to 2 s for the first one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetDeletions {
     /// `next_cursor` of the previous reply, or 0.

@@ -85,7 +85,7 @@ pub enum Operation {
     /// Sets a file's size. It needs a handle for writing, so `truncate` by path opens the file. Returns `Attributes`.
     ///
     /// The client first waits until its writes are saved, and starts no read or write until the reply. Keeping or
-    /// growing the size involves no storage server, and an `Exclusive` holder may instead grow the file by a commit.
+    /// growing the size changes no storage server, and an `Exclusive` holder may instead grow the file by a commit.
     /// Shrinking changes the file's `Contents`. A writer that a storage server then refuses with `StaleGeneration` gets
     /// the attributes and retries.
     Resize {

@@ -39,8 +39,8 @@ pub struct PollSession {
 /// Acknowledges the receipt of notifications.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NotificationCursor {
-    /// Raft term of the leader that sent them.
-    pub term: u64,
+    /// Random number of the leader that sent them.
+    pub leader_id: u64,
     /// Number of notifications that this leader has sent to the session.
     pub sequence: u64,
 }

@@ -1,0 +1,135 @@
+//! The leader's request handlers and tasks.
+//!
+//! A [`Leader`] exists for one period of leadership, and nothing in it is replicated. The next one derives recalls,
+//! repairs and evictions from the state, and clients repeat the requests that were waiting.
+
+mod notifier;
+mod proposer;
+mod reclamation;
+mod repairs;
+mod requests;
+mod sessions;
+mod sizes;
+mod topics;
+
+use std::sync::Arc;
+
+use epochfs_protocol::metadata::MetadataError;
+use epochfs_runtime::{get_random_u64, spawn_owned};
+pub use notifier::Notifier;
+use proposer::Proposal;
+use sizes::SizeQueries;
+use tokio::sync::{mpsc, watch};
+
+use crate::service::{Error, Service};
+use crate::state::{Change, Settings, State, StateResult, Topic, split_failure};
+
+/// The reason why a handler or task did not succeed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RequestError {
+    Refused(MetadataError),
+    /// The leadership has ended, or the node is stopping.
+    NotLeader,
+}
+
+impl From<MetadataError> for RequestError {
+    fn from(error: MetadataError) -> Self {
+        Self::Refused(error)
+    }
+}
+
+/// The result of a handler or task.
+pub type RequestResult<T> = Result<T, RequestError>;
+
+/// The volatile state of one period of leadership.
+pub struct Leader {
+    service: Arc<Service>,
+    term: u64,
+    notifier: Arc<Notifier>,
+    proposals: mpsc::Sender<Proposal>,
+    size_queries: SizeQueries,
+    /// Its sender is dropped when the leadership ends.
+    stop_signal: watch::Receiver<()>,
+}
+
+/// Withdraws the leader from the service when it is dropped.
+struct Publication<'a>(&'a Service);
+
+impl Drop for Publication<'_> {
+    fn drop(&mut self) {
+        *self.0.leader.write() = None;
+    }
+}
+
+impl Leader {
+    /// Leads in `term` until a proposal fails or the future is dropped.
+    pub async fn run(service: &Arc<Service>, term: u64) {
+        let (proposals, proposal_receiver) = mpsc::channel(proposer::QUEUE_CAPACITY);
+        let (_stop_sender, stop_signal) = watch::channel(());
+        let notifier = service.raft.get_state().attach_notifier();
+        let size_queries = SizeQueries::default();
+        let leader = Arc::new(Self { service: service.clone(), term, notifier, proposals, size_queries, stop_signal });
+        let proposer = spawn_owned(leader.clone().run_proposer(proposal_receiver));
+        tokio::select! {
+            biased;
+            () = proposer => {}
+            _ = leader.serve() => {}
+        }
+    }
+
+    async fn serve(self: &Arc<Self>) -> RequestResult<()> {
+        let options = &self.service.options;
+        let settings =
+            Settings { stripe_size_bytes: options.stripe_size_bytes, max_inode_count: options.max_inode_count };
+        self.propose_small(Change::Configure { settings, name_hash_seed: get_random_u64() }).await?;
+        let _publication = Publication(&self.service);
+        *self.service.leader.write() = Some(self.clone());
+        tracing::info!(term = self.term, "serving as the metadata leader");
+        futures::try_join!(self.run_session_timer(), self.report_ended_sessions(), self.run_repairs()).map(drop)
+    }
+
+    /// Runs `operation`, unless the leadership ends first.
+    pub async fn run_until_stopped<T>(&self, operation: impl Future<Output = RequestResult<T>>) -> RequestResult<T> {
+        let mut stop_signal = self.stop_signal.clone();
+        tokio::select! {
+            biased;
+            result = operation => result,
+            _ = stop_signal.changed() => Err(RequestError::NotLeader),
+        }
+    }
+
+    /// Returns once the state includes every change that was committed before the call.
+    async fn confirm_leadership(&self) -> RequestResult<()> {
+        match self.service.raft.confirm_leadership().await {
+            Ok(term) if term == self.term => Ok(()),
+            _ => Err(RequestError::NotLeader),
+        }
+    }
+
+    /// Reads the state linearizably.
+    pub async fn query_state<T>(&self, query: impl FnOnce(&State) -> StateResult<T>) -> RequestResult<T> {
+        self.confirm_leadership().await?;
+        self.read_state(query)
+    }
+
+    /// Reads the state, which is at least as new as the caller's last confirmation or proposal.
+    fn read_state<T>(&self, query: impl FnOnce(&State) -> StateResult<T>) -> RequestResult<T> {
+        let result = query(&self.service.raft.get_state().read_state());
+        Ok(split_failure(result).map_err(|error| self.stop_node(Error::State(error)))??)
+    }
+
+    /// Returns the first value of `query`, which is evaluated now and after each change of one of `topics`.
+    async fn wait_for_state<T>(
+        &self,
+        topics: &[Topic],
+        query: impl Fn(&State) -> StateResult<Option<T>>,
+    ) -> RequestResult<T> {
+        self.notifier.topics.wait_until(topics, || self.read_state(&query).transpose()).await
+    }
+
+    fn stop_node(&self, error: Error) -> RequestError {
+        // If the channel is full, an earlier error is already stopping the node.
+        drop(self.service.fatal_errors.try_send(error));
+        RequestError::NotLeader
+    }
+}

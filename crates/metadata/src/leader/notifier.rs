@@ -1,0 +1,118 @@
+//! The leader's view of each session: the time of its last renewal, and its undelivered notifications.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use epochfs_protocol::metadata::{MetadataError, Notification, NotificationCursor};
+use epochfs_runtime::get_random_u64;
+use epochfs_types::SessionId;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::topics::Topics;
+use crate::state::{Event, SessionPhase, State, Topic};
+
+/// Upper limit of the notifications in one reply, and the queue length at which hints are dropped.
+const MAX_NOTIFICATION_COUNT: usize = 4096;
+
+struct SessionLink {
+    timeout: Duration,
+    last_renewal_time: Instant,
+    /// Unacknowledged notifications. Apart from hints, a handle has at most one recall and one size query.
+    queue: VecDeque<Notification>,
+    acknowledged_count: u64,
+}
+
+impl SessionLink {
+    fn new(timeout: Duration) -> Self {
+        Self { timeout, last_renewal_time: Instant::now(), queue: VecDeque::new(), acknowledged_count: 0 }
+    }
+}
+
+/// Turns the state machine's events into notifications and wake-ups.
+pub struct Notifier {
+    pub topics: Topics,
+    leader_id: u64,
+    /// The sessions that can still be renewed.
+    links: Mutex<BTreeMap<SessionId, SessionLink>>,
+}
+
+impl Notifier {
+    /// Starts the timeouts of all active sessions, and queues the outstanding recalls.
+    pub fn new(state: &State) -> Self {
+        let links = state
+            .list_sessions(SessionPhase::Active)
+            .map(|(session_id, timeout)| (session_id, SessionLink::new(timeout)));
+        let notifier =
+            Self { topics: Topics::default(), leader_id: get_random_u64(), links: Mutex::new(links.collect()) };
+        notifier.handle_events(
+            state.list_recalls().into_iter().map(|(session_id, recall)| Event::Notify(session_id, recall)),
+        );
+        notifier
+    }
+
+    pub fn handle_events(&self, events: impl IntoIterator<Item = Event>) {
+        let mut links = self.links.lock();
+        self.topics.publish(events.into_iter().map(|event| match event {
+            Event::Changed(topic) => topic,
+            Event::Notify(session_id, notification) => {
+                let is_hint = matches!(notification, Notification::LeaseAvailable { .. });
+                if let Some(link) =
+                    links.get_mut(&session_id).filter(|link| !is_hint || link.queue.len() < MAX_NOTIFICATION_COUNT)
+                {
+                    link.queue.push_back(notification);
+                }
+                Topic::Notifications(session_id)
+            }
+            Event::SessionOpened(session_id, timeout) => {
+                links.insert(session_id, SessionLink::new(timeout));
+                Topic::Notifications(session_id)
+            }
+            Event::SessionEnded(session_id) => {
+                links.remove(&session_id);
+                Topic::Notifications(session_id)
+            }
+        }));
+    }
+
+    /// Restarts the session's timeout, discards the notifications up to `cursor`, and returns the timeout.
+    pub fn renew_session(&self, session_id: SessionId, cursor: NotificationCursor) -> Result<Duration, MetadataError> {
+        let mut links = self.links.lock();
+        let link = links.get_mut(&session_id).ok_or(MetadataError::SessionEnded)?;
+        link.last_renewal_time = Instant::now();
+        if cursor.leader_id == self.leader_id {
+            let count = cursor.sequence.saturating_sub(link.acknowledged_count).min(link.queue.len() as u64);
+            link.queue.drain(..count as usize);
+            link.acknowledged_count += count;
+        }
+        Ok(link.timeout)
+    }
+
+    /// Returns the first unacknowledged notifications, and the cursor that acknowledges them.
+    pub fn get_notifications(
+        &self,
+        session_id: SessionId,
+    ) -> Result<(Vec<Notification>, NotificationCursor), MetadataError> {
+        let links = self.links.lock();
+        let link = links.get(&session_id).ok_or(MetadataError::SessionEnded)?;
+        let notifications: Vec<_> = link.queue.iter().take(MAX_NOTIFICATION_COUNT).copied().collect();
+        let sequence = link.acknowledged_count + notifications.len() as u64;
+        Ok((notifications, NotificationCursor { leader_id: self.leader_id, sequence }))
+    }
+
+    pub fn get_idle_time(&self, session_id: SessionId) -> Option<Duration> {
+        self.links.lock().get(&session_id).map(|link| link.last_renewal_time.elapsed())
+    }
+
+    /// Restarts every timeout.
+    pub fn renew_all_sessions(&self) {
+        self.links.lock().values_mut().for_each(|link| link.last_renewal_time = Instant::now());
+    }
+
+    /// Returns the sessions that had timed out at `time`, and refuses their renewals from now on.
+    pub fn expire_sessions(&self, time: Instant) -> Vec<SessionId> {
+        let mut links = self.links.lock();
+        let expired_links = links.extract_if(.., |_, link| time.duration_since(link.last_renewal_time) > link.timeout);
+        expired_links.map(|(session_id, _)| session_id).collect()
+    }
+}

@@ -1,0 +1,85 @@
+//! Combines concurrent changes into few Raft log entries.
+
+use std::sync::Arc;
+
+use epochfs_runtime::get_wall_time;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::{mpsc, oneshot};
+
+use super::{Leader, RequestError, RequestResult};
+use crate::state::{Applied, Change, ChangeResult, Command};
+
+/// Changes that may wait for a log entry. Further requests wait outside, until they are answered with `Pending`.
+pub const QUEUE_CAPACITY: usize = 32_768;
+
+/// Entries in flight. More than one lets replication overlap with applying; each further one makes the batches smaller.
+const MAX_IN_FLIGHT_COUNT: usize = 4;
+
+/// A batch ends once its changes have this many bytes. That also bounds the time for which it locks the state.
+const MAX_BATCH_BYTES: usize = 256 << 10;
+
+/// An upper bound of the encoded size of every change other than a mutation.
+const SMALL_CHANGE_BYTES: usize = 2048;
+
+pub struct Proposal {
+    change: Change,
+    size_bytes: usize,
+    result_sender: oneshot::Sender<ChangeResult>,
+}
+
+impl Leader {
+    /// Commits and applies `change`, whose encoding has at most `size_bytes`.
+    pub(super) async fn propose(&self, change: Change, size_bytes: usize) -> RequestResult<Applied> {
+        let (result_sender, result_receiver) = oneshot::channel();
+        self.proposals
+            .send(Proposal { change, size_bytes, result_sender })
+            .await
+            .map_err(|_| RequestError::NotLeader)?;
+        Ok(result_receiver.await.map_err(|_| RequestError::NotLeader)??)
+    }
+
+    pub(super) async fn propose_small(&self, change: Change) -> RequestResult<Applied> {
+        self.propose(change, SMALL_CHANGE_BYTES).await
+    }
+
+    /// Returns when a write has failed.
+    pub(super) async fn run_proposer(self: Arc<Self>, mut receiver: mpsc::Receiver<Proposal>) {
+        let mut writes = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(result) = writes.next() => if result == Err(RequestError::NotLeader) { return },
+                Some(proposal) = receiver.recv(), if writes.len() < MAX_IN_FLIGHT_COUNT => {
+                    writes.push(self.write_batch(collect_batch(proposal, &mut receiver)));
+                }
+            }
+        }
+    }
+
+    async fn write_batch(&self, batch: Vec<Proposal>) -> RequestResult<()> {
+        self.service.metrics.batch_sizes.observe(batch.len() as f64);
+        let (changes, result_senders): (Vec<_>, Vec<_>) =
+            batch.into_iter().map(|proposal| (proposal.change, proposal.result_sender)).unzip();
+        let command = Command { time: get_wall_time().into(), changes };
+        let results =
+            self.service.raft.write_in_term(self.term, &command).await.map_err(|_| RequestError::NotLeader)?;
+        for (result_sender, result) in result_senders.into_iter().zip(results) {
+            // A request that has timed out no longer waits.
+            drop(result_sender.send(result));
+        }
+        Ok(())
+    }
+}
+
+fn collect_batch(first_proposal: Proposal, receiver: &mut mpsc::Receiver<Proposal>) -> Vec<Proposal> {
+    let mut batch_bytes = first_proposal.size_bytes;
+    let mut batch = vec![first_proposal];
+    while batch_bytes < MAX_BATCH_BYTES
+        && let Ok(proposal) = receiver.try_recv()
+    {
+        batch_bytes += proposal.size_bytes;
+        batch.push(proposal);
+    }
+    batch
+}

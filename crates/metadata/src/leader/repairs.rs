@@ -1,0 +1,75 @@
+//! Runs truncations and size recoveries on the storage servers.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use epochfs_data_client::DataError;
+use epochfs_protocol::metadata::{Contents, InodeId};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::{Leader, RequestResult};
+use crate::state::{Change, EndOffset, Repair, Topic};
+
+const MAX_CONCURRENT_REPAIR_COUNT: usize = 64;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl Leader {
+    pub(super) async fn run_repairs(&self) -> RequestResult<()> {
+        let (mut running_ids, mut repairs) = (BTreeSet::new(), FuturesUnordered::new());
+        loop {
+            let next_file = self.wait_for_state(&[Topic::Repairs], |state| {
+                Ok(state.list_files_to_repair().find(|inode_id| !running_ids.contains(inode_id)))
+            });
+            tokio::select! {
+                biased;
+                Some(result) = repairs.next() => drop(running_ids.remove(&result?)),
+                result = next_file, if running_ids.len() < MAX_CONCURRENT_REPAIR_COUNT => {
+                    let inode_id = result?;
+                    running_ids.insert(inode_id);
+                    repairs.push(self.repair_file(inode_id));
+                }
+            }
+        }
+    }
+
+    /// Runs the file's next repair, and returns `inode_id`.
+    async fn repair_file(&self, inode_id: InodeId) -> RequestResult<InodeId> {
+        let change = match self.read_state(|state| state.get_repair(inode_id))? {
+            None => return Ok(inode_id),
+            Some(Repair::Truncate { contents, size, used_size }) => {
+                self.service.metrics.truncations.inc();
+                let storage = &self.service.storage;
+                self.call_storage(|| storage.truncate(contents.layout, contents.generation, size, used_size)).await?;
+                Change::FinishTruncation { inode_id, contents }
+            }
+            Some(Repair::RecoverSize { contents, eviction_epoch }) => Change::FinishSizeRecovery {
+                inode_id,
+                eviction_epoch,
+                end_offset: self.query_end_offset(contents).await?,
+            },
+        };
+        self.propose_small(change).await?;
+        Ok(inode_id)
+    }
+
+    pub(super) async fn query_end_offset(&self, contents: Contents) -> RequestResult<EndOffset> {
+        let offset = self.call_storage(|| self.service.storage.get_end_offset(contents.layout.data_id)).await?;
+        Ok(EndOffset { contents, offset })
+    }
+
+    /// Repeats `call` until it succeeds, with a map at which evicted sessions are refused.
+    async fn call_storage<T, F: Future<Output = Result<T, DataError>>>(
+        &self,
+        call: impl Fn() -> F,
+    ) -> RequestResult<T> {
+        self.service.storage.get_routing(self.read_state(|state| Ok(state.get_minimum_epoch()))?).await;
+        loop {
+            match call().await {
+                Ok(value) => return Ok(value),
+                Err(error) => tracing::warn!(%error, "a storage server refused a truncation or size query; retrying"),
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Mutations, and the queries that can wait.
+
+use std::sync::Arc;
+
+use epochfs_protocol::metadata::{
+    Attributes, GetAttributes, LockStatus, Lookup, MetadataError, Mutate, Operation, Outcome, ResolvePath,
+    ResolvedPath, Statistics, WaitForLock,
+};
+use epochfs_types::SessionId;
+
+use super::{Leader, RequestError, RequestResult};
+use crate::state::{Applied, Change, Topic, check_request_limits};
+
+const MAX_PATH_NAME_COUNT: usize = 2048;
+
+impl Leader {
+    pub async fn mutate(self: &Arc<Self>, request: Mutate) -> RequestResult<Outcome> {
+        let (size_bytes, session_id) = (check_request_limits(&request)?, request.session_id);
+        let end_offset = match request.operation {
+            Operation::Resize { inode_id, is_grow_only, .. } => {
+                self.prepare_resize(inode_id, session_id, is_grow_only).await?
+            }
+            _ => None,
+        };
+        match self.propose(Change::Mutate { request, end_offset }, size_bytes).await? {
+            Applied::Complete(outcome) => Ok(outcome),
+            Applied::Incomplete(outcome) => self.complete_outcome(session_id, outcome).await,
+            Applied::Done | Applied::Session(_) => unreachable!("a mutation returns an outcome"),
+        }
+    }
+
+    async fn complete_outcome(self: &Arc<Self>, session_id: SessionId, outcome: Outcome) -> RequestResult<Outcome> {
+        match outcome {
+            Outcome::Opened(opened) => {
+                let topics = [Topic::File(opened.attributes.inode_id), Topic::Session(session_id)];
+                self.wait_for_state(&topics, |state| state.complete_open(session_id, opened)).await.map(Outcome::Opened)
+            }
+            Outcome::Attributes(attributes) => {
+                match self.get_current_attributes(attributes.inode_id, Some(session_id)).await {
+                    // The operation succeeded before the inode was deleted.
+                    Err(RequestError::Refused(MetadataError::StaleInode)) => Ok(outcome),
+                    result => result.map(Outcome::Attributes),
+                }
+            }
+            Outcome::Done | Outcome::Lock(_) => Ok(outcome),
+        }
+    }
+
+    pub async fn get_attributes(self: &Arc<Self>, request: GetAttributes) -> RequestResult<Attributes> {
+        self.confirm_leadership().await?;
+        self.get_current_attributes(request.inode_id, request.session_id).await
+    }
+
+    pub async fn lookup(self: &Arc<Self>, Lookup { session_id, parent_id, name }: Lookup) -> RequestResult<Attributes> {
+        Ok(self.resolve_path(ResolvePath { session_id, start_id: parent_id, names: vec![name] }).await?.attributes)
+    }
+
+    pub async fn resolve_path(self: &Arc<Self>, request: ResolvePath) -> RequestResult<ResolvedPath> {
+        if request.names.len() > MAX_PATH_NAME_COUNT {
+            return Err(MetadataError::NameTooLong.into());
+        }
+        self.confirm_leadership().await?;
+        loop {
+            let (path, is_current) = self.read_state(|state| {
+                let path = state.resolve_path(request.start_id, &request.names)?;
+                Ok((path, state.is_size_committed(path.attributes.inode_id, request.session_id)))
+            })?;
+            if is_current {
+                return Ok(path);
+            }
+            match self.get_current_attributes(path.attributes.inode_id, request.session_id).await {
+                // The file was deleted during the size query, and its name may refer to another one now.
+                Err(RequestError::Refused(MetadataError::StaleInode)) => continue,
+                result => return Ok(ResolvedPath { attributes: result?, ..path }),
+            }
+        }
+    }
+
+    pub async fn wait_for_lock(&self, request: WaitForLock) -> RequestResult<LockStatus> {
+        let WaitForLock { session_id, inode_id, lock_request_id } = request;
+        self.confirm_leadership().await?;
+        self.wait_for_state(&[Topic::Session(session_id)], |state| {
+            state.check_session(session_id)?;
+            Ok(Some(state.get_lock_status(inode_id, session_id, lock_request_id))
+                .filter(|status| *status != LockStatus::Queued))
+        })
+        .await
+    }
+
+    pub async fn get_statistics(&self) -> RequestResult<Statistics> {
+        let mut receiver = self.service.capacity.subscribe();
+        let capacity = receiver.wait_for(Option::is_some).await.ok().and_then(|capacity| *capacity);
+        let capacity = capacity.ok_or(RequestError::NotLeader)?;
+        self.query_state(|state| Ok(state.get_statistics(capacity))).await
+    }
+}

@@ -1,0 +1,143 @@
+//! Finds the current size of a file that has writers.
+//!
+//! A file has at most one running query. Requests that arrive during it share the next one, because only a query that
+//! starts after a request can see every write that preceded the request.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use epochfs_protocol::metadata::{Attributes, InodeId, Notification, ReportSize, SizeCommit};
+use epochfs_runtime::{get_random_u64, spawn};
+use epochfs_types::SessionId;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{oneshot, watch};
+
+use super::{Leader, RequestResult};
+use crate::state::{EndOffset, Event, SizeReport, SizeSource, Topic};
+
+#[derive(Default)]
+pub struct SizeQueries {
+    /// For each file with a query task, the channel of the query that has not started. It is closed without a value if
+    /// the size's source changes.
+    next_queries: Mutex<FxHashMap<InodeId, watch::Sender<Option<SizeReport>>>>,
+    /// By query ID.
+    awaited_reports: Mutex<FxHashMap<u64, oneshot::Sender<Option<SizeCommit>>>>,
+}
+
+impl Leader {
+    /// Returns attributes that include every write that returned before the call.
+    pub(super) async fn get_current_attributes(
+        self: &Arc<Self>,
+        inode_id: InodeId,
+        session_id: Option<SessionId>,
+    ) -> RequestResult<Attributes> {
+        loop {
+            let mut attributes = self.read_state(|state| {
+                state
+                    .is_size_committed(inode_id, session_id)
+                    .then(|| state.get_committed_attributes(inode_id))
+                    .transpose()
+            })?;
+            if attributes.is_none()
+                && let Some(report) = self.join_size_query(inode_id).await
+            {
+                attributes = self.read_state(|state| state.merge_size_report(inode_id, report))?;
+            }
+            if let Some(attributes) = attributes {
+                return Ok(attributes);
+            }
+        }
+    }
+
+    /// Waits until the state machine can execute a `Resize`, and returns the end offset that it needs.
+    pub(super) async fn prepare_resize(
+        self: &Arc<Self>,
+        inode_id: InodeId,
+        session_id: SessionId,
+        is_grow_only: bool,
+    ) -> RequestResult<Option<EndOffset>> {
+        let topics = [Topic::File(inode_id)];
+        let source = self.wait_for_state(&topics, |state| {
+            Ok(Some(state.get_size_source(inode_id, Some(session_id))).filter(|source| *source != SizeSource::Repair))
+        });
+        if source.await? == SizeSource::Storage
+            && !is_grow_only
+            && let Some(SizeReport::Storage(end_offset)) = self.join_size_query(inode_id).await
+        {
+            return Ok(Some(end_offset));
+        }
+        Ok(None)
+    }
+
+    pub fn report_size(&self, ReportSize { query_id, uncommitted }: ReportSize) -> RequestResult<()> {
+        if let Some(sender) = self.size_queries.awaited_reports.lock().remove(&query_id) {
+            // The query may just have been abandoned.
+            sender.send(uncommitted).ok();
+        }
+        Ok(())
+    }
+
+    /// Returns the report of a query that starts after this call, or `None` if the caller must check the state again.
+    async fn join_size_query(self: &Arc<Self>, inode_id: InodeId) -> Option<SizeReport> {
+        let mut receiver = match self.size_queries.next_queries.lock().entry(inode_id) {
+            Entry::Occupied(entry) => entry.get().subscribe(),
+            Entry::Vacant(entry) => {
+                let leader = self.clone();
+                spawn(async move { leader.run_until_stopped(leader.run_size_queries(inode_id)).await });
+                entry.insert(watch::Sender::default()).subscribe()
+            }
+        };
+        receiver.changed().await.ok()?;
+        *receiver.borrow()
+    }
+
+    async fn run_size_queries(&self, inode_id: InodeId) -> RequestResult<()> {
+        while let Some(sender) = self.take_next_query(inode_id) {
+            // After an error, the waiting requests read the state again and so get their own errors.
+            sender.send_replace(self.query_size(inode_id).await.ok().flatten());
+        }
+        Ok(())
+    }
+
+    /// Returns the channel of the next query, or ends the file's task if no request waits.
+    fn take_next_query(&self, inode_id: InodeId) -> Option<watch::Sender<Option<SizeReport>>> {
+        let mut next_queries = self.size_queries.next_queries.lock();
+        let sender = next_queries.remove(&inode_id).filter(|sender| !sender.is_closed())?;
+        next_queries.insert(inode_id, watch::Sender::default());
+        Some(sender)
+    }
+
+    async fn query_size(&self, inode_id: InodeId) -> RequestResult<Option<SizeReport>> {
+        let (source, attributes) = self.read_state(|state| {
+            Ok((state.get_size_source(inode_id, None), state.get_committed_attributes(inode_id)?))
+        })?;
+        self.service.metrics.size_queries.inc();
+        match (source, attributes.contents) {
+            (SizeSource::Holder(session_id), _) => self.query_holder(inode_id, session_id).await,
+            (SizeSource::Storage, Some(contents)) => {
+                Ok(Some(SizeReport::Storage(self.query_end_offset(contents).await?)))
+            }
+            (SizeSource::Repair, _) => self.wait_for_source_change(inode_id, source).await.map(|()| None),
+            _ => Ok(None),
+        }
+    }
+
+    async fn query_holder(&self, inode_id: InodeId, session_id: SessionId) -> RequestResult<Option<SizeReport>> {
+        let (query_id, (sender, receiver)) = (get_random_u64(), oneshot::channel());
+        self.size_queries.awaited_reports.lock().insert(query_id, sender);
+        self.notifier.handle_events([Event::Notify(session_id, Notification::QuerySize { inode_id, query_id })]);
+        let result = tokio::select! {
+            biased;
+            Ok(uncommitted) = receiver => Ok(Some(SizeReport::Holder(uncommitted))),
+            result = self.wait_for_source_change(inode_id, SizeSource::Holder(session_id)) => result.map(|()| None),
+        };
+        self.size_queries.awaited_reports.lock().remove(&query_id);
+        result
+    }
+
+    async fn wait_for_source_change(&self, inode_id: InodeId, source: SizeSource) -> RequestResult<()> {
+        let topics = [Topic::File(inode_id)];
+        self.wait_for_state(&topics, |state| Ok((state.get_size_source(inode_id, None) != source).then_some(()))).await
+    }
+}

@@ -1,0 +1,134 @@
+//! Connects each method to its handler on the leader.
+
+use std::sync::Arc;
+
+use epochfs_protocol::metadata::*;
+use epochfs_protocol::reclamation::{FindDeletedData, GetDeletions};
+use epochfs_protocol::{LeaderResponse, Method};
+use epochfs_transport::Router;
+use tokio::time::Instant;
+
+use crate::leader::{Leader, RequestError, RequestResult};
+use crate::service::Service;
+
+struct Routes<'a> {
+    service: &'a Arc<Service>,
+    router: &'a mut Router,
+}
+
+/// Adds every method of the service to `router`.
+pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
+    let mut routes = Routes { service, router };
+    routes.add_session_methods();
+    routes.add_query_methods();
+    routes.add_method("mutate", |leader, request: Mutate| async move { leader.mutate(request).await });
+    routes
+        .add_method("wait_for_lock", |leader, request: WaitForLock| async move { leader.wait_for_lock(request).await });
+    routes.add_leader_method("get_deletions", |leader, request: GetDeletions| async move {
+        leader.get_deletions(request).await
+    });
+    routes.add_leader_method("find_deleted_data", |leader, request: FindDeletedData| async move {
+        leader.find_deleted_data(request).await
+    });
+}
+
+impl Routes<'_> {
+    fn add_session_methods(&mut self) {
+        self.add_method(
+            "open_session",
+            |leader, request: OpenSession| async move { leader.open_session(request).await },
+        );
+        self.add_method(
+            "close_session",
+            |leader, request: CloseSession| async move { leader.close_session(request).await },
+        );
+        self.add_method(
+            "evict_client",
+            |leader, request: EvictClient| async move { leader.evict_client(request).await },
+        );
+        self.add_method("list_clients", |leader, _: ListClients| async move { leader.list_clients().await });
+        self.add_method("report_size", |leader, request: ReportSize| async move { leader.report_size(request) });
+        self.add_leader_method("poll_session", |leader, request: PollSession| async move {
+            separate_refusal(leader.poll_session(request).await)
+        });
+    }
+
+    fn add_query_methods(&mut self) {
+        self.add_method("lookup", |leader, request: Lookup| async move { leader.lookup(request).await });
+        self.add_method(
+            "resolve_path",
+            |leader, request: ResolvePath| async move { leader.resolve_path(request).await },
+        );
+        self.add_method("get_attributes", |leader, request: GetAttributes| async move {
+            leader.get_attributes(request).await
+        });
+        self.add_method("get_statistics", |leader, _: GetStatistics| async move { leader.get_statistics().await });
+        self.add_method("read_directory", |leader, request: ReadDirectory| async move {
+            leader.query_state(|state| state.read_directory(&request)).await
+        });
+        self.add_method("read_link", |leader, request: ReadLink| async move {
+            leader.query_state(|state| state.read_link(request.inode_id)).await
+        });
+        self.add_method("get_extended_attribute", |leader, request: GetExtendedAttribute| async move {
+            let mut attributes = leader.query_state(|state| state.get_extended_attributes(request.inode_id)).await?;
+            Ok(attributes.remove(&request.name).ok_or(MetadataError::NoAttribute)?)
+        });
+        self.add_method("list_extended_attributes", |leader, request: ListExtendedAttributes| async move {
+            Ok(leader.query_state(|state| state.get_extended_attributes(request.inode_id)).await?.into_keys().collect())
+        });
+        self.add_method("find_conflicting_lock", |leader, request: FindConflictingLock| async move {
+            let lock = HeldLock { session_id: request.session_id, lock: request.lock };
+            leader.query_state(|state| Ok(state.find_conflicting_lock(request.inode_id, &lock))).await
+        });
+        self.add_method("list_files", |leader, request: ListFiles| async move {
+            leader.query_state(|state| state.list_files(request.cursor)).await
+        });
+    }
+
+    /// Adds a method that answers `Pending` if `handler` takes longer than [`MAX_WAIT`].
+    fn add_method<M, T, F>(
+        &mut self,
+        name: &'static str,
+        handler: impl Fn(Arc<Leader>, M) -> F + Copy + Send + Sync + 'static,
+    ) where
+        M: Method<Response = MetadataResponse<T>>,
+        T: Send + 'static,
+        F: Future<Output = RequestResult<T>> + Send + 'static,
+    {
+        self.add_leader_method(name, move |leader, request: M| async move {
+            let result = tokio::time::timeout(MAX_WAIT, handler(leader, request)).await;
+            separate_refusal(result.unwrap_or(Err(MetadataError::Pending.into())))
+        });
+    }
+
+    /// Adds a method that answers `NotLeader` unless this member leads until `handler` has succeeded.
+    fn add_leader_method<M, T, F>(
+        &mut self,
+        name: &'static str,
+        handler: impl Fn(Arc<Leader>, M) -> F + Send + Sync + 'static,
+    ) where
+        M: Method<Response = LeaderResponse<T>>,
+        T: Send + 'static,
+        F: Future<Output = RequestResult<T>> + Send + 'static,
+    {
+        let (service, durations) = (self.service.clone(), self.service.metrics.get_request_durations(name));
+        self.router.add_method(move |request: M| {
+            let leader = service.leader.read().clone();
+            let handling = leader.map(|leader| (handler(leader.clone(), request), leader));
+            let (service, durations, start_time) = (service.clone(), durations.clone(), Instant::now());
+            async move {
+                let Some((handling, leader)) = handling else { return Err(service.raft.get_not_leader()) };
+                let result = leader.run_until_stopped(handling).await;
+                durations.observe(start_time.elapsed().as_secs_f64());
+                result.map_err(|_| service.raft.get_not_leader())
+            }
+        });
+    }
+}
+
+fn separate_refusal<T>(result: RequestResult<T>) -> RequestResult<Result<T, MetadataError>> {
+    match result {
+        Err(RequestError::Refused(error)) => Ok(Err(error)),
+        result => result.map(Ok),
+    }
+}

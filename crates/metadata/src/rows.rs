@@ -1,0 +1,228 @@
+//! An ordered table of rows on redb, behind a journaled write-back cache.
+//!
+//! Directory entries have random keys, so writing each one to the B-tree would copy one page per entry. Instead, a
+//! transaction appends its changed rows to a journal as one record, and the rows stay in memory. When the journal has
+//! grown, a sweep writes the cached rows to the B-tree in key order, a few with each transaction. Rows that change
+//! often or exist briefly reach the B-tree at most once per sweep. See `journal/metadata-storage.md`.
+//!
+//! Invariant: replaying the journal over the B-tree gives the current rows.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use epochfs_raft::{StateError, Table};
+use itertools::{EitherOrBoth, Itertools};
+use redb::{ReadOnlyTable, ReadTransaction, ReadableTable, TableError, WriteTransaction};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const ROW_TABLE: Table = Table::new("rows");
+const JOURNAL_TABLE: Table = Table::new("journal");
+
+/// Journal bytes after which the next sweep starts. The cache's memory is a small multiple of this.
+pub const SWEEP_THRESHOLD_BYTES: usize = 32 << 20;
+
+/// Rows that a transaction sweeps in addition to the number that it changed, so that every sweep ends.
+const EXTRA_SWEPT_ROW_COUNT: usize = 16;
+
+/// The key of a row: its kind and two integers. The stored encoding has the same order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Key(pub u8, pub u64, pub u64);
+
+impl Key {
+    fn encode(self) -> [u8; 17] {
+        let mut bytes = [self.0; 17];
+        bytes[1..9].copy_from_slice(&self.1.to_be_bytes());
+        bytes[9..].copy_from_slice(&self.2.to_be_bytes());
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, StateError> {
+        let bytes: &[u8; 17] = bytes.try_into()?;
+        Ok(Self(bytes[0], u64::from_be_bytes(bytes[1..9].try_into()?), u64::from_be_bytes(bytes[9..].try_into()?)))
+    }
+}
+
+/// The encoded value of a row, or `None` if the row was removed.
+type CachedRow = Option<Box<[u8]>>;
+
+struct Sweep {
+    /// The cached rows below this key have been written.
+    next_key: Key,
+    /// The journal records below this one are obsolete when the sweep ends.
+    first_sequence: u64,
+}
+
+/// What one transaction writes to redb.
+pub struct Flush {
+    sequence: u64,
+    record: Vec<u8>,
+    swept_rows: Vec<(Key, CachedRow)>,
+    obsolete_sequence_end: Option<u64>,
+}
+
+impl Flush {
+    /// Writes the journal record and the swept rows.
+    pub fn write(&self, transaction: &WriteTransaction) -> Result<(), StateError> {
+        let mut row_table = transaction.open_table(ROW_TABLE)?;
+        for (key, row) in &self.swept_rows {
+            match row {
+                Some(value) => row_table.insert(key.encode().as_slice(), &**value)?,
+                None => row_table.remove(key.encode().as_slice())?,
+            };
+        }
+        let mut journal_table = transaction.open_table(JOURNAL_TABLE)?;
+        journal_table.insert(self.sequence.to_be_bytes().as_slice(), self.record.as_slice())?;
+        if let Some(end) = self.obsolete_sequence_end {
+            journal_table.retain_in(..end.to_be_bytes().as_slice(), |_, _| false)?;
+        }
+        Ok(())
+    }
+}
+
+/// The rows as of the last change, also if that has not been flushed yet.
+#[derive(Default)]
+pub struct Rows {
+    /// `None` until the first transaction has created the table.
+    stored_rows: Option<ReadOnlyTable<&'static [u8], &'static [u8]>>,
+    cached_rows: BTreeMap<Key, CachedRow>,
+    changed_keys: Vec<Key>,
+    /// Keys of the cached rows that the running transaction writes to the B-tree.
+    swept_keys: Vec<Key>,
+    next_sequence: u64,
+    /// Bytes that were added to the journal since the last sweep started.
+    unswept_bytes: usize,
+    sweep: Option<Sweep>,
+}
+
+impl Rows {
+    /// Opens the rows of `transaction`, and replays its journal.
+    pub fn load(transaction: &ReadTransaction) -> Result<Self, StateError> {
+        let mut rows = Self::default();
+        let journal_table = match transaction.open_table(JOURNAL_TABLE) {
+            Err(TableError::TableDoesNotExist(_)) => return Ok(rows),
+            result => result?,
+        };
+        rows.stored_rows = Some(transaction.open_table(ROW_TABLE)?);
+        for entry in journal_table.iter()? {
+            let (sequence, record) = entry?;
+            rows.next_sequence = u64::from_be_bytes(sequence.value().try_into()?) + 1;
+            rows.unswept_bytes += record.value().len();
+            let changes: Vec<(Key, Option<&[u8]>)> = postcard::from_bytes(record.value())?;
+            rows.cached_rows.extend(changes.into_iter().map(|(key, value)| (key, value.map(Box::from))));
+        }
+        Ok(rows)
+    }
+
+    /// Returns the number of rows in memory.
+    pub fn get_cached_row_count(&self) -> usize {
+        self.cached_rows.len()
+    }
+
+    /// Returns the value of the row `key`.
+    pub fn get<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>, StateError> {
+        if let Some(row) = self.cached_rows.get(&key) {
+            return row.as_deref().map(decode_value).transpose();
+        }
+        let Some(stored_rows) = &self.stored_rows else { return Ok(None) };
+        stored_rows.get(key.encode().as_slice())?.map(|value| decode_value(value.value())).transpose()
+    }
+
+    /// Returns the first `limit` rows within `keys`.
+    pub fn scan<T: DeserializeOwned>(
+        &self,
+        keys: RangeInclusive<Key>,
+        limit: usize,
+    ) -> Result<Vec<(Key, T)>, StateError> {
+        let (first_key, last_key) = (keys.start().encode(), keys.end().encode());
+        let stored_range = self.stored_rows.as_ref().map(|table| table.range(&first_key[..]..=&last_key[..]));
+        let stored_rows = stored_range.transpose()?.into_iter().flatten().map(|entry| {
+            let (key, value) = entry?;
+            Ok::<_, StateError>((Key::decode(key.value())?, value))
+        });
+        stored_rows.process_results(|stored_rows| {
+            let merged_rows =
+                stored_rows.merge_join_by(self.cached_rows.range(keys), |left, right| left.0.cmp(right.0));
+            let decoded_rows = merged_rows.filter_map(|row| match row {
+                EitherOrBoth::Left((key, value)) => Some(decode_value(value.value()).map(|value| (key, value))),
+                EitherOrBoth::Right((key, row)) | EitherOrBoth::Both(_, (key, row)) => {
+                    Some(decode_value(row.as_deref()?).map(|value| (*key, value)))
+                }
+            });
+            decoded_rows.take(limit).collect()
+        })?
+    }
+
+    /// Sets the value of the row `key`.
+    pub fn put<T: Serialize>(&mut self, key: Key, value: &T) {
+        self.cached_rows.insert(key, Some(encode_value(value).into()));
+        self.changed_keys.push(key);
+    }
+
+    /// Removes the row `key`.
+    pub fn remove(&mut self, key: Key) {
+        self.cached_rows.insert(key, None);
+        self.changed_keys.push(key);
+    }
+
+    /// Returns what the current transaction must write. No row may change before [`Rows::finish_flush`].
+    pub fn start_flush(&mut self, sweep_threshold_bytes: usize) -> Flush {
+        self.changed_keys.sort_unstable();
+        self.changed_keys.dedup();
+        let changes = self.changed_keys.drain(..).map(|key| (key, self.cached_rows[&key].as_deref().map(ByteString)));
+        let changes: Vec<_> = changes.collect();
+        let (record, swept_row_count) = (encode_value(&changes), changes.len() + EXTRA_SWEPT_ROW_COUNT);
+        let sequence = self.next_sequence;
+        self.next_sequence += 1;
+        self.unswept_bytes += record.len();
+        if self.sweep.is_none() && self.unswept_bytes > sweep_threshold_bytes {
+            self.sweep = Some(Sweep { next_key: Key::default(), first_sequence: sequence });
+            self.unswept_bytes = 0;
+        }
+        let mut flush = Flush { sequence, record, swept_rows: Vec::new(), obsolete_sequence_end: None };
+        self.advance_sweep(swept_row_count, &mut flush);
+        flush
+    }
+
+    fn advance_sweep(&mut self, row_count: usize, flush: &mut Flush) {
+        let Some(sweep) = &mut self.sweep else { return };
+        let mut remaining_rows = self.cached_rows.range(sweep.next_key..);
+        flush.swept_rows.extend(remaining_rows.by_ref().take(row_count).map(|(key, row)| (*key, row.clone())));
+        self.swept_keys.extend(flush.swept_rows.iter().map(|(key, _)| *key));
+        match remaining_rows.next() {
+            Some((key, _)) => sweep.next_key = *key,
+            None => flush.obsolete_sequence_end = self.sweep.take().map(|sweep| sweep.first_sequence),
+        }
+    }
+
+    /// Switches to `transaction`, which contains the last flush, and drops the swept rows from memory.
+    pub fn finish_flush(&mut self, transaction: &ReadTransaction) -> Result<(), StateError> {
+        // The table is absent only if no flush has been written.
+        if self.next_sequence > 0 {
+            self.stored_rows = Some(transaction.open_table(ROW_TABLE)?);
+        }
+        for key in self.swept_keys.drain(..) {
+            self.cached_rows.remove(&key);
+        }
+        Ok(())
+    }
+}
+
+/// Has the encoding of `[u8]`, but is copied as a whole instead of byte by byte.
+struct ByteString<'a>(&'a [u8]);
+
+impl Serialize for ByteString<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+fn encode_value<T: Serialize>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(128);
+    postcard::to_extend(value, &mut bytes).expect("encoding into memory cannot fail");
+    bytes
+}
+
+fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StateError> {
+    Ok(postcard::from_bytes(bytes)?)
+}

@@ -1,0 +1,93 @@
+//! Owner, mode, times and extended attributes.
+
+use std::collections::BTreeMap;
+
+use epochfs_protocol::metadata::{AttributeChanges, Attributes, InodeId, MetadataError, Name, NewTime};
+
+use super::inode::Inode;
+use super::keys::get_extended_attributes_key;
+use super::namespace::MODE_MASK;
+use super::{State, StateResult, require};
+
+/// Upper limit of an inode's names with their terminators, which is the most that `listxattr` can return.
+const MAX_NAME_LIST_BYTES: usize = 64 * 1024;
+
+/// Upper limit of an inode's values.
+const MAX_TOTAL_VALUE_BYTES: usize = 256 * 1024;
+
+type ExtendedAttributes = BTreeMap<Name, Vec<u8>>;
+
+impl State {
+    pub(super) fn set_attributes(&mut self, inode_id: InodeId, changes: AttributeChanges) -> StateResult<Attributes> {
+        let mut inode = self.get_inode(inode_id)?;
+        let permissions = &mut inode.permissions;
+        permissions.mode = changes.mode.unwrap_or(permissions.mode) & MODE_MASK;
+        permissions.user_id = changes.user_id.unwrap_or(permissions.user_id);
+        permissions.group_id = changes.group_id.unwrap_or(permissions.group_id);
+        let now = self.now;
+        let resolve_time = |time| match time {
+            NewTime::Now => now,
+            NewTime::At(timestamp) => timestamp,
+        };
+        inode.access_time = changes.access_time.map_or(inode.access_time, resolve_time);
+        if let Some(time) = changes.modification_time {
+            inode.modification_time = resolve_time(time);
+            self.supersede_write_stamps(inode_id);
+        }
+        inode.change_time = now;
+        self.put_inode(inode_id, &inode);
+        Ok(self.build_attributes(inode_id, &inode))
+    }
+
+    /// Returns the inode's extended attributes.
+    pub fn get_extended_attributes(&self, inode_id: InodeId) -> StateResult<ExtendedAttributes> {
+        self.read_extended_attributes(inode_id).map(|(_, attributes)| attributes)
+    }
+
+    pub(super) fn set_extended_attribute(
+        &mut self,
+        inode_id: InodeId,
+        name: Name,
+        value: Vec<u8>,
+        must_exist: Option<bool>,
+    ) -> StateResult<()> {
+        let (inode, mut attributes) = self.read_extended_attributes(inode_id)?;
+        match (must_exist, attributes.insert(name, value).is_some()) {
+            (Some(true), false) => return Err(MetadataError::NoAttribute.into()),
+            (Some(false), true) => return Err(MetadataError::AlreadyExists.into()),
+            _ => {}
+        }
+        let name_list_bytes: usize = attributes.keys().map(|name| name.len() + 1).sum();
+        let value_bytes: usize = attributes.values().map(Vec::len).sum();
+        require(
+            name_list_bytes <= MAX_NAME_LIST_BYTES && value_bytes <= MAX_TOTAL_VALUE_BYTES,
+            MetadataError::NoSpace,
+        )?;
+        self.write_extended_attributes(inode_id, inode, &attributes);
+        Ok(())
+    }
+
+    pub(super) fn remove_extended_attribute(&mut self, inode_id: InodeId, name: &[u8]) -> StateResult<()> {
+        let (inode, mut attributes) = self.read_extended_attributes(inode_id)?;
+        attributes.remove(name).ok_or(MetadataError::NoAttribute)?;
+        self.write_extended_attributes(inode_id, inode, &attributes);
+        Ok(())
+    }
+
+    fn read_extended_attributes(&self, inode_id: InodeId) -> StateResult<(Inode, ExtendedAttributes)> {
+        let inode = self.get_inode(inode_id)?;
+        let key = get_extended_attributes_key(inode_id);
+        let attributes = if inode.has_extended_attributes { self.rows.get(key)? } else { None };
+        Ok((inode, attributes.unwrap_or_default()))
+    }
+
+    fn write_extended_attributes(&mut self, inode_id: InodeId, mut inode: Inode, attributes: &ExtendedAttributes) {
+        inode.has_extended_attributes = !attributes.is_empty();
+        inode.change_time = self.now;
+        self.put_inode(inode_id, &inode);
+        match attributes.is_empty() {
+            true => self.rows.remove(get_extended_attributes_key(inode_id)),
+            false => self.rows.put(get_extended_attributes_key(inode_id), attributes),
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The entries of the Raft log, their results, and the events that they cause. The entries are a stored format.
+
+use std::time::Duration;
+
+use epochfs_protocol::metadata::{
+    CloseSession, Contents, InodeId, MetadataError, Mutate, Notification, OpenSession, Outcome, Timestamp,
+};
+use epochfs_types::{Epoch, SessionId};
+use serde::{Deserialize, Serialize};
+
+/// One entry of the Raft log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Command {
+    /// The leader's wall time.
+    pub time: Timestamp,
+    pub changes: Vec<Change>,
+}
+
+/// One atomic change of the state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// Each leader's first change. The first of all formats the namespace, with `name_hash_seed`.
+    Configure {
+        settings: Settings,
+        name_hash_seed: u64,
+    },
+    /// The session keeps its timeout, also under a leader with other options.
+    OpenSession {
+        request: OpenSession,
+        timeout: Duration,
+    },
+    CloseSession(CloseSession),
+    /// Refuses the session's requests from now on.
+    StartEviction(SessionId),
+    /// Removes sessions that the map service has recorded as ended at `epoch`.
+    RemoveSessions {
+        session_ids: Vec<SessionId>,
+        epoch: Epoch,
+    },
+    /// A client's request. A `Resize` of a file with `Uncached` writers needs `end_offset`.
+    Mutate {
+        request: Mutate,
+        end_offset: Option<EndOffset>,
+    },
+    /// The file's truncation to `contents` is durable on the storage servers.
+    FinishTruncation {
+        inode_id: InodeId,
+        contents: Contents,
+    },
+    /// The result of the size query that the eviction at `eviction_epoch` required.
+    FinishSizeRecovery {
+        inode_id: InodeId,
+        eviction_epoch: Epoch,
+        end_offset: EndOffset,
+    },
+}
+
+/// The leader's options that affect the results of changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    pub stripe_size_bytes: u32,
+    pub max_inode_count: u64,
+}
+
+/// The storage servers' highest end offset of shared writes to `contents`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndOffset {
+    pub contents: Contents,
+    pub offset: u64,
+}
+
+/// The result of a [`Change`].
+pub type ChangeResult = Result<Applied, MetadataError>;
+
+/// The result of a successful [`Change`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Applied {
+    Done,
+    Session(SessionId),
+    /// An outcome that the client may receive as it is.
+    Complete(Outcome),
+    /// An outcome whose attributes may be out of date, or that must wait for a recall or a truncation.
+    Incomplete(Outcome),
+}
+
+/// Something that tasks of the leader can wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Topic {
+    /// The file's leases or its pending repair changed.
+    File(InodeId),
+    /// A queued lock of the session was granted or removed, or the session's phase changed.
+    Session(SessionId),
+    /// A session has a new notification.
+    Notifications(SessionId),
+    /// The deletion log grew.
+    Deletions,
+    /// A file needs a repair.
+    Repairs,
+    /// A session has ended and must be reported to the map service.
+    EndedSessions,
+}
+
+/// A consequence of a [`Change`] for the leader. A new leader derives the outstanding ones from the state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    Changed(Topic),
+    Notify(SessionId, Notification),
+    SessionOpened(SessionId, Duration),
+    SessionEnded(SessionId),
+}

@@ -1,0 +1,83 @@
+//! The life cycle of data IDs, and the deletion log.
+//!
+//! A file's first contents have the ID of its inode, so most data IDs need no index of their own.
+
+use epochfs_map::Layout;
+use epochfs_protocol::metadata::{Contents, InodeId};
+use epochfs_protocol::reclamation::{DeletedData, Deletions};
+use epochfs_types::{DataId, Generation};
+
+use super::inode::{Body, FileData, Inode};
+use super::keys::{RowKind, get_inode_key, get_replacement_data_key};
+use super::{State, StateResult, Topic};
+
+/// Entries that the deletion log retains. A storage server that is further behind checks all of its data instead.
+const MAX_DELETION_COUNT: u64 = if cfg!(test) { 64 } else { 4 << 20 };
+
+/// Upper limit of the entries in one reply.
+const MAX_REPLY_DELETION_COUNT: usize = 16_384;
+
+impl State {
+    pub(super) fn build_empty_data(&self, data_id: DataId) -> FileData {
+        let layout = Layout { data_id, stripe_size_bytes: self.header.settings.stripe_size_bytes };
+        FileData { contents: Contents { layout, generation: Generation(0) }, allocated_bytes: 0, is_written: false }
+    }
+
+    /// Empties a file by giving it a new data ID. No client may be using the old one.
+    pub(super) fn replace_data(&mut self, inode_id: InodeId, inode: &mut Inode) -> StateResult<()> {
+        self.delete_data(inode_id, &inode.get_data()?);
+        let data_id = DataId(self.allocate_id());
+        self.rows.put(get_replacement_data_key(data_id), &());
+        (inode.size, inode.body) = (0, Body::Regular(self.build_empty_data(data_id)));
+        Ok(())
+    }
+
+    pub(super) fn delete_data(&mut self, inode_id: InodeId, data: &FileData) {
+        let data_id = data.contents.layout.data_id;
+        if data_id.0 != inode_id.0 {
+            self.rows.remove(get_replacement_data_key(data_id));
+        }
+        if !data.is_written {
+            return;
+        }
+        let positions = &mut self.header.deletion_positions;
+        self.rows.put(RowKind::Deletion.get_key(positions.end, 0), &data_id);
+        positions.end += 1;
+        if positions.end - positions.start > MAX_DELETION_COUNT {
+            self.rows.remove(RowKind::Deletion.get_key(positions.start, 0));
+            positions.start += 1;
+        }
+        self.emit_change(Topic::Deletions);
+    }
+
+    /// Returns the entries of the deletion log from `cursor` on.
+    pub fn get_deletions(&self, cursor: u64) -> StateResult<Deletions> {
+        let positions = &self.header.deletion_positions;
+        let has_skipped_entries = !(positions.start..=positions.end).contains(&cursor);
+        let start = if has_skipped_entries { positions.end } else { cursor };
+        let entries = self.rows.scan(RowKind::Deletion.get_keys_from(start, 0), MAX_REPLY_DELETION_COUNT)?;
+        let next_cursor = start + entries.len() as u64;
+        let data_ids = entries.into_iter().map(|(_, data_id)| data_id).collect();
+        let deleted = DeletedData { data_ids, minimum_epoch: self.header.eviction_epoch };
+        Ok(Deletions { deleted, next_cursor, has_skipped_entries })
+    }
+
+    /// Returns those of `candidates` that this namespace has issued and that belong to no file.
+    pub fn find_deleted_data(&self, candidates: &[DataId]) -> StateResult<DeletedData> {
+        let mut data_ids = Vec::new();
+        for &data_id in candidates {
+            let is_issued = (self.header.first_owned_id..=self.header.last_id).contains(&data_id.0);
+            if is_issued && !self.is_data_live(data_id)? {
+                data_ids.push(data_id);
+            }
+        }
+        Ok(DeletedData { data_ids, minimum_epoch: self.header.eviction_epoch })
+    }
+
+    fn is_data_live(&self, data_id: DataId) -> StateResult<bool> {
+        Ok(match self.rows.get::<Inode>(get_inode_key(InodeId(data_id.0)))? {
+            Some(inode) => inode.get_data().is_ok_and(|data| data.contents.layout.data_id == data_id),
+            None => self.rows.get::<()>(get_replacement_data_key(data_id))?.is_some(),
+        })
+    }
+}

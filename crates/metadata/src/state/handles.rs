@@ -1,0 +1,289 @@
+//! Opening and closing files, and the only functions that modify an [`OpenFile`]'s handles and status.
+
+use epochfs_protocol::metadata::{
+    Access, EntryName, InodeId, Lease, MetadataError, NewNode, Notification, Opened, Permissions, SizeCommit,
+};
+use epochfs_raft::StateError;
+use epochfs_types::{RequestId, SessionId};
+
+use super::inode::Inode;
+use super::keys::RowKind;
+use super::mutation::Caller;
+use super::open_file::{FileStatus, Handle, Holder, OpenFile, Summary};
+use super::{Event, State, StateResult, Topic, require};
+
+const MAX_OPEN_FILE_COUNT: usize = 1 << 20;
+const MAX_FILE_HANDLE_COUNT: usize = 1 << 14;
+const RECALLABLE_LEASES: [Lease; 2] = [Lease::Exclusive, Lease::Read];
+
+impl State {
+    pub(super) fn load_open_files(&mut self) -> Result<(), StateError> {
+        for (key, holder) in self.rows.scan::<Holder>(RowKind::Holder.get_keys_from(0, 0), usize::MAX)? {
+            let inode_id = InodeId(key.1);
+            let session = self.sessions.get_mut(&holder.session_id).ok_or("a stored handle has no session")?;
+            session.open_files.insert(inode_id);
+            if !holder.queued_locks.is_empty() {
+                self.files_with_queued_locks.insert(inode_id);
+            }
+            self.open_files.entry(inode_id).or_default().holders.push(holder);
+        }
+        for (key, status) in self.rows.scan::<FileStatus>(RowKind::FileStatus.get_keys_from(0, 0), usize::MAX)? {
+            self.open_files.entry(InodeId(key.1)).or_default().status = status;
+            if status.needs_repair() {
+                self.files_to_repair.insert(InodeId(key.1));
+            }
+        }
+        self.open_files.values_mut().for_each(OpenFile::update_summary);
+        Ok(())
+    }
+
+    /// Returns the recalls that have not been answered.
+    pub fn list_recalls(&self) -> Vec<(SessionId, Notification)> {
+        let mut recalls = Vec::new();
+        for (inode_id, file) in &self.open_files {
+            for lease in RECALLABLE_LEASES.into_iter().filter(|lease| file.summary.is_recalled(*lease)) {
+                recalls.extend(file.build_recalls(*inode_id, lease));
+            }
+        }
+        recalls
+    }
+
+    pub(super) fn get_holder(&self, inode_id: InodeId, session_id: SessionId) -> Result<&Holder, MetadataError> {
+        self.open_files.get(&inode_id).and_then(|file| file.find_holder(session_id)).ok_or(MetadataError::BadHandle)
+    }
+
+    fn get_handle(
+        &self,
+        inode_id: InodeId,
+        session_id: SessionId,
+        handle_id: RequestId,
+    ) -> Result<Handle, MetadataError> {
+        self.get_holder(inode_id, session_id)?.find_handle(handle_id).copied().ok_or(MetadataError::BadHandle)
+    }
+
+    /// Returns whether the handle exists, and no conflicting lease or repair delays its open.
+    pub(super) fn is_handle_usable(&self, inode_id: InodeId, session_id: SessionId, handle_id: RequestId) -> bool {
+        let Ok(handle) = self.get_handle(inode_id, session_id, handle_id) else { return false };
+        let file = &self.open_files[&inode_id];
+        let has_conflict = file.summary.is_exclusive_elsewhere(session_id)
+            || (handle.is_uncached_writer() && file.summary.has_read_lease);
+        !has_conflict && !file.status.needs_repair()
+    }
+
+    /// Returns the final form of `opened`, or `None` while the open must wait.
+    pub fn complete_open(&self, session_id: SessionId, opened: Opened) -> StateResult<Option<Opened>> {
+        let inode_id = opened.attributes.inode_id;
+        self.check_session(session_id)?;
+        self.get_handle(inode_id, session_id, opened.handle_id)?;
+        if !self.is_handle_usable(inode_id, session_id, opened.handle_id) {
+            return Ok(None);
+        }
+        let attributes = self.get_committed_attributes(inode_id)?;
+        Ok(Some(Opened { attributes, minimum_epoch: self.header.minimum_epoch, ..opened }))
+    }
+
+    pub(super) fn open_entry(
+        &mut self,
+        caller: Caller,
+        entry: &EntryName,
+        create: Option<Permissions>,
+        is_exclusive: bool,
+        access: Access,
+    ) -> StateResult<Opened> {
+        let (parent, bucket) = self.locate_entry(entry)?;
+        match (bucket.get_target(), create) {
+            (Some(_), Some(_)) if is_exclusive => Err(MetadataError::AlreadyExists.into()),
+            (Some(inode_id), _) => self.open_inode(caller, inode_id, access),
+            (None, None) => Err(MetadataError::NotFound.into()),
+            (None, Some(permissions)) => {
+                self.check_open_file_limit(caller.session_id)?;
+                let (inode_id, inode) = self.create_inode(entry, (parent, bucket), NewNode::Regular, permissions)?;
+                Ok(Opened { is_created: true, ..self.add_handle(caller, inode_id, &inode, access)? })
+            }
+        }
+    }
+
+    pub(super) fn open_inode(&mut self, caller: Caller, inode_id: InodeId, access: Access) -> StateResult<Opened> {
+        let mut inode = self.get_inode(inode_id)?;
+        let data = inode.get_data()?;
+        match self.get_holder(inode_id, caller.session_id) {
+            Ok(holder) => require(holder.handles.len() < MAX_FILE_HANDLE_COUNT, MetadataError::TooManyHandles)?,
+            Err(_) => self.check_open_file_limit(caller.session_id)?,
+        }
+        let needs_truncation = access == Access::Truncate && self.open_files.contains_key(&inode_id);
+        if access == Access::Truncate && !needs_truncation {
+            if inode.size > 0 || data.is_written {
+                self.replace_data(inode_id, &mut inode)?;
+            }
+            inode.mark_modified(self.now);
+            self.put_inode(inode_id, &inode);
+        }
+        Ok(Opened { needs_truncation, ..self.add_handle(caller, inode_id, &inode, access)? })
+    }
+
+    fn check_open_file_limit(&self, session_id: SessionId) -> StateResult<()> {
+        require(self.sessions[&session_id].open_files.len() < MAX_OPEN_FILE_COUNT, MetadataError::TooManyHandles)
+    }
+
+    fn add_handle(&mut self, caller: Caller, inode_id: InodeId, inode: &Inode, access: Access) -> StateResult<Opened> {
+        let is_writer = access != Access::Read;
+        let lease = self.open_files.entry(inode_id).or_default().select_lease(caller.session_id, is_writer);
+        let handle = Handle { id: caller.request_id, is_writer, lease, granted_by: caller.request_id };
+        self.update_holder(inode_id, caller.session_id, |holder| holder.handles.push(handle))?;
+        Ok(self.build_opened(inode_id, inode, handle))
+    }
+
+    fn build_opened(&self, inode_id: InodeId, inode: &Inode, handle: Handle) -> Opened {
+        Opened {
+            handle_id: handle.id,
+            lease: handle.lease,
+            attributes: self.build_attributes(inode_id, inode),
+            is_created: false,
+            needs_truncation: false,
+            minimum_epoch: self.header.minimum_epoch,
+        }
+    }
+
+    pub(super) fn close_handle(
+        &mut self,
+        inode_id: InodeId,
+        session_id: SessionId,
+        handle_id: RequestId,
+        commit: Option<SizeCommit>,
+    ) -> StateResult<()> {
+        self.get_handle(inode_id, session_id, handle_id)?;
+        self.commit_size(inode_id, session_id, commit)?;
+        self.update_holder(inode_id, session_id, |holder| holder.handles.retain(|handle| handle.id != handle_id))
+    }
+
+    pub(super) fn return_lease(
+        &mut self,
+        inode_id: InodeId,
+        session_id: SessionId,
+        handle_id: RequestId,
+        commit: Option<SizeCommit>,
+    ) -> StateResult<()> {
+        let handle = self.get_handle(inode_id, session_id, handle_id)?;
+        self.commit_size(inode_id, session_id, commit)?;
+        self.replace_handle(inode_id, session_id, Handle { lease: Lease::Uncached, ..handle })
+    }
+
+    pub(super) fn upgrade_lease(
+        &mut self,
+        caller: Caller,
+        inode_id: InodeId,
+        handle_id: RequestId,
+    ) -> StateResult<Opened> {
+        let mut handle = self.get_handle(inode_id, caller.session_id, handle_id)?;
+        let lease = self.open_files[&inode_id].select_lease(caller.session_id, handle.is_writer);
+        if lease > handle.lease {
+            (handle.lease, handle.granted_by) = (lease, caller.request_id);
+            self.replace_handle(inode_id, caller.session_id, handle)?;
+        }
+        Ok(self.build_opened(inode_id, &self.get_inode(inode_id)?, handle))
+    }
+
+    fn replace_handle(&mut self, inode_id: InodeId, session_id: SessionId, new_handle: Handle) -> StateResult<()> {
+        self.update_holder(inode_id, session_id, |holder| {
+            holder
+                .handles
+                .iter_mut()
+                .filter(|handle| handle.id == new_handle.id)
+                .for_each(|handle| *handle = new_handle);
+        })
+    }
+
+    /// Changes the handles of `session_id` on an open file, and does everything that follows from the change.
+    pub(super) fn update_holder(
+        &mut self,
+        inode_id: InodeId,
+        session_id: SessionId,
+        update: impl FnOnce(&mut Holder),
+    ) -> StateResult<()> {
+        let file = self.open_files.get_mut(&inode_id).expect("the caller has checked that the file is open");
+        let session_files = &mut self.sessions.get_mut(&session_id).expect("a holder has a session").open_files;
+        let index = file.search_holder(session_id).unwrap_or_else(|index| {
+            file.holders.insert(index, Holder { session_id, ..Holder::default() });
+            session_files.insert(inode_id);
+            index
+        });
+        update(&mut file.holders[index]);
+        let key = RowKind::Holder.get_key(inode_id.0, session_id.0);
+        let mut has_released_locks = false;
+        if file.holders[index].handles.is_empty() {
+            let holder = file.holders.remove(index);
+            has_released_locks = !holder.locks.is_empty() || !holder.queued_locks.is_empty();
+            session_files.remove(&inode_id);
+            self.rows.remove(key);
+        } else {
+            self.rows.put(key, &file.holders[index]);
+        }
+        let old_summary = file.summary;
+        file.update_summary();
+        self.emit_lease_events(inode_id, old_summary);
+        if has_released_locks {
+            self.emit_change(Topic::Session(session_id));
+            self.grant_queued_locks(inode_id);
+        }
+        self.release_unused_file(inode_id)
+    }
+
+    fn emit_lease_events(&mut self, inode_id: InodeId, old_summary: Summary) {
+        let file = &self.open_files[&inode_id];
+        let build_event = |(session_id, notification)| Event::Notify(session_id, notification);
+        // While a lease is recalled, no lease of that type is granted, so each handle needs only one recall.
+        for lease in RECALLABLE_LEASES {
+            if file.summary.is_recalled(lease) && !old_summary.is_recalled(lease) {
+                self.events.extend(file.build_recalls(inode_id, lease).map(build_event));
+            }
+        }
+        let has_sharing_ended = (old_summary.has_several_sessions && !file.summary.has_several_sessions)
+            || (old_summary.has_writer && !file.summary.has_writer);
+        if has_sharing_ended {
+            self.events.extend(file.build_lease_hints(inode_id).map(build_event));
+        }
+        if file.summary != old_summary && old_summary != Summary::default() {
+            self.emit_change(Topic::File(inode_id));
+        }
+    }
+
+    /// Changes the status of a file, if it is open.
+    pub(super) fn update_status(&mut self, inode_id: InodeId, update: impl FnOnce(&mut FileStatus)) {
+        let Some(file) = self.open_files.get_mut(&inode_id) else { return };
+        update(&mut file.status);
+        let key = RowKind::FileStatus.get_key(inode_id.0, 0);
+        match file.status == FileStatus::default() {
+            true => self.rows.remove(key),
+            false => self.rows.put(key, &file.status),
+        }
+        if file.status.needs_repair() {
+            self.files_to_repair.insert(inode_id);
+            self.emit_change(Topic::Repairs);
+        } else if self.files_to_repair.remove(&inode_id) {
+            self.emit_change(Topic::File(inode_id));
+        }
+    }
+
+    /// Forgets a file that has no handle and needs no repair, and deletes it if it has no name.
+    pub(super) fn release_unused_file(&mut self, inode_id: InodeId) -> StateResult<()> {
+        let file = &self.open_files[&inode_id];
+        if !file.holders.is_empty() {
+            return Ok(());
+        }
+        let (inode, status) = (self.get_inode(inode_id)?, file.status);
+        if inode.link_count > 0 && status.needs_repair() {
+            return Ok(());
+        }
+        self.open_files.remove(&inode_id);
+        if self.files_to_repair.remove(&inode_id) {
+            self.emit_change(Topic::File(inode_id));
+        }
+        if status != FileStatus::default() {
+            self.rows.remove(RowKind::FileStatus.get_key(inode_id.0, 0));
+        }
+        if inode.link_count == 0 {
+            self.delete_inode(inode_id, &inode);
+        }
+        Ok(())
+    }
+}

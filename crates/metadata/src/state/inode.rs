@@ -1,0 +1,120 @@
+//! The stored form of an inode.
+
+use epochfs_protocol::metadata::{
+    Attributes, Contents, FileType, InodeId, MetadataError, Name, Permissions, Timestamp,
+};
+use serde::{Deserialize, Serialize};
+
+use super::keys::get_inode_key;
+use super::{State, StateResult};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inode {
+    pub permissions: Permissions,
+    pub link_count: u32,
+    /// Bytes, or the number of entries of a directory.
+    pub size: u64,
+    pub access_time: Timestamp,
+    pub modification_time: Timestamp,
+    pub change_time: Timestamp,
+    pub has_extended_attributes: bool,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    Regular(FileData),
+    /// A directory and its only entry. The root is its own parent.
+    Directory {
+        parent_id: InodeId,
+        name: Name,
+    },
+    SymbolicLink(Vec<u8>),
+    Special {
+        file_type: FileType,
+        device: u32,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FileData {
+    pub contents: Contents,
+    pub allocated_bytes: u64,
+    /// Whether a storage server may have an extent of `contents`.
+    pub is_written: bool,
+}
+
+impl Inode {
+    pub fn new(body: Body, permissions: Permissions, now: Timestamp) -> Self {
+        let (link_count, size) = match &body {
+            Body::Directory { .. } => (2, 0),
+            Body::SymbolicLink(target) => (1, target.len() as u64),
+            Body::Regular(_) | Body::Special { .. } => (1, 0),
+        };
+        let (access_time, modification_time, change_time) = (now, now, now);
+        let has_extended_attributes = false;
+        Self {
+            permissions,
+            link_count,
+            size,
+            access_time,
+            modification_time,
+            change_time,
+            has_extended_attributes,
+            body,
+        }
+    }
+
+    pub fn is_directory(&self) -> bool {
+        matches!(self.body, Body::Directory { .. })
+    }
+
+    pub fn get_data(&self) -> Result<FileData, MetadataError> {
+        match self.body {
+            Body::Regular(data) => Ok(data),
+            Body::Directory { .. } => Err(MetadataError::IsDirectory),
+            Body::SymbolicLink(_) | Body::Special { .. } => Err(MetadataError::NotRegularFile),
+        }
+    }
+
+    /// Sets the modification time and the change time.
+    pub fn mark_modified(&mut self, now: Timestamp) {
+        (self.modification_time, self.change_time) = (now, now);
+    }
+}
+
+impl State {
+    pub(super) fn get_inode(&self, inode_id: InodeId) -> StateResult<Inode> {
+        Ok(self.rows.get(get_inode_key(inode_id))?.ok_or(MetadataError::StaleInode)?)
+    }
+
+    pub(super) fn put_inode(&mut self, inode_id: InodeId, inode: &Inode) {
+        self.rows.put(get_inode_key(inode_id), inode);
+    }
+
+    pub(super) fn build_attributes(&self, inode_id: InodeId, inode: &Inode) -> Attributes {
+        let (file_type, device) = match inode.body {
+            Body::Regular(_) => (FileType::Regular, 0),
+            Body::Directory { .. } => (FileType::Directory, 0),
+            Body::SymbolicLink(_) => (FileType::SymbolicLink, 0),
+            Body::Special { file_type, device } => (file_type, device),
+        };
+        let data = inode.get_data().ok();
+        Attributes {
+            inode_id,
+            file_type,
+            mode: inode.permissions.mode,
+            user_id: inode.permissions.user_id,
+            group_id: inode.permissions.group_id,
+            link_count: inode.link_count,
+            device,
+            size: inode.size,
+            allocated_bytes: data.map_or(0, |data| data.allocated_bytes),
+            access_time: inode.access_time,
+            modification_time: inode.modification_time,
+            change_time: inode.change_time,
+            contents: data.map(|data| data.contents),
+            has_writers: self.open_files.get(&inode_id).is_some_and(|file| file.summary.has_writer),
+        }
+    }
+}

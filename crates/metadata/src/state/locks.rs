@@ -1,0 +1,202 @@
+//! Advisory locks and their queues.
+
+use epochfs_protocol::metadata::{HeldLock, InodeId, Lock, LockKind, LockMode, LockStatus, MetadataError};
+use epochfs_types::{RequestId, SessionId};
+
+use super::keys::RowKind;
+use super::mutation::Caller;
+use super::open_file::{Holder, OpenFile, QueuedLock};
+use super::{State, StateResult, Topic, require};
+
+/// Upper limit of the locks and queued requests that one session has on one file.
+const MAX_LOCK_COUNT: usize = 16_384;
+
+/// Longest chain of waiting owners that deadlock detection follows, as on Linux.
+const MAX_DEADLOCK_CHAIN_LENGTH: usize = 10;
+
+fn overlaps(left: &Lock, right: &Lock) -> bool {
+    left.kind == right.kind && left.first_offset <= right.last_offset && right.first_offset <= left.last_offset
+}
+
+fn has_same_owner(left: &HeldLock, right: &HeldLock) -> bool {
+    (left.session_id, left.lock.owner) == (right.session_id, right.lock.owner)
+}
+
+fn conflicts(held: &HeldLock, request: &HeldLock) -> bool {
+    let modes = (held.lock.mode, request.lock.mode);
+    matches!(modes, (LockMode::Exclusive, LockMode::Shared) | (_, LockMode::Exclusive))
+        && overlaps(&held.lock, &request.lock)
+        && !has_same_owner(held, request)
+}
+
+fn iter_locks(file: &OpenFile) -> impl Iterator<Item = HeldLock> {
+    file.holders
+        .iter()
+        .flat_map(|holder| holder.locks.iter().map(|lock| HeldLock { session_id: holder.session_id, lock: *lock }))
+}
+
+fn iter_queued_locks(file: &OpenFile) -> impl Iterator<Item = (SessionId, QueuedLock)> {
+    file.holders.iter().flat_map(|holder| holder.queued_locks.iter().map(|queued| (holder.session_id, *queued)))
+}
+
+/// Replaces the owner's locks in the range of `request`, and merges adjacent locks of equal mode.
+fn apply_lock(locks: &mut Vec<Lock>, mut request: Lock) {
+    let extended_request = Lock {
+        first_offset: request.first_offset.saturating_sub(1),
+        last_offset: request.last_offset.saturating_add(1),
+        ..request
+    };
+    let Lock { first_offset, last_offset, .. } = request;
+    let is_affected = |lock: &mut Lock| lock.owner == extended_request.owner && overlaps(lock, &extended_request);
+    for lock in locks.extract_if(.., is_affected).collect::<Vec<_>>() {
+        if lock.mode == request.mode {
+            request.first_offset = request.first_offset.min(lock.first_offset);
+            request.last_offset = request.last_offset.max(lock.last_offset);
+            continue;
+        }
+        if lock.first_offset < first_offset {
+            locks.push(Lock { last_offset: lock.last_offset.min(first_offset - 1), ..lock });
+        }
+        if lock.last_offset > last_offset {
+            locks.push(Lock { first_offset: lock.first_offset.max(last_offset + 1), ..lock });
+        }
+    }
+    if request.mode != LockMode::Unlocked {
+        locks.push(request);
+    }
+}
+
+fn check_range(lock: &Lock) -> StateResult<()> {
+    let Lock { kind, first_offset, last_offset, .. } = *lock;
+    if first_offset > last_offset || (kind != LockKind::Range && (first_offset, last_offset) != (0, u64::MAX)) {
+        let message = format!("offsets {first_offset} to {last_offset} are not valid for lock kind {kind:?}");
+        return Err(MetadataError::Invalid(message).into());
+    }
+    Ok(())
+}
+
+impl State {
+    /// Returns a lock that conflicts with `request`.
+    pub fn find_conflicting_lock(&self, inode_id: InodeId, request: &HeldLock) -> Option<HeldLock> {
+        iter_locks(self.open_files.get(&inode_id)?).find(|held| conflicts(held, request))
+    }
+
+    /// Returns the state of a request that was queued.
+    pub fn get_lock_status(&self, inode_id: InodeId, session_id: SessionId, request_id: RequestId) -> LockStatus {
+        match self.get_holder(inode_id, session_id) {
+            Ok(holder) if holder.queued_locks.iter().any(|queued| queued.request_id == request_id) => {
+                LockStatus::Queued
+            }
+            Ok(_) => LockStatus::Granted { minimum_epoch: self.header.minimum_epoch },
+            Err(_) => LockStatus::Cancelled,
+        }
+    }
+
+    pub(super) fn set_lock(
+        &mut self,
+        caller: Caller,
+        inode_id: InodeId,
+        lock: Lock,
+        is_blocking: bool,
+    ) -> StateResult<LockStatus> {
+        let Caller { session_id, request_id } = caller;
+        check_range(&lock)?;
+        let holder = self.get_holder(inode_id, session_id)?;
+        let is_below_limit = holder.locks.len() + holder.queued_locks.len() < MAX_LOCK_COUNT;
+        require(is_below_limit || lock.mode == LockMode::Unlocked, MetadataError::TooManyLocks)?;
+        let may_release = holder.locks.iter().any(|held| held.owner == lock.owner && overlaps(held, &lock));
+        let request = HeldLock { session_id, lock };
+        if self.find_conflicting_lock(inode_id, &request).is_none() {
+            self.update_locks(inode_id, session_id, |holder| apply_lock(&mut holder.locks, lock));
+            if may_release {
+                self.grant_queued_locks(inode_id);
+            }
+            return Ok(LockStatus::Granted { minimum_epoch: self.header.minimum_epoch });
+        }
+        if lock.kind == LockKind::WholeFile && may_release {
+            self.set_lock(caller, inode_id, Lock { mode: LockMode::Unlocked, ..lock }, false)?;
+            return self.set_lock(caller, inode_id, lock, is_blocking);
+        }
+        require(is_blocking, MetadataError::WouldBlock)?;
+        require(lock.kind != LockKind::Range || !self.would_deadlock(inode_id, &request), MetadataError::Deadlock)?;
+        self.header.last_lock_ticket += 1;
+        let queued = QueuedLock { ticket: self.header.last_lock_ticket, request_id, lock };
+        self.update_locks(inode_id, session_id, |holder| holder.queued_locks.push(queued));
+        self.files_with_queued_locks.insert(inode_id);
+        Ok(LockStatus::Queued)
+    }
+
+    pub(super) fn cancel_lock(
+        &mut self,
+        inode_id: InodeId,
+        session_id: SessionId,
+        request_id: RequestId,
+    ) -> StateResult<LockStatus> {
+        let status = self.get_lock_status(inode_id, session_id, request_id);
+        if status != LockStatus::Queued {
+            return Ok(status);
+        }
+        self.update_locks(inode_id, session_id, |holder| {
+            holder.queued_locks.retain(|queued| queued.request_id != request_id)
+        });
+        self.update_queue_index(inode_id);
+        Ok(LockStatus::Cancelled)
+    }
+
+    /// Returns whether the owner that blocks `request` waits, directly or indirectly, for the owner of `request`.
+    fn would_deadlock(&self, inode_id: InodeId, request: &HeldLock) -> bool {
+        let find_next_blocker = |blocker: &HeldLock| {
+            self.files_with_queued_locks.iter().find_map(|inode_id| {
+                let queued_locks = &self.get_holder(*inode_id, blocker.session_id).ok()?.queued_locks;
+                let mut locks = queued_locks.iter().map(|queued| queued.lock);
+                let lock = locks.find(|lock| lock.kind == LockKind::Range && lock.owner == blocker.lock.owner)?;
+                self.find_conflicting_lock(*inode_id, &HeldLock { lock, ..*blocker })
+            })
+        };
+        let blockers = std::iter::successors(self.find_conflicting_lock(inode_id, request), find_next_blocker);
+        blockers.take(MAX_DEADLOCK_CHAIN_LENGTH).any(|blocker| has_same_owner(&blocker, request))
+    }
+
+    /// Grants, in ticket order, every queued request that conflicts with no lock.
+    pub(super) fn grant_queued_locks(&mut self, inode_id: InodeId) {
+        // A granted request can downgrade its owner's lock, and so unblock an earlier request.
+        while self.files_with_queued_locks.contains(&inode_id) && self.run_grant_pass(inode_id) {}
+        self.update_queue_index(inode_id);
+    }
+
+    /// Examines each queued request once, and returns whether it has granted any.
+    fn run_grant_pass(&mut self, inode_id: InodeId) -> bool {
+        let file = &self.open_files[&inode_id];
+        let mut held_locks: Vec<_> = iter_locks(file).collect();
+        let mut queue: Vec<_> = iter_queued_locks(file).collect();
+        queue.sort_unstable_by_key(|(_, queued)| queued.ticket);
+        let initial_lock_count = held_locks.len();
+        for (session_id, QueuedLock { ticket, lock, .. }) in queue {
+            let request = HeldLock { session_id, lock };
+            if !held_locks.iter().any(|held| conflicts(held, &request)) {
+                held_locks.push(request);
+                self.update_locks(inode_id, session_id, |holder| {
+                    holder.queued_locks.retain(|queued| queued.ticket != ticket);
+                    apply_lock(&mut holder.locks, lock);
+                });
+                self.emit_change(Topic::Session(session_id));
+            }
+        }
+        held_locks.len() > initial_lock_count
+    }
+
+    fn update_queue_index(&mut self, inode_id: InodeId) {
+        if self.files_with_queued_locks.contains(&inode_id)
+            && iter_queued_locks(&self.open_files[&inode_id]).next().is_none()
+        {
+            self.files_with_queued_locks.remove(&inode_id);
+        }
+    }
+
+    fn update_locks(&mut self, inode_id: InodeId, session_id: SessionId, update: impl FnOnce(&mut Holder)) {
+        let file = self.open_files.get_mut(&inode_id).expect("the caller has found the holder");
+        let index = file.search_holder(session_id).expect("the caller has found the holder");
+        update(&mut file.holders[index]);
+        self.rows.put(RowKind::Holder.get_key(inode_id.0, session_id.0), &file.holders[index]);
+    }
+}

@@ -1,0 +1,170 @@
+//! The deterministic state machine. It has no clock, random source, task or socket.
+//!
+//! Every change is written to [`Rows`]. Sessions and open files are also kept in memory, and are loaded from their rows.
+//! A change validates everything before its first modification, so a refused change has no effect.
+
+mod attributes;
+mod command;
+mod deletion;
+mod directory;
+mod handles;
+mod inode;
+mod keys;
+mod locks;
+mod mutation;
+mod namespace;
+mod open_file;
+mod queries;
+mod rename;
+mod sessions;
+mod size;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+pub use command::*;
+use epochfs_protocol::metadata::{InodeId, MetadataError, Timestamp};
+use epochfs_raft::StateError;
+use epochfs_types::{Epoch, SessionId};
+use keys::HEADER_KEY;
+pub use mutation::check_request_limits;
+use open_file::OpenFile;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use sessions::Session;
+pub use sessions::SessionPhase;
+pub use size::{Repair, SizeReport, SizeSource};
+
+use crate::rows::Rows;
+
+/// The reason why an operation on the state failed.
+#[derive(Debug)]
+pub enum Failure {
+    /// The result for the client.
+    Refused(MetadataError),
+    /// The member's disk failed or holds invalid data.
+    Storage(StateError),
+}
+
+impl From<MetadataError> for Failure {
+    fn from(error: MetadataError) -> Self {
+        Self::Refused(error)
+    }
+}
+
+impl From<StateError> for Failure {
+    fn from(error: StateError) -> Self {
+        Self::Storage(error)
+    }
+}
+
+/// The result of an operation on the state.
+pub type StateResult<T> = Result<T, Failure>;
+
+/// Separates the result for the client from a failure of the member.
+pub fn split_failure<T>(result: StateResult<T>) -> Result<Result<T, MetadataError>, StateError> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(Failure::Refused(error)) => Ok(Err(error)),
+        Err(Failure::Storage(error)) => Err(error),
+    }
+}
+
+/// Returns `error` unless `condition` holds.
+fn require(condition: bool, error: MetadataError) -> StateResult<()> {
+    if condition { Ok(()) } else { Err(error.into()) }
+}
+
+/// Counters and settings. The default is an unformatted namespace.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Header {
+    settings: Settings,
+    name_hash_seed: u64,
+    /// The highest ID that was issued. Inode IDs and data IDs share this counter.
+    last_id: u64,
+    /// The first ID that this namespace issued since it was formatted or restored.
+    first_owned_id: u64,
+    last_session_id: u64,
+    /// Orders the queued lock requests.
+    last_lock_ticket: u64,
+    inode_count: u64,
+    /// Epoch of the latest eviction.
+    eviction_epoch: Epoch,
+    /// Highest epoch of an eviction or a size commit.
+    minimum_epoch: Epoch,
+    /// The positions of the entries in the deletion log.
+    deletion_positions: std::ops::Range<u64>,
+}
+
+/// The namespace, the sessions, and their handles and locks.
+#[derive(Default)]
+pub struct State {
+    pub rows: Rows,
+    header: Header,
+    /// Time of the command that is being applied.
+    now: Timestamp,
+    sessions: BTreeMap<SessionId, Session>,
+    sessions_by_nonce: BTreeMap<u64, SessionId>,
+    /// The files that have a handle or a pending repair. Nothing deterministic iterates over it.
+    open_files: FxHashMap<InodeId, OpenFile>,
+    files_to_repair: BTreeSet<InodeId>,
+    files_with_queued_locks: BTreeSet<InodeId>,
+    events: Vec<Event>,
+}
+
+impl State {
+    /// Builds the state from `rows`.
+    pub fn load(rows: Rows) -> Result<Self, StateError> {
+        let mut state = Self { header: rows.get(HEADER_KEY)?.unwrap_or_default(), rows, ..Self::default() };
+        state.load_sessions()?;
+        state.load_open_files()?;
+        Ok(state)
+    }
+
+    /// Applies `command`, and returns one result for each of its changes.
+    pub fn apply_command(&mut self, command: Command) -> Result<Vec<ChangeResult>, StateError> {
+        self.now = command.time;
+        let results = command.changes.into_iter().map(|change| split_failure(self.apply_change(change))).collect();
+        self.rows.put(HEADER_KEY, &self.header);
+        results
+    }
+
+    /// Returns the events since the last call.
+    pub fn take_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.events)
+    }
+
+    fn apply_change(&mut self, change: Change) -> StateResult<Applied> {
+        match change {
+            Change::Mutate { request, end_offset } => return self.apply_mutation(request, end_offset),
+            Change::OpenSession { request, timeout } => {
+                return self.open_session(request, timeout).map(Applied::Session);
+            }
+            Change::Configure { settings, name_hash_seed } => self.configure(settings, name_hash_seed),
+            Change::CloseSession(request) => self.close_session(&request)?,
+            Change::StartEviction(session_id) => self.end_session(session_id, SessionPhase::Evicting),
+            Change::RemoveSessions { session_ids, epoch } => self.remove_sessions(&session_ids, epoch)?,
+            Change::FinishTruncation { inode_id, contents } => self.finish_truncation(inode_id, contents)?,
+            Change::FinishSizeRecovery { inode_id, eviction_epoch, end_offset } => {
+                self.finish_size_recovery(inode_id, eviction_epoch, end_offset)?
+            }
+        }
+        Ok(Applied::Done)
+    }
+
+    fn configure(&mut self, settings: Settings, name_hash_seed: u64) {
+        self.header.settings = settings;
+        if self.header.last_id == 0 {
+            self.header.name_hash_seed = name_hash_seed;
+            self.create_root();
+        }
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.header.last_id += 1;
+        self.header.last_id
+    }
+
+    fn emit_change(&mut self, topic: Topic) {
+        self.events.push(Event::Changed(topic));
+    }
+}

@@ -1,0 +1,127 @@
+//! Exactly-once execution of clients' requests.
+
+use epochfs_protocol::metadata::{
+    MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MetadataError, Mutate, NewNode, Operation,
+    Outcome, SLOT_COUNT,
+};
+use epochfs_types::{RequestId, SessionId};
+
+use super::keys::RowKind;
+use super::{Applied, EndOffset, State, StateResult, split_failure};
+
+/// The sender and the ID of the request that is being applied.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    pub session_id: SessionId,
+    pub request_id: RequestId,
+}
+
+/// Refuses a request with an oversized field, and otherwise returns an upper bound of its encoded size.
+pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
+    const FIXED_FIELD_BYTES: usize = 256;
+    let check_length = |bytes: &[u8], limit, error| if bytes.len() <= limit { Ok(bytes.len()) } else { Err(error) };
+    let check_name = |name: &[u8]| check_length(name, MAX_NAME_BYTES, MetadataError::NameTooLong);
+    if request.slot >= SLOT_COUNT {
+        return Err(MetadataError::Invalid(format!("slot {} is not below {SLOT_COUNT}", request.slot)));
+    }
+    let variable_bytes = match &request.operation {
+        Operation::Create { entry, node: NewNode::SymbolicLink(target), .. } => {
+            check_name(&entry.name)? + check_length(target, MAX_LINK_TARGET_BYTES, MetadataError::NameTooLong)?
+        }
+        Operation::Create { entry, .. }
+        | Operation::OpenEntry { entry, .. }
+        | Operation::Link { entry, .. }
+        | Operation::Unlink(entry)
+        | Operation::RemoveDirectory(entry) => check_name(&entry.name)?,
+        Operation::Rename { source, target, .. } => check_name(&source.name)? + check_name(&target.name)?,
+        Operation::SetExtendedAttribute { name, value, .. } => {
+            check_name(name)? + check_length(value, MAX_EXTENDED_ATTRIBUTE_BYTES, MetadataError::ValueTooLarge)?
+        }
+        Operation::RemoveExtendedAttribute { name, .. } => check_name(name)?,
+        _ => 0,
+    };
+    Ok(FIXED_FIELD_BYTES + variable_bytes)
+}
+
+impl State {
+    pub(super) fn apply_mutation(&mut self, request: Mutate, end_offset: Option<EndOffset>) -> StateResult<Applied> {
+        let Mutate { session_id, slot, request_id, operation } = request;
+        self.check_session(session_id)?;
+        let slot_key = RowKind::Slot.get_key(session_id.0, slot.into());
+        match self.rows.get::<(RequestId, Result<Outcome, MetadataError>)>(slot_key)? {
+            Some((last_request_id, _)) if last_request_id > request_id => return Err(MetadataError::Duplicate.into()),
+            Some((last_request_id, result)) if last_request_id == request_id => {
+                epochfs_runtime::record_coverage("metadata_request_deduplicated");
+                return Ok(Applied::Incomplete(result?));
+            }
+            _ => {}
+        }
+        let result = split_failure(self.apply_operation(Caller { session_id, request_id }, operation, end_offset))?;
+        // `Pending` has no effect, so a retry executes the request again.
+        if result != Err(MetadataError::Pending) {
+            self.rows.put(slot_key, &(request_id, &result));
+        }
+        let outcome = result?;
+        let is_complete = self.is_outcome_complete(session_id, &outcome);
+        Ok(if is_complete { Applied::Complete(outcome) } else { Applied::Incomplete(outcome) })
+    }
+
+    fn is_outcome_complete(&self, session_id: SessionId, outcome: &Outcome) -> bool {
+        match outcome {
+            Outcome::Opened(opened) => self.is_handle_usable(opened.attributes.inode_id, session_id, opened.handle_id),
+            Outcome::Attributes(attributes) => self.is_size_committed(attributes.inode_id, Some(session_id)),
+            Outcome::Done | Outcome::Lock(_) => true,
+        }
+    }
+
+    fn apply_operation(
+        &mut self,
+        caller: Caller,
+        operation: Operation,
+        end_offset: Option<EndOffset>,
+    ) -> StateResult<Outcome> {
+        let session_id = caller.session_id;
+        let finish = |result: StateResult<()>| result.map(|()| Outcome::Done);
+        match operation {
+            Operation::Create { entry, node, permissions } => {
+                self.create(&entry, node, permissions).map(Outcome::Attributes)
+            }
+            Operation::OpenEntry { entry, create, is_exclusive, access } => {
+                self.open_entry(caller, &entry, create, is_exclusive, access).map(Outcome::Opened)
+            }
+            Operation::Open { inode_id, access } => self.open_inode(caller, inode_id, access).map(Outcome::Opened),
+            Operation::Commit { inode_id, commit } => finish(self.commit_size(inode_id, session_id, Some(commit))),
+            Operation::Close { inode_id, handle_id, commit } => {
+                finish(self.close_handle(inode_id, session_id, handle_id, commit))
+            }
+            Operation::ReturnLease { inode_id, handle_id, commit } => {
+                finish(self.return_lease(inode_id, session_id, handle_id, commit))
+            }
+            Operation::UpgradeLease { inode_id, handle_id } => {
+                self.upgrade_lease(caller, inode_id, handle_id).map(Outcome::Opened)
+            }
+            Operation::Resize { inode_id, size, is_grow_only, commit } => {
+                self.resize(inode_id, session_id, size, is_grow_only, commit, end_offset).map(Outcome::Attributes)
+            }
+            Operation::SetAttributes { inode_id, changes } => {
+                self.set_attributes(inode_id, changes).map(Outcome::Attributes)
+            }
+            Operation::Link { inode_id, entry } => self.link(inode_id, &entry).map(Outcome::Attributes),
+            Operation::Unlink(entry) => finish(self.remove_entry(&entry, false)),
+            Operation::RemoveDirectory(entry) => finish(self.remove_entry(&entry, true)),
+            Operation::Rename { source, target, mode } => finish(self.rename(&source, &target, mode)),
+            Operation::SetExtendedAttribute { inode_id, name, value, must_exist } => {
+                finish(self.set_extended_attribute(inode_id, name, value, must_exist))
+            }
+            Operation::RemoveExtendedAttribute { inode_id, name } => {
+                finish(self.remove_extended_attribute(inode_id, &name))
+            }
+            Operation::SetLock { inode_id, lock, is_blocking } => {
+                self.set_lock(caller, inode_id, lock, is_blocking).map(Outcome::Lock)
+            }
+            Operation::CancelLock { inode_id, lock_request_id } => {
+                self.cancel_lock(inode_id, session_id, lock_request_id).map(Outcome::Lock)
+            }
+        }
+    }
+}

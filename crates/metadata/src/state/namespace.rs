@@ -1,0 +1,156 @@
+//! Creation and removal of inodes and their names.
+
+use epochfs_protocol::metadata::{Attributes, EntryName, FileType, InodeId, MetadataError, NewNode, Permissions};
+use epochfs_types::DataId;
+
+use super::directory::Bucket;
+use super::inode::{Body, Inode};
+use super::keys::{get_extended_attributes_key, get_inode_key};
+use super::{State, StateResult, require};
+
+pub const MODE_MASK: u16 = 0o7777;
+const SET_GROUP_ID: u16 = 0o2000;
+
+/// Upper limit of the hard links to one file, as on ext4.
+const MAX_LINK_COUNT: u32 = 65_000;
+
+fn check_new_node(node: &NewNode) -> StateResult<()> {
+    match node {
+        NewNode::SymbolicLink(target) => require(!target.is_empty(), MetadataError::NotFound),
+        NewNode::Special {
+            file_type: file_type @ (FileType::Regular | FileType::Directory | FileType::SymbolicLink),
+            ..
+        } => Err(MetadataError::Invalid(format!("file_type {file_type:?} is not a special file")).into()),
+        _ => Ok(()),
+    }
+}
+
+/// Updates `directory` for an entry that referred to `old_target` and now refers to `new_target`.
+fn count_entry_change(directory: &mut Inode, old_target: Option<&Inode>, new_target: Option<&Inode>) {
+    directory.size = directory.size + u64::from(new_target.is_some()) - u64::from(old_target.is_some());
+    let count_links = |target: Option<&Inode>| u32::from(target.is_some_and(Inode::is_directory));
+    directory.link_count = directory.link_count + count_links(new_target) - count_links(old_target);
+}
+
+/// Returns an error unless `inode` can be removed as a directory if `is_directory`, or else as a file.
+pub fn check_removable(inode: &Inode, is_directory: bool) -> StateResult<()> {
+    match (is_directory, inode.is_directory()) {
+        (true, true) => require(inode.size == 0, MetadataError::NotEmpty),
+        (true, false) => Err(MetadataError::NotDirectory.into()),
+        (false, true) => Err(MetadataError::IsDirectory.into()),
+        (false, false) => Ok(()),
+    }
+}
+
+impl State {
+    pub(super) fn create_root(&mut self) {
+        let root_id = InodeId(self.allocate_id());
+        let body = Body::Directory { parent_id: root_id, name: Vec::new() };
+        // Like /tmp, so that a new file system is usable by everybody until an administrator restricts it.
+        let permissions = Permissions { mode: 0o1777, user_id: 0, group_id: 0 };
+        self.put_inode(root_id, &Inode::new(body, permissions, self.now));
+        (self.header.inode_count, self.header.first_owned_id) = (1, root_id.0);
+    }
+
+    pub(super) fn create(
+        &mut self,
+        entry: &EntryName,
+        node: NewNode,
+        permissions: Permissions,
+    ) -> StateResult<Attributes> {
+        let location = self.locate_entry(entry)?;
+        let (inode_id, inode) = self.create_inode(entry, location, node, permissions)?;
+        Ok(self.build_attributes(inode_id, &inode))
+    }
+
+    /// Creates an inode with the name `entry`, whose parent and bucket the caller has read.
+    pub(super) fn create_inode(
+        &mut self,
+        entry: &EntryName,
+        (parent, bucket): (Inode, Bucket),
+        node: NewNode,
+        mut permissions: Permissions,
+    ) -> StateResult<(InodeId, Inode)> {
+        check_new_node(&node)?;
+        bucket.check_vacant()?;
+        require(self.header.inode_count < self.header.settings.max_inode_count, MetadataError::NoSpace)?;
+        permissions.mode &= MODE_MASK;
+        if parent.permissions.mode & SET_GROUP_ID != 0 {
+            permissions.group_id = parent.permissions.group_id;
+            permissions.mode |= if node == NewNode::Directory { SET_GROUP_ID } else { 0 };
+        }
+        let inode_id = InodeId(self.allocate_id());
+        let body = match node {
+            NewNode::Regular => Body::Regular(self.build_empty_data(DataId(inode_id.0))),
+            NewNode::Directory => Body::Directory { parent_id: entry.parent_id, name: entry.name.clone() },
+            NewNode::SymbolicLink(target) => Body::SymbolicLink(target),
+            NewNode::Special { file_type, device } => Body::Special { file_type, device },
+        };
+        let inode = Inode::new(body, permissions, self.now);
+        self.header.inode_count += 1;
+        self.put_inode(inode_id, &inode);
+        self.change_entry(entry.parent_id, (parent, bucket), None, Some((inode_id, &inode)));
+        Ok((inode_id, inode))
+    }
+
+    pub(super) fn link(&mut self, inode_id: InodeId, entry: &EntryName) -> StateResult<Attributes> {
+        let mut inode = self.get_inode(inode_id)?;
+        let (parent, bucket) = self.locate_entry(entry)?;
+        bucket.check_vacant()?;
+        require(!inode.is_directory(), MetadataError::NotPermitted)?;
+        require(inode.link_count > 0, MetadataError::NotFound)?;
+        require(inode.link_count < MAX_LINK_COUNT, MetadataError::TooManyLinks)?;
+        inode.link_count += 1;
+        inode.change_time = self.now;
+        self.put_inode(inode_id, &inode);
+        self.change_entry(entry.parent_id, (parent, bucket), None, Some((inode_id, &inode)));
+        Ok(self.build_attributes(inode_id, &inode))
+    }
+
+    /// Implements `rmdir` if `is_directory`, and otherwise `unlink`.
+    pub(super) fn remove_entry(&mut self, entry: &EntryName, is_directory: bool) -> StateResult<()> {
+        let (parent, bucket) = self.locate_entry(entry)?;
+        let inode_id = bucket.get_target().ok_or(MetadataError::NotFound)?;
+        let inode = self.get_inode(inode_id)?;
+        check_removable(&inode, is_directory)?;
+        self.change_entry(entry.parent_id, (parent, bucket), Some(&inode), None);
+        self.drop_link(inode_id, inode);
+        Ok(())
+    }
+
+    /// Changes one entry from `old_target` to `new_target`, and updates its directory.
+    pub(super) fn change_entry(
+        &mut self,
+        parent_id: InodeId,
+        (mut parent, bucket): (Inode, Bucket),
+        old_target: Option<&Inode>,
+        new_target: Option<(InodeId, &Inode)>,
+    ) {
+        count_entry_change(&mut parent, old_target, new_target.map(|(_, inode)| inode));
+        parent.mark_modified(self.now);
+        self.put_inode(parent_id, &parent);
+        self.put_entry(bucket, new_target.map(|(inode_id, _)| inode_id));
+    }
+
+    /// Accounts for a removed name of `inode`, and deletes it unless it has another name or is open.
+    pub(super) fn drop_link(&mut self, inode_id: InodeId, mut inode: Inode) {
+        inode.link_count = if inode.is_directory() { 0 } else { inode.link_count - 1 };
+        inode.change_time = self.now;
+        if inode.link_count > 0 || self.open_files.contains_key(&inode_id) {
+            self.put_inode(inode_id, &inode);
+        } else {
+            self.delete_inode(inode_id, &inode);
+        }
+    }
+
+    pub(super) fn delete_inode(&mut self, inode_id: InodeId, inode: &Inode) {
+        self.rows.remove(get_inode_key(inode_id));
+        self.header.inode_count -= 1;
+        if inode.has_extended_attributes {
+            self.rows.remove(get_extended_attributes_key(inode_id));
+        }
+        if let Body::Regular(data) = &inode.body {
+            self.delete_data(inode_id, data);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Reads of the namespace.
+
+use epochfs_protocol::map::Capacity;
+use epochfs_protocol::metadata::FileType;
+use epochfs_protocol::metadata::{
+    Attributes, DirectoryEntry, DirectoryPage, FileCursor, FilePage, InodeId, ListedFile, MAX_PAGE_ENTRY_COUNT,
+    MetadataError, Name, ReadDirectory, ResolvedPath, Statistics,
+};
+use epochfs_types::Epoch;
+
+use super::inode::Body;
+use super::{State, StateResult};
+
+/// A page of files ends once its paths have this many bytes.
+const MAX_PAGE_PATH_BYTES: usize = 1 << 20;
+
+/// The sizes of the state's parts, for metrics.
+pub struct StateSizes {
+    pub inode_count: u64,
+    pub session_count: usize,
+    pub open_file_count: usize,
+    pub repair_count: usize,
+    pub cached_row_count: usize,
+}
+
+impl State {
+    /// Returns the epoch that a client must reach before it uses a new grant.
+    pub fn get_minimum_epoch(&self) -> Epoch {
+        self.header.minimum_epoch
+    }
+
+    /// Returns the sizes of the state's parts.
+    pub fn get_sizes(&self) -> StateSizes {
+        StateSizes {
+            inode_count: self.header.inode_count,
+            session_count: self.sessions.len(),
+            open_file_count: self.open_files.len(),
+            repair_count: self.files_to_repair.len(),
+            cached_row_count: self.rows.get_cached_row_count(),
+        }
+    }
+
+    /// Returns the figures for `statfs`.
+    pub fn get_statistics(&self, capacity: Capacity) -> Statistics {
+        let settings = self.header.settings;
+        Statistics {
+            capacity,
+            inode_count: self.header.inode_count,
+            max_inode_count: settings.max_inode_count,
+            stripe_size_bytes: settings.stripe_size_bytes,
+        }
+    }
+
+    /// Returns the attributes without the writes that are not committed yet.
+    pub fn get_committed_attributes(&self, inode_id: InodeId) -> StateResult<Attributes> {
+        Ok(self.build_attributes(inode_id, &self.get_inode(inode_id)?))
+    }
+
+    pub(super) fn get_parent_and_name(&self, directory_id: InodeId) -> StateResult<(InodeId, Name)> {
+        match self.get_inode(directory_id)?.body {
+            Body::Directory { parent_id, name } => Ok((parent_id, name)),
+            _ => Err(MetadataError::NotDirectory.into()),
+        }
+    }
+
+    /// Returns the committed attributes of the entry `name`.
+    pub fn lookup(&self, parent_id: InodeId, name: &[u8]) -> StateResult<Attributes> {
+        let inode_id = match name {
+            b"." => self.get_directory(parent_id).map(|_| parent_id)?,
+            b".." => self.get_parent_and_name(parent_id)?.0,
+            _ => match self.get_bucket(parent_id, name)?.get_target() {
+                Some(inode_id) => inode_id,
+                None => return self.get_directory(parent_id).and(Err(MetadataError::NotFound.into())),
+            },
+        };
+        self.get_committed_attributes(inode_id)
+    }
+
+    /// Looks up `names` from `start_id`, up to the first symbolic link.
+    pub fn resolve_path(&self, start_id: InodeId, names: &[Name]) -> StateResult<ResolvedPath> {
+        let attributes = self.get_committed_attributes(start_id)?;
+        let mut path = ResolvedPath { resolved_count: 0, parent_id: start_id, attributes };
+        for name in names {
+            let parent_id = path.attributes.inode_id;
+            path = ResolvedPath {
+                resolved_count: path.resolved_count + 1,
+                parent_id,
+                attributes: self.lookup(parent_id, name)?,
+            };
+            if path.attributes.file_type == FileType::SymbolicLink {
+                break;
+            }
+        }
+        Ok(path)
+    }
+
+    /// Returns one page of a directory.
+    pub fn read_directory(&self, request: &ReadDirectory) -> StateResult<DirectoryPage> {
+        let (parent_id, _) = self.get_parent_and_name(request.inode_id)?;
+        let limit = request.max_entry_count.clamp(1, MAX_PAGE_ENTRY_COUNT) as usize;
+        let scanned_entries = self.scan_entries(request.inode_id, request.after_cookie, request.inode_id, limit + 1)?;
+        let is_last = scanned_entries.len() <= limit;
+        let entries = scanned_entries.into_iter().take(limit).map(|scanned| {
+            let attributes = self.get_committed_attributes(scanned.entry.inode_id)?;
+            Ok(DirectoryEntry { cookie: scanned.cookie, name: scanned.entry.name, attributes })
+        });
+        Ok(DirectoryPage { parent_id, entries: entries.collect::<StateResult<_>>()?, is_last })
+    }
+
+    /// Returns a symbolic link's target.
+    pub fn read_link(&self, inode_id: InodeId) -> StateResult<Vec<u8>> {
+        match self.get_inode(inode_id)?.body {
+            Body::SymbolicLink(target) => Ok(target),
+            _ => Err(MetadataError::Invalid(format!("inode {inode_id} is not a symbolic link")).into()),
+        }
+    }
+
+    /// Returns the regular files among the directory entries after `cursor`.
+    pub fn list_files(&self, cursor: FileCursor) -> StateResult<FilePage> {
+        let entries =
+            self.scan_entries(cursor.directory_id, cursor.cookie, InodeId(u64::MAX), MAX_PAGE_ENTRY_COUNT as usize)?;
+        let mut page = FilePage { files: Vec::new(), next_cursor: None };
+        let (mut directory_path, mut path_bytes) = (Vec::new(), 0);
+        for scanned in entries {
+            if page.next_cursor.is_none_or(|cursor| cursor.directory_id != scanned.directory_id) {
+                directory_path = self.build_directory_path(scanned.directory_id)?;
+            }
+            page.next_cursor = Some(FileCursor { directory_id: scanned.directory_id, cookie: scanned.cookie });
+            let (inode_id, inode) = (scanned.entry.inode_id, self.get_inode(scanned.entry.inode_id)?);
+            if let Body::Regular(data) = inode.body {
+                let path = [&directory_path[..], &scanned.entry.name].join(&b'/');
+                path_bytes += path.len();
+                page.files.push(ListedFile { path, inode_id, size: inode.size, layout: data.contents.layout });
+            }
+            if path_bytes >= MAX_PAGE_PATH_BYTES {
+                break;
+            }
+        }
+        Ok(page)
+    }
+
+    /// Returns the path of a directory without a trailing `/`, so it is empty for the root.
+    fn build_directory_path(&self, mut directory_id: InodeId) -> StateResult<Vec<u8>> {
+        let mut names = Vec::new();
+        while directory_id != InodeId::ROOT {
+            let (parent_id, name) = self.get_parent_and_name(directory_id)?;
+            names.push(name);
+            directory_id = parent_id;
+        }
+        names.push(Name::new());
+        names.reverse();
+        Ok(names.join(&b'/'))
+    }
+}

@@ -1,0 +1,77 @@
+//! `renameat2`.
+
+use epochfs_protocol::metadata::{EntryName, InodeId, MetadataError, RenameMode};
+
+use super::inode::{Body, Inode};
+use super::namespace::check_removable;
+use super::{State, StateResult};
+
+impl State {
+    pub(super) fn rename(&mut self, source: &EntryName, target: &EntryName, mode: RenameMode) -> StateResult<()> {
+        let (_, source_bucket) = self.locate_entry(source)?;
+        let (_, target_bucket) = self.locate_entry(target)?;
+        let moved_id = source_bucket.get_target().ok_or(MetadataError::NotFound)?;
+        let replaced_id = target_bucket.get_target();
+        match (mode, replaced_id) {
+            (RenameMode::Exchange, None) => return Err(MetadataError::NotFound.into()),
+            (RenameMode::NoReplace, _) | (_, None) => target_bucket.check_vacant()?,
+            (_, Some(replaced_id)) if replaced_id == moved_id => return Ok(()),
+            _ => {}
+        }
+        let moved = self.get_inode(moved_id)?;
+        self.check_not_ancestor(moved_id, &moved, target.parent_id)?;
+        let Some(replaced_id) = replaced_id else {
+            self.replace_entry(source, Some(&moved), None)?;
+            return self.move_inode(moved_id, moved, target, None);
+        };
+        let replaced = self.get_inode(replaced_id)?;
+        if mode == RenameMode::Exchange {
+            self.check_not_ancestor(replaced_id, &replaced, source.parent_id)?;
+            self.move_inode(replaced_id, replaced.clone(), source, Some(&moved))?;
+            return self.move_inode(moved_id, moved, target, Some(&replaced));
+        }
+        check_removable(&replaced, moved.is_directory())?;
+        self.replace_entry(source, Some(&moved), None)?;
+        self.move_inode(moved_id, moved, target, Some(&replaced))?;
+        self.drop_link(replaced_id, replaced);
+        Ok(())
+    }
+
+    /// Returns an error if moving `inode` into `directory_id` would create a cycle.
+    fn check_not_ancestor(&self, inode_id: InodeId, inode: &Inode, mut directory_id: InodeId) -> StateResult<()> {
+        while inode.is_directory() && directory_id != InodeId::ROOT {
+            if directory_id == inode_id {
+                return Err(MetadataError::Invalid(format!("directory {inode_id} cannot move into itself")).into());
+            }
+            directory_id = self.get_parent_and_name(directory_id)?.0;
+        }
+        Ok(())
+    }
+
+    fn move_inode(
+        &mut self,
+        inode_id: InodeId,
+        mut inode: Inode,
+        entry: &EntryName,
+        replaced: Option<&Inode>,
+    ) -> StateResult<()> {
+        if inode.is_directory() {
+            inode.body = Body::Directory { parent_id: entry.parent_id, name: entry.name.clone() };
+        }
+        inode.change_time = self.now;
+        self.put_inode(inode_id, &inode);
+        self.replace_entry(entry, replaced, Some((inode_id, &inode)))
+    }
+
+    /// Reads the directory and the bucket again, because both names of a rename can share them.
+    fn replace_entry(
+        &mut self,
+        entry: &EntryName,
+        old_target: Option<&Inode>,
+        new_target: Option<(InodeId, &Inode)>,
+    ) -> StateResult<()> {
+        let location = self.locate_entry(entry)?;
+        self.change_entry(entry.parent_id, location, old_target, new_target);
+        Ok(())
+    }
+}
