@@ -20,6 +20,8 @@ impl Inode {
     }
 
     async fn commit_changes(self: &Arc<Self>) -> Result<(), Error> {
+        // The end offset of a buffered shared write is final only when it is acknowledged.
+        self.publish_shared_writes().await;
         let required_cursor = self.state.lock().size.get_cursor();
         // Sending now overlaps the transfer with an earlier sync's commit.
         self.flush_dirty(&mut self.state.lock());
@@ -28,8 +30,7 @@ impl Inode {
         if self.state.lock().size.is_committed(required_cursor) {
             return Ok(());
         }
-        // The end offset of a buffered shared write is final only when it is acknowledged.
-        self.publish_shared_writes().await;
+
         let (commit, cursor) = self.save_writes().await;
         let Some(commit) = commit else { return Ok(()) };
         self.session.send_mutation(Operation::Commit { inode_id: self.id, commit }).await?;

@@ -1,0 +1,5 @@
+//! Tests of the data client against storage servers whose replies the tests choose.
+
+mod reads;
+mod servers;
+mod writes;

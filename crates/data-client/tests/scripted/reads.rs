@@ -1,0 +1,62 @@
+use epochfs_data_client::{DataError, ReadResult};
+use epochfs_protocol::storage::{Read, ReadResponse, Refusal};
+use epochfs_runtime::{Task, spawn_owned};
+use epochfs_transport::Responder;
+use epochfs_types::{Generation, ServerId, compute_checksums};
+
+use crate::servers::{LAYOUT, Servers, receive_next};
+
+const DATA: &[u8] = b"data";
+
+fn start_read(servers: &Servers) -> Task<Result<ReadResult, DataError>> {
+    let client = servers.client.clone();
+    spawn_owned(async move { client.read(LAYOUT, 0..DATA.len() as u64, None).await })
+}
+
+/// Replies with `payload` and the checksums of `DATA`.
+fn send_payload(responder: Responder<Read>, payload: &'static [u8]) {
+    let response =
+        ReadResponse { checksums: compute_checksums(0, DATA), data_end_offset: 4, generation: Generation(0) };
+    responder.send_with_payload(&Ok(response), bytes::Bytes::from_static(payload).into());
+}
+
+#[tokio::test]
+async fn read_skips_a_corrupt_reply_and_a_silent_member() {
+    let mut servers = Servers::start().await;
+    let read = start_read(&servers);
+    send_payload(receive_next(&mut servers.reads).await.responder, b"dat@");
+    let _unanswered = receive_next(&mut servers.reads).await;
+    let last = receive_next(&mut servers.reads).await;
+    assert_eq!(last.server_index, 2);
+    send_payload(last.responder, DATA);
+    assert_eq!(read.await.unwrap().data, DATA);
+}
+
+#[tokio::test]
+async fn incomplete_member_serves_the_read_when_the_complete_ones_fail() {
+    let mut servers = Servers::start().await;
+    let read = start_read(&servers);
+    let redirect = Refusal::Redirect { server_id: ServerId(2) };
+    for (expected_index, refusal) in [(0, redirect), (2, Refusal::Unavailable), (1, Refusal::Unavailable)] {
+        let received = receive_next(&mut servers.reads).await;
+        assert_eq!(received.server_index, expected_index);
+        received.responder.send(&Err(refusal));
+    }
+    let last = receive_next(&mut servers.reads).await;
+    assert_eq!((last.server_index, last.request.message.may_redirect), (0, false));
+    send_payload(last.responder, DATA);
+    assert_eq!(read.await.unwrap().data, DATA);
+}
+
+#[tokio::test]
+async fn read_fails_when_no_member_has_a_valid_copy() {
+    let mut servers = Servers::start().await;
+    let read = start_read(&servers);
+    let refuse_reads = async {
+        loop {
+            receive_next(&mut servers.reads).await.responder.send(&Err(Refusal::DataUnreadable));
+        }
+    };
+    let result = tokio::select! { result = read => result, () = refuse_reads => unreachable!() };
+    assert_eq!(result.unwrap_err(), DataError::Unreadable);
+}

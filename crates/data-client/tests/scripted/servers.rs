@@ -1,0 +1,96 @@
+//! Storage servers and a map service that pass each request to the test.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_data_client::StorageClient;
+use epochfs_map::{Layout, Route, RoutingDelta, RoutingServer};
+use epochfs_protocol::storage::{GetRouting, Read, Write};
+use epochfs_protocol::{Method, Role};
+use epochfs_runtime::{Task, listen};
+use epochfs_transport::{Authority, Endpoint, Request, Responder, Router};
+use epochfs_types::{ClusterId, DataId, Epoch, GroupIndex, ServerId};
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
+
+pub const LAYOUT: Layout = Layout { data_id: DataId(1), stripe_size_bytes: 1 << 20 };
+const SERVER_COUNT: u32 = 4;
+/// Turns a hang into a failure.
+const TEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Received<M: Method> {
+    pub server_index: u32,
+    pub request: Request<M>,
+    pub responder: Responder<M>,
+}
+
+/// A pool with one group, whose members are the servers 0, 1 and 2 at epoch 1.
+pub struct Servers {
+    pub client: StorageClient,
+    pub writes: mpsc::UnboundedReceiver<Received<Write>>,
+    pub reads: mpsc::UnboundedReceiver<Received<Read>>,
+    routing: watch::Sender<Arc<RoutingDelta>>,
+    _tasks: Vec<Task>,
+}
+
+pub async fn receive_next<T>(receiver: &mut mpsc::UnboundedReceiver<T>) -> T {
+    timeout(TEST_TIMEOUT, receiver.recv()).await.unwrap().unwrap()
+}
+
+fn forward_requests<M: Method>(router: &mut Router, server_index: u32, sender: mpsc::UnboundedSender<Received<M>>) {
+    router.add_handler(move |request, responder| {
+        sender.send(Received { server_index, request, responder }).ok();
+        async {}
+    });
+}
+
+fn build_router(routing: watch::Receiver<Arc<RoutingDelta>>) -> Router {
+    let mut router = Router::default();
+    router.add_method(move |request: GetRouting| {
+        let mut routing = routing.clone();
+        async move {
+            let newer_epoch = routing.wait_for(|delta| delta.epoch > request.known_epoch);
+            timeout(Duration::from_millis(request.wait_milliseconds.into()), newer_epoch).await.ok();
+            routing.borrow().clone()
+        }
+    });
+    router
+}
+
+impl Servers {
+    pub async fn start() -> Self {
+        let authority = Authority::generate(ClusterId(1)).unwrap();
+        let create_endpoint = |role| Endpoint::new(authority.issue_credentials(role).unwrap(), Default::default());
+        let (routes, servers) = Default::default();
+        let mut delta = RoutingDelta { base_epoch: Epoch(0), epoch: Epoch(0), group_count: 1, routes, servers };
+        let routing = watch::Sender::new(Arc::new(delta.clone()));
+        let ((write_sender, writes), (read_sender, reads)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let mut tasks = Vec::new();
+        // The last one is the map service.
+        for index in 0..=SERVER_COUNT {
+            let listener = listen("127.0.0.1:0").await.unwrap();
+            let address = listener.get_local_address().unwrap();
+            delta.servers.insert(ServerId(index), RoutingServer { name: index.to_string(), address, is_up: true });
+            let mut router = build_router(routing.subscribe());
+            forward_requests(&mut router, index, write_sender.clone());
+            forward_requests(&mut router, index, read_sender.clone());
+            tasks.push(create_endpoint(Role::Server).serve(listener, router, Default::default()));
+        }
+        let map_address = delta.servers.remove(&ServerId(SERVER_COUNT)).unwrap().address;
+        routing.send_replace(Arc::new(delta));
+        let client = StorageClient::new(create_endpoint(Role::Client), vec![map_address]);
+        let servers = Self { client, writes, reads, routing, _tasks: tasks };
+        servers.activate_members([0, 1, 2]);
+        servers
+    }
+
+    /// Increments the epoch on all servers, and returns the new map.
+    pub fn activate_members(&self, members: [u32; 3]) -> Arc<RoutingDelta> {
+        self.routing.send_modify(|delta| {
+            let delta = Arc::make_mut(delta);
+            delta.epoch.0 += 1;
+            delta.routes = vec![(GroupIndex(0), Route { epoch: delta.epoch, members: members.map(ServerId) })];
+        });
+        self.routing.borrow().clone()
+    }
+}
