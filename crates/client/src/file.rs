@@ -141,18 +141,16 @@ impl File {
 
     /// `SEEK_DATA`: returns the first offset from `offset` on that may hold data, or `None` if there is none.
     ///
-    /// The only hole that it recognizes is a file to which nothing was written.
+    /// It recognizes a hole that extends to the end of a stripe. Other holes count as data.
     pub async fn seek_data(&self, offset: u64) -> Result<Option<u64>, Error> {
-        let attributes = self.inode.refresh_attributes().await?;
-        Ok((offset < attributes.size && attributes.allocated_bytes > 0).then_some(offset))
+        self.inode.seek_data(offset).await
     }
 
     /// `SEEK_HOLE`: returns the first offset from `offset` on that [`Self::seek_data`] takes for a hole, or the size.
     ///
     /// It returns `None` if `offset` is not below the size.
     pub async fn seek_hole(&self, offset: u64) -> Result<Option<u64>, Error> {
-        let attributes = self.inode.refresh_attributes().await?;
-        Ok((offset < attributes.size).then_some(if attributes.allocated_bytes > 0 { attributes.size } else { offset }))
+        self.inode.seek_hole(offset).await
     }
 
     /// Shrinks the file, or extends it with a hole.

@@ -5,6 +5,7 @@ mod lease;
 mod locks;
 mod read;
 mod resize;
+mod seek;
 mod size;
 mod sync;
 mod write;

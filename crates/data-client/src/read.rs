@@ -53,6 +53,13 @@ struct ReadTarget {
     offset: u64,
     length: u64,
     session_id: Option<SessionId>,
+    omit_payload: bool,
+}
+
+impl ReadTarget {
+    fn new(layout: Layout, range: Range<u64>, session_id: Option<SessionId>) -> Self {
+        Self { layout, offset: range.start, length: range.end - range.start, session_id, omit_payload: false }
+    }
 }
 
 /// The result of trying the members of one configuration.
@@ -70,8 +77,22 @@ impl StorageClient {
         range: Range<u64>,
         session_id: Option<SessionId>,
     ) -> Result<ReadResult, DataError> {
-        let target = ReadTarget { layout, offset: range.start, length: range.end - range.start, session_id };
-        let group = layout.get_group(range.start, self.get_routing(Epoch(0)).await.routes.len() as u32);
+        self.read_target(ReadTarget::new(layout, range, session_id)).await
+    }
+
+    /// Returns the [`ReadResult::data_end_offset`] of a read of `range`, without transferring its bytes.
+    pub async fn find_data_end(
+        &self,
+        layout: Layout,
+        range: Range<u64>,
+        session_id: Option<SessionId>,
+    ) -> Result<u64, DataError> {
+        let target = ReadTarget { omit_payload: true, ..ReadTarget::new(layout, range, session_id) };
+        Ok(self.read_target(target).await?.data_end_offset)
+    }
+
+    async fn read_target(&self, target: ReadTarget) -> Result<ReadResult, DataError> {
+        let group = target.layout.get_group(target.offset, self.get_routing(Epoch(0)).await.routes.len() as u32);
         let mut backoff = Backoff::default();
         let mut unreadable_round_count = 0;
         while unreadable_round_count < MAX_UNREADABLE_ROUND_COUNT {
@@ -83,7 +104,7 @@ impl StorageClient {
             };
             match outcome {
                 RoundOutcome::Succeeded(result) => {
-                    self.update_statistics(|statistics| statistics.read_bytes += target.length);
+                    self.update_statistics(|statistics| statistics.read_bytes += result.data.len() as u64);
                     return Ok(result);
                 }
                 RoundOutcome::Unreadable => unreadable_round_count += 1,
@@ -144,15 +165,16 @@ impl StorageClient {
     async fn read_from_member(
         &self,
         destination: Destination<'_>,
-        ReadTarget { layout, offset, length, session_id }: ReadTarget,
+        ReadTarget { layout, offset, length, session_id, omit_payload }: ReadTarget,
         may_redirect: bool,
     ) -> Result<ReadResult, Failure> {
         let fence = destination.build_fence(session_id);
-        let request = Read { fence, layout, offset, length: length as u32, may_redirect };
+        let request = Read { fence, layout, offset, length: length as u32, may_redirect, omit_payload };
         let reservation = self.get_load(destination.server_id).reserve_lane(length);
         let mut call = self.start_call(destination, reservation.lane, &request, Payload::default())?;
         let Reply { response, payload } = self.receive_reply(&mut call, REPLY_TIMEOUT).await?;
-        if payload.len() as u64 != length || compute_checksums(offset, &payload) != response.checksums {
+        let expected_length = if omit_payload { 0 } else { length };
+        if payload.len() as u64 != expected_length || compute_checksums(offset, &payload) != response.checksums {
             record_coverage("read: client detected a checksum mismatch");
             tracing::warn!(server_id = %destination.server_id, offset, length, "a read does not match its checksums");
             return Err(Failure::Refused(Refusal::ChecksumMismatch));

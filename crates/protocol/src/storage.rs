@@ -134,6 +134,8 @@ pub struct Read {
     pub length: u32,
     /// Whether the member may answer with [`Refusal::Redirect`].
     pub may_redirect: bool,
+    /// Whether the reply has no payload, because the sender only looks for holes.
+    pub omit_payload: bool,
 }
 
 /// Describes the payload of the reply to a [`Read`].

@@ -27,6 +27,7 @@ struct Query {
     data_id: DataId,
     range: Range<u64>,
     may_redirect: bool,
+    omit_payload: bool,
     /// The other members, of which the first is the primary unless this server is. `None` for a degraded read.
     peers: Option<[Arc<Peer>; 2]>,
 }
@@ -76,7 +77,7 @@ impl Server {
             return Err(Refusal::Evicted);
         }
         let (selection, data) = result.ok_or(Refusal::Unavailable)??;
-        self.metrics.client_read_bytes.inc_by(read.length.into());
+        self.metrics.client_read_bytes.inc_by(data.len() as u64);
         let response = ReadResponse {
             checksums: compute_checksums(read.offset, &data),
             data_end_offset: selection.iter_data().last().map_or(read.offset, |(piece, _)| piece.end),
@@ -96,7 +97,15 @@ impl Server {
             (None, _) => return Ok(None),
         };
         let (data_id, range) = (read.layout.data_id, read.offset..read.offset + u64::from(read.length));
-        Ok(Some(Query { group, phase: locked.get_phase(), data_id, range, may_redirect: read.may_redirect, peers }))
+        Ok(Some(Query {
+            group,
+            phase: locked.get_phase(),
+            data_id,
+            range,
+            may_redirect: read.may_redirect,
+            omit_payload: read.omit_payload,
+            peers,
+        }))
     }
 
     /// Reads from the store while the confirmation is in flight, and reads again if the result is outdated by then.
@@ -177,6 +186,9 @@ impl Server {
 
     /// Returns the bytes of the query's range, with zeros for holes and tombstones.
     async fn assemble_data(self: &Arc<Self>, query: &Query, selection: &Selection) -> Result<Bytes, Refusal> {
+        if query.omit_payload {
+            return Ok(Bytes::new());
+        }
         let read_piece = |(piece, stored): (Range<u64>, StoredExtent)| async move {
             let data = self.read_or_repair(query.group, &stored, piece.clone()).await;
             data.map(|data| (piece, data)).ok_or(Refusal::DataUnreadable)
