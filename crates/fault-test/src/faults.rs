@@ -1,0 +1,166 @@
+//! The faults and membership changes of a run. Each leaves all nodes running and connected.
+
+use std::fs;
+use std::process::Command;
+use std::slice::from_ref;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use crate::cluster::{Cluster, retry_until_success};
+use crate::network::run_command;
+
+const CLIENT_PAUSE: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Fault {
+    /// Kills two storage servers
+    KillServers,
+    /// Freezes a storage server
+    PauseServer,
+    /// Drops what a storage server sends, or what it receives
+    IsolateServerOneWay,
+    /// Separates two storage servers from each other only
+    PartitionServerPair,
+    /// Kills two members of each Raft service, and restarts one of each with an empty disk
+    KillServiceMembers,
+    /// Separates the members of both Raft services, two from three
+    PartitionServices,
+    /// Adds a server and drains one, cancels the drain, and drains another, whose disk is destroyed when it is done
+    ReplaceServer,
+    /// Restarts a storage server with a copy of its disk from before other restarts
+    RestoreOldDisk,
+    /// Pauses a client for 30 s, and resumes it when the only server that it reaches has the same old map
+    PauseClientWithFormerOwner,
+    /// Kills every server and every service member at once, which can lose unsaved writes
+    KillEverything,
+}
+
+pub struct FaultInjector<'a> {
+    pub cluster: &'a mut Cluster,
+    pub generator: SmallRng,
+}
+
+impl FaultInjector<'_> {
+    pub fn inject_fault(&mut self, fault: Fault) -> Result<()> {
+        match fault {
+            Fault::KillServers => {
+                let servers = self.choose_nodes::<2>("storage");
+                self.restart_nodes(&servers)
+            }
+            Fault::PauseServer => {
+                let servers = self.choose_nodes::<1>("storage");
+                self.cluster.signal_nodes(&servers, SIGSTOP)?;
+                self.wait_random_time();
+                self.cluster.signal_nodes(&servers, SIGCONT)
+            }
+            Fault::IsolateServerOneWay => {
+                let [server] = self.choose_nodes("storage");
+                let mut sides = [vec![self.cluster.get_host(&server)], self.cluster.list_other_hosts(&[&server])];
+                sides.rotate_left(self.generator.random_range(0..2));
+                self.cluster.network.block_traffic(&sides[0], &sides[1])?;
+                self.heal_later()
+            }
+            Fault::PartitionServerPair => {
+                let [first, second] = self.choose_nodes("storage").map(|name| self.cluster.get_host(&name));
+                self.cluster.network.partition_hosts(&[first], &[second])?;
+                self.heal_later()
+            }
+            Fault::KillServiceMembers => self.kill_service_members(),
+            Fault::PartitionServices => {
+                for role in ["map", "metadata"] {
+                    let hosts = self.choose_nodes::<5>(role).map(|name| self.cluster.get_host(&name));
+                    self.cluster.network.partition_hosts(&hosts[..2], &hosts[2..])?;
+                }
+                self.heal_later()
+            }
+            Fault::ReplaceServer => self.replace_server(),
+            Fault::RestoreOldDisk => self.restore_old_disk(),
+            Fault::PauseClientWithFormerOwner => self.pause_client_with_former_owner(),
+            Fault::KillEverything => {
+                let names = ["storage", "map", "metadata"].map(|role| self.cluster.list_nodes(role)).concat();
+                self.restart_nodes(&names)
+            }
+        }
+    }
+
+    pub fn choose_nodes<const COUNT: usize>(&mut self, role: &str) -> [String; COUNT] {
+        self.cluster.list_nodes(role).choose_multiple_array(&mut self.generator).expect("the role has enough nodes")
+    }
+
+    /// Waits for a time that is sometimes shorter, and sometimes longer, than the detection of a failure.
+    pub fn wait_random_time(&mut self) {
+        sleep(Duration::from_millis(self.generator.random_range(500..5000)));
+    }
+
+    fn heal_later(&mut self) -> Result<()> {
+        self.wait_random_time();
+        self.cluster.network.heal_partitions()
+    }
+
+    fn restart_nodes(&mut self, names: &[String]) -> Result<()> {
+        self.cluster.kill_nodes(names)?;
+        self.wait_random_time();
+        self.cluster.start_nodes(names)
+    }
+
+    fn kill_service_members(&mut self) -> Result<()> {
+        let members = ["map", "metadata"].map(|role| self.choose_nodes::<2>(role));
+        self.cluster.kill_nodes(members.as_flattened())?;
+        members.iter().try_for_each(|[name, _]| self.cluster.destroy_disk(name))?;
+        self.restart_nodes(members.as_flattened())
+    }
+
+    fn replace_server(&mut self) -> Result<()> {
+        let [spared_server, drained_server] = self.choose_nodes("storage");
+        let new_server = self.cluster.create_nodes(&[("storage", 1)])?.concat();
+        retry_until_success(|| self.cluster.run_admin(&format!("server add {new_server} --drain {spared_server}")))?;
+        self.wait_random_time();
+        self.cluster.run_admin(&format!("server cancel-drain {spared_server}"))?;
+        self.cluster.run_admin(&format!("server drain {drained_server} --wait"))?;
+        self.cluster.destroy_disk(&drained_server)?;
+        self.cluster.forget_node(&drained_server);
+        self.cluster.run_admin(&format!("server remove {drained_server}"))?;
+        // A finished drain leaves three copies, so two more servers may fail at once.
+        self.inject_fault(Fault::KillServers)
+    }
+
+    fn restore_old_disk(&mut self) -> Result<()> {
+        let [server] = self.choose_nodes("storage");
+        let directory = self.cluster.get_directory(&server);
+        let copy_directory = directory.with_extension("old");
+        self.cluster.kill_nodes(from_ref(&server))?;
+        run_command(Command::new("cp").arg("--archive").args([&directory, &copy_directory]))?;
+        self.cluster.start_nodes(from_ref(&server))?;
+        self.wait_random_time();
+        self.cluster.destroy_disk(&server)?;
+        fs::rename(copy_directory, directory)?;
+        self.cluster.start_nodes(&[server])
+    }
+
+    fn pause_client_with_former_owner(&mut self) -> Result<()> {
+        let ([mount], [former_owner, other_server]) = (self.choose_nodes("mount"), self.choose_nodes("storage"));
+        let (resume_time, pause_epoch) = (Instant::now() + CLIENT_PAUSE, self.cluster.get_epoch()?);
+        self.cluster.signal_nodes(from_ref(&mount), SIGSTOP)?;
+        let other_hosts = self.cluster.list_other_hosts(&[&mount, &former_owner]);
+        self.cluster.network.partition_hosts(&[self.cluster.get_host(&former_owner)], &other_hosts)?;
+        // The client keeps its session, but no node that it reaches can tell it the new map.
+        let informed_nodes = [self.cluster.list_nodes("map"), self.cluster.list_nodes("storage")].concat();
+        let informed_hosts =
+            informed_nodes.iter().filter(|name| **name != former_owner).map(|name| self.cluster.get_host(name));
+        let informed_hosts: Vec<_> = informed_hosts.collect();
+        self.cluster.network.partition_hosts(&[self.cluster.get_host(&mount)], &informed_hosts)?;
+        self.restart_nodes(&[other_server])?;
+        sleep(resume_time.saturating_duration_since(Instant::now()));
+        let epoch = self.cluster.get_epoch()?;
+        ensure!(epoch >= pause_epoch + 3, "the epoch went only from {pause_epoch} to {epoch} during the pause");
+        self.cluster.signal_nodes(&[mount], SIGCONT)?;
+        sleep(Duration::from_secs(5));
+        self.cluster.network.heal_partitions()
+    }
+}

@@ -1,0 +1,112 @@
+//! A whole run on one machine: cluster, load, faults, final read and check.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+
+use crate::checker::Tolerance;
+use crate::cluster::{Cluster, Process, retry_until_success};
+use crate::faults::{Fault, FaultInjector};
+use crate::network::Network;
+
+const CLIENT_COUNT: u64 = 3;
+/// The port on which `epochfs init` lets a mount serve its metrics.
+const METRICS_URL: &str = "http://127.0.0.1:8400/metrics";
+
+#[derive(clap::Args)]
+pub struct RunArguments {
+    /// The epochfs binary
+    binary: PathBuf,
+    /// Selects the order of the faults, their targets and their durations
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Number of times that each fault is injected
+    #[arg(long, default_value_t = 1)]
+    rounds: usize,
+    /// The faults [default: all but kill-everything, which weakens the check of unsaved writes]
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Fault>,
+}
+
+pub fn run_fault_test(mut arguments: RunArguments) -> Result<()> {
+    if arguments.faults.is_empty() {
+        arguments.faults.extend(Fault::value_variants().iter().filter(|fault| **fault != Fault::KillEverything));
+    }
+    let directory = tempfile::Builder::new().prefix("epochfs-fault-test-").tempdir()?.keep();
+    let history_directory = directory.join("history");
+    fs::create_dir(&history_directory)?;
+    let tolerance =
+        Tolerance { allow_unsaved_loss: arguments.faults.contains(&Fault::KillEverything), ..Default::default() };
+    record_history(&arguments, &directory, &history_directory)
+        .and_then(|()| crate::check_directory(&history_directory, tolerance))
+        .with_context(|| {
+            format!("seed {} failed; the logs and the history are in {}", arguments.seed, directory.display())
+        })?;
+    Ok(fs::remove_dir_all(directory)?)
+}
+
+fn record_history(arguments: &RunArguments, directory: &Path, history_directory: &Path) -> Result<()> {
+    // Declared first, so that the mounts end before the clients are waited for.
+    let mut clients = Vec::new();
+    let mut cluster = Cluster::start(&arguments.binary, directory)?;
+    // The load never pauses, so migrations advance only as fast as their deadline requires.
+    cluster.run_admin("migration set --deadline 10s")?;
+    let stop_path = directory.join("stop");
+    for client_index in 0..CLIENT_COUNT {
+        let mut command = create_client_command(&mut cluster, "load", history_directory, client_index)?;
+        clients.push(Process(command.args(["--metrics-url", METRICS_URL, "--stop-file"]).arg(&stop_path).spawn()?));
+    }
+
+    let mut injector = FaultInjector { cluster: &mut cluster, generator: SmallRng::seed_from_u64(arguments.seed) };
+    let mut faults = arguments.faults.repeat(arguments.rounds);
+    faults.shuffle(&mut injector.generator);
+    let start_time = Instant::now();
+    for fault in faults {
+        injector.wait_random_time();
+        eprintln!("{:6.1} s, epoch {}: {fault:?}", start_time.elapsed().as_secs_f64(), injector.cluster.get_epoch()?);
+        injector
+            .inject_fault(fault)
+            .and_then(|()| injector.cluster.check_processes())
+            .with_context(|| format!("{fault:?}"))?;
+    }
+    let killed_servers = injector.choose_nodes::<2>("storage");
+
+    fs::write(&stop_path, "")?;
+    clients.iter_mut().try_for_each(wait_for_client)?;
+    cluster.wait_until_healthy()?;
+    cluster.run_admin("verify")?;
+    cluster.check_processes()?;
+    eprintln!(
+        "{:6.1} s, epoch {}: final read without two servers",
+        start_time.elapsed().as_secs_f64(),
+        cluster.get_epoch()?
+    );
+    cluster.kill_nodes(&killed_servers)?;
+    clients.push(Process(create_client_command(&mut cluster, "read", history_directory, CLIENT_COUNT)?.spawn()?));
+    clients.iter_mut().try_for_each(wait_for_client)
+}
+
+/// Starts a mount, and returns this program's `subcommand` for it.
+fn create_client_command(
+    cluster: &mut Cluster,
+    subcommand: &str,
+    history_directory: &Path,
+    client_index: u64,
+) -> Result<std::process::Command> {
+    let mount = cluster.create_mount()?;
+    let mut command = Network::create_command(cluster.get_host(&mount), std::env::current_exe()?);
+    command.arg(subcommand).arg(cluster.get_directory(&mount)).arg(history_directory).arg(client_index.to_string());
+    Ok(command)
+}
+
+fn wait_for_client(client: &mut Process) -> Result<()> {
+    let status = retry_until_success(|| client.0.try_wait()?.context("a client's operation does not end"))?;
+    ensure!(status.success(), "a client ended with {status}");
+    Ok(())
+}
