@@ -5,6 +5,7 @@
 
 mod address;
 mod cluster_directory;
+mod connection;
 mod plan;
 mod schema;
 mod template;

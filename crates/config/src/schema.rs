@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use epochfs_transport::{Credentials, Endpoint, EndpointOptions};
 use epochfs_types::BLOCK_SIZE_BYTES;
 use serde::{Deserialize, Serialize};
 
@@ -199,14 +198,6 @@ impl Config {
         let config: Self = toml::from_str(text)?;
         config.validate()?;
         Ok(config)
-    }
-
-    /// Returns an endpoint that connects with the file's credentials.
-    pub fn create_endpoint(&self) -> Result<Endpoint> {
-        let credentials = Credentials::from_pem(&self.credentials.authority, &self.credentials.identity)
-            .context("invalid [credentials] table; copy the file from the directory of `epochfs init` again")?;
-        let options = EndpointOptions { encrypt_file_data: self.cluster.encrypt_file_data };
-        Ok(Endpoint::new(credentials, options))
     }
 
     /// Returns an error that names the first key with an invalid value.

@@ -1,3 +1,41 @@
-//! The `epochfs` command.
+//! The `epochfs` binary: every node, the mount, and the operator's commands.
 
-fn main() {}
+mod arguments;
+mod commands;
+mod output;
+mod process;
+mod progress;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Unlike glibc's allocator, it reuses the memory of large buffers instead of mapping and faulting it again.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A parallel file system that adds and drains servers while jobs run.
+#[derive(Parser)]
+#[command(name = "epochfs", version)]
+struct Arguments {
+    #[command(flatten)]
+    global: arguments::GlobalArguments,
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    let result = if commands::mount_helper::is_invoked_as_helper() {
+        commands::mount_helper::run_helper()
+    } else {
+        let Arguments { global, command } = Arguments::parse();
+        command.run(&global)
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output::print_message(format_args!("error: {error:#}"));
+            ExitCode::FAILURE
+        }
+    }
+}

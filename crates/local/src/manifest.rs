@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -57,6 +58,8 @@ pub struct LocalSettings {
     pub group_count: Option<u32>,
     /// Stripe size of new files, in bytes.
     pub stripe_size_bytes: Option<u64>,
+    /// Time after which a silent client is evicted.
+    pub session_timeout: Option<Duration>,
     /// Whether file data is encrypted on the network.
     pub encrypt_file_data: bool,
 }
@@ -71,6 +74,7 @@ impl LocalSettings {
                 ("--memory-limit", format_size(settings.memory_limit_bytes)),
                 ("--stripe-size", format_size(settings.stripe_size_bytes)),
                 ("--groups", settings.group_count.map(|count| count.to_string())),
+                ("--session-timeout", settings.session_timeout.map(|timeout| format!("{timeout:?}"))),
                 ("--encrypt-file-data", settings.encrypt_file_data.then(|| "true".to_owned())),
             ]
         };

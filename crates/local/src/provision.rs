@@ -124,6 +124,7 @@ fn configure_node(mut config: Config, node: &LocalNode, settings: &LocalSettings
     config.process.metrics_address = Some(node.metrics_address.clone());
     config.map.group_count = settings.group_count;
     config.metadata.stripe_size = settings.stripe_size_bytes.map(ByteSize);
+    config.metadata.session_timeout = settings.session_timeout;
     config.storage.capacity = settings.capacity_bytes.map(ByteSize);
     config.storage.memory_limit = settings.memory_limit_bytes.map(ByteSize);
     config

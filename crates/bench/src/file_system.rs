@@ -1,0 +1,125 @@
+//! The file operations of the benchmarks, as system calls or as calls of the client library.
+
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use epochfs_client::{Client, OpenOptions};
+use epochfs_config::Config;
+use epochfs_runtime::Buffer;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Connects a library client with the configuration file at `config_path`.
+pub async fn connect_client(config_path: &Path) -> Result<Client> {
+    let config = Config::load(config_path)?;
+    config.connect_client(config.create_client_options(format!("bench:{}", std::process::id())), CONNECT_TIMEOUT).await
+}
+
+/// A directory of a file system. System calls block the calling thread, so a process has only one rank on a mount.
+#[derive(Clone)]
+pub enum FileSystem {
+    /// A directory of any mounted file system.
+    Mount(PathBuf),
+    /// The root directory of a cluster.
+    Library(Client),
+}
+
+pub(crate) enum OpenFile {
+    Mount(std::fs::File),
+    Library(epochfs_client::File),
+}
+
+impl FileSystem {
+    /// Creates the directory `path` if it is missing.
+    pub async fn create_directory(&self, path: &str) -> Result<()> {
+        match self {
+            Self::Mount(root) => match std::fs::create_dir(root.join(path)) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+                result => result.with_context(|| format!("cannot create {}", root.join(path).display())),
+            },
+            Self::Library(client) => Ok(client.create_directories(path).await.map(drop)?),
+        }
+    }
+
+    /// Removes the file or empty directory `path` if it exists.
+    pub async fn remove_path(&self, path: &str) -> Result<()> {
+        let result = match self {
+            Self::Mount(root) if root.join(path).is_dir() => std::fs::remove_dir(root.join(path)),
+            Self::Mount(root) => std::fs::remove_file(root.join(path)),
+            Self::Library(client) => client.remove_path(path).await.map_err(std::io::Error::from),
+        };
+        match result {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.with_context(|| format!("cannot remove {path}")),
+        }
+    }
+
+    /// Ends a library client's session.
+    pub async fn close(&self) -> Result<()> {
+        match self {
+            Self::Mount(_) => Ok(()),
+            Self::Library(client) => Ok(client.close().await?),
+        }
+    }
+
+    /// Opens `path` for reading, or for writing and then creates it if it is missing.
+    pub(crate) async fn open_file(&self, path: &str, is_writable: bool) -> Result<OpenFile> {
+        match self {
+            Self::Mount(root) => {
+                let (path, mut options) = (root.join(path), std::fs::File::options());
+                let file = options.read(!is_writable).write(is_writable).create(is_writable).open(&path);
+                Ok(OpenFile::Mount(file.with_context(|| format!("cannot open {}", path.display()))?))
+            }
+            Self::Library(client) => {
+                let file =
+                    client.open_path(path, if is_writable { OpenOptions::CREATE } else { OpenOptions::READ }).await;
+                Ok(OpenFile::Library(file.with_context(|| format!("cannot open {path}"))?))
+            }
+        }
+    }
+}
+
+impl OpenFile {
+    pub async fn write(&self, offset: u64, data: Buffer) -> Result<()> {
+        let result = match self {
+            Self::Mount(file) => file.write_all_at(&data, offset),
+            Self::Library(file) => file.write(offset, data.into_bytes()).await.map_err(Into::into),
+        };
+        result.with_context(|| format!("cannot write at offset {offset}"))
+    }
+
+    /// Returns the bytes of `range`, and fewer only at the end of the file.
+    pub async fn read(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
+        let result = match self {
+            Self::Mount(file) => read_until_end(file, range.clone()).map(|data| vec![data]),
+            Self::Library(file) => file.read(range.start, range.end - range.start).await.map_err(Into::into),
+        };
+        result.with_context(|| format!("cannot read at offset {}", range.start))
+    }
+
+    /// Saves the written data, and closes the file.
+    pub async fn save_and_close(self) -> Result<()> {
+        let result = match self {
+            Self::Mount(file) => file.sync_all(),
+            Self::Library(file) => file.close().await.map_err(Into::into),
+        };
+        result.context("cannot save the file")
+    }
+}
+
+fn read_until_end(file: &std::fs::File, range: Range<u64>) -> std::io::Result<Bytes> {
+    let mut buffer = Buffer::allocate((range.end - range.start) as usize);
+    let mut length = 0;
+    while length < buffer.len() {
+        match file.read_at(&mut buffer[length..], range.start + length as u64)? {
+            0 => break,
+            read_bytes => length += read_bytes,
+        }
+    }
+    Ok(buffer.into_bytes().slice(..length))
+}

@@ -1,0 +1,141 @@
+//! The work of one rank.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Result;
+use epochfs_runtime::Buffer;
+use serde::{Deserialize, Serialize};
+
+use crate::Checkpoint;
+use crate::data::{count_wrong_bytes, fill_data};
+use crate::fields::FieldTable;
+use crate::file_system::{FileSystem, OpenFile};
+
+/// What every rank does in a phase.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Opens its file, writes its records, syncs and closes.
+    Write,
+    /// Reads its records through another client than the one that wrote them, and compares them.
+    Verify,
+    /// Reads and compares randomly chosen fields of all files.
+    ReadFields {
+        /// How long to read.
+        duration: Duration,
+        /// Exponent of the Zipf distribution of the fields' popularity. With 0 it is uniform.
+        skew: f64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RankResult {
+    /// Before the first open.
+    pub start_time: SystemTime,
+    /// After the last close.
+    pub end_time: SystemTime,
+    pub bytes: u64,
+    pub wrong_bytes: u64,
+    /// For a write, the time of the sync and the close. For fields, the time of each read.
+    pub latencies: Vec<Duration>,
+}
+
+pub(crate) struct Rank {
+    pub index: u32,
+    pub checkpoint: Checkpoint,
+    pub file_system: FileSystem,
+    /// Bytes that the process's ranks have transferred.
+    pub progress_bytes: Arc<AtomicU64>,
+}
+
+impl Rank {
+    /// `fields` is the table for [`Operation::ReadFields`].
+    pub async fn run_operation(&self, operation: Operation, fields: Option<&FieldTable>) -> Result<RankResult> {
+        let start_time = SystemTime::now();
+        let mut result =
+            RankResult { start_time, end_time: start_time, bytes: 0, wrong_bytes: 0, latencies: Vec::new() };
+        match (operation, fields) {
+            (Operation::ReadFields { duration, .. }, Some(fields)) => {
+                self.read_fields(fields, duration, &mut result).await?
+            }
+            (Operation::Write, _) => self.write_records(&mut result).await?,
+            _ => self.verify_records(&mut result).await?,
+        }
+        result.end_time = SystemTime::now();
+        Ok(result)
+    }
+
+    async fn write_records(&self, result: &mut RankResult) -> Result<()> {
+        let file_index = self.checkpoint.get_file_index(self.index);
+        let file = self.file_system.open_file(&self.checkpoint.get_file_path(file_index), true).await?;
+        for record in self.checkpoint.iter_records(self.index) {
+            let mut data = Buffer::allocate((record.end - record.start) as usize);
+            fill_data(self.checkpoint.get_file_seed(file_index), record.start, &mut data);
+            file.write(record.start, data).await?;
+            self.count_bytes(&record, result);
+        }
+        let close_start = Instant::now();
+        file.save_and_close().await?;
+        result.latencies.push(close_start.elapsed());
+        Ok(())
+    }
+
+    async fn verify_records(&self, result: &mut RankResult) -> Result<()> {
+        let file_index = self.checkpoint.get_file_index(self.index);
+        let file = self.file_system.open_file(&self.checkpoint.get_file_path(file_index), false).await?;
+        for record in self.checkpoint.iter_records(self.index) {
+            self.verify_range(&file, file_index, record, result).await?;
+        }
+        let size = self.checkpoint.get_file_size();
+        let excess_data = file.read(size..size + 1).await?;
+        result.wrong_bytes += excess_data.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
+        Ok(())
+    }
+
+    async fn read_fields(&self, fields: &FieldTable, duration: Duration, result: &mut RankResult) -> Result<()> {
+        let mut files = BTreeMap::new();
+        let start = Instant::now();
+        while start.elapsed() < duration {
+            let (file_index, range) = fields.choose_field();
+            let file = match files.entry(file_index) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    entry.insert(self.file_system.open_file(&self.checkpoint.get_file_path(file_index), false).await?)
+                }
+            };
+            let latency = self.verify_range(file, file_index, range, result).await?;
+            result.latencies.push(latency);
+        }
+        Ok(())
+    }
+
+    /// Reads and compares `range`, and returns the time of the read. Missing bytes count as wrong.
+    async fn verify_range(
+        &self,
+        file: &OpenFile,
+        file_index: u32,
+        range: Range<u64>,
+        result: &mut RankResult,
+    ) -> Result<Duration> {
+        let read_start = Instant::now();
+        let chunks = file.read(range.clone()).await?;
+        let latency = read_start.elapsed();
+        let mut offset = range.start;
+        for chunk in chunks {
+            result.wrong_bytes += count_wrong_bytes(self.checkpoint.get_file_seed(file_index), offset, &chunk);
+            offset += chunk.len() as u64;
+        }
+        result.wrong_bytes += range.end.abs_diff(offset);
+        self.count_bytes(&range, result);
+        Ok(latency)
+    }
+
+    fn count_bytes(&self, range: &Range<u64>, result: &mut RankResult) {
+        result.bytes += range.end - range.start;
+        self.progress_bytes.fetch_add(range.end - range.start, Ordering::Relaxed);
+    }
+}

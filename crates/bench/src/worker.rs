@@ -1,0 +1,116 @@
+//! A worker process. It exchanges lines of JSON with its parent.
+//!
+//! The parent sends a [`Job`]. The worker prepares and answers [`Message::Ready`]. An empty line starts it. It ends with
+//! [`Message::Done`] or [`Message::Failed`].
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use rustix::process::{Signal, set_parent_process_death_signal};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::Checkpoint;
+use crate::fields::FieldTable;
+use crate::file_system::{FileSystem, connect_client};
+use crate::rank::{Operation, Rank, RankResult};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
+
+/// One client of a file system.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Access {
+    Mount { directory: PathBuf },
+    Library { config_path: PathBuf },
+}
+
+impl Access {
+    pub async fn open_file_system(&self) -> Result<FileSystem> {
+        Ok(match self {
+            Self::Mount { directory } => FileSystem::Mount(directory.clone()),
+            Self::Library { config_path } => FileSystem::Library(connect_client(config_path).await?),
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Job {
+    pub checkpoint: Checkpoint,
+    pub operation: Operation,
+    /// Each client, with the ranks that use it.
+    pub clients: Vec<(Access, Vec<u32>)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Ready,
+    /// Bytes transferred since the last such message.
+    Progress(u64),
+    Done(Vec<RankResult>),
+    Failed(String),
+}
+
+fn send_message(message: &Message) -> Result<()> {
+    Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string(message)?)?)
+}
+
+/// Runs the job on standard input. The runtime needs two threads, because a rank's system calls block one.
+pub async fn run_worker() -> Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    let mut lines = BufReader::new(tokio::io::stdin()).lines();
+    let job: Job = serde_json::from_str(&lines.next_line().await?.context("expected a job on standard input")?)?;
+    let wait_for_start = async {
+        send_message(&Message::Ready)?;
+        ensure!(lines.next_line().await?.is_some(), "the parent process has ended");
+        Ok(())
+    };
+    let file_systems = match try_join_all(job.clients.iter().map(|(access, _)| access.open_file_system())).await {
+        Ok(file_systems) => file_systems,
+        Err(error) => return send_message(&Message::Failed(format!("{error:#}"))),
+    };
+    let result = run_ranks(&job, &file_systems, wait_for_start).await;
+    let close_result = try_join_all(file_systems.iter().map(FileSystem::close)).await;
+    let result = result.and_then(|results| close_result.map(|_| results));
+    send_message(&result.map_or_else(|error| Message::Failed(format!("{error:#}")), Message::Done))
+}
+
+async fn run_ranks(
+    job: &Job,
+    file_systems: &[FileSystem],
+    wait_for_start: impl Future<Output = Result<()>>,
+) -> Result<Vec<RankResult>> {
+    let (checkpoint, operation) = (job.checkpoint, job.operation);
+    let fields = match operation {
+        Operation::ReadFields { skew, .. } => Some(Arc::new(FieldTable::new(&checkpoint, skew)?)),
+        _ => None,
+    };
+    wait_for_start.await?;
+    let progress_bytes = Arc::new(AtomicU64::new(0));
+    let mut tasks = Vec::new();
+    for ((_, ranks), file_system) in job.clients.iter().zip(file_systems) {
+        for &index in ranks {
+            let rank =
+                Rank { index, checkpoint, file_system: file_system.clone(), progress_bytes: progress_bytes.clone() };
+            let fields = fields.clone();
+            tasks.push(epochfs_runtime::spawn_owned(async move {
+                rank.run_operation(operation, fields.as_deref()).await.with_context(|| format!("rank {index}"))
+            }));
+        }
+    }
+    let mut results = std::pin::pin!(try_join_all(tasks));
+    loop {
+        let result = tokio::time::timeout(PROGRESS_INTERVAL, &mut results).await;
+        match progress_bytes.swap(0, Ordering::Relaxed) {
+            0 => {}
+            bytes => send_message(&Message::Progress(bytes))?,
+        }
+        if let Ok(result) = result {
+            return result;
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! One module per command: its arguments, its effect and its output.
+
+mod bench;
+mod demo;
+mod init;
+mod local;
+mod migration;
+mod mount;
+pub mod mount_helper;
+mod serve;
+mod server;
+mod status;
+mod verify;
+
+use anyhow::Result;
+use epochfs_monitoring::{LogTarget, initialize_logging};
+
+use crate::arguments::GlobalArguments;
+use crate::process::{MAX_DEFAULT_WORKER_THREADS, get_core_count, run_async};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write checkpoints on a temporary cluster while servers are added and drained, and verify every byte
+    Demo(demo::DemoArguments),
+    /// Run a whole cluster on this machine
+    #[command(subcommand)]
+    Local(local::LocalCommand),
+    /// Create the configuration files of a new cluster, or of more nodes
+    Init(init::InitArguments),
+    /// Run one node in the foreground
+    Serve(serve::ServeArguments),
+    /// Mount the file system
+    Mount(mount::MountArguments),
+    /// Show whether the data is safe, what is moving, and what needs attention
+    Status(status::StatusArguments),
+    /// Add, drain and remove storage servers
+    #[command(subcommand)]
+    Server(server::ServerCommand),
+    /// Wait for, pause and pace the movement of data
+    #[command(subcommand)]
+    Migration(migration::MigrationCommand),
+    /// Read all copies; exit 0 only if every extent has three equal, valid ones
+    Verify,
+    /// Measure checkpoints and reads, through mounts or the client library
+    #[command(subcommand)]
+    Bench(bench::BenchCommand),
+}
+
+impl Command {
+    pub fn run(self, global: &GlobalArguments) -> Result<()> {
+        match self {
+            Self::Init(arguments) => init::create_configs(global, arguments),
+            Self::Serve(arguments) => serve::run_node(global, arguments),
+            Self::Mount(arguments) => mount::run_mount(global, arguments),
+            Self::Demo(arguments) => run_tool(demo::run_demo(global, arguments)),
+            Self::Local(command) => run_tool(command.run(global)),
+            Self::Status(arguments) => run_tool(status::show_status(global, arguments)),
+            Self::Server(command) => run_tool(command.run(global)),
+            Self::Migration(command) => run_tool(command.run(global)),
+            Self::Bench(command @ bench::BenchCommand::Worker) => {
+                run_async(get_core_count().clamp(2, MAX_DEFAULT_WORKER_THREADS), command.run(global))
+            }
+            Self::Bench(command) => run_tool(command.run(global)),
+            Self::Verify => run_tool(verify::verify_copies(global)),
+        }
+    }
+}
+
+/// Runs a command that is not a node. Such a command reports through its result, so it logs only errors.
+fn run_tool(future: impl Future<Output = Result<()>>) -> Result<()> {
+    initialize_logging(LogTarget::StandardError, Default::default(), "error")?;
+    run_async(2, future)
+}

@@ -1,0 +1,93 @@
+//! `mount.epochfs`, which `mount` runs for an entry of `/etc/fstab`. It is a symbolic link to this binary.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+use clap::Parser;
+
+/// Options that `mount` or systemd interpret, or that describe what every epochfs mount does.
+const IGNORED_OPTIONS: &[&str] = &[
+    "", "defaults", "rw", "auto", "noauto", "nofail", "_netdev", "nouser", "nosuid", "nodev", "exec", "async",
+    "noatime", "relatime",
+];
+/// Options that have the name of an option of `epochfs mount`, with `_` for `-`.
+const FORWARDED_OPTIONS: &[&str] = &[
+    "allow_other",
+    "name",
+    "write_buffer",
+    "read_cache",
+    "buffer_shared_writes",
+    "metrics_address",
+    "connect_timeout",
+];
+
+/// Mounts epochfs. `mount -t epochfs CONFIG MOUNT_POINT` runs this program.
+#[derive(Parser)]
+#[command(name = "mount.epochfs", version)]
+struct HelperArguments {
+    /// The client's configuration file
+    config: PathBuf,
+    /// An existing directory
+    mount_point: PathBuf,
+    /// `ro`, or options of `epochfs mount` such as `write_buffer=1GiB`
+    #[arg(short, value_delimiter = ',')]
+    options: Vec<String>,
+    /// Ignore unknown options
+    #[arg(short = 's')]
+    is_sloppy: bool,
+    /// Check the options, and do not mount
+    #[arg(short = 'f')]
+    is_fake: bool,
+    #[arg(short = 'n', short_alias = 'v', action = clap::ArgAction::Count, hide = true)]
+    _ignored_flags: u8,
+    #[arg(short = 't', hide = true)]
+    _file_system_type: Option<String>,
+}
+
+impl HelperArguments {
+    /// Returns the equivalent command line of `epochfs mount`.
+    fn translate_arguments(&self) -> Result<Vec<OsString>> {
+        let mut arguments = vec!["epochfs".into(), "mount".into(), "--config".into(), self.config.clone().into()];
+        for option in &self.options {
+            let (key, value) = option.split_at(option.find('=').unwrap_or(option.len()));
+            if key == "ro" {
+                arguments.push("--read-only".into());
+            } else if FORWARDED_OPTIONS.contains(&key) {
+                arguments.push(format!("--{}{value}", key.replace('_', "-")).into());
+            } else if !(IGNORED_OPTIONS.contains(&key) || key.starts_with("x-") || self.is_sloppy) {
+                bail!("unknown mount option {key:?}; expected ro, {}", FORWARDED_OPTIONS.join(", "));
+            }
+        }
+        arguments.extend(["--".into(), self.mount_point.clone().into()]);
+        Ok(arguments)
+    }
+}
+
+pub fn is_invoked_as_helper() -> bool {
+    let program = std::env::args_os().next().unwrap_or_default();
+    Path::new(&program).file_name().is_some_and(|name| name.to_string_lossy().starts_with("mount."))
+}
+
+pub fn run_helper() -> Result<()> {
+    let helper_arguments = HelperArguments::parse();
+    let crate::Arguments { global, command } = crate::Arguments::parse_from(helper_arguments.translate_arguments()?);
+    if helper_arguments.is_fake { Ok(()) } else { command.run(&global) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn translate(options: &str) -> Result<Vec<OsString>> {
+        HelperArguments::parse_from(["mount.epochfs", "/c.toml", "/mnt", "-n", "-v", "-o", options])
+            .translate_arguments()
+    }
+
+    #[test]
+    fn fstab_options_become_arguments() {
+        let expected = ["epochfs", "mount", "--config", "/c.toml", "--read-only", "--write-buffer=1GiB", "--", "/mnt"];
+        assert_eq!(translate("_netdev,ro,write_buffer=1GiB,x-systemd.automount").unwrap(), expected);
+        assert!(translate("sync").unwrap_err().to_string().contains("unknown mount option \"sync\""));
+    }
+}

@@ -1,0 +1,124 @@
+//! `epochfs serve`.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use epochfs_config::{Config, NodeConfig, NodeRole};
+use epochfs_monitoring::{LogTarget, create_registry, initialize_logging};
+use epochfs_runtime::{DirectoryDisk, Disk};
+use epochfs_transport::NodeResources;
+
+use crate::arguments::GlobalArguments;
+use crate::process::{
+    MAX_DEFAULT_WORKER_THREADS, ThreadArguments, bind_listener, listen_for_shutdown, run_async, serve_metrics,
+};
+
+#[derive(clap::Args)]
+pub struct ServeArguments {
+    /// The kind of node
+    #[arg(ignore_case = true, value_parser = PossibleValuesParser::new(["map", "metadata", "storage"]).map(parse_role))]
+    role: NodeRole,
+    #[command(flatten)]
+    threads: ThreadArguments,
+}
+
+fn parse_role(text: String) -> NodeRole {
+    match text.to_lowercase().as_str() {
+        "map" => NodeRole::Map,
+        "metadata" => NodeRole::Metadata,
+        _ => NodeRole::Storage,
+    }
+}
+
+pub fn run_node(global: &GlobalArguments, arguments: ServeArguments) -> Result<()> {
+    let role = arguments.role;
+    let path = global.get_config_path(&role.to_string())?;
+    let config = Config::load(&path)?;
+    let node = config.node.as_ref();
+    let node =
+        node.with_context(|| format!("{} has no [node] table; pass the file of a {role} node", path.display()))?;
+    ensure!(
+        node.role == role,
+        "{} configures a {1} node, not a {role} node; run `epochfs serve {1}`",
+        path.display(),
+        node.role
+    );
+    initialize_logging(LogTarget::StandardError, config.process.log_format, epochfs_monitoring::NODE_LOG_FILTER)?;
+    let max_threads = if role == NodeRole::Storage { usize::MAX } else { MAX_DEFAULT_WORKER_THREADS };
+    run_async(arguments.threads.get_worker_threads(&config.process, max_threads), async {
+        let shutdown = listen_for_shutdown()?;
+        let resources = acquire_resources(&config, node).await?;
+        let _metrics_task = serve_metrics(config.process.metrics_address.as_ref(), &resources.registry).await?;
+        tracing::info!(name = node.name, %role, address = %node.address, version = env!("CARGO_PKG_VERSION"), "starting");
+        // Every node recovers from a crash, so it has nothing to save when it stops.
+        tokio::select! {
+            Err(error) = run_role(&config, node, resources) => Err(error.context(format!("{} failed", node.name))),
+            () = shutdown => {
+                tracing::info!("stopping after a signal");
+                Ok(())
+            }
+        }
+    })
+}
+
+async fn acquire_resources(config: &Config, node: &NodeConfig) -> Result<NodeResources> {
+    let endpoint = config.create_endpoint()?;
+    let listener = match &node.listen_address {
+        Some(address) => bind_listener(address, "node.listen_address").await?,
+        None => bind_listener(&node.address.get_listen_address(), "node.address").await?,
+    };
+    let open_disk = |path| Ok(Arc::new(DirectoryDisk::open(path)?) as Arc<dyn Disk>);
+    let disks = node.directories.iter().map(|path| open_disk(path)).collect::<std::io::Result<_>>();
+    let disks = disks.context("cannot use node.directories")?;
+    Ok(NodeResources {
+        endpoint,
+        listener: Box::new(listener),
+        disks,
+        registry: create_registry(&node.name, &node.role.to_string()),
+    })
+}
+
+async fn run_role(config: &Config, node: &NodeConfig, resources: NodeResources) -> Result<Infallible> {
+    let (map_addresses, metadata_addresses) =
+        (config.cluster.get_map_addresses(), config.cluster.get_metadata_addresses());
+    match node.role {
+        NodeRole::Map => {
+            let mut options =
+                epochfs_map_service::Options { raft: create_raft_options(node, map_addresses), ..Default::default() };
+            options.group_count = config.map.group_count.unwrap_or(options.group_count);
+            Ok(epochfs_map_service::run(options, resources).await?)
+        }
+        NodeRole::Metadata => {
+            let raft = create_raft_options(node, metadata_addresses);
+            let mut options = epochfs_metadata::Options { raft, map_addresses, ..Default::default() };
+            options.stripe_size_bytes =
+                config.metadata.stripe_size.map_or(options.stripe_size_bytes, |size| size.0 as u32);
+            options.session_timeout = config.metadata.session_timeout.unwrap_or(options.session_timeout);
+            Ok(epochfs_metadata::run(options, resources).await?)
+        }
+        NodeRole::Storage => {
+            let mut options = epochfs_storage::Options {
+                name: node.name.clone(),
+                address: node.address.to_string(),
+                failure_domain: config.storage.failure_domain.clone(),
+                map_addresses,
+                metadata_addresses,
+                ..Default::default()
+            };
+            options.store.capacity_bytes = config.storage.capacity.map(|size| size.0);
+            options.memory_limit_bytes = config.storage.memory_limit.map_or(options.memory_limit_bytes, |size| size.0);
+            Ok(epochfs_storage::run(options, resources).await?)
+        }
+    }
+}
+
+fn create_raft_options(node: &NodeConfig, member_addresses: Vec<String>) -> epochfs_raft::Options {
+    epochfs_raft::Options {
+        name: node.name.clone(),
+        address: node.address.to_string(),
+        initial_members: if node.join_existing { Vec::new() } else { member_addresses },
+        ..Default::default()
+    }
+}

@@ -1,0 +1,181 @@
+//! `epochfs server`.
+
+use anyhow::{Context, Result, bail};
+use epochfs_admin::Service;
+use epochfs_map::ServerState;
+use epochfs_protocol::admin::{ChangeReport, CheckStop, ServerChange, Status};
+
+use super::migration::{WaitArguments, wait_with_progress};
+use crate::arguments::GlobalArguments;
+use crate::output::{format_bytes, format_percent, format_seconds, format_table, print_message};
+
+#[derive(clap::Subcommand)]
+pub enum ServerCommand {
+    /// Put started servers into service in one change
+    Add {
+        #[command(flatten)]
+        target: ChangeArguments,
+        /// Servers to drain in the same change, so that data moves directly to the new ones
+        #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "NAME")]
+        drain: Vec<String>,
+        /// Return when the migration is complete
+        #[arg(long, conflicts_with = "dry_run")]
+        wait: bool,
+        #[command(flatten)]
+        limit: WaitArguments,
+    },
+    /// Move all data off servers
+    Drain {
+        #[command(flatten)]
+        target: ChangeArguments,
+        /// Return, with status 0, only when the servers' disks may be destroyed
+        #[arg(long, conflicts_with = "dry_run")]
+        wait: bool,
+        #[command(flatten)]
+        limit: WaitArguments,
+    },
+    /// Return draining or drained servers to service
+    CancelDrain(ChangeArguments),
+    /// Forget drained servers, or declare dead ones lost
+    Remove {
+        #[command(flatten)]
+        target: ChangeArguments,
+        /// Declare that the servers' data is permanently gone. Check the effect with --dry-run first
+        #[arg(long)]
+        lost: bool,
+    },
+    /// Set the weight or the rack of servers
+    #[command(group = clap::ArgGroup::new("attributes").required(true).multiple(true))]
+    Set {
+        #[command(flatten)]
+        target: ChangeArguments,
+        /// Share of the data, relative to other servers. A new server has 100
+        #[arg(long, group = "attributes")]
+        weight: Option<u32>,
+        /// The failure domain. The three copies of data are in different ones
+        #[arg(long, visible_alias = "failure-domain", group = "attributes")]
+        rack: Option<String>,
+    },
+    /// Exit 0 if stopping the servers now keeps all data readable and writable
+    OkToStop {
+        /// Names of the servers
+        #[arg(required = true, value_delimiter = ',', value_name = "NAME")]
+        names: Vec<String>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct ChangeArguments {
+    /// Names of the servers
+    #[arg(required = true, value_delimiter = ',', value_name = "NAME")]
+    names: Vec<String>,
+    /// Show the bytes to move, the resulting usage and the estimated time, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+impl ServerCommand {
+    pub async fn run(self, global: &GlobalArguments) -> Result<()> {
+        match self {
+            Self::Add { target, drain, wait, limit } => {
+                target.apply_change(global, ServerChange::Add, &drain).await?;
+                let is_done = |status: &Status| Ok(are_drained(status, &drain)? && status.migration.is_complete);
+                if wait {
+                    wait_with_progress(global, &limit, "migrating", is_done).await?;
+                    print_message("The migration is complete.");
+                }
+                Ok(())
+            }
+            Self::Drain { target, wait, limit } => {
+                target.apply_change(global, ServerChange::Drain, &[]).await?;
+                if wait {
+                    wait_with_progress(global, &limit, "draining", |status| are_drained(status, &target.names)).await?;
+                    print_message(format_args!("Drained {}. Their disks may be destroyed.", target.names.join(", ")));
+                }
+                Ok(())
+            }
+            Self::CancelDrain(target) => target.apply_change(global, ServerChange::CancelDrain, &[]).await,
+            Self::Remove { target, lost } => {
+                target
+                    .apply_change(global, if lost { ServerChange::RemoveLost } else { ServerChange::Remove }, &[])
+                    .await
+            }
+            Self::Set { target, weight, rack } => {
+                target.apply_change(global, ServerChange::Configure { weight, failure_domain: rack }, &[]).await
+            }
+            Self::OkToStop { names } => check_stop(global, names).await,
+        }
+    }
+}
+
+impl ChangeArguments {
+    async fn apply_change(&self, global: &GlobalArguments, change: ServerChange, drain_names: &[String]) -> Result<()> {
+        let drains = drain_names.iter().map(|name| (name.clone(), ServerChange::Drain));
+        let changes = self.names.iter().map(|name| (name.clone(), change.clone())).chain(drains).collect();
+        let report = global.create_admin_client()?.change_servers(changes, self.dry_run).await?;
+        global.print_result(&report, |report| format_report(report, self.dry_run))
+    }
+}
+
+async fn check_stop(global: &GlobalArguments, names: Vec<String>) -> Result<()> {
+    let verdict = global.create_admin_client()?.call_service(Service::Map, &CheckStop { names: names.clone() }).await?;
+    let result = serde_json::json!({ "is_ok_to_stop": verdict.is_ok(), "reason": verdict.as_ref().err() });
+    global.print_result(&result, |_| match verdict {
+        Ok(()) => format!("Stopping {} now keeps all data readable and writable.", names.join(", ")),
+        Err(_) => String::new(),
+    })?;
+    Ok(verdict?)
+}
+
+/// Returns whether the disks of all of `names` may be destroyed, or an error if a drain has ended in another way.
+pub fn are_drained(status: &Status, names: &[String]) -> Result<bool> {
+    let mut is_drained = true;
+    for name in names {
+        let mut rows = status.servers.iter().map(|row| &row.server).filter(|server| server.name == *name);
+        match rows.next_back().with_context(|| format!("{name} was removed before its drain was seen to finish"))?.state
+        {
+            ServerState::Drained => {}
+            ServerState::Draining => is_drained = false,
+            ServerState::Lost => bail!("{name} was declared lost before its drain finished; see `epochfs status`"),
+            ServerState::Active | ServerState::Standby => {
+                bail!("{name} is no longer draining; do not destroy its disks")
+            }
+        }
+    }
+    Ok(is_drained)
+}
+
+fn format_report(report: &ChangeReport, is_dry_run: bool) -> String {
+    if !report.is_changed {
+        return format!("Nothing to change at epoch {}.", report.epoch);
+    }
+    let mut text = if is_dry_run {
+        "Dry run: nothing was changed.".to_owned()
+    } else {
+        format!("Committed at epoch {}.", report.epoch)
+    };
+    if report.move_bytes > 0 {
+        let share = format_percent(report.moved_replica_count.into(), report.total_replica_count.into());
+        let duration = report.estimated_seconds.map_or_else(
+            || "; the time is unknown until the cluster has measured a rate".to_owned(),
+            |seconds| format!(", in about {}", format_seconds(seconds.max(1))),
+        );
+        text += &format!(" To move: {} ({share} of all copies){duration}.", format_bytes(report.move_bytes));
+    }
+    if report.damaged_group_count > 0 {
+        let count = report.damaged_group_count;
+        text += &format!("\n{count} groups have data with no other copy. `epochfs damaged-files` lists the files.");
+    }
+    if is_dry_run {
+        let rows = report.servers.iter().map(|server| {
+            [
+                server.name.clone(),
+                format!("{} -> {}", server.group_count, server.resulting_group_count),
+                format!("{} -> {}", format_bytes(server.stored_bytes), format_bytes(server.resulting_stored_bytes)),
+                format_percent(server.resulting_stored_bytes, server.capacity_bytes),
+            ]
+        });
+        text += &format!("\n\n{}", format_table(["SERVER", "GROUPS", "STORED", "RESULTING FILL"], rows));
+    }
+    text
+}
