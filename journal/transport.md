@@ -46,3 +46,7 @@ Empty calls take 20 to 25 µs each with one in flight, and reach 137,000 to 180,
   of silence. An idle connection has no timer. The caller counts requests that it abandoned after sending too; otherwise
   a caller with 1 s timeouts would never have a call old enough, and would keep a dead connection until TCP's
   retransmission timer, which backs off to 120 s, fired again.
+
+## Fuzzing
+
+`cargo fuzz run frames` made 355,481 runs in 181 s under AddressSanitizer, with no crash, hang or allocation above 65 MiB.

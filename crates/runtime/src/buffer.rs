@@ -2,6 +2,9 @@
 //!
 //! The allocator returns large blocks to the kernel, so each new one costs a page fault and 4 KiB of zeroing per
 //! page. The pool has no observable state besides the unspecified initial bytes, so simulations stay deterministic.
+//!
+//! Invariant: the pool grows only while at most `MAX_SPARE_BYTES` of it are unused, so its size exceeds the peak of the
+//! buffers in use by about that amount at most.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -9,25 +12,25 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-const PAGE_BYTES: usize = 4096;
+use crate::mapping::Mapping;
+
 const MIN_POOLED_BYTES: usize = 32 << 10;
 const MAX_POOLED_BYTES: usize = 8 << 20;
+/// Smaller buffers use small pages, so that a process that needs only a few of them stays small.
+const MIN_HUGE_PAGE_BUFFER_BYTES: usize = 256 << 10;
+/// Unused buffers beyond this size are freed when another size class needs memory.
+const MAX_SPARE_BYTES: usize = 64 << 20;
 /// Upper limit of the memory in unused buffers.
-const MAX_IDLE_BYTES: usize = 256 << 20;
+const MAX_IDLE_BYTES: usize = 512 << 20;
 /// Size classes per power of two. A buffer's capacity exceeds its length by less than a quarter.
 const CLASSES_PER_DOUBLING: usize = 4;
 const CLASS_COUNT: usize = (MAX_POOLED_BYTES / MIN_POOLED_BYTES).ilog2() as usize * CLASSES_PER_DOUBLING + 1;
 
-static IDLE_BUFFERS: [Mutex<Vec<Vec<u8>>>; CLASS_COUNT] = [const { Mutex::new(Vec::new()) }; CLASS_COUNT];
-static IDLE_BYTES: AtomicUsize = AtomicUsize::new(0);
+static POOL: Pool = Pool::new();
 
-/// A byte buffer that returns to the pool when it is dropped. From 32 KiB to 8 MiB it is page-aligned.
-#[derive(Default)]
-pub struct Buffer {
-    storage: Vec<u8>,
-    start: usize,
-    length: usize,
-    class_index: Option<usize>,
+struct Pool {
+    idle_mappings: [Mutex<Vec<Mapping>>; CLASS_COUNT],
+    idle_bytes: AtomicUsize,
 }
 
 /// Returns the index and the capacity of the smallest size class that holds `length` bytes.
@@ -38,23 +41,78 @@ fn get_size_class(length: usize) -> (usize, usize) {
     ((power / MIN_POOLED_BYTES).ilog2() as usize * CLASSES_PER_DOUBLING + step_count, power + step_count * step)
 }
 
+impl Pool {
+    const fn new() -> Self {
+        Self { idle_mappings: [const { Mutex::new(Vec::new()) }; CLASS_COUNT], idle_bytes: AtomicUsize::new(0) }
+    }
+
+    fn take_idle_mapping(&self, class_index: usize) -> Option<Mapping> {
+        let mapping = self.idle_mappings[class_index].lock().pop()?;
+        self.idle_bytes.fetch_sub(mapping.len(), Ordering::Relaxed);
+        Some(mapping)
+    }
+
+    fn acquire_mapping(&self, length: usize) -> Mapping {
+        let (class_index, capacity) = get_size_class(length);
+        if let Some(mapping) = self.take_idle_mapping(class_index) {
+            return mapping;
+        }
+        self.free_spare_mappings(2 * capacity);
+        if capacity < MIN_HUGE_PAGE_BUFFER_BYTES {
+            return Mapping::allocate(capacity);
+        }
+        let mut mappings = Mapping::allocate_in_huge_pages(capacity);
+        let mapping = mappings.pop().expect("there are at least two mappings");
+        mappings.into_iter().for_each(|spare_mapping| self.release_mapping(spare_mapping));
+        mapping
+    }
+
+    /// Frees about `byte_count` bytes, from the size classes that have the most unused memory.
+    fn free_spare_mappings(&self, mut byte_count: usize) {
+        while byte_count > 0 && self.idle_bytes.load(Ordering::Relaxed) > MAX_SPARE_BYTES {
+            let get_idle_bytes = |class_index: &usize| {
+                let mappings = self.idle_mappings[*class_index].lock();
+                mappings.first().map_or(0, |mapping| mapping.len() * mappings.len())
+            };
+            let mapping = (0..CLASS_COUNT).max_by_key(get_idle_bytes).and_then(|index| self.take_idle_mapping(index));
+            byte_count = mapping.map_or(0, |mapping| byte_count.saturating_sub(mapping.len()));
+        }
+    }
+
+    fn release_mapping(&self, mapping: Mapping) {
+        if self.idle_bytes.load(Ordering::Relaxed) + mapping.len() <= MAX_IDLE_BYTES {
+            self.idle_bytes.fetch_add(mapping.len(), Ordering::Relaxed);
+            self.idle_mappings[get_size_class(mapping.len()).0].lock().push(mapping);
+        }
+    }
+}
+
+enum Storage {
+    Heap(Vec<u8>),
+    Pooled(Mapping),
+}
+
+impl Default for Storage {
+    fn default() -> Self {
+        Self::Heap(Vec::new())
+    }
+}
+
+/// A byte buffer that returns to the pool when it is dropped. From 32 KiB to 8 MiB it is page-aligned.
+#[derive(Default)]
+pub struct Buffer {
+    storage: Storage,
+    length: usize,
+}
+
 impl Buffer {
     /// Returns a buffer of `length` bytes. It may hold the bytes of an earlier use, so the caller must overwrite it.
     pub fn allocate(length: usize) -> Self {
-        if !(MIN_POOLED_BYTES..=MAX_POOLED_BYTES).contains(&length) {
-            return Self { storage: vec![0; length], start: 0, length, class_index: None };
-        }
-        let (class_index, capacity) = get_size_class(length);
-        let idle_storage = IDLE_BUFFERS[class_index].lock().pop();
-        let storage = match idle_storage {
-            Some(storage) => {
-                IDLE_BYTES.fetch_sub(storage.len(), Ordering::Relaxed);
-                storage
-            }
-            None => vec![0; capacity + PAGE_BYTES],
+        let storage = match length {
+            MIN_POOLED_BYTES..=MAX_POOLED_BYTES => Storage::Pooled(POOL.acquire_mapping(length)),
+            _ => Storage::Heap(vec![0; length]),
         };
-        let start = storage.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-        Self { storage, start, length, class_index: Some(class_index) }
+        Self { storage, length }
     }
 
     /// Shortens the buffer to at most `length` bytes.
@@ -64,21 +122,16 @@ impl Buffer {
 
     /// Converts the buffer without a copy. It returns to the pool when the last clone of the result is dropped.
     pub fn into_bytes(mut self) -> Bytes {
-        if self.class_index.is_some() {
-            return Bytes::from_owner(self);
-        }
-        self.storage.truncate(self.length);
-        std::mem::take(&mut self.storage).into()
+        let Storage::Heap(vector) = &mut self.storage else { return Bytes::from_owner(self) };
+        vector.truncate(self.length);
+        std::mem::take(vector).into()
     }
 }
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if let Some(class_index) = self.class_index
-            && IDLE_BYTES.load(Ordering::Relaxed) + self.storage.len() <= MAX_IDLE_BYTES
-        {
-            IDLE_BYTES.fetch_add(self.storage.len(), Ordering::Relaxed);
-            IDLE_BUFFERS[class_index].lock().push(std::mem::take(&mut self.storage));
+        if let Storage::Pooled(mapping) = std::mem::take(&mut self.storage) {
+            POOL.release_mapping(mapping);
         }
     }
 }
@@ -87,13 +140,19 @@ impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.storage[self.start..self.start + self.length]
+        match &self.storage {
+            Storage::Heap(vector) => &vector[..self.length],
+            Storage::Pooled(mapping) => &mapping[..self.length],
+        }
     }
 }
 
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.storage[self.start..self.start + self.length]
+        match &mut self.storage {
+            Storage::Heap(vector) => &mut vector[..self.length],
+            Storage::Pooled(mapping) => &mut mapping[..self.length],
+        }
     }
 }
 
@@ -122,12 +181,29 @@ mod tests {
         let length = 3 << 20;
         let bytes = Buffer::allocate(length).into_bytes();
         let address = bytes.as_ptr();
-        assert_eq!((address.addr() % PAGE_BYTES, bytes.len()), (0, length));
+        assert_eq!((address.addr() % 4096, bytes.len()), (0, length));
         let slice = bytes.slice(1..2);
         drop(bytes);
         let second_buffer = Buffer::allocate(length);
         assert_ne!(second_buffer.as_ptr(), address);
         drop(slice);
         assert_eq!(Buffer::allocate(length).as_ptr(), address);
+    }
+
+    #[test]
+    fn buffers_of_one_huge_page_do_not_overlap() {
+        let mut buffers: Vec<_> = (0..20).map(|_| Buffer::allocate(300_000)).collect();
+        (0..).zip(&mut buffers).for_each(|(value, buffer)| buffer.fill(value));
+        assert!((0..).zip(&buffers).all(|(value, buffer)| buffer.iter().all(|byte| *byte == value)));
+    }
+
+    #[test]
+    fn change_of_the_buffer_size_does_not_accumulate_memory() {
+        let pool = Pool::new();
+        for length in [64 << 10, 1 << 20, 3 << 19, 4 << 20] {
+            let mappings: Vec<_> = (0..(96 << 20) / length).map(|_| pool.acquire_mapping(length)).collect();
+            mappings.into_iter().for_each(|mapping| pool.release_mapping(mapping));
+            assert!(pool.idle_bytes.load(Ordering::Relaxed) <= (100 << 20) + MAX_SPARE_BYTES);
+        }
     }
 }

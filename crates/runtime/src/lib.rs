@@ -7,6 +7,7 @@ mod buffer;
 mod disk;
 mod host;
 mod instrumentation;
+mod mapping;
 #[cfg(feature = "simulation")]
 mod memory_disk;
 mod network;
