@@ -35,6 +35,16 @@ pub(crate) enum PayloadClass {
     Compacted,
 }
 
+/// How much of the space that is not live is garbage, which only compaction makes available.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pressure {
+    /// At most a fifth.
+    Plentiful,
+    /// At most two thirds.
+    Tight,
+    Critical,
+}
+
 /// A queue of payloads that one writer appends to one segment after another.
 #[derive(Default)]
 pub(crate) struct Lane {
@@ -132,9 +142,12 @@ impl Allocator {
         payload_bytes == 0 || payload_bytes + reserved_bytes <= self.get_free_bytes()
     }
 
-    /// Returns whether compaction could raise the available space by a large factor.
-    pub fn is_short_of_space(&self, garbage_bytes: u64) -> bool {
-        self.get_usage().available_bytes < garbage_bytes / 2
+    pub fn get_pressure(&self, garbage_bytes: u64) -> Pressure {
+        match self.get_usage().available_bytes {
+            bytes if bytes < garbage_bytes / 2 => Pressure::Critical,
+            bytes if bytes < garbage_bytes * 4 => Pressure::Tight,
+            _ => Pressure::Plentiful,
+        }
     }
 
     /// Returns the used bytes that no payload occupies.

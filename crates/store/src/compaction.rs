@@ -12,7 +12,7 @@ use epochfs_runtime::{record_coverage, run_blocking};
 use epochfs_types::{GroupIndex, MAX_EXTENT_BYTES};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::allocator::PayloadClass;
+use crate::allocator::{Allocator, PayloadClass, Pressure};
 use crate::extent::UnwrittenExtent;
 use crate::log::Log;
 use crate::segment::SegmentId;
@@ -37,11 +37,32 @@ struct Resident {
     is_staged: bool,
 }
 
+/// A segment with enough garbage to be worth compacting.
+struct Candidate {
+    id: SegmentId,
+    live_bytes: u64,
+    used_bytes: u64,
+}
+
+/// Returns the candidates, sparsest first.
+fn list_candidates(allocator: &Allocator) -> Vec<Candidate> {
+    let mut candidates: Vec<_> = (allocator.segments.iter())
+        .filter_map(|(&id, state)| {
+            Some(Candidate { id, live_bytes: state.segment.upgrade()?.get_live_bytes(), used_bytes: state.used_bytes })
+        })
+        .filter(|segment| (1..segment.used_bytes - segment.used_bytes / 32).contains(&segment.live_bytes))
+        .collect();
+    candidates.sort_by_key(|segment| segment.live_bytes * 1024 / segment.used_bytes);
+    candidates
+}
+
 /// Decides which segments to compact.
 #[derive(Default)]
 struct Planner {
-    /// The time at which each segment that is at most half live was first seen so.
-    sparse_since: BTreeMap<SegmentId, Instant>,
+    /// Set when space is critical, and cleared when it is plentiful again.
+    is_urgent: bool,
+    /// The time since which each segment has been eligible for compaction after the delay.
+    eligible_since: BTreeMap<SegmentId, Instant>,
     /// The time of the last visit, for segments that an unreadable payload or a reader still holds.
     visited_at: BTreeMap<SegmentId, Instant>,
 }
@@ -50,34 +71,35 @@ impl Planner {
     /// Returns the segments to compact, sparsest first, and closes them.
     fn select_victims(&mut self, log: &Log, now: Instant) -> Vec<SegmentId> {
         let mut state = log.state.lock();
-        let allocator = &mut state.allocator;
-        allocator.close_segments(|segment| segment.get_live_bytes() == 0);
-        // Each item is a segment's ID, live bytes and used bytes.
-        let mut candidates: Vec<_> = (allocator.segments.iter())
-            .filter_map(|(&id, state)| Some((id, state.segment.upgrade()?.get_live_bytes(), state.used_bytes)))
-            .filter(|&(_, live_bytes, used_bytes)| live_bytes > 0 && live_bytes < used_bytes - used_bytes / 32)
-            .collect();
-        let garbage_bytes = candidates.iter().map(|(_, live_bytes, used_bytes)| used_bytes - live_bytes).sum();
-        let is_urgent = allocator.is_short_of_space(garbage_bytes);
+        state.allocator.close_segments(|segment| segment.get_live_bytes() == 0);
+        let candidates = list_candidates(&state.allocator);
+        let garbage_bytes: u64 = candidates.iter().map(|segment| segment.used_bytes - segment.live_bytes).sum();
+        let pressure = state.allocator.get_pressure(garbage_bytes);
         drop(state);
 
-        let sparse_segments = candidates.iter().filter(|(_, live_bytes, used_bytes)| *live_bytes <= used_bytes / 2);
-        self.sparse_since = sparse_segments.map(|(id, ..)| (*id, *self.sparse_since.get(id).unwrap_or(&now))).collect();
-        let is_worthwhile = garbage_bytes > log.files.get_live_bytes() / 8 + log.geometry.segment_bytes;
-        let is_due = |id| self.sparse_since.get(&id).is_some_and(|&time| now - time >= log.geometry.compaction_delay);
-        self.visited_at.retain(|id, time| now - *time < RETRY_INTERVAL && candidates.iter().any(|item| item.0 == *id));
-        candidates
-            .retain(|&(id, ..)| !self.visited_at.contains_key(&id) && (is_urgent || (is_worthwhile && is_due(id))));
-        candidates.sort_by_key(|&(_, live_bytes, used_bytes)| live_bytes * 1024 / used_bytes);
-        let victims: Vec<_> = candidates.iter().take(MAX_VICTIM_COUNT).map(|(id, ..)| *id).collect();
+        self.is_urgent = pressure == Pressure::Critical || (self.is_urgent && pressure == Pressure::Tight);
+        let is_wasteful = garbage_bytes > log.files.get_live_bytes() / 8 + log.geometry.segment_bytes;
+        self.eligible_since = (candidates.iter())
+            .filter(|segment| {
+                pressure != Pressure::Plentiful || (is_wasteful && segment.live_bytes <= segment.used_bytes / 2)
+            })
+            .map(|segment| (segment.id, *self.eligible_since.get(&segment.id).unwrap_or(&now)))
+            .collect();
+        self.visited_at.retain(|id, time| now - *time < RETRY_INTERVAL && self.eligible_since.contains_key(id));
+        let delay = if self.is_urgent { Duration::ZERO } else { log.geometry.compaction_delay };
+        let victims: Vec<_> = (candidates.iter().map(|segment| segment.id))
+            .filter(|id| self.eligible_since.get(id).is_some_and(|&time| now - time >= delay))
+            .filter(|id| !self.visited_at.contains_key(id))
+            .take(MAX_VICTIM_COUNT)
+            .collect();
         log.state.lock().allocator.close_segments(|segment| victims.contains(&segment.id));
         victims
     }
 }
 
-fn is_short_of_space(log: &Log) -> bool {
+fn get_pressure(log: &Log) -> Pressure {
     let state = log.state.lock();
-    state.allocator.is_short_of_space(state.allocator.get_garbage_bytes())
+    state.allocator.get_pressure(state.allocator.get_garbage_bytes())
 }
 
 pub(crate) async fn compact_segments<M: GroupMetadata>(shared: Arc<Shared<M>>) -> Result<Infallible, StoreError> {
@@ -87,16 +109,14 @@ pub(crate) async fn compact_segments<M: GroupMetadata>(shared: Arc<Shared<M>>) -
         if victims.is_empty() {
             timeout(IDLE_INTERVAL, shared.log.compaction_signal.notified()).await.ok();
         } else {
-            let was_urgent = is_short_of_space(&shared.log);
             let (scanned_shared, scanned_victims) = (shared.clone(), victims.clone());
             let mut residents = run_blocking(move || find_residents(&scanned_shared, &scanned_victims)).await;
             for segment_id in victims {
-                let is_complete =
-                    compact_segment(&shared, segment_id, residents.remove(&segment_id).unwrap_or_default()).await?;
-                if !is_complete {
+                let residents = residents.remove(&segment_id).unwrap_or_default();
+                if !compact_segment(&shared, segment_id, residents).await? {
                     planner.visited_at.insert(segment_id, Instant::now());
                 }
-                if was_urgent && !is_short_of_space(&shared.log) {
+                if planner.is_urgent && get_pressure(&shared.log) == Pressure::Plentiful {
                     break;
                 }
             }
@@ -137,7 +157,7 @@ async fn compact_segment<M: GroupMetadata>(
             run_blocking(move || (move_batch(&batch_shared, segment_id, &mut residents), residents)).await;
         is_complete &= is_batch_complete;
         shared.log.sync_all().await?;
-        if !is_short_of_space(&shared.log) {
+        if get_pressure(&shared.log) == Pressure::Plentiful {
             // A shortage of space ends the pause.
             timeout(start_time.elapsed() * PAUSE_FACTOR, shared.log.compaction_signal.notified()).await.ok();
         }

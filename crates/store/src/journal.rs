@@ -20,6 +20,10 @@ pub(crate) fn parse_file_name(name: &str) -> Option<u64> {
     name.strip_prefix(NAME_PREFIX)?.parse().ok().filter(|&number| get_file_name(number) == name)
 }
 
+fn get_preallocation_bytes(journal_bytes: u64) -> u64 {
+    (journal_bytes / 4).min(MAX_PREALLOCATION_BYTES)
+}
+
 fn list_numbers(disk: &dyn Disk) -> Result<Vec<u64>, StoreError> {
     Ok(list_files(disk)?.iter().filter_map(|name| parse_file_name(name)).collect())
 }
@@ -52,6 +56,8 @@ pub(crate) struct Journal {
     number: u64,
     file: FrameFile,
     file_bytes: u64,
+    /// The error of the last append, which may have left a valid copy of its frame in this file.
+    append_error: Option<StoreError>,
     /// Position of the last record, which is synced.
     pub last_position: u64,
 }
@@ -62,7 +68,15 @@ impl Journal {
         let file = FrameFile::create(disk, &get_file_name(start.number), store_id.wrapping_add(start.number))?;
         sync_directory(&**disk)?;
         let JournalStart { number, position } = start;
-        Ok(Self { disk: disk.clone(), store_id, number, file, file_bytes: 0, last_position: position })
+        Ok(Self {
+            disk: disk.clone(),
+            store_id,
+            number,
+            file,
+            file_bytes: 0,
+            append_error: None,
+            last_position: position,
+        })
     }
 
     /// Calls `apply_record` for each record after `start`, with its position. Returns the bytes read too.
@@ -91,7 +105,7 @@ impl Journal {
             if numbers.iter().all(|&other_number| other_number <= number) {
                 let file_bytes = file.get_length()?;
                 return Ok((
-                    Self { disk: disk.clone(), store_id, number, file, file_bytes, last_position },
+                    Self { disk: disk.clone(), store_id, number, file, file_bytes, append_error: None, last_position },
                     replayed_bytes,
                 ));
             }
@@ -102,8 +116,9 @@ impl Journal {
     /// Writes and syncs a frame of `record_count` records. Returns the bytes that it took.
     pub fn append_frame(&mut self, body: &[u8], record_count: u64, journal_bytes: u64) -> Result<u64, StoreError> {
         let start_offset = self.file.get_offset();
-        self.file.append_frame(body)?;
-        self.preallocate_space((journal_bytes / 4).min(MAX_PREALLOCATION_BYTES))?;
+        self.append_error = self.file.append_frame(body).err();
+        self.check_last_append()?;
+        self.preallocate_space(get_preallocation_bytes(journal_bytes))?;
         self.file.sync_data()?;
         self.last_position += record_count;
         Ok(self.file.get_offset() - start_offset)
@@ -121,10 +136,21 @@ impl Journal {
         Ok(())
     }
 
-    /// Continues in a new file.
-    pub fn start_next_file(&mut self) -> Result<JournalStart, StoreError> {
+    fn check_last_append(&self) -> Result<(), StoreError> {
+        self.append_error.clone().map_or(Ok(()), Err)
+    }
+
+    /// Continues in a new file, unless an append has to be repeated in this one.
+    pub fn start_next_file(&mut self, journal_bytes: u64) -> Result<JournalStart, StoreError> {
+        self.check_last_append()?;
         let start = JournalStart { number: self.number + 1, position: self.last_position };
-        *self = Self::create(&self.disk, self.store_id, start)?;
+        let mut next_journal = Self::create(&self.disk, self.store_id, start)?;
+        // On a full file system, only the current file may have room for the record of a deletion.
+        match next_journal.file.preallocate_bytes(get_preallocation_bytes(journal_bytes)) {
+            Ok(file_bytes) => next_journal.file_bytes = file_bytes,
+            Err(error) => return remove_file(&*self.disk, &get_file_name(start.number)).and(Err(error)),
+        }
+        *self = next_journal;
         Ok(start)
     }
 }

@@ -8,7 +8,7 @@ use epochfs_types::{DataId, GroupIndex};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use crate::allocator::{Allocator, PayloadClass};
+use crate::allocator::{Allocator, PayloadClass, Pressure};
 use crate::error::FilePath;
 use crate::extent::{Location, UnwrittenExtent};
 use crate::options::Geometry;
@@ -199,7 +199,7 @@ impl Log {
             measure_space(&self.files.disks)?.iter().map(|space| space.available_bytes).collect();
         let mut state = self.state.lock();
         state.allocator.set_file_system_bytes(&available_bytes);
-        if state.allocator.is_short_of_space(state.allocator.get_garbage_bytes()) {
+        if state.allocator.get_pressure(state.allocator.get_garbage_bytes()) == Pressure::Critical {
             self.compaction_signal.notify_one();
         }
         Ok(())

@@ -126,7 +126,8 @@ async fn take_snapshot<M: GroupMetadata>(
     shared: &Arc<Shared<M>>,
     journal: Arc<Mutex<Journal>>,
 ) -> Result<u64, StoreError> {
-    let start = run_blocking(move || journal.lock().start_next_file()).await?;
+    let journal_bytes = shared.log.geometry.journal_bytes;
+    let start = run_blocking(move || journal.lock().start_next_file(journal_bytes)).await?;
     let writer_shared = shared.clone();
     let file = run_blocking(move || write_snapshot(&writer_shared, start)).await?;
     // The snapshot includes commits whose payloads may not be synced yet.

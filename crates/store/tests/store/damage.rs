@@ -1,0 +1,169 @@
+//! Recovery from damaged labels, journals and snapshots.
+
+use std::io::IoSlice;
+
+use epochfs_runtime::{Disk, MemoryDisk};
+use epochfs_store::{NewExtent, Operation, StoreError, StoreOptions};
+use epochfs_types::{DataId, Extent, compute_checksum, compute_checksums};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::host::run_simulation;
+use crate::support::*;
+
+const SECTOR_BYTES: usize = 512;
+const HEADER_BYTES: usize = 32;
+
+/// Returns a disk whose snapshot and journal both hold puts and whose last record is a deletion, and its extents.
+async fn create_image() -> (MemoryDisk, Vec<Extent>) {
+    let disk = MemoryDisk::new("disk", 16 * MIB);
+    let options = StoreOptions { journal_bytes: Some(12 * KIB), ..StoreOptions::default() };
+    let store = open_store(std::slice::from_ref(&disk), &options).await.unwrap();
+    for sequence in 1..20 {
+        put_durable_extent(&store, create_extent(sequence, sequence % 3, sequence * 50..sequence * 60)).unwrap();
+        store.sync_all().await.unwrap();
+    }
+    store.delete_data(vec![DataId(0)]).await.unwrap();
+    assert_eq!(list_files(&disk, "journal-"), ["journal-0000000002"]);
+    disk.sync_directory().unwrap();
+    (disk.copy_after_power_loss(0), list_extents(&store, GROUP))
+}
+
+const METADATA_FILES: [&str; 3] = ["label", "snapshot", "journal-0000000002"];
+
+fn read_file(disk: &MemoryDisk, name: &str) -> Vec<u8> {
+    let file = disk.open_file(name).unwrap();
+    file.read_to_vec(0, file.get_length().unwrap() as usize).unwrap()
+}
+
+fn write_file(disk: &MemoryDisk, name: &str, content: &[u8]) {
+    let file = disk.open_file(name).unwrap();
+    file.set_length(0).unwrap();
+    file.write_at(0, &mut [IoSlice::new(content)]).unwrap();
+}
+
+/// Returns the offsets of the frame copies in `content`.
+fn find_copies(content: &[u8]) -> Vec<usize> {
+    (0..content.len()).step_by(SECTOR_BYTES).filter(|&offset| content[offset + 4..].starts_with(b"EPFS")).collect()
+}
+
+/// Returns the offsets of the body of the frame copy at `offset`.
+fn get_body_range(content: &[u8], offset: usize) -> std::ops::Range<usize> {
+    let body_bytes = u32::from_le_bytes(*content[offset + 24..].first_chunk().unwrap());
+    offset + HEADER_BYTES..offset + HEADER_BYTES + body_bytes as usize
+}
+
+/// Gives the frame copy at `offset` checksums that match its changed body.
+fn update_checksums(content: &mut [u8], offset: usize) {
+    let body_checksum = compute_checksum(&content[get_body_range(content, offset)]);
+    content[offset + 28..offset + HEADER_BYTES].copy_from_slice(&body_checksum.to_le_bytes());
+    let header_checksum = compute_checksum(&content[offset + 4..offset + HEADER_BYTES]);
+    content[offset..offset + 4].copy_from_slice(&header_checksum.to_le_bytes());
+}
+
+#[test]
+fn bit_flip_in_any_metadata_byte_is_repaired() {
+    run_simulation(0, async {
+        let (disk, expected_extents) = create_image().await;
+        for name in METADATA_FILES {
+            let content = read_file(&disk, name);
+            for offset in
+                find_copies(&content).into_iter().flat_map(|offset| offset..get_body_range(&content, offset).end)
+            {
+                let copy = disk.copy_after_power_loss(0);
+                copy.flip_bit(name, (8 * offset + offset % 8) as u64).unwrap();
+                let store = open_disk(&copy).await.unwrap();
+                assert_eq!(list_extents(&store, GROUP), expected_extents, "byte {offset} of {name}");
+                assert!(read_file(&copy, name) == content, "byte {offset} of {name} is not repaired");
+            }
+        }
+    });
+}
+
+#[test]
+fn damage_to_both_copies_is_refused() {
+    run_simulation(0, async {
+        let (disk, _) = create_image().await;
+        for name in METADATA_FILES {
+            let copy = disk.copy_after_power_loss(0);
+            for offset in &find_copies(&read_file(&disk, name))[..2] {
+                copy.flip_bit(name, 8 * (offset + HEADER_BYTES) as u64).unwrap();
+            }
+            let error = open_disk(&copy).await.err().unwrap();
+            assert!(matches!(&error, StoreError::Damaged { path, .. } if *path == format!("disk/{name}")), "{error}");
+        }
+    });
+}
+
+#[test]
+fn unknown_format_version_is_refused() {
+    run_simulation(0, async {
+        let (disk, _) = create_image().await;
+        let mut label = read_file(&disk, "label");
+        label[HEADER_BYTES] = 99;
+        update_checksums(&mut label, 0);
+        write_file(&disk, "label", &label);
+        let error = open_disk(&disk).await.err().unwrap();
+        assert!(error.to_string().contains("has format version 99"), "{error}");
+    });
+}
+
+#[test]
+fn payload_that_is_a_journal_is_never_replayed() {
+    run_simulation(0, async {
+        let (disk, expected_extents) = create_image().await;
+        let store = open_disk(&disk).await.unwrap();
+        let payload = read_file(&disk, METADATA_FILES[2]);
+        let extent = create_extent(100, 9, 0..payload.len() as u64);
+        let content = NewExtent { extent, checksums: compute_checksums(0, &payload), payload: payload.into() };
+        store.lock_group(GROUP).commit(vec![Operation::Put(content)], None).unwrap();
+        store.delete_data(vec![DataId(9)]).await.unwrap();
+        let store = open_disk(&disk.copy_after_power_loss(0)).await.unwrap();
+        assert_eq!(list_extents(&store, GROUP), expected_extents);
+    });
+}
+
+/// Changes random bytes of `content`. Most changes get valid checksums, so that they reach the decoders.
+fn mutate_file(content: &mut Vec<u8>, random: &mut StdRng) {
+    let offset = *find_copies(content).choose(random).unwrap();
+    let has_valid_checksums = random.random_bool(0.8);
+    let range = if has_valid_checksums { get_body_range(content, offset) } else { 0..content.len() };
+    for _ in 0..random.random_range(1..4) {
+        let start = random.random_range(range.clone());
+        let length = *[1, 1, 2, 9, 600].choose(random).unwrap();
+        content[start..range.end.min(start + length)].fill(*[0, 1, 0xff, random.random()].choose(random).unwrap());
+    }
+    if has_valid_checksums {
+        update_checksums(content, offset);
+    } else if random.random_bool(0.3) {
+        content.truncate(random.random_range(range));
+    }
+}
+
+#[test]
+fn recovery_of_mutated_files_never_panics() {
+    run_simulation(0, async {
+        let (disk, _) = create_image().await;
+        let mut random = StdRng::seed_from_u64(0);
+        let mut refusal_count = 0;
+        for _ in 0..5000 {
+            let copy = disk.copy_after_power_loss(0);
+            let name = METADATA_FILES.choose(&mut random).unwrap();
+            let mut content = read_file(&copy, name);
+            mutate_file(&mut content, &mut random);
+            write_file(&copy, name, &content);
+            let Ok(store) = open_disk(&copy).await else {
+                refusal_count += 1;
+                continue;
+            };
+            for extent in store.list_groups().into_iter().flat_map(|group| list_stored_extents(&store, group)) {
+                let result = store.read_extent(&extent, extent.get_extent().get_range()).await;
+                assert!(result.is_err() || result.is_ok_and(|bytes| bytes.len() as u64 == extent.get_extent().length));
+            }
+            put_durable_extent(&store, create_extent(50, 1, 0..2000)).unwrap();
+            store.delete_data(vec![DataId(1)]).await.unwrap();
+        }
+        assert!((1000..4000).contains(&refusal_count), "refusal_count is {refusal_count}");
+    });
+}

@@ -1,0 +1,11 @@
+//! Tests of the store through its public interface.
+
+mod concurrency;
+mod crashes;
+mod damage;
+mod directories;
+mod extents;
+mod host;
+mod reference;
+mod space;
+mod support;
