@@ -18,6 +18,8 @@ mod queries;
 mod rename;
 mod sessions;
 mod size;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,0 +1,126 @@
+//! Size commits, times, truncation and repairs.
+
+use epochfs_types::Generation;
+
+use super::*;
+
+fn resize_file(
+    fixture: &mut Fixture,
+    handle: TestHandle,
+    size: u64,
+    observed_offset: Option<u64>,
+) -> Result<(), MetadataError> {
+    let contents = fixture.get_attributes(handle.inode_id).contents.unwrap();
+    let operation = Operation::Resize { inode_id: handle.inode_id, size, is_grow_only: false, commit: None };
+    let request = fixture.build_request(handle.session_id, operation);
+    fixture.send_request(request, observed_offset.map(|offset| EndOffset { contents, offset })).map(drop)
+}
+
+/// Finishes the file's truncation, and returns its `size` and `used_size`.
+fn finish_truncation(fixture: &mut Fixture, inode_id: InodeId) -> (u64, u64) {
+    let Some(Repair::Truncate { contents, size, used_size }) = fixture.state.get_repair(inode_id).unwrap() else {
+        panic!("inode {inode_id} has no truncation");
+    };
+    fixture.apply(Change::FinishTruncation { inode_id, contents }).unwrap();
+    (size, used_size)
+}
+
+fn open_shared_file(fixture: &mut Fixture) -> [TestHandle; 2] {
+    let writers = [(); 2].map(|()| fixture.open_in_new_session("file", Access::Write));
+    fixture.return_lease(writers[0], None);
+    writers
+}
+
+fn open_file_with_size(fixture: &mut Fixture, size: u64) -> TestHandle {
+    let writer = fixture.open_in_new_session("file", Access::Write);
+    let commit = fixture.build_commit(writer, size);
+    fixture.mutate(writer.session_id, Operation::Commit { inode_id: writer.inode_id, commit }).unwrap();
+    writer
+}
+
+#[test]
+fn modification_time_is_the_last_write_unless_it_was_set_later() {
+    let mut fixture = Fixture::new();
+    let [first, second] = open_shared_file(&mut fixture);
+    let (inode_id, early_commit) = (first.inode_id, fixture.build_commit(first, 10));
+    let changes = AttributeChanges { modification_time: Some(NewTime::At(Timestamp(-5))), ..Default::default() };
+    fixture.mutate(second.session_id, Operation::SetAttributes { inode_id, changes }).unwrap();
+    fixture.close_file(first, Some(early_commit));
+    assert_eq!(
+        (fixture.get_attributes(inode_id).modification_time, fixture.get_attributes(inode_id).size),
+        (Timestamp(-5), 10)
+    );
+    let late_commit = fixture.build_commit(second, 5);
+    fixture.close_file(second, Some(late_commit));
+    let attributes = fixture.get_attributes(inode_id);
+    assert_eq!((attributes.modification_time, attributes.size), (late_commit.modification_time, 10));
+}
+
+#[test]
+fn growing_needs_no_repair_and_leaves_a_hole() {
+    let mut fixture = Fixture::new();
+    let writer = open_file_with_size(&mut fixture, 100);
+    resize_file(&mut fixture, writer, 1 << 40, None).unwrap();
+    let attributes = fixture.get_attributes(writer.inode_id);
+    assert_eq!((attributes.size, attributes.allocated_bytes), (1 << 40, 100));
+    assert_eq!((attributes.contents, fixture.state.get_sizes().repair_count), (writer.opened.attributes.contents, 0));
+    assert_eq!(resize_file(&mut fixture, writer, 1 << 63, None), Err(MetadataError::FileTooLarge));
+}
+
+#[test]
+fn only_writer_truncates_its_used_groups_or_replaces_the_data() {
+    let mut fixture = Fixture::new();
+    let writer = open_file_with_size(&mut fixture, 100);
+    resize_file(&mut fixture, writer, 30, None).unwrap();
+    assert_eq!(finish_truncation(&mut fixture, writer.inode_id), (30, 100));
+    let old_contents = fixture.get_attributes(writer.inode_id).contents.unwrap();
+    resize_file(&mut fixture, writer, 0, None).unwrap();
+    assert!(fixture.get_attributes(writer.inode_id).contents.unwrap().layout.data_id > old_contents.layout.data_id);
+    assert_eq!(fixture.state.get_deletions(0).unwrap().deleted.data_ids, [old_contents.layout.data_id]);
+}
+
+#[test]
+fn shared_truncation_counts_uncommitted_writes_and_ignores_their_late_commits() {
+    let mut fixture = Fixture::new();
+    let [first, second] = open_shared_file(&mut fixture);
+    let (inode_id, commit) = (first.inode_id, fixture.build_commit(second, 900));
+    assert_eq!(resize_file(&mut fixture, first, 50, None), Err(MetadataError::Pending));
+    resize_file(&mut fixture, first, 50, Some(900)).unwrap();
+    assert_eq!(fixture.state.get_size_source(inode_id, None), SizeSource::Repair);
+    assert_eq!(fixture.get_attributes(inode_id).contents.unwrap().generation, Generation(0));
+    fixture.mutate(second.session_id, Operation::Commit { inode_id, commit }).unwrap();
+    assert_eq!(finish_truncation(&mut fixture, inode_id), (50, u64::MAX));
+    fixture.close_file(second, Some(commit));
+    let attributes = fixture.get_attributes(inode_id);
+    assert_eq!((attributes.size, attributes.contents.unwrap().generation), (50, Generation(1)));
+    let old_report = SizeReport::Storage(EndOffset { contents: commit.contents, offset: 900 });
+    assert_eq!(fixture.state.merge_size_report(inode_id, old_report).unwrap(), None);
+}
+
+#[test]
+fn open_waits_until_an_evicted_exclusive_holders_unsaved_bytes_are_trimmed() {
+    let mut fixture = Fixture::new();
+    let writer = open_file_with_size(&mut fixture, 100);
+    let reader = fixture.open_in_new_session("file", Access::Read);
+    fixture.evict_session(writer.session_id, Epoch(9));
+    assert_eq!(fixture.complete_open(reader), None);
+    assert_eq!(finish_truncation(&mut fixture, writer.inode_id), (100, u64::MAX));
+    let opened = fixture.complete_open(reader).unwrap();
+    assert_eq!((opened.minimum_epoch, opened.attributes.size), (Epoch(9), 100));
+    assert_eq!(opened.attributes.contents.unwrap().generation, Generation(1));
+}
+
+#[test]
+fn size_query_from_before_the_last_eviction_is_not_accepted() {
+    let mut fixture = Fixture::new();
+    let [first, second] = open_shared_file(&mut fixture);
+    let (inode_id, contents) = (first.inode_id, first.opened.attributes.contents.unwrap());
+    fixture.evict_session(first.session_id, Epoch(8));
+    fixture.evict_session(second.session_id, Epoch(9));
+    for (epoch, offset, expected_size, expected_open_file_count) in [(8, 10, 0, 1), (9, 70, 70, 0)] {
+        let end_offset = EndOffset { contents, offset };
+        fixture.apply(Change::FinishSizeRecovery { inode_id, eviction_epoch: Epoch(epoch), end_offset }).unwrap();
+        assert_eq!(fixture.get_attributes(inode_id).size, expected_size);
+        assert_eq!(fixture.state.get_sizes().open_file_count, expected_open_file_count);
+    }
+}
