@@ -115,11 +115,20 @@ fn diagnose_clients(clients: &[ClientStatus]) -> Option<Diagnosis> {
 
 impl From<&Status> for StatusView {
     fn from(status: &Status) -> Self {
+        let mut servers: Vec<_> = status.servers.iter().map(ServerView::from).collect();
+        // Orders storage-9 before storage-10.
+        servers.sort_by_cached_key(|server| {
+            (
+                server.name.trim_end_matches(|c: char| c.is_ascii_digit()).to_owned(),
+                server.name.len(),
+                server.name.clone(),
+            )
+        });
         Self {
             epoch: status.epoch.0,
             health: status.health,
             capacity: status.capacity,
-            servers: status.servers.iter().map(ServerView::from).collect(),
+            servers,
             groups: status.groups,
             migration: MigrationView::from(&status.migration),
             stale_request_count: status.stale_request_count,

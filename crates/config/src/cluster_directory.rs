@@ -101,7 +101,8 @@ impl ClusterDirectory {
             .create(&self.path)
             .with_context(|| format!("cannot create the directory {}", self.path.display()))?;
         if !Self::exists(&self.path) {
-            let pem = format!("{}{}", self.authority.get_certificate_pem(), self.authority.get_key_pem());
+            // The key's parser reads the first PEM section.
+            let pem = format!("{}{}", self.authority.get_key_pem(), self.authority.get_certificate_pem());
             self.write_private_file(&self.path.join(AUTHORITY_FILE_NAME), &pem)?;
         }
         let mut new_paths = Vec::new();

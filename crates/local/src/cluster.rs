@@ -290,12 +290,13 @@ impl LocalCluster {
             detach_mount(&directory)?;
             fs::create_dir_all(&directory)?;
             command.arg("mount").arg(&directory).args(["--foreground", "--name", &node.name]);
+            command.args(["--metrics-address", &node.metrics_address.to_string()]);
+            command.arg("--config").arg(self.get_client_config_path());
         } else {
-            command.args(["serve", &node.role.to_string()]);
+            command.args(["serve", &node.role.to_string()]).arg("--config").arg(self.get_config_path(&node.name));
         }
         let log = File::options().create(true).append(true).open(&log_path);
         let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
-        command.arg("--config").arg(self.get_config_path(&node.name));
         command.args(["--default-worker-threads", &compute_worker_threads(manifest, node.role).to_string()]);
         // With its own process group, the node receives no signal from the terminal.
         command.current_dir("/").process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);

@@ -99,16 +99,16 @@ pub(crate) fn write_cluster_files(directory: &Path, manifest: &Manifest) -> Resu
         (ADMIN_CONFIG_NAME.to_owned(), files.issue_config(&cluster, Role::Administrator)?),
         (CLIENT_CONFIG_NAME.to_owned(), files.issue_config(&cluster, Role::Client)?),
     ];
-    let new_nodes: Vec<_> = manifest.nodes.iter().filter(|node| !files.get_config_path(&node.name).exists()).collect();
-    for node in &new_nodes {
-        let role = if node.role == LocalRole::Mount { Role::Client } else { Role::Server };
-        configs
-            .push((node.name.clone(), configure_node(files.issue_config(&cluster, role)?, node, &manifest.settings)));
+    let mut new_directories = vec!["logs".into(), "run".into()];
+    for node in manifest.nodes.iter().filter(|node| node.role != LocalRole::Mount) {
+        if !files.get_config_path(&node.name).exists() {
+            let config = files.issue_config(&cluster, Role::Server)?;
+            configs.push((node.name.clone(), configure_node(config, node, &manifest.settings)));
+            new_directories.push(get_node_directory(node));
+        }
     }
     files.write_configs(&configs)?;
-    for path in new_nodes.into_iter().map(get_node_directory).chain(["logs".into(), "run".into()]) {
-        std::fs::create_dir_all(directory.join(path))?;
-    }
+    new_directories.iter().try_for_each(|path| std::fs::create_dir_all(directory.join(path)))?;
     manifest.save(directory)
 }
 

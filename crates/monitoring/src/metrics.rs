@@ -25,10 +25,10 @@ pub type SharedRegistry = Arc<Mutex<Registry>>;
 
 /// Returns a registry with the process's identity and resource use.
 pub fn create_registry(name: &str, role: &str) -> SharedRegistry {
-    let mut registry = Registry::default();
+    let mut registry = Registry::with_prefix("epochfs");
     let labels = [("name", name), ("role", role), ("version", env!("CARGO_PKG_VERSION"))];
     let labels = labels.map(|(key, value)| (key, escape_label_value(value))).to_vec();
-    registry.register("epochfs_node", "Identity of the process", Info::new(labels));
+    registry.register("node", "Identity of the process", Info::new(labels));
     registry.register_collector(Box::new(ProcessCollector));
     Arc::new(Mutex::new(registry))
 }
@@ -53,7 +53,7 @@ async fn encode_metrics(State(registry): State<SharedRegistry>) -> Result<impl I
     Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text))
 }
 
-/// The standard `process_` metrics.
+/// The process's resource use.
 #[derive(Debug)]
 struct ProcessCollector;
 

@@ -90,7 +90,10 @@ impl ServerCommand {
                 target.apply_change(global, ServerChange::Drain, &[]).await?;
                 if wait {
                     wait_with_progress(global, &limit, "draining", |status| are_drained(status, &target.names)).await?;
-                    print_message(format_args!("Drained {}. Their disks may be destroyed.", target.names.join(", ")));
+                    print_message(format_args!(
+                        "The drain is finished. The disks of {} may be destroyed.",
+                        target.names.join(", ")
+                    ));
                 }
                 Ok(())
             }
@@ -131,9 +134,8 @@ async fn check_stop(global: &GlobalArguments, names: Vec<String>) -> Result<()> 
 pub fn are_drained(status: &Status, names: &[String]) -> Result<bool> {
     let mut is_drained = true;
     for name in names {
-        let mut rows = status.servers.iter().map(|row| &row.server).filter(|server| server.name == *name);
-        match rows.next_back().with_context(|| format!("{name} was removed before its drain was seen to finish"))?.state
-        {
+        let row = status.servers.iter().find(|row| row.server.name == *name);
+        match row.with_context(|| format!("{name} was removed before its drain was seen to finish"))?.server.state {
             ServerState::Drained => {}
             ServerState::Draining => is_drained = false,
             ServerState::Lost => bail!("{name} was declared lost before its drain finished; see `epochfs status`"),
@@ -164,7 +166,7 @@ fn format_report(report: &ChangeReport, is_dry_run: bool) -> String {
     }
     if report.damaged_group_count > 0 {
         let count = report.damaged_group_count;
-        text += &format!("\n{count} groups have data with no other copy. `epochfs damaged-files` lists the files.");
+        text += &format!("\n{count} groups have data with no other copy. `epochfs locate --damaged` lists the files.");
     }
     if is_dry_run {
         let rows = report.servers.iter().map(|server| {

@@ -125,7 +125,13 @@ impl TestCluster {
     /// Returns the entry of `status.servers` with `name`.
     pub fn get_server_status(&self, name: &str) -> Value {
         let status = self.get_status();
-        status["servers"].as_array().unwrap().iter().rfind(|server| server["name"] == name).unwrap().clone()
+        status["servers"].as_array().unwrap().iter().find(|server| server["name"] == name).unwrap().clone()
+    }
+
+    /// Returns the page of the node's Prometheus endpoint.
+    pub fn fetch_metrics(&self, name: &str) -> String {
+        let url = format!("http://{}/metrics", self.get_node(name).metrics_address);
+        create_http_agent().get(url).call().unwrap().body_mut().read_to_string().unwrap()
     }
 
     fn print_log_tails(&self) {
@@ -156,6 +162,11 @@ pub fn create_command(arguments: &[&str]) -> Command {
     let mut command = Command::new(EXECUTABLE);
     command.args(arguments).env_remove("EPOCHFS_CONFIG");
     command
+}
+
+/// Returns an HTTP client that ignores the environment's proxy.
+pub fn create_http_agent() -> ureq::Agent {
+    ureq::Agent::config_builder().proxy(None).build().into()
 }
 
 fn describe_output(output: &Output) -> String {
