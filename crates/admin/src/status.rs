@@ -68,6 +68,7 @@ pub struct MigrationView {
     pub deadline_seconds: u64,
     pub max_bytes_per_second: Option<u64>,
     pub repair_delay_seconds: u64,
+    pub ignores_clients: bool,
 }
 
 impl AdminClient {
@@ -151,6 +152,7 @@ impl From<&MigrationStatus> for MigrationView {
             deadline_seconds: migration.settings.deadline.as_secs(),
             max_bytes_per_second: migration.settings.max_bytes_per_second,
             repair_delay_seconds: migration.settings.repair_delay.as_secs(),
+            ignores_clients: migration.settings.ignores_clients,
         }
     }
 }

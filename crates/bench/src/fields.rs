@@ -1,6 +1,7 @@
 //! The fields that analysis jobs read: byte ranges of very different sizes, of which a few are read most often.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rand::rngs::StdRng;
@@ -8,7 +9,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 
-use crate::Checkpoint;
+use crate::{Checkpoint, Operation};
 
 const MIN_FIELD_BYTES: f64 = 40.0 * 1024.0;
 const MAX_FIELD_BYTES: f64 = 4.0 * 1024.0 * 1024.0;
@@ -21,8 +22,14 @@ pub(crate) struct FieldTable {
 }
 
 impl FieldTable {
+    /// Returns the table that `operation` needs, if any.
+    pub fn create_for_operation(checkpoint: &Checkpoint, operation: Operation) -> Result<Option<Arc<Self>>> {
+        let Operation::ReadFields { skew, .. } = operation else { return Ok(None) };
+        Ok(Some(Arc::new(Self::new(checkpoint, skew)?)))
+    }
+
     /// Divides each file into fields with log-uniform sizes. Popularity has a Zipf distribution with `exponent`.
-    pub fn new(checkpoint: &Checkpoint, exponent: f64) -> Result<Self> {
+    fn new(checkpoint: &Checkpoint, exponent: f64) -> Result<Self> {
         let mut random = StdRng::seed_from_u64(checkpoint.seed);
         let mut fields = Vec::new();
         for file_index in 0..checkpoint.get_file_count() {

@@ -11,7 +11,11 @@ use bytes::Bytes;
 use epochfs_client::{Client, OpenOptions};
 use epochfs_config::Config;
 use epochfs_runtime::Buffer;
+use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::Checkpoint;
+
+const MAX_CONCURRENT_REMOVALS: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Connects a library client with the configuration file at `config_path`.
@@ -59,6 +63,16 @@ impl FileSystem {
         }
     }
 
+    /// Removes the checkpoint's files and its directory, as far as they exist.
+    pub(crate) async fn delete_checkpoint(&self, checkpoint: Checkpoint) -> Result<()> {
+        let remove_file = async |index| self.remove_path(&checkpoint.get_file_path(index)).await;
+        stream::iter(0..checkpoint.get_file_count())
+            .map(Ok)
+            .try_for_each_concurrent(MAX_CONCURRENT_REMOVALS, &remove_file)
+            .await?;
+        self.remove_path(&checkpoint.get_directory()).await
+    }
+
     /// Ends a library client's session.
     pub async fn close(&self) -> Result<()> {
         match self {
@@ -100,6 +114,15 @@ impl OpenFile {
             Self::Library(file) => file.read(range.start, range.end - range.start).await.map_err(Into::into),
         };
         result.with_context(|| format!("cannot read at offset {}", range.start))
+    }
+
+    /// Saves the written data.
+    pub async fn save(&self) -> Result<()> {
+        let result = match self {
+            Self::Mount(file) => file.sync_all(),
+            Self::Library(file) => file.sync().await.map_err(Into::into),
+        };
+        result.context("cannot sync the file")
     }
 
     /// Saves the written data, and closes the file.

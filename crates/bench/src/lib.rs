@@ -4,6 +4,7 @@
 //! the `epochfs` binary, whose hidden command `bench worker` calls [`run_worker`].
 
 mod checkpoint;
+pub mod cycle;
 mod data;
 mod fields;
 mod file_system;

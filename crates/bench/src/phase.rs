@@ -102,13 +102,7 @@ impl Runner {
 
     /// Removes the checkpoint's files and its directory, as far as they exist.
     pub async fn delete_checkpoint(&self, checkpoint: Checkpoint) -> Result<()> {
-        self.use_file_system(async |file_system| {
-            for file_index in 0..checkpoint.get_file_count() {
-                file_system.remove_path(&checkpoint.get_file_path(file_index)).await?;
-            }
-            file_system.remove_path(&checkpoint.get_directory()).await
-        })
-        .await
+        self.use_file_system(async |file_system| file_system.delete_checkpoint(checkpoint).await).await
     }
 
     async fn use_file_system(&self, action: impl AsyncFnOnce(&FileSystem) -> Result<()>) -> Result<()> {

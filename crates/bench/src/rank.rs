@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Result;
-use epochfs_runtime::Buffer;
+use anyhow::{Context, Result};
+use epochfs_runtime::{Buffer, Task, spawn_owned};
 use serde::{Deserialize, Serialize};
 
 use crate::Checkpoint;
@@ -29,6 +29,8 @@ pub enum Operation {
         duration: Duration,
         /// Exponent of the Zipf distribution of the fields' popularity. With 0 it is uniform.
         skew: f64,
+        /// The rate that each rank does not exceed.
+        bytes_per_second: Option<f64>,
     },
 }
 
@@ -54,13 +56,19 @@ pub(crate) struct Rank {
 
 impl Rank {
     /// `fields` is the table for [`Operation::ReadFields`].
-    pub async fn run_operation(&self, operation: Operation, fields: Option<&FieldTable>) -> Result<RankResult> {
+    pub fn spawn_operation(self, operation: Operation, fields: Option<Arc<FieldTable>>) -> Task<Result<RankResult>> {
+        spawn_owned(async move {
+            self.run_operation(operation, fields.as_deref()).await.with_context(|| format!("rank {}", self.index))
+        })
+    }
+
+    async fn run_operation(&self, operation: Operation, fields: Option<&FieldTable>) -> Result<RankResult> {
         let start_time = SystemTime::now();
         let mut result =
             RankResult { start_time, end_time: start_time, bytes: 0, wrong_bytes: 0, latencies: Vec::new() };
         match (operation, fields) {
-            (Operation::ReadFields { duration, .. }, Some(fields)) => {
-                self.read_fields(fields, duration, &mut result).await?
+            (Operation::ReadFields { duration, bytes_per_second, .. }, Some(fields)) => {
+                self.read_fields(fields, duration, bytes_per_second, &mut result).await?
             }
             (Operation::Write, _) => self.write_records(&mut result).await?,
             _ => self.verify_records(&mut result).await?,
@@ -96,11 +104,26 @@ impl Rank {
         Ok(())
     }
 
-    async fn read_fields(&self, fields: &FieldTable, duration: Duration, result: &mut RankResult) -> Result<()> {
+    async fn read_fields(
+        &self,
+        fields: &FieldTable,
+        duration: Duration,
+        bytes_per_second: Option<f64>,
+        result: &mut RankResult,
+    ) -> Result<()> {
         let mut files = BTreeMap::new();
         let start = Instant::now();
         while start.elapsed() < duration {
             let (file_index, range) = fields.choose_field();
+            if let Some(rate) = bytes_per_second {
+                // The random part keeps the ranks from starting in step.
+                let due_bytes = result.bytes + rand::random_range(0..range.end - range.start);
+                let due_time = Duration::from_secs_f64((due_bytes as f64 / rate).min(duration.as_secs_f64()));
+                tokio::time::sleep_until((start + due_time).into()).await;
+                if start.elapsed() >= duration {
+                    break;
+                }
+            }
             let file = match files.entry(file_index) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {

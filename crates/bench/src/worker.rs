@@ -85,10 +85,7 @@ async fn run_ranks(
     wait_for_start: impl Future<Output = Result<()>>,
 ) -> Result<Vec<RankResult>> {
     let (checkpoint, operation) = (job.checkpoint, job.operation);
-    let fields = match operation {
-        Operation::ReadFields { skew, .. } => Some(Arc::new(FieldTable::new(&checkpoint, skew)?)),
-        _ => None,
-    };
+    let fields = FieldTable::create_for_operation(&checkpoint, operation)?;
     wait_for_start.await?;
     let progress_bytes = Arc::new(AtomicU64::new(0));
     let mut tasks = Vec::new();
@@ -96,10 +93,7 @@ async fn run_ranks(
         for &index in ranks {
             let rank =
                 Rank { index, checkpoint, file_system: file_system.clone(), progress_bytes: progress_bytes.clone() };
-            let fields = fields.clone();
-            tasks.push(epochfs_runtime::spawn_owned(async move {
-                rank.run_operation(operation, fields.as_deref()).await.with_context(|| format!("rank {index}"))
-            }));
+            tasks.push(rank.spawn_operation(operation, fields.clone()));
         }
     }
     let mut results = std::pin::pin!(try_join_all(tasks));

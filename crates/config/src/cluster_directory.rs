@@ -117,6 +117,13 @@ impl ClusterDirectory {
         Ok(new_paths)
     }
 
+    /// Replaces the file of `name`. The node reads it at its next start.
+    pub fn replace_config(&self, name: &str, config: &Config) -> Result<()> {
+        config.validate()?;
+        std::fs::remove_file(self.get_config_path(name))?;
+        self.write_private_file(&self.get_config_path(name), &render_config(config))
+    }
+
     fn write_private_file(&self, path: &Path, text: &str) -> Result<()> {
         let write = || -> std::io::Result<()> {
             // A temporary file has mode 0600.

@@ -112,6 +112,8 @@ pub struct StorageConfig {
     pub capacity: Option<ByteSize>,
     /// Limit on the server's buffers.
     pub memory_limit: Option<ByteSize>,
+    /// Limit on the bytes per second that each directory reads and writes, for benchmarks of many servers on one machine.
+    pub disk_bandwidth: Option<ByteSize>,
 }
 
 /// The `[process]` table.
@@ -208,6 +210,7 @@ impl Config {
         check_range("process.worker_threads", self.process.worker_threads, 1, MAX_WORKER_THREADS)?;
         check_range("storage.capacity", self.storage.capacity, MIN_CAPACITY, ByteSize::eib(1))?;
         check_range("storage.memory_limit", self.storage.memory_limit, MIN_MEMORY_LIMIT, ByteSize::tib(16))?;
+        check_range("storage.disk_bandwidth", self.storage.disk_bandwidth, ByteSize::kib(64), ByteSize::tib(1))?;
         check_range("metadata.stripe_size", self.metadata.stripe_size, ByteSize(BLOCK_SIZE_BYTES), MAX_STRIPE_SIZE)?;
         if let Some(ByteSize(size)) = self.metadata.stripe_size {
             ensure!(

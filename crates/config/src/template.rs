@@ -90,6 +90,13 @@ impl Template {
         self.add_optional_key(comment, "capacity", config.storage.capacity.map(format_exact_size), "\"10 TiB\"");
         let memory_limit = config.storage.memory_limit.map(format_exact_size);
         self.add_optional_key("Limit on the server's buffers.", "memory_limit", memory_limit, "\"4 GiB\"");
+        let comment = "For benchmarks: limit on the bytes per second of each directory. Default: none.";
+        self.add_optional_key(
+            comment,
+            "disk_bandwidth",
+            config.storage.disk_bandwidth.map(format_exact_size),
+            "\"100 MB\"",
+        );
     }
 
     fn add_process_table(&mut self, config: &Config) {

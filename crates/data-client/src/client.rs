@@ -1,6 +1,7 @@
 //! The handle to the storage servers, and the steps that all kinds of request share.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_map::{Route, RoutingMap};
@@ -67,6 +68,14 @@ impl StorageClient {
         self.shared.routing.get_map().epoch
     }
 
+    /// Makes this client get every new map from the map service, and ignore the deltas in refusals.
+    ///
+    /// It gains nothing, and exists so that benchmarks can show the load that the default avoids; see
+    /// `journal/map-distribution.md`.
+    pub fn always_ask_map_service(&self) {
+        self.shared.routing.always_asks_map_service.store(true, Ordering::Relaxed);
+    }
+
     /// Returns the counters.
     pub fn get_statistics(&self) -> Statistics {
         *self.shared.routing.statistics.lock()
@@ -130,7 +139,9 @@ impl StorageClient {
         };
         if let Refusal::StaleEpoch { server_epoch, delta } = &refusal {
             self.update_statistics(|statistics| statistics.stale_refusal_count += 1);
-            if let Some(delta) = delta {
+            if let Some(delta) = delta
+                && !self.shared.routing.always_asks_map_service.load(Ordering::Relaxed)
+            {
                 self.shared.routing.apply_delta(delta);
             }
             self.get_routing(*server_epoch).await;

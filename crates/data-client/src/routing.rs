@@ -1,6 +1,7 @@
 //! The cached routing map, and the task that refreshes it on demand.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochfs_map::{Route, RoutingDelta, RoutingMap};
@@ -29,6 +30,8 @@ pub(crate) struct Routing {
     map: watch::Sender<Arc<RoutingMap>>,
     waiter_count: watch::Sender<usize>,
     pub statistics: Mutex<Statistics>,
+    /// See [`crate::StorageClient::always_ask_map_service`].
+    pub always_asks_map_service: AtomicBool,
 }
 
 /// Keeps the refresh task polling.
@@ -57,7 +60,12 @@ pub(crate) fn get_route(map: &RoutingMap, group: GroupIndex) -> Option<Route> {
 
 impl Routing {
     pub fn new() -> Self {
-        Self { map: watch::Sender::default(), waiter_count: watch::Sender::new(0), statistics: Mutex::default() }
+        Self {
+            map: watch::Sender::default(),
+            waiter_count: watch::Sender::new(0),
+            statistics: Mutex::default(),
+            always_asks_map_service: AtomicBool::new(false),
+        }
     }
 
     pub fn get_map(&self) -> Arc<RoutingMap> {
@@ -96,7 +104,9 @@ impl Routing {
         loop {
             waiter_count.wait_for(|count| *count > 0).await.map(drop).expect("self is the sender");
             let map = self.get_map();
-            let Some((address, is_map_service)) = selector.select_source(&map, &map_addresses) else { return };
+            let empty_map = RoutingMap::default();
+            let sources = if self.always_asks_map_service.load(Ordering::Relaxed) { &empty_map } else { &map };
+            let Some((address, is_map_service)) = selector.select_source(sources, &map_addresses) else { return };
             if is_map_service {
                 self.statistics.lock().map_service_request_count += 1;
             }

@@ -135,6 +135,18 @@ impl LocalCluster {
         NodeProcess::find(&self.get_record_path(name))
     }
 
+    /// Returns the bandwidth limit with which the storage servers were created.
+    pub fn get_disk_bandwidth(&self) -> Result<Option<u64>> {
+        Ok(Manifest::load(&self.directory)?.settings.disk_bytes_per_second)
+    }
+
+    /// Sets the bandwidth limit that the storage server `name` has from its next start.
+    pub fn set_disk_bandwidth(&self, name: &str, bytes_per_second: u64) -> Result<()> {
+        let mut config = Config::parse(&fs::read_to_string(self.get_config_path(name))?)?;
+        config.storage.disk_bandwidth = Some(bytesize::ByteSize(bytes_per_second));
+        epochfs_config::ClusterDirectory::open_or_generate(&self.directory)?.replace_config(name, &config)
+    }
+
     /// Starts the stopped nodes, and returns when the cluster is usable.
     ///
     /// Returns the names of the storage servers that it left stopped because their directories were deleted.

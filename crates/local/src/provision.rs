@@ -126,6 +126,7 @@ fn configure_node(mut config: Config, node: &LocalNode, settings: &LocalSettings
     config.metadata.stripe_size = settings.stripe_size_bytes.map(ByteSize);
     config.metadata.session_timeout = settings.session_timeout;
     config.storage.capacity = settings.capacity_bytes.map(ByteSize);
+    config.storage.disk_bandwidth = settings.disk_bytes_per_second.map(ByteSize);
     config.storage.memory_limit = settings.memory_limit_bytes.map(ByteSize);
     config
 }

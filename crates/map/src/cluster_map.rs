@@ -63,6 +63,11 @@ pub struct MigrationSettings {
     pub max_bytes_per_second: Option<u64>,
     /// Time for which a failed server may return before its data is copied, unless only one complete copy is left.
     pub repair_delay: Duration,
+    /// Makes backfill compete with clients on equal terms, instead of yielding to them.
+    ///
+    /// A migration then ends sooner under uninterrupted load. It is off because it slows checkpoints; see
+    /// `journal/migration-pacing.md`. Turn it on to empty a failing server as fast as possible.
+    pub ignores_clients: bool,
 }
 
 impl Default for MigrationSettings {
@@ -72,6 +77,7 @@ impl Default for MigrationSettings {
             deadline: Duration::from_secs(4 * 3600),
             max_bytes_per_second: None,
             repair_delay: Duration::from_secs(60),
+            ignores_clients: false,
         }
     }
 }

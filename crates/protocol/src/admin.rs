@@ -306,6 +306,8 @@ pub struct SetMigration {
     pub max_bytes_per_second: Option<Option<u64>>,
     /// See [`MigrationSettings::repair_delay`].
     pub repair_delay: Option<Duration>,
+    /// See [`MigrationSettings::ignores_clients`].
+    pub ignores_clients: Option<bool>,
 }
 
 /// Returns the groups in which some data has no copy on a server that is up.

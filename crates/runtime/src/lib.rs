@@ -12,6 +12,7 @@ mod mapping;
 mod memory_disk;
 mod network;
 mod task;
+mod throttled_disk;
 
 pub use buffer::Buffer;
 pub use disk::{DirectoryDisk, Disk, DiskFile, DiskSpace};
@@ -21,3 +22,4 @@ pub use instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
 pub use memory_disk::{DiskFaults, MemoryDisk};
 pub use network::{Listener, Stream, connect, listen};
 pub use task::{Task, run_blocking, spawn, spawn_isolated, spawn_on_host, spawn_owned};
+pub use throttled_disk::ThrottledDisk;

@@ -71,7 +71,9 @@ impl State {
 
     fn try_start_fetch(&mut self, fetch: &Fetch, settings: &MigrationSettings, now: Instant) -> Decision {
         let is_migration = fetch.priority == Priority::Migration;
-        let is_urgent = !is_migration || self.is_behind_schedule(fetch.remaining_bytes, settings.deadline, now);
+        let is_urgent = !is_migration
+            || settings.ignores_clients
+            || self.is_behind_schedule(fetch.remaining_bytes, settings.deadline, now);
         let rate_limit = settings.max_bytes_per_second.filter(|_| is_migration);
         let busy_end = self.get_busy_end(now);
         let wait_end = [
@@ -84,6 +86,7 @@ impl State {
         }
         let max_fetch_count = match fetch.priority {
             Priority::LastCopy => MAX_CONCURRENT_FETCHES,
+            _ if settings.ignores_clients => MAX_CONCURRENT_FETCHES,
             _ if busy_end.is_some() => FETCHES_DURING_WRITES,
             _ if self.last_read_time.is_some_and(|time| now < time + BUSY_INTERVAL) => FETCHES_DURING_READS,
             _ => MAX_CONCURRENT_FETCHES,

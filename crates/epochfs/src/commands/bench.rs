@@ -13,6 +13,7 @@ use epochfs_config::CLIENT_CONFIG_NAME;
 use epochfs_types::MAX_FILE_SIZE_BYTES;
 use serde::Serialize;
 
+use super::bench_cycle;
 use crate::arguments::{GlobalArguments, parse_duration};
 use crate::output::{format_bytes, print_message};
 use crate::progress::Progress;
@@ -28,6 +29,10 @@ pub enum BenchCommand {
     Checkpoint(CheckpointArguments),
     /// Read and verify fields of 40 KiB to 4 MiB, of which a few are far more popular than the rest
     Read(ReadArguments),
+    /// Run the forecast cycle of checkpoints, reads and deletions, with a membership change or a failure
+    Cycle(Box<bench_cycle::CycleArguments>),
+    /// Provide clients on another machine to `epochfs bench cycle --remote-workers`
+    CycleWorker(bench_cycle::CycleWorkerArguments),
     /// Runs the job on standard input
     #[command(hide = true)]
     Worker,
@@ -128,6 +133,8 @@ impl BenchCommand {
         let report = match self {
             Self::Checkpoint(arguments) => run_checkpoint(global, arguments).await?,
             Self::Read(arguments) => run_read(global, arguments).await?,
+            Self::Cycle(arguments) => return bench_cycle::run_benchmark(global, *arguments).await,
+            Self::CycleWorker(arguments) => return bench_cycle::run_worker(global, arguments).await,
             Self::Worker => return epochfs_bench::run_worker().await,
         };
         global.print_result(&report, format_report)?;
@@ -175,7 +182,9 @@ async fn run_read(global: &GlobalArguments, arguments: ReadArguments) -> Result<
     if is_temporary {
         report.write = Some(workload.write_checkpoint(true).await?);
     }
-    let read = workload.run_phase(Operation::ReadFields { duration: arguments.duration, skew: arguments.skew }).await?;
+    let read = workload
+        .run_phase(Operation::ReadFields { duration: arguments.duration, skew: arguments.skew, bytes_per_second: None })
+        .await?;
     if is_temporary && read.wrong_bytes == 0 {
         workload.runner.delete_checkpoint(workload.checkpoint).await?;
     }

@@ -32,6 +32,9 @@ pub enum MigrationCommand {
         /// Time for which a failed server may return before its data is copied elsewhere
         #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
         repair_delay: Option<Duration>,
+        /// With `true`, migration competes with clients on equal terms instead of yielding to them
+        #[arg(long, value_parser = clap::builder::BoolishValueParser::new(), value_name = "BOOLEAN")]
+        ignore_clients: Option<bool>,
     },
 }
 
@@ -64,11 +67,12 @@ impl MigrationCommand {
             }
             Self::Pause => SetMigration { is_paused: Some(true), ..Default::default() },
             Self::Resume => SetMigration { is_paused: Some(false), ..Default::default() },
-            Self::Set { deadline, max_rate, repair_delay } => SetMigration {
+            Self::Set { deadline, max_rate, repair_delay, ignore_clients } => SetMigration {
                 is_paused: None,
                 deadline,
                 max_bytes_per_second: max_rate.map(|rate| rate.0),
                 repair_delay,
+                ignores_clients: ignore_clients,
             },
         };
         let admin = global.create_admin_client()?;

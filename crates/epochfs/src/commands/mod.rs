@@ -1,6 +1,7 @@
 //! One module per command: its arguments, its effect and its output.
 
 mod bench;
+mod bench_cycle;
 mod demo;
 mod init;
 mod local;
@@ -10,6 +11,7 @@ pub mod mount_helper;
 mod serve;
 mod server;
 mod status;
+mod temporary_cluster;
 mod verify;
 
 use anyhow::Result;

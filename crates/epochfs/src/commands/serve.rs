@@ -1,13 +1,14 @@
 //! `epochfs serve`.
 
 use std::convert::Infallible;
+use std::num::NonZero;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use epochfs_config::{Config, NodeConfig, NodeRole};
 use epochfs_monitoring::{LogTarget, create_registry, initialize_logging};
-use epochfs_runtime::{DirectoryDisk, Disk};
+use epochfs_runtime::{DirectoryDisk, Disk, ThrottledDisk};
 use epochfs_transport::NodeResources;
 
 use crate::arguments::GlobalArguments;
@@ -69,7 +70,14 @@ async fn acquire_resources(config: &Config, node: &NodeConfig) -> Result<NodeRes
         Some(address) => bind_listener(address, "node.listen_address").await?,
         None => bind_listener(&node.address.get_listen_address(), "node.address").await?,
     };
-    let open_disk = |path| Ok(Arc::new(DirectoryDisk::open(path)?) as Arc<dyn Disk>);
+    let bandwidth = config.storage.disk_bandwidth.filter(|_| node.role == NodeRole::Storage);
+    let open_disk = |path| {
+        let disk: Arc<dyn Disk> = Arc::new(DirectoryDisk::open(path)?);
+        Ok(match bandwidth.and_then(|size| NonZero::new(size.0)) {
+            Some(bytes_per_second) => Arc::new(ThrottledDisk::new(disk, bytes_per_second)),
+            None => disk,
+        })
+    };
     let disks = node.directories.iter().map(|path| open_disk(path)).collect::<std::io::Result<_>>();
     let disks = disks.context("cannot use node.directories")?;
     Ok(NodeResources {

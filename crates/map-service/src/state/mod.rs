@@ -240,6 +240,7 @@ impl MapState {
             deadline: request.deadline.unwrap_or(current.deadline),
             max_bytes_per_second: request.max_bytes_per_second.unwrap_or(current.max_bytes_per_second),
             repair_delay: request.repair_delay.unwrap_or(current.repair_delay),
+            ignores_clients: request.ignores_clients.unwrap_or(current.ignores_clients),
         };
         if settings.deadline.is_zero() || settings.deadline.max(settings.repair_delay) > MAX_DURATION {
             return Err(AdminRefusal(format!(

@@ -1,17 +1,18 @@
-//! `epochfs demo`: the arguments, and a temporary cluster that is removed however the run ends.
+//! `epochfs demo`: the arguments and the checkpoint's size.
 
 mod report;
 mod scenario;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use epochfs_local::{ClusterSize, LocalCluster, LocalSettings};
 
+use super::temporary_cluster::run_on_temporary_cluster;
 use crate::arguments::GlobalArguments;
-use crate::output::{format_bytes, print_message};
-use crate::process::{get_core_count, listen_for_shutdown};
+use crate::output::format_bytes;
+use crate::process::get_core_count;
 
 const MIN_CHECKPOINT_SIZE: ByteSize = ByteSize::mib(16);
 /// Three copies of six checkpoints, and slack for migration and for data that awaits deletion.
@@ -37,21 +38,10 @@ pub async fn run_demo(global: &GlobalArguments, arguments: DemoArguments) -> Res
         let device = std::fs::File::options().read(true).write(true).open("/dev/fuse");
         device.context("FUSE is not usable here; run `epochfs demo --library` instead. Cannot open /dev/fuse")?;
     }
-    let shutdown = listen_for_shutdown()?;
-    let directory = tempfile::Builder::new().prefix("epochfs-demo-").tempdir_in(&parent);
-    let directory = directory.with_context(|| format!("cannot create a directory in {}", parent.display()))?;
     let mount_count = if arguments.library { 0 } else { scenario::CLIENT_COUNT + 1 };
     let size = ClusterSize { server_count: Some(scenario::SERVER_COUNT), mount_count: Some(mount_count) };
-    let cluster =
-        LocalCluster::open_or_create(directory.path(), &std::env::current_exe()?, size, LocalSettings::default())?;
-    let result = tokio::select! {
-        result = scenario::run_scenario(&cluster, checkpoint_bytes) => result,
-        () = shutdown => Err(anyhow!("interrupted")),
-    };
-    print_message("Stopping the cluster and deleting its data");
-    cluster.kill_all()?;
-    directory.close()?;
-    let report = result?;
+    let run_scenario = async |cluster: &LocalCluster| scenario::run_scenario(cluster, checkpoint_bytes).await;
+    let report = run_on_temporary_cluster(&parent, size, LocalSettings::default(), run_scenario).await?;
     global.print_result(&report, report::format_report)?;
     ensure!(report.wrong_bytes == 0, "{} bytes were wrong", report.wrong_bytes);
     Ok(())

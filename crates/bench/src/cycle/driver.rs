@@ -1,0 +1,272 @@
+//! The controller: the order of the phases.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use epochfs_admin::Service;
+use epochfs_protocol::admin::GetHistory;
+use futures::FutureExt;
+use futures::future::{MaybeDone, maybe_done};
+
+use super::events::EventRun;
+use super::monitor::{read_peak_server_memory, record_samples};
+use super::probe::{PROBE_PATH, Probe};
+use super::worker::{Request, Response};
+use super::worker_pool::WorkerPool;
+use super::{CycleReport, CycleSettings, Environment, Event, EventRecord, IntervalRecord, Summary};
+use crate::{Checkpoint, FileSystem, Operation, Percentiles, PhaseReport};
+
+const KEPT_CHECKPOINT_COUNT: usize = 2;
+const READ_SKEW: f64 = 0.99;
+const WORKERS_PER_PAUSED_WORKER: usize = 10;
+
+#[derive(Default)]
+struct Measurements {
+    checkpoint_times: Vec<Duration>,
+    stall_times: Vec<Duration>,
+    read_latencies: Vec<Duration>,
+}
+
+impl Measurements {
+    fn into_summary(self) -> Summary {
+        Summary {
+            checkpoint_seconds: Percentiles::compute(self.checkpoint_times),
+            longest_stall_seconds: Percentiles::compute(self.stall_times),
+            read_latency_seconds: Percentiles::compute(self.read_latencies),
+        }
+    }
+}
+
+struct Driver<'a> {
+    settings: &'a CycleSettings,
+    environment: &'a Environment,
+    report_progress: &'a dyn Fn(String),
+    start_time: Instant,
+    workers: WorkerPool,
+    file_system: FileSystem,
+    long_lived_data: Vec<Checkpoint>,
+    checkpoints: VecDeque<Checkpoint>,
+    last_checkpoint_time: Duration,
+    map_request_counts: Vec<u64>,
+    /// Indexed by whether the event is running.
+    measurements: [Measurements; 2],
+    intervals: Vec<IntervalRecord>,
+    verified_bytes: u64,
+    wrong_bytes: u64,
+}
+
+/// Runs the benchmark. It deletes its files, unless a byte was wrong or a call failed.
+pub async fn run_cycle(
+    settings: &CycleSettings,
+    environment: &Environment,
+    report_progress: &dyn Fn(String),
+) -> Result<CycleReport> {
+    let mut workers = WorkerPool::start(environment).await?;
+    let client_count = workers.get_client_count();
+    ensure!(
+        (1..=settings.checkpoint_bytes).contains(&client_count.into()),
+        "{client_count} clients need a larger --size"
+    );
+    let (start_time, start_wall_time) = (Instant::now(), SystemTime::now());
+    workers.call_workers(|_| Request::Connect { always_asks_map_service: settings.always_asks_map_service }).await?;
+    let connect_seconds = start_time.elapsed().as_secs_f64();
+    report_progress(format!("{client_count} clients connected in {connect_seconds:.2} s"));
+    let mut driver = Driver {
+        settings,
+        environment,
+        report_progress,
+        start_time,
+        workers,
+        file_system: environment
+            .controller_client
+            .open_file_systems()
+            .await?
+            .pop()
+            .context("the controller has no client")?,
+        long_lived_data: Vec::new(),
+        checkpoints: VecDeque::new(),
+        last_checkpoint_time: Duration::ZERO,
+        map_request_counts: Vec::new(),
+        measurements: Default::default(),
+        intervals: Vec::new(),
+        verified_bytes: 0,
+        wrong_bytes: 0,
+    };
+    let mut timeline = Vec::new();
+    let events = tokio::select! {
+        events = driver.run_rounds() => events?,
+        never = record_samples(environment.admin.as_ref(), start_time, &mut timeline) => never,
+    };
+    let peak_server_memory_bytes = environment.cluster.as_ref().map(read_peak_server_memory).transpose()?.flatten();
+    let epochs = list_epochs(environment, start_wall_time).await?;
+    driver.verify_and_delete_data().await?;
+    let [quiet, during_event] = driver.measurements.map(Measurements::into_summary);
+    Ok(CycleReport {
+        settings: settings.clone(),
+        client_count,
+        connect_seconds,
+        quiet,
+        during_event,
+        verified_bytes: driver.verified_bytes,
+        wrong_bytes: driver.wrong_bytes,
+        peak_server_memory_bytes,
+        events,
+        intervals: driver.intervals,
+        epochs,
+        timeline,
+    })
+}
+
+async fn list_epochs(environment: &Environment, start_time: SystemTime) -> Result<Vec<(f64, String)>> {
+    let Some(admin) = &environment.admin else { return Ok(Vec::new()) };
+    let records = admin.call_service(Service::Map, &GetHistory).await?.epochs.into_iter();
+    Ok(records
+        .filter_map(|record| Some((record.time.duration_since(start_time).ok()?.as_secs_f64(), record.description)))
+        .collect())
+}
+
+impl Driver<'_> {
+    async fn run_rounds(&mut self) -> Result<Vec<EventRecord>> {
+        for index in 1..=self.settings.fill_count {
+            let (checkpoint, time) = self.write_checkpoint(0).await?;
+            (self.report_progress)(format!("long-lived data {index}: {:.3} s", time.as_secs_f64()));
+            self.long_lived_data.push(checkpoint);
+        }
+        let mut events = Vec::new();
+        for _ in 0..self.settings.round_count {
+            for _ in 0..self.settings.quiet_interval_count {
+                self.run_interval(false, 0).await?;
+            }
+            if self.settings.event != Event::None {
+                events.push(self.run_event().await?);
+            }
+        }
+        Ok(events)
+    }
+
+    async fn run_event(&mut self) -> Result<EventRecord> {
+        let pids = self.workers.list_local_pids();
+        let is_pause = self.settings.event == Event::PauseClients;
+        let paused_count = if is_pause { pids.len().div_ceil(WORKERS_PER_PAUSED_WORKER) } else { 0 };
+        let paused_pids = pids.into_iter().take(paused_count).flatten().collect();
+        let event = EventRun::prepare(self.settings, self.environment, paused_pids).await?;
+        let mut event = std::pin::pin!(maybe_done(event.run(self.last_checkpoint_time / 4, self.start_time)));
+        while matches!(*event, MaybeDone::Future(_)) {
+            tokio::select! {
+                result = self.run_interval(true, paused_count) => result?,
+                never = event.as_mut().then(|()| std::future::pending()) => return never,
+            }
+        }
+        let record = event.take_output().context("the event has no result")??;
+        (self.report_progress)(format!(
+            "the event took {:.1} s and {} epochs",
+            record.duration_seconds, record.epoch_count
+        ));
+        Ok(record)
+    }
+
+    async fn run_interval(&mut self, is_during_event: bool, paused_worker_count: usize) -> Result<()> {
+        let (end_time, previous_counts) = (Instant::now() + self.settings.interval, self.map_request_counts.clone());
+        let start_seconds = self.start_time.elapsed().as_secs_f64();
+        let mut record = IntervalRecord { start_seconds, is_during_event, ..IntervalRecord::default() };
+        if self.settings.has_checkpoints {
+            let probe = Probe::start(self.file_system.clone());
+            let (checkpoint, time) = self.write_checkpoint(paused_worker_count).await?;
+            let stall_time = probe.stop().await?;
+            self.measurements[usize::from(is_during_event)].checkpoint_times.push(time);
+            self.measurements[usize::from(is_during_event)].stall_times.push(stall_time);
+            (record.checkpoint_seconds, record.longest_stall_seconds) =
+                (Some(time.as_secs_f64()), Some(stall_time.as_secs_f64()));
+            let label = if is_during_event { "during the event" } else { "quiet" };
+            (self.report_progress)(format!(
+                "checkpoint at {start_seconds:.0} s, {label}: {time:.3?}, longest stall {stall_time:.3?}"
+            ));
+            self.replace_oldest_checkpoint(checkpoint).await?;
+        }
+        let latencies = self.read_fields(end_time.saturating_duration_since(Instant::now())).await?;
+        self.measurements[usize::from(is_during_event)].read_latencies.extend(&latencies);
+        record.read_latency_seconds = Percentiles::compute(latencies);
+        record.map_service_client_count =
+            previous_counts.iter().zip(&self.map_request_counts).filter(|(old, new)| new > old).count();
+        self.intervals.push(record);
+        tokio::time::sleep_until(end_time.into()).await;
+        Ok(())
+    }
+
+    /// Returns the checkpoint, and its time without the first `paused_worker_count` workers.
+    async fn write_checkpoint(&mut self, paused_worker_count: usize) -> Result<(Checkpoint, Duration)> {
+        let rank_count = self.workers.get_client_count();
+        let rank_bytes = self.settings.checkpoint_bytes / u64::from(rank_count);
+        let checkpoint = Checkpoint::generate(self.settings.pattern, rank_count, rank_bytes);
+        self.file_system.create_directory(&checkpoint.get_directory()).await?;
+        let responses = self.run_phase(checkpoint, Operation::Write, 1).await?;
+        let results: Vec<_> =
+            responses.into_iter().skip(paused_worker_count).flat_map(|response| response.results).collect();
+        self.last_checkpoint_time = Duration::from_secs_f64(PhaseReport::new(&results, 0.0).wall_seconds);
+        Ok((checkpoint, self.last_checkpoint_time))
+    }
+
+    async fn replace_oldest_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<()> {
+        self.run_phase(checkpoint, Operation::Verify, 1).await?;
+        self.checkpoints.push_back(checkpoint);
+        if self.checkpoints.len() > KEPT_CHECKPOINT_COUNT
+            && self.wrong_bytes == 0
+            && let Some(oldest) = self.checkpoints.pop_front()
+        {
+            self.file_system.delete_checkpoint(oldest).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_fields(&mut self, duration: Duration) -> Result<Vec<Duration>> {
+        let CycleSettings { reader_count, read_bytes_per_second, .. } = *self.settings;
+        if duration.is_zero() || reader_count == 0 || read_bytes_per_second == 0 || self.long_lived_data.is_empty() {
+            return Ok(Vec::new());
+        }
+        let data = self.long_lived_data[self.intervals.len() % self.long_lived_data.len()];
+        let rank_step = (data.rank_count / reader_count).max(1);
+        let bytes_per_second = Some(read_bytes_per_second as f64 / f64::from(data.rank_count.div_ceil(rank_step)));
+        let responses = self
+            .run_phase(data, Operation::ReadFields { duration, skew: READ_SKEW, bytes_per_second }, rank_step)
+            .await?;
+        Ok(responses.into_iter().flat_map(|response| response.results).flat_map(|result| result.latencies).collect())
+    }
+
+    /// Reads use the clients halfway around from the writers.
+    async fn run_phase(
+        &mut self,
+        checkpoint: Checkpoint,
+        operation: Operation,
+        rank_step: u32,
+    ) -> Result<Vec<Response>> {
+        let shift = if operation == Operation::Write { 0 } else { checkpoint.rank_count / 2 };
+        let create_request = |clients: std::ops::Range<u32>| Request::Run {
+            checkpoint,
+            operation,
+            ranks: clients.start + shift..clients.end + shift,
+            rank_step,
+        };
+        let responses = self.workers.call_workers(create_request).await?;
+        self.map_request_counts = responses.iter().flat_map(|response| response.map_request_counts.clone()).collect();
+        for result in responses.iter().flat_map(|response| &response.results).filter(|_| operation != Operation::Write)
+        {
+            self.verified_bytes += result.bytes;
+            self.wrong_bytes += result.wrong_bytes;
+        }
+        Ok(responses)
+    }
+
+    async fn verify_and_delete_data(&mut self) -> Result<()> {
+        let checkpoints: Vec<_> = self.long_lived_data.drain(..).chain(self.checkpoints.drain(..)).collect();
+        for checkpoint in checkpoints {
+            self.run_phase(checkpoint, Operation::Verify, 1).await?;
+            if self.wrong_bytes == 0 {
+                self.file_system.delete_checkpoint(checkpoint).await?;
+            }
+        }
+        self.file_system.remove_path(PROBE_PATH).await?;
+        self.file_system.close().await?;
+        self.workers.call_workers(|_| Request::Close).await.map(drop)
+    }
+}

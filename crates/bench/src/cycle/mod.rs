@@ -1,0 +1,66 @@
+//! The benchmark of a forecast cycle, with a membership change or a failure in mid-checkpoint.
+//!
+//! The pool is first filled with long-lived data. In each interval, all clients write a checkpoint; other clients verify
+//! it; the checkpoint before the previous one is deleted; and skewed analysis reads run until the interval ends.
+//! Each round has a few quiet intervals, and then the [`Event`] for as many intervals as it takes.
+//!
+//! The clients live in worker processes for the whole run, on any machines, and connect to the controller over TCP.
+
+mod driver;
+mod events;
+mod monitor;
+mod probe;
+mod report;
+mod worker;
+mod worker_pool;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use epochfs_admin::AdminClient;
+use epochfs_local::LocalCluster;
+use serde::Serialize;
+
+pub use driver::run_cycle;
+pub use events::Event;
+pub use report::{CycleReport, EventRecord, IntervalRecord, Summary};
+pub use worker::{WorkerClients, run_cycle_worker};
+
+use crate::Pattern;
+
+/// The workload. Its fields have the meanings of the options of `epochfs bench cycle`.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct CycleSettings {
+    pub checkpoint_bytes: u64,
+    pub pattern: Pattern,
+    pub fill_count: usize,
+    pub interval: Duration,
+    pub has_checkpoints: bool,
+    pub reader_count: u32,
+    pub read_bytes_per_second: u64,
+    pub event: Event,
+    pub event_command: Option<String>,
+    pub round_count: usize,
+    pub quiet_interval_count: usize,
+    pub always_asks_map_service: bool,
+}
+
+/// The system under test, and where its clients run.
+pub struct Environment {
+    /// The `epochfs` binary.
+    pub executable: PathBuf,
+    /// `None` for another file system than epochfs.
+    pub admin: Option<AdminClient>,
+    /// The cluster, if its processes are on this machine and may be killed.
+    pub cluster: Option<LocalCluster>,
+    /// The controller's own client, which creates and deletes checkpoints and measures stalls.
+    pub controller_client: WorkerClients,
+    /// The workers that the controller starts.
+    pub local_workers: Vec<WorkerClients>,
+    /// Number of workers that are started separately.
+    pub remote_worker_count: usize,
+    /// Address at which the controller accepts workers.
+    pub listen_address: SocketAddr,
+}
