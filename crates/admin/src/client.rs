@@ -46,12 +46,14 @@ impl AdminClient {
     /// Creates a client. It connects at its first request.
     pub fn new(config: &Config) -> Result<Self> {
         let endpoint = config.create_endpoint()?;
-        Ok(Self {
-            map_service: ServiceClient::new(endpoint.clone(), config.cluster.get_map_addresses()),
-            metadata_service: ServiceClient::new(endpoint.clone(), config.cluster.get_metadata_addresses()),
-            endpoint,
-            timeout: DEFAULT_TIMEOUT,
-        })
+        let map_service = ServiceClient::new(endpoint.clone(), config.cluster.get_map_addresses());
+        let metadata_service = ServiceClient::new(endpoint.clone(), config.cluster.get_metadata_addresses());
+        Ok(Self::from_services(endpoint, map_service, metadata_service))
+    }
+
+    /// Creates a client from existing connections.
+    pub fn from_services(endpoint: Endpoint, map_service: ServiceClient, metadata_service: ServiceClient) -> Self {
+        Self { endpoint, map_service, metadata_service, timeout: DEFAULT_TIMEOUT }
     }
 
     /// Sets the time for which each request waits for a leader's reply.

@@ -84,7 +84,7 @@ impl Member {
                 (is_leader && has_applied_earlier_terms && has_quorum).then_some(metrics.current_term)
             });
             if self.leadership.send_if_modified(|current_term| std::mem::replace(current_term, term) != term) {
-                record_coverage("raft_leadership_changed");
+                record_coverage("raft: leadership changed");
                 tracing::info!(service = self.service_name, leader_term = ?term, "leadership changed");
             }
             if let Ok(Err(_)) = tokio::time::timeout(silence_timeout / 2, metrics.changed()).await {
@@ -161,7 +161,7 @@ impl Member {
 
     async fn handle_vote(self: Arc<Self>, message: RequestVote) -> PeerResult<VoteResponse<TypeConfig>> {
         if !self.recovery.lock().permits_vote(message.request.last_log_id) {
-            record_coverage("raft_vote_withheld");
+            record_coverage("raft: vote withheld");
             return Err(PeerError::Recovering);
         }
         let response = match message.is_pre_vote {

@@ -71,7 +71,7 @@ impl Member {
             for (member_id, member) in membership.nodes().filter(|(id, _)| !self.is_reachable(**id)) {
                 let description = self.fetch_description(&member.address).await;
                 if description.is_some_and(|description| description.member_id != *member_id) {
-                    record_coverage("raft_empty_member_found");
+                    record_coverage("raft: empty member found");
                     let request = ChangeMembers { add_address: Some(member.address.clone()), remove_member: None };
                     let result = self.change_members(&request).await;
                     tracing::info!(address = member.address, ?result, "replacing a member that has a new directory");
@@ -149,7 +149,7 @@ impl Member {
                 return Some(Err(MemberChangeError::NoMajority { reachable_count, voter_count }));
             }
             self.raft.change_membership(Edit::ReplaceAllVoters(voters), false).await.ok()?;
-            record_coverage("raft_voters_changed");
+            record_coverage("raft: voters changed");
         }
         removed_ids.retain(|id| self.get_membership().get_node(id).is_some());
         if !removed_ids.is_empty() {
@@ -204,7 +204,7 @@ impl Member {
     /// Finishes a change of the voters that an earlier leader started.
     async fn leave_joint_configuration(&self) -> Option<()> {
         if let [_, new_voters] = self.get_membership().get_joint_config().as_slice() {
-            record_coverage("raft_interrupted_change_finished");
+            record_coverage("raft: interrupted change finished");
             self.raft.change_membership(Edit::ReplaceAllVoters(new_voters.clone()), false).await.ok()?;
         }
         Some(())

@@ -88,7 +88,7 @@ impl Member {
                     *self.recovery.lock() = Recovery::Finished;
                     break;
                 }
-                record_coverage("raft_member_catching_up");
+                record_coverage("raft: member catching up");
                 *self.recovery.lock() = Recovery::CatchingUp { required_log_id };
             }
             sleep(self.options.heartbeat_interval).await;

@@ -146,7 +146,7 @@ impl RaftStateMachine<TypeConfig> for StateStore {
     }
 
     async fn install_snapshot(&mut self, _meta: &SnapshotMeta, view: StateView) -> io::Result<()> {
-        record_coverage("raft_snapshot_installed");
+        record_coverage("raft: snapshot installed");
         let store = self.clone();
         run_storage_operation(move || {
             view.copy_to(&store.database)?;

@@ -1,0 +1,140 @@
+//! A simulated epochfs cluster: its nodes, its clients, and the operator's connections.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use epochfs_map::ClusterMap;
+use epochfs_protocol::admin::{GetMap, GetStatus, Status};
+use epochfs_protocol::{LeaderResponse, Method, Role};
+use epochfs_transport::{Credentials, Endpoint, EndpointOptions, ServiceClient};
+use epochfs_types::ClusterId;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::history::Tick;
+use crate::node::{Node, NodeKind};
+use crate::settings::Settings;
+use crate::world::World;
+
+/// Time after which the operator repeats a request.
+pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns an endpoint whose connections belong to the current process.
+pub fn create_endpoint(role: Role) -> Endpoint {
+    Endpoint::new(Credentials::simulated(ClusterId(1), role), EndpointOptions::default())
+}
+
+/// All nodes and clients of one simulation.
+pub struct Cluster {
+    /// The simulation.
+    pub world: Arc<World>,
+    /// The tunables that the seed has chosen.
+    pub settings: Settings,
+    /// The operator's endpoint.
+    pub endpoint: Endpoint,
+    /// The operator's client of the map service.
+    pub map_service: ServiceClient,
+    /// The operator's client of the metadata service.
+    pub metadata_service: ServiceClient,
+    /// Notified whenever a sync or close has reported writes as saved.
+    pub save_events: Notify,
+    nodes: Mutex<Vec<Arc<Node>>>,
+    /// The errors that the faults so far can cause in a client's calls.
+    permitted_errors: Mutex<BTreeSet<i32>>,
+    last_tick: AtomicU64,
+}
+
+impl Cluster {
+    /// Starts the services, the storage servers and the clients. No server has been added yet.
+    pub fn start(world: Arc<World>, settings: Settings) -> Arc<Self> {
+        let endpoint = create_endpoint(Role::Administrator);
+        let create_client = |kind| ServiceClient::new(endpoint.clone(), settings.list_initial_members(kind));
+        let cluster = Arc::new(Self {
+            map_service: create_client(NodeKind::Map),
+            metadata_service: create_client(NodeKind::Metadata),
+            world,
+            settings,
+            endpoint,
+            save_events: Notify::new(),
+            nodes: Mutex::default(),
+            permitted_errors: Mutex::default(),
+            last_tick: AtomicU64::new(0),
+        });
+        for kind in [NodeKind::Map, NodeKind::Metadata, NodeKind::Storage, NodeKind::Client] {
+            for _ in 0..cluster.settings.get_node_count(kind) {
+                cluster.start_node(kind);
+            }
+        }
+        cluster
+    }
+
+    /// Starts a node on a new machine.
+    pub fn start_node(self: &Arc<Self>, kind: NodeKind) -> Arc<Node> {
+        let mut nodes = self.nodes.lock();
+        let node = Node::start(self, kind, nodes.iter().filter(|node| node.kind == kind).count());
+        nodes.push(node.clone());
+        node
+    }
+
+    /// Returns the nodes of `kinds` that are not retired.
+    pub fn list_nodes(&self, kinds: &[NodeKind]) -> Vec<Arc<Node>> {
+        self.nodes.lock().iter().filter(|node| kinds.contains(&node.kind) && !node.is_retired()).cloned().collect()
+    }
+
+    /// Returns a random one of [`Cluster::list_nodes`].
+    pub fn draw_node(&self, kinds: &[NodeKind]) -> Arc<Node> {
+        self.world.draw_item(&self.list_nodes(kinds)).expect("a cluster has nodes of every kind")
+    }
+
+    /// Returns the node with the host name `name`.
+    pub fn find_node(&self, name: &str) -> Option<Arc<Node>> {
+        self.nodes.lock().iter().find(|node| *node.machine.name == *name).cloned()
+    }
+
+    /// Returns a tick that is higher than all earlier ones.
+    pub fn take_tick(&self) -> Tick {
+        self.last_tick.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    /// Lets later calls of clients fail with `errno`. Returns whether they could before.
+    pub fn permit_error(&self, errno: i32) -> bool {
+        !self.permitted_errors.lock().insert(errno)
+    }
+
+    /// Requires every later call of a client to succeed.
+    pub fn forbid_errors(&self) {
+        self.permitted_errors.lock().clear();
+    }
+
+    /// Returns the value of `result`, or `None` for an error that a fault can have caused.
+    #[track_caller]
+    pub fn check_result<T>(&self, result: Result<T, epochfs_client::Error>) -> Option<T> {
+        let error = match result {
+            Ok(value) => return Some(value),
+            Err(error) => error,
+        };
+        tracing::info!("a call failed: {error}");
+        assert!(self.permitted_errors.lock().contains(&error.get_errno()), "unexpected error: {error} ({error:?})");
+        self.world.record_coverage("workload: call failed");
+        None
+    }
+
+    /// Sends `request` to the map service until it is answered.
+    pub async fn call_map_service<T, M: Method<Response = LeaderResponse<T>>>(&self, request: &M) -> T {
+        self.map_service.call_leader(request, ATTEMPT_TIMEOUT).await.expect("the operator is authorized")
+    }
+
+    /// Returns the cluster's status.
+    pub async fn fetch_status(&self) -> Status {
+        self.call_map_service(&GetStatus).await
+    }
+
+    /// Returns the current map.
+    pub async fn fetch_map(&self) -> ClusterMap {
+        let mut map = ClusterMap::default();
+        map.apply_delta(Arc::unwrap_or_clone(self.call_map_service(&GetMap).await));
+        map
+    }
+}

@@ -1,0 +1,183 @@
+//! Slow, failing, full, corrupt, empty and old disks.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_client::OpenOptions;
+use epochfs_runtime::{Disk, DiskFaults};
+use tokio::time::{sleep, timeout};
+
+use super::Injector;
+use crate::node::{Node, NodeKind};
+use crate::settings::SMALL_CAPACITY_BYTES;
+
+const FILLER_PATH: &str = "/filler";
+const FILLER_CHUNK_BYTES: u64 = 1 << 20;
+
+/// A loss of stored data.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Damage {
+    /// The node can tell that its data is gone.
+    Evident,
+    /// The node may start with an earlier state.
+    Silent,
+}
+
+impl Injector {
+    /// Returns whether the promises cover one more `damage` to a node of `kind`, and if so counts it.
+    ///
+    /// They cover two storage servers, of which one may be damaged silently, and a minority of each service.
+    fn reserve_damage(&self, kind: NodeKind, damage: Damage) -> bool {
+        let max_count = match kind {
+            NodeKind::Storage => 2,
+            NodeKind::Map | NodeKind::Metadata => self.cluster.settings.service_member_count / 2,
+            NodeKind::Client => 0,
+        };
+        let mut damaged_kinds = self.damaged_kinds.lock();
+        let is_covered = damaged_kinds.iter().filter(|(other_kind, _)| *other_kind == kind).count() < max_count
+            && (damage == Damage::Evident || !damaged_kinds.contains(&(kind, Damage::Silent)));
+        if is_covered {
+            damaged_kinds.push((kind, damage));
+        }
+        is_covered
+    }
+
+    pub(super) async fn slow_disks(&self, node: &Node) {
+        self.cluster.world.record_coverage("fault: slow disk");
+        node.machine.set_extra_disk_delay(Duration::from_millis(self.cluster.world.draw_option([30, 200, 1000])));
+        sleep(self.draw_outage()).await;
+        node.machine.set_extra_disk_delay(Duration::ZERO);
+    }
+
+    pub(super) async fn fail_disk(&self, node: &Arc<Node>) {
+        let world = &self.cluster.world;
+        let Some(disk) = world.draw_item(&node.machine.get_disks()) else { return };
+        if node.has_failing_disk.swap(true, Ordering::Relaxed) {
+            return;
+        }
+        let capacity_bytes = disk.get_space().map_or(u64::MAX, |space| space.total_bytes);
+        let (name, faults) = world.draw_option([
+            ("fault: failing reads", DiskFaults { fail_reads: true, ..DiskFaults::default() }),
+            ("fault: failing writes", DiskFaults { fail_writes: true, ..DiskFaults::default() }),
+            ("fault: failing syncs", DiskFaults { fail_syncs: true, ..DiskFaults::default() }),
+            ("fault: full file system", DiskFaults::default()),
+        ]);
+        tracing::info!("{name} on {disk:?}");
+        world.record_coverage(name);
+        disk.set_faults(faults);
+        if faults == DiskFaults::default() {
+            self.cluster.permit_error(libc::ENOSPC);
+            disk.set_capacity(disk.get_used_bytes() + world.draw_value(0..200_000));
+        }
+        sleep(self.draw_outage()).await;
+        disk.set_faults(DiskFaults::default());
+        disk.set_capacity(capacity_bytes);
+        node.has_failing_disk.store(false, Ordering::Relaxed);
+    }
+
+    /// Only a pool with small servers is filled, since that costs time in proportion to its size.
+    pub(super) async fn fill_pool(&self) {
+        let cluster = &self.cluster;
+        if cluster.settings.store.capacity_bytes != Some(SMALL_CAPACITY_BYTES) || cluster.permit_error(libc::ENOSPC) {
+            return;
+        }
+        let chunk = Bytes::from(vec![1; FILLER_CHUNK_BYTES as usize]);
+        let node = cluster.draw_node(&[NodeKind::Client]);
+        let fill = node.run_client(|client| async move {
+            let file = client.open_path(FILLER_PATH, OpenOptions::CREATE).await?;
+            for index in 0..u64::MAX {
+                file.write(index * FILLER_CHUNK_BYTES, chunk.clone()).await?;
+                file.sync().await?;
+            }
+            Ok::<_, epochfs_client::Error>(())
+        });
+        if fill.await.is_some_and(|result| result.is_err_and(|error| error.get_errno() == libc::ENOSPC)) {
+            cluster.world.record_coverage("fault: full pool");
+        }
+        sleep(self.draw_outage()).await;
+        loop {
+            let node = cluster.draw_node(&[NodeKind::Client]);
+            match node.run_client(|client| async move { client.remove_path(FILLER_PATH).await }).await {
+                Some(Err(error)) if error.get_errno() != libc::ENOENT => drop(cluster.check_result::<()>(Err(error))),
+                Some(_) => return,
+                None => {}
+            }
+        }
+    }
+
+    pub(super) async fn flip_bits(&self) {
+        if !self.reserve_damage(NodeKind::Storage, Damage::Silent) {
+            return;
+        }
+        let (world, node) = (&self.cluster.world, self.cluster.draw_node(&[NodeKind::Storage]));
+        self.cluster.permit_error(libc::EIO);
+        node.has_corrupt_disk.store(true, Ordering::Relaxed);
+        for _ in 0..world.draw_option([1, 5, 30]) {
+            let disk = world.draw_item(&node.machine.get_disks()).expect("a server has disks");
+            if let Some(name) = world.draw_item(&disk.list_files().unwrap_or_default())
+                && disk.flip_bit(&name, world.draw_value(0..u64::MAX)).is_ok()
+            {
+                tracing::info!("flipped a bit in {name} on {disk:?}");
+                world.record_coverage("fault: bit flip");
+            }
+        }
+        // Without a crash, the damage lies unnoticed until a read, a copy or a scrub.
+        if world.draw_bool(0.3) {
+            self.crash_node(&node).await;
+        }
+    }
+
+    /// Erases the disks of `node`, which then stays down for a while.
+    pub async fn erase_node(&self, node: &Arc<Node>) {
+        if self.reserve_damage(node.kind, Damage::Evident) {
+            tracing::info!("erasing {}", node.machine.name);
+            self.cluster.world.record_coverage("fault: empty disk");
+            let _hold = node.hold_restart();
+            node.machine.erase_disks();
+            sleep(self.draw_outage()).await;
+        }
+    }
+
+    /// Waits until a client has been told that a write is saved, unless that takes long.
+    pub async fn wait_for_save(&self) {
+        let _ = timeout(Duration::from_secs(10), self.cluster.save_events.notified()).await;
+    }
+
+    pub(super) async fn lose_two_servers(&self) {
+        let mut nodes = self.cluster.list_nodes(&[NodeKind::Storage]);
+        let [first_node, second_node, slow_node] =
+            [(); 3].map(|()| nodes.remove(self.cluster.world.draw_value(0..nodes.len())));
+        slow_node.machine.set_extra_disk_delay(Duration::from_millis(200));
+        self.wait_for_save().await;
+        slow_node.machine.set_extra_disk_delay(Duration::ZERO);
+        futures::join!(self.erase_node(&first_node), self.erase_node(&second_node), self.cut_power());
+    }
+
+    pub(super) async fn roll_back_server(&self) {
+        self.roll_back_node(&self.cluster.draw_node(&[NodeKind::Storage]), self.draw_outage()).await;
+    }
+
+    /// A service tolerates an old disk only as part of its failed minority, so no other fault may overlap.
+    pub(super) async fn roll_back_member(&self, node: &Arc<Node>) {
+        let _guard = self.exclusion.write().await;
+        let settling_time = Duration::from_secs(3);
+        self.cluster.permit_error(libc::EIO);
+        sleep(settling_time).await;
+        self.roll_back_node(node, self.cluster.world.draw_duration(5000)).await;
+        sleep(settling_time).await;
+    }
+
+    /// Restarts `node` after `age` with the disks that it has now.
+    async fn roll_back_node(&self, node: &Node, age: Duration) {
+        let (old_disks, original_disks) = (node.machine.copy_disks(), node.machine.get_disks());
+        sleep(age).await;
+        let has_same_disks = node.machine.get_disks().iter().zip(&original_disks).all(|(a, b)| Arc::ptr_eq(a, b));
+        if has_same_disks && self.reserve_damage(node.kind, Damage::Silent) {
+            tracing::info!("rolling {} back by {age:?}", node.machine.name);
+            self.cluster.world.record_coverage("fault: old disk");
+            node.machine.replace_disks(old_disks);
+        }
+    }
+}

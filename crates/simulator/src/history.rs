@@ -1,0 +1,126 @@
+//! The record of what clients did to one file, and the checks of promises 1 and 2 against it.
+//!
+//! A file is divided into cells, and every operation covers whole cells. The bytes of a cell identify the write that
+//! stored them. The checks require that each block, and the size, behave like a linearizable object. The one exception
+//! is that a write which was never reported as saved may disappear.
+
+mod blocks;
+mod cells;
+mod sizes;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+
+pub use cells::{CellLayout, CellValue};
+
+/// Position of an event in the order of all events of a simulation.
+pub type Tick = u64;
+
+/// The end of an operation that has failed or not returned, and that can therefore take effect at any later time.
+pub const NEVER: Tick = Tick::MAX;
+
+/// What a [`Mutation`] does to its cells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// Stores data that names the mutation.
+    Write,
+    /// Stores zeros, and keeps the size.
+    PunchHole,
+    /// Sets the size to the start of the first cell. The mutation covers all later cells.
+    SetSize,
+}
+
+/// A call that changes the file.
+#[derive(Clone, Debug)]
+pub struct Mutation {
+    /// The kind of call.
+    pub effect: Effect,
+    /// The affected cells.
+    pub cells: Range<usize>,
+    /// From the call to its successful return.
+    pub ticks: Range<Tick>,
+    /// Whether the file system has promised to keep it.
+    pub is_saved: bool,
+}
+
+/// The result of a read.
+#[derive(Clone, Debug)]
+pub struct Read {
+    /// Index of the cell of the first value.
+    pub first_cell: usize,
+    /// The returned cells.
+    pub values: Vec<CellValue>,
+    /// From the call to its return.
+    pub ticks: Range<Tick>,
+}
+
+/// What a call revealed about the size, in cells.
+#[derive(Clone, Debug)]
+pub struct SizeObservation {
+    /// The size was at least this.
+    pub min_cell_count: usize,
+    /// The size was at most this.
+    pub max_cell_count: usize,
+    /// From the call to its return.
+    pub ticks: Range<Tick>,
+}
+
+/// All calls on one file.
+#[derive(Debug)]
+pub struct FileHistory {
+    /// The file's cells.
+    pub layout: CellLayout,
+    /// The index is the ID that [`CellValue::Data`] names. The first mutation is the creation of the file.
+    pub mutations: Vec<Mutation>,
+    /// The reads that succeeded.
+    pub reads: Vec<Read>,
+    /// What reads and size queries revealed about the size.
+    pub sizes: Vec<SizeObservation>,
+}
+
+impl Mutation {
+    /// Returns the size in cells that the file has at least, directly after the mutation.
+    fn get_resulting_size(&self) -> usize {
+        match self.effect {
+            Effect::Write => self.cells.end,
+            Effect::PunchHole => 0,
+            Effect::SetSize => self.cells.start,
+        }
+    }
+}
+
+/// Returns whether the operation during `first` ended before the one during `second` started.
+fn precedes(first: &Range<Tick>, second: &Range<Tick>) -> bool {
+    first.end < second.start
+}
+
+impl FileHistory {
+    /// Creates the history of an empty file.
+    pub fn new(layout: CellLayout) -> Self {
+        let creation =
+            Mutation { effect: Effect::SetSize, cells: 0..layout.get_cell_count(), ticks: 0..0, is_saved: true };
+        Self { layout, mutations: vec![creation], reads: Vec::new(), sizes: Vec::new() }
+    }
+
+    /// Records a read of `cells` that returned `data`, and fails if a cell is not exactly what some write stored.
+    pub fn add_read(&mut self, cells: Range<usize>, data: &[u8], ticks: Range<Tick>) -> Result<(), String> {
+        let values = self.layout.decode_cells(cells.clone(), data)?;
+        let end_cell = cells.start + values.len();
+        let min_cell_count = if values.is_empty() { 0 } else { end_cell };
+        let max_cell_count = if end_cell < cells.end { end_cell } else { usize::MAX };
+        self.sizes.push(SizeObservation { min_cell_count, max_cell_count, ticks: ticks.clone() });
+        self.reads.push(Read { first_cell: cells.start, values, ticks });
+        Ok(())
+    }
+
+    /// Returns the first violation.
+    pub fn check(&self) -> Result<(), String> {
+        self.layout.iter_blocks().try_for_each(|cells| blocks::check_block(self, cells))?;
+        self.sizes.iter().try_for_each(|observation| sizes::check_size(self, observation))
+    }
+
+    fn describe_mutation(&self, id: usize) -> String {
+        format!("mutation {id} {:?}", self.mutations[id])
+    }
+}

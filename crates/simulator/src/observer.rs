@@ -1,0 +1,121 @@
+//! Follows the map, checks its invariants, and sends requests with outdated maps to check promise 3.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_map::{ClusterMap, Configuration, Group, Layout, ServerState};
+use epochfs_protocol::storage::{Fence, Read, Write, WriteContent};
+use epochfs_runtime::spawn;
+use epochfs_types::{
+    BLOCK_SIZE_BYTES, DataId, Generation, GroupIndex, RequestId, ServerId, SessionId, compute_checksums,
+};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{ATTEMPT_TIMEOUT, Cluster};
+
+/// Number of earlier epochs whose maps are kept.
+const OLD_MAP_COUNT: usize = 8;
+/// No client has this session or this file.
+const PROBE_SESSION: SessionId = SessionId(1 << 60);
+const PROBE_LAYOUT: Layout = Layout { data_id: DataId(1 << 60), stripe_size_bytes: BLOCK_SIZE_BYTES as u32 };
+
+/// Checks the map several times per second. Never returns.
+pub async fn observe_maps(cluster: Arc<Cluster>) {
+    let mut old_maps = Vec::new();
+    let mut previous_map = cluster.fetch_map().await;
+    loop {
+        sleep(Duration::from_millis(cluster.world.draw_value(100..600))).await;
+        let map = cluster.fetch_map().await;
+        check_succession(&previous_map, &map);
+        if map.epoch > previous_map.epoch {
+            old_maps.insert(0, previous_map);
+            old_maps.truncate(OLD_MAP_COUNT);
+        }
+        if !old_maps.is_empty() {
+            probe_old_owner(&cluster, &old_maps[cluster.world.draw_value(0..old_maps.len())], &map);
+        }
+        previous_map = map;
+    }
+}
+
+fn is_in_group(group: &Group, server_id: ServerId) -> bool {
+    let members = group.configuration.iter().map(|configuration| configuration.members);
+    let proposed_members = group.proposal.iter().filter_map(|proposal| proposal.members);
+    members.chain(proposed_members).flatten().any(|member| member.server_id == server_id)
+        || group.former_members.iter().any(|former| former.server_id == server_id)
+}
+
+fn get_configuration(group: &Group) -> Option<(epochfs_types::Epoch, [epochfs_map::Member; 3])> {
+    group.configuration.as_ref().map(|configuration| (configuration.epoch, configuration.members))
+}
+
+/// Checks `map`, which was requested after `old_map` was returned.
+fn check_succession(old_map: &ClusterMap, map: &ClusterMap) {
+    assert!(map.epoch >= old_map.epoch, "the map's epoch went back from {} to {}", old_map.epoch, map.epoch);
+    assert!(map.revision >= old_map.revision, "the map's revision went back from {}", old_map.revision);
+    let mut updated_map = old_map.clone();
+    updated_map.apply_delta(map.compute_delta(old_map.revision));
+    assert_eq!(updated_map, *map, "the delta from revision {} does not reproduce the map", old_map.revision);
+    for ((index, group), old_group) in map.iter_groups().zip(&old_map.groups) {
+        let is_unchanged = get_configuration(group) == get_configuration(old_group);
+        assert!(is_unchanged || map.epoch > old_map.epoch, "group {index} changed within epoch {}", map.epoch);
+        for (&server_id, server) in &map.servers {
+            let is_drained = server.state == ServerState::Drained;
+            assert!(!is_drained || !is_in_group(group, server_id), "{} is drained and in group {index}", server.name);
+        }
+    }
+}
+
+/// Sends a request with `old_map` to a member of a configuration that `map` has replaced. It must be refused.
+fn probe_old_owner(cluster: &Arc<Cluster>, old_map: &ClusterMap, map: &ClusterMap) {
+    let replaced_configurations: Vec<(GroupIndex, &Configuration)> = (old_map.iter_groups().zip(&map.groups))
+        .filter(|((_, old_group), group)| get_configuration(old_group) != get_configuration(group))
+        .filter_map(|((index, old_group), _)| Some((index, old_group.configuration.as_ref()?)))
+        .collect();
+    let Some((group, configuration)) = cluster.world.draw_item(&replaced_configurations) else { return };
+    let is_write = cluster.world.draw_bool(0.5);
+    let server_id =
+        if is_write { configuration.members[0] } else { cluster.world.draw_option(configuration.members) }.server_id;
+    let Some(server) = old_map.servers.get(&server_id) else { return };
+    let channel = cluster.endpoint.get_channel(&server.address, 0);
+    let fence = Fence { epoch: old_map.epoch, server_id, session_id: Some(PROBE_SESSION) };
+    let mut offsets = (0..).map(|index| index * BLOCK_SIZE_BYTES);
+    let offset = offsets.find(|&offset| PROBE_LAYOUT.get_group(offset, map.groups.len() as u32) == group);
+    let offset = offset.expect("consecutive stripes reach every group");
+    let (cluster, name, epoch) = (cluster.clone(), server.name.clone(), map.epoch);
+    spawn(async move {
+        let is_accepted = if is_write {
+            let (request, payload) = create_write(fence, offset, RequestId(cluster.take_tick()));
+            let reply = timeout(ATTEMPT_TIMEOUT, channel.start_call(&request, payload.into()).receive_reply()).await;
+            reply.ok().and_then(Result::ok).map(|reply| reply.response.is_ok())
+        } else {
+            let request =
+                Read { fence, layout: PROBE_LAYOUT, offset, length: 8, may_redirect: false, omit_payload: false };
+            channel.call(&request, ATTEMPT_TIMEOUT).await.ok().map(|response| response.is_ok())
+        };
+        let Some(is_accepted) = is_accepted else { return };
+        let old_epoch = fence.epoch;
+        let method = if is_write { "write" } else { "read" };
+        assert!(
+            !is_accepted,
+            "stale request: {name} accepted a {method} of epoch {old_epoch} in group {group}, whose configuration was replaced by epoch {epoch}"
+        );
+        cluster.world.record_coverage("observer: stale request refused");
+    });
+}
+
+fn create_write(fence: Fence, offset: u64, request_id: RequestId) -> (Write, Bytes) {
+    let payload = Bytes::from_static(b"obsolete");
+    let request = Write {
+        fence,
+        request_id,
+        lowest_unsaved_request_id: RequestId(0),
+        layout: PROBE_LAYOUT,
+        generation: Generation(0),
+        is_shared: false,
+        offset,
+        content: WriteContent::Data(compute_checksums(offset, &payload)),
+    };
+    (request, payload)
+}

@@ -1,0 +1,146 @@
+//! What an operator does: adds and drains servers, destroys drained ones, and replaces members of the services.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_map::ServerState;
+use epochfs_protocol::admin::{ChangeReport, ChangeServers, Health, ServerChange, SetMigration, Status};
+use epochfs_protocol::raft::ChangeMembers;
+use epochfs_types::REPLICA_COUNT;
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::node::NodeKind;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_SERVER_COUNT: usize = 9;
+
+/// The operator, who sends one change at a time.
+pub struct Operator {
+    cluster: Arc<Cluster>,
+    change_lock: Mutex<()>,
+}
+
+fn list_servers(status: &Status, state: ServerState) -> Vec<String> {
+    let servers = status.servers.iter().map(|row| &row.server);
+    servers.filter(|server| server.state == state).map(|server| server.name.clone()).collect()
+}
+
+impl Operator {
+    /// Creates the operator of `cluster`.
+    pub fn new(cluster: &Arc<Cluster>) -> Arc<Self> {
+        Arc::new(Self { cluster: cluster.clone(), change_lock: Mutex::new(()) })
+    }
+
+    async fn change_servers(&self, names: &[String], change: ServerChange) -> Option<ChangeReport> {
+        let changes = names.iter().map(|name| (name.clone(), change.clone())).collect();
+        let result = self.cluster.call_map_service(&ChangeServers { changes, is_dry_run: false }).await;
+        tracing::info!("{change:?} of {names:?}: {:?}", result.as_ref().map(|report| report.epoch));
+        result.ok()
+    }
+
+    /// Adds every server that registers, destroys every drained one, and declares erased disks lost. Never returns.
+    pub async fn maintain_servers(self: Arc<Self>) {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let _guard = self.change_lock.lock().await;
+            let status = self.cluster.fetch_status().await;
+            for row in &status.servers {
+                let name = std::slice::from_ref(&row.server.name);
+                match (self.cluster.find_node(&name[0]), row.server.state) {
+                    (Some(node), state) if node.is_retired() || state == ServerState::Drained => {
+                        self.cluster.world.record_coverage("operator: drained server destroyed");
+                        node.retire();
+                        self.change_servers(name, ServerChange::Remove).await.expect("the server is in no group");
+                    }
+                    (Some(_), ServerState::Standby) => drop(self.change_servers(name, ServerChange::Add).await),
+                    // The row of an erased disk has been renamed.
+                    (None, _) if status.groups.unwritable > 0 || self.cluster.world.draw_bool(0.05) => {
+                        self.declare_lost(name).await;
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    async fn declare_lost(&self, names: &[String]) {
+        if let Some(report) = self.change_servers(names, ServerChange::RemoveLost).await {
+            self.cluster.world.record_coverage("operator: server declared lost");
+            assert_eq!(report.damaged_group_count, 0, "the loss of {names:?} destroyed the last copy of some data");
+        }
+    }
+
+    /// Starts `count` servers, up to a limit. They are added when they register.
+    pub fn start_servers(&self, count: usize) {
+        let running_count = self.cluster.list_nodes(&[NodeKind::Storage]).len();
+        for _ in 0..count.min(MAX_SERVER_COUNT.saturating_sub(running_count)) {
+            self.cluster.start_node(NodeKind::Storage);
+        }
+    }
+
+    /// Drains the servers that `select_servers` picks from the active ones, and checks the refusal of promise 5.
+    pub async fn drain_servers(&self, select_servers: impl FnOnce(Vec<String>) -> Vec<String>) {
+        let _guard = self.change_lock.lock().await;
+        let names = select_servers(list_servers(&self.cluster.fetch_status().await, ServerState::Active));
+        if self.change_servers(&names, ServerChange::Drain).await.is_none() {
+            return self.cluster.world.record_coverage("operator: drain refused");
+        }
+        let remaining_names = list_servers(&self.cluster.fetch_status().await, ServerState::Active);
+        assert!(remaining_names.len() >= REPLICA_COUNT, "a drain of {names:?} leaves only {remaining_names:?}");
+    }
+
+    /// Cancels a drain, if there is one.
+    pub async fn cancel_drain(&self) {
+        let _guard = self.change_lock.lock().await;
+        let mut names = list_servers(&self.cluster.fetch_status().await, ServerState::Draining);
+        names.retain(|name| self.cluster.find_node(name).is_some());
+        if let Some(name) = self.cluster.world.draw_item(&names)
+            && self.change_servers(&[name], ServerChange::CancelDrain).await.is_some()
+        {
+            self.cluster.world.record_coverage("operator: drain cancelled");
+        }
+    }
+
+    /// Sets the weight of a random server.
+    pub async fn change_weight(&self) {
+        let _guard = self.change_lock.lock().await;
+        let name = self.cluster.draw_node(&[NodeKind::Storage]).machine.name.to_string();
+        let weight = Some(self.cluster.world.draw_option([20, 100, 400]));
+        self.change_servers(&[name], ServerChange::Configure { weight, failure_domain: None }).await;
+    }
+
+    /// Changes the pace of backfill.
+    pub async fn set_migration(&self, request: &SetMigration) {
+        let _guard = self.change_lock.lock().await;
+        self.cluster.call_map_service(request).await.expect("the settings are valid");
+    }
+
+    /// Replaces a member of the service `kind` by a new node, and destroys the old one.
+    pub async fn replace_member(&self, kind: NodeKind) {
+        let cluster = &self.cluster;
+        let service = if kind == NodeKind::Map { &cluster.map_service } else { &cluster.metadata_service };
+        let (old_node, new_node) = (cluster.draw_node(&[kind]), cluster.start_node(kind));
+        let add_address = Some(new_node.machine.get_address());
+        let request = ChangeMembers { add_address, remove_member: Some(old_node.machine.name.to_string()) };
+        while service.call_leader(&request, Duration::from_secs(20)).await.expect("it is authorized").is_err() {
+            sleep(POLL_INTERVAL).await;
+        }
+        cluster.world.record_coverage("operator: service member replaced");
+        old_node.retire();
+    }
+
+    /// Returns when every running server is in service, and every group has three complete copies.
+    pub async fn wait_until_clean(&self) {
+        loop {
+            let status = self.cluster.fetch_status().await;
+            let is_in_service = list_servers(&status, ServerState::Active).len() == status.servers.len()
+                && status.servers.len() == self.cluster.list_nodes(&[NodeKind::Storage]).len();
+            if is_in_service && status.health == Health::Ok && status.migration.is_complete {
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! The sequences of faults that a simulation can run. All have the same load and the same checks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_map::ServerState;
+use futures::future::{BoxFuture, join, join_all};
+use tokio::time::sleep;
+
+use crate::faults::Fault::{self, *};
+use crate::faults::Injector;
+use crate::node::{Node, NodeKind};
+use crate::settings::{SMALL_CAPACITY_BYTES, Settings};
+
+/// A sequence of faults, whose details the seed chooses.
+#[derive(Debug)]
+pub struct Scenario {
+    /// The name on the command line.
+    pub name: &'static str,
+    pub(crate) adjust_settings: fn(&mut Settings),
+    pub(crate) inject_faults: fn(Arc<Injector>) -> BoxFuture<'static, ()>,
+}
+
+/// Time during which faults start.
+const FAULT_PERIOD: Duration = Duration::from_secs(15);
+/// Time in which the workloads store some data.
+const WARM_UP_TIME: Duration = Duration::from_secs(3);
+
+macro_rules! define_scenarios {
+    ($($name:ident: $adjust_settings:expr,)*) => {
+        /// All scenarios. The first is the default.
+        pub static SCENARIOS: &[Scenario] = &[$(Scenario {
+            name: stringify!($name),
+            adjust_settings: $adjust_settings,
+            inject_faults: |injector| Box::pin($name(injector)),
+        },)*];
+    };
+}
+
+define_scenarios! {
+    random_faults: |_| {},
+    paused_client_and_isolated_owner: |settings| (settings.server_count, settings.group_count) = (5, 2),
+    overlapping_changes: |_| {},
+    interrupted_backfill: |settings| settings.migration.max_bytes_per_second = Some(Some(1 << 20)),
+    drain_with_copy_errors: |settings| settings.server_count = 5,
+    drain_then_two_losses: |settings| (settings.server_count, settings.migration.max_bytes_per_second) = (5, Some(Some(1 << 20))),
+    duplicated_requests: |settings| settings.group_count = 2,
+    crash_of_every_replica: |_| {},
+    two_losses_after_sync: |settings| settings.server_count = 3,
+    two_losses_while_one_server_is_down: |settings| settings.server_count = 4,
+    server_that_reaches_only_the_map_service: |_| {},
+    bounded_requests_after_a_crash: |settings| settings.server_count = 6,
+    full_pool: |settings| (settings.server_count, settings.store.capacity_bytes) = (4, Some(SMALL_CAPACITY_BYTES)),
+}
+
+/// Returns the scenario `name`.
+pub fn find_scenario(name: &str) -> Option<&'static Scenario> {
+    SCENARIOS.iter().find(|scenario| scenario.name == name)
+}
+
+/// Injects `faults` while servers are added and drained.
+async fn inject_during_changes(injector: &Arc<Injector>, faults: &[Fault]) {
+    let changes = injector.inject_faults(&Fault::CHANGES, FAULT_PERIOD);
+    join(changes, injector.inject_faults(faults, FAULT_PERIOD)).await;
+}
+
+/// Each seed enables its own subset of the faults, since some faults prevent the states that others need.
+async fn random_faults(injector: Arc<Injector>) {
+    let world = &injector.cluster.world;
+    let probability = world.draw_option([0.15, 0.3, 0.7]);
+    let faults: Vec<_> = Fault::FAILURES.into_iter().filter(|_| world.draw_bool(probability)).collect();
+    if world.draw_bool(0.75) {
+        inject_during_changes(&injector, &faults).await;
+    } else {
+        injector.inject_faults(&faults, FAULT_PERIOD).await;
+    }
+}
+
+/// A client resumes after 30 s, and reaches only servers that have been cut off, and that hold its old map.
+async fn paused_client_and_isolated_owner(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    sleep(WARM_UP_TIME + cluster.world.draw_duration(1000)).await;
+    let map = cluster.fetch_map().await;
+    let members = map.groups[0].configuration.as_ref().expect("the cluster is clean").members;
+    let owners = members[..cluster.world.draw_value(1..=2)].iter();
+    let mut nodes: Vec<_> =
+        owners.filter_map(|member| cluster.find_node(&map.servers[&member.server_id].name)).collect();
+    let client = cluster.draw_node(&[NodeKind::Client]);
+    nodes.push(client.clone());
+    let kinds = [NodeKind::Map, NodeKind::Storage, NodeKind::Client];
+    injector
+        .isolate_nodes(&nodes, &kinds, async {
+            injector.pause_node(&client, Duration::from_secs(30)).await;
+            assert!(cluster.fetch_map().await.epoch > map.epoch, "the isolated owner was not replaced");
+            sleep(Duration::from_secs(5)).await;
+        })
+        .await;
+}
+
+/// Each change starts at an arbitrary step of the earlier ones. No call may fail.
+async fn overlapping_changes(injector: Arc<Injector>) {
+    inject_during_changes(&injector, &[AddServers, DrainServers, CancelDrain]).await;
+}
+
+/// Sources and destinations stop in the middle of a copy, while clients overwrite and truncate the data.
+async fn interrupted_backfill(injector: Arc<Injector>) {
+    inject_during_changes(&injector, &[Pause, SlowDisk, TriggeredCrash]).await;
+}
+
+/// A drain runs while disks return errors and wrong bits. The drained server is destroyed.
+async fn drain_with_copy_errors(injector: Arc<Injector>) {
+    sleep(WARM_UP_TIME).await;
+    injector.clone().inject_fault(BitFlips).await;
+    join(injector.drain_random_servers(2), injector.inject_faults(&[DiskErrors], FAULT_PERIOD)).await;
+}
+
+/// Two more servers are destroyed as soon as a drain has finished.
+async fn drain_then_two_losses(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    sleep(FAULT_PERIOD).await;
+    injector.drain_random_servers(1).await;
+    while cluster.fetch_map().await.servers.values().any(|server| server.state == ServerState::Draining) {
+        sleep(Duration::from_millis(5)).await;
+    }
+    let map = cluster.fetch_map().await;
+    let active_servers = map.servers.values().filter(|server| server.state == ServerState::Active);
+    let nodes: Vec<_> = active_servers.filter_map(|server| cluster.find_node(&server.name)).collect();
+    erase_two_nodes(&injector, nodes).await;
+}
+
+async fn erase_two_nodes(injector: &Injector, mut nodes: Vec<Arc<Node>>) {
+    let victims = [(); 2].map(|()| nodes.remove(injector.cluster.world.draw_value(0..nodes.len())));
+    join_all(victims.iter().map(|node| injector.erase_node(node))).await;
+}
+
+/// Requests and replies arrive late or twice, across epochs and truncations.
+async fn duplicated_requests(injector: Arc<Injector>) {
+    inject_during_changes(&injector, &[BrokenConnections]).await;
+}
+
+/// All servers crash at arbitrary steps of writes and of configuration changes.
+async fn crash_of_every_replica(injector: Arc<Injector>) {
+    let crashes = async {
+        for _ in 0..3 {
+            sleep(WARM_UP_TIME).await;
+            let nodes = injector.cluster.list_nodes(&[NodeKind::Storage]);
+            join_all(nodes.iter().map(|node| injector.trigger_crash(node))).await;
+        }
+    };
+    join(crashes, inject_during_changes(&injector, &[PowerOutage])).await;
+}
+
+async fn two_losses_after_sync(injector: Arc<Injector>) {
+    sleep(WARM_UP_TIME).await;
+    injector.inject_fault(DoubleLoss).await;
+}
+
+/// A write that is saved while one server is down has three copies on the others.
+async fn two_losses_while_one_server_is_down(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    sleep(WARM_UP_TIME).await;
+    let mut nodes = cluster.list_nodes(&[NodeKind::Storage]);
+    let down_node = nodes.remove(cluster.world.draw_value(0..nodes.len()));
+    let hold = down_node.hold_restart();
+    cluster.permit_error(libc::EIO);
+    down_node.machine.lose_power();
+    sleep(WARM_UP_TIME).await;
+    injector.wait_for_save().await;
+    drop(hold);
+    erase_two_nodes(&injector, nodes).await;
+}
+
+/// The failure reports of one misconfigured server do not mark the others as down.
+async fn server_that_reaches_only_the_map_service(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    let node = cluster.start_node(NodeKind::Storage);
+    let check_others = async {
+        for _ in 0..40 {
+            sleep(Duration::from_millis(500)).await;
+            for row in cluster.fetch_status().await.servers.iter().filter(|row| *row.server.name != *node.machine.name)
+            {
+                assert!(
+                    row.server.down_since.is_none() && row.exclusion_reason.is_none(),
+                    "a healthy server is out: {row:?}"
+                );
+            }
+        }
+    };
+    injector.isolate_nodes(std::slice::from_ref(&node), &[NodeKind::Storage, NodeKind::Client], check_others).await;
+}
+
+/// The crash of one server causes few epochs and few requests, and saves resume.
+async fn bounded_requests_after_a_crash(injector: Arc<Injector>) {
+    const MAX_EPOCH_COUNT: u64 = 10;
+    const MAX_REQUESTS_PER_CLIENT: u64 = 20;
+    let cluster = &injector.cluster;
+    sleep(WARM_UP_TIME).await;
+    let old_status = cluster.fetch_status().await;
+    let node = cluster.draw_node(&[NodeKind::Storage]);
+    let _hold = node.hold_restart();
+    node.machine.lose_power();
+    sleep(FAULT_PERIOD).await;
+    cluster.save_events.notified().await;
+    let status = cluster.fetch_status().await;
+    let epoch_count = status.epoch.0 - old_status.epoch.0;
+    assert!(epoch_count <= MAX_EPOCH_COUNT, "one crash caused {epoch_count} epochs");
+    let request_count = status.client_request_count.saturating_sub(old_status.client_request_count);
+    let max_request_count = MAX_REQUESTS_PER_CLIENT * cluster.settings.client_count as u64;
+    assert!(request_count <= max_request_count, "one crash caused {request_count} requests for the map");
+}
+
+/// Servers crash and are added while the pool is full. Deleting a file makes it writable again.
+async fn full_pool(injector: Arc<Injector>) {
+    join(injector.clone().inject_fault(FullPool), injector.inject_faults(&[Crash, AddServers], FAULT_PERIOD)).await;
+}

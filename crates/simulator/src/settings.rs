@@ -1,0 +1,77 @@
+//! The size and the tunables of a cluster. Small values make rare paths frequent.
+
+use std::time::Duration;
+
+use epochfs_protocol::admin::SetMigration;
+use epochfs_store::StoreOptions;
+use epochfs_types::BLOCK_SIZE_BYTES;
+
+use crate::node::NodeKind;
+use crate::world::World;
+
+/// The capacity of a server in a pool that a simulation can afford to fill.
+pub const SMALL_CAPACITY_BYTES: u64 = 8 << 20;
+
+/// The size and the tunables of a cluster.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each field is the option of the same name")]
+pub struct Settings {
+    pub service_member_count: usize,
+    pub server_count: usize,
+    pub client_count: usize,
+    pub disk_count: usize,
+    pub group_count: u32,
+    pub stripe_size_bytes: u32,
+    pub snapshot_entry_count: u64,
+    pub session_timeout: Duration,
+    pub scrub_interval: Duration,
+    pub write_buffer_bytes: u64,
+    pub store: StoreOptions,
+    pub migration: SetMigration,
+}
+
+impl Settings {
+    /// Draws the settings of one simulation.
+    pub fn draw(world: &World) -> Self {
+        let draw_seconds = |options: [u64; 3]| Duration::from_secs(world.draw_option(options));
+        Self {
+            service_member_count: world.draw_option([1, 1, 3, 3, 3, 5]),
+            server_count: world.draw_value(3..=7),
+            client_count: world.draw_value(2..=4),
+            disk_count: world.draw_option([1, 1, 2]),
+            group_count: world.draw_option([1, 2, 4, 7, 16]),
+            stripe_size_bytes: BLOCK_SIZE_BYTES as u32 * world.draw_option([1, 1, 2, 4]),
+            snapshot_entry_count: world.draw_option([10, 100, 5000]),
+            session_timeout: draw_seconds([5, 10, 60]),
+            scrub_interval: draw_seconds([20, 600, 604_800]),
+            write_buffer_bytes: world.draw_option([1 << 20, 64 << 20]),
+            store: StoreOptions {
+                capacity_bytes: Some(if world.draw_bool(0.1) { SMALL_CAPACITY_BYTES } else { 256 << 20 }),
+                segment_bytes: Some(world.draw_option([64 << 10, 256 << 10, 1 << 20])),
+                journal_bytes: Some(world.draw_option([4 << 10, 32 << 10, 1 << 20])),
+                writer_count: world.draw_option([1, 2, 4]),
+                compaction_delay: draw_seconds([0, 2, 30]),
+                ..StoreOptions::default()
+            },
+            migration: SetMigration {
+                repair_delay: Some(draw_seconds([0, 3, 60])),
+                max_bytes_per_second: Some(world.draw_option([None, None, Some(1 << 20)])),
+                ..SetMigration::default()
+            },
+        }
+    }
+
+    /// Returns the number of nodes of `kind` with which the cluster starts.
+    pub fn get_node_count(&self, kind: NodeKind) -> usize {
+        match kind {
+            NodeKind::Map | NodeKind::Metadata => self.service_member_count,
+            NodeKind::Storage => self.server_count,
+            NodeKind::Client => self.client_count,
+        }
+    }
+
+    /// Returns the addresses with which the service `kind` is created.
+    pub fn list_initial_members(&self, kind: NodeKind) -> Vec<String> {
+        (0..self.service_member_count).map(|index| crate::world::get_address(&kind.get_name(index))).collect()
+    }
+}

@@ -1,0 +1,78 @@
+//! The course of every simulation: start, load with faults, recovery, and the final checks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_admin::AdminClient;
+use epochfs_runtime::{Safeguard, spawn_owned};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::faults::Injector;
+use crate::node::{Node, NodeKind};
+use crate::observer::observe_maps;
+use crate::scenarios::Scenario;
+use crate::settings::Settings;
+use crate::workloads::{ActorCounts, Workloads};
+use crate::world::{Outcome, World, run_simulation};
+
+/// Virtual time after which a phase counts as stuck. It covers several session timeouts and repair delays.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(600);
+/// Time in which nodes notice the last faults, so that the status reflects them.
+const DETECTION_TIME: Duration = Duration::from_secs(5);
+
+/// Runs `scenario` with `seed`.
+pub fn run_scenario(scenario: &'static Scenario, seed: u64, disabled_safeguard: Option<Safeguard>) -> Outcome {
+    run_simulation(seed, disabled_safeguard, |world| run_phases(world, scenario))
+}
+
+async fn run_phases(world: Arc<World>, scenario: &Scenario) {
+    let mut settings = Settings::draw(&world);
+    (scenario.adjust_settings)(&mut settings);
+    tracing::info!("{settings:?}");
+    let cluster = Cluster::start(world, settings);
+    let injector = Injector::new(&cluster);
+    let operator = &injector.operator;
+    let _tasks = [spawn_owned(operator.clone().maintain_servers()), spawn_owned(observe_maps(cluster.clone()))];
+    run_phase(&cluster, "start", async {
+        operator.set_migration(&cluster.settings.migration).await;
+        operator.wait_until_clean().await;
+    })
+    .await;
+
+    let mut workloads = Workloads::start(&cluster, ActorCounts::draw(&cluster));
+    run_phase(&cluster, "faults", (scenario.inject_faults)(injector.clone())).await;
+    run_phase(&cluster, "pending calls", workloads.stop()).await;
+    sleep(DETECTION_TIME).await;
+    run_phase(&cluster, "migration", operator.wait_until_clean()).await;
+    cluster.forbid_errors();
+    run_phase(&cluster, "comparison of the copies", compare_copies(&cluster)).await;
+    run_phase(&cluster, "final reads", workloads.check_final_state()).await;
+
+    // Promise 1: what is saved survives the loss of any two servers, also without a replacement.
+    run_phase(&cluster, "migration", operator.wait_until_clean()).await;
+    let nodes = [(); 2].map(|()| cluster.draw_node(&[NodeKind::Storage]));
+    let _holds = nodes.each_ref().map(Node::hold_restart);
+    nodes.iter().for_each(|node| node.machine.erase_disks());
+    run_phase(&cluster, "reads after two losses", workloads.check_files()).await;
+}
+
+async fn run_phase(cluster: &Cluster, name: &str, phase: impl Future<Output = ()>) {
+    tracing::info!("phase: {name}");
+    if timeout(PHASE_TIMEOUT, phase).await.is_err() {
+        let status = timeout(DETECTION_TIME, cluster.fetch_status()).await;
+        tracing::info!("{:#?}", timeout(DETECTION_TIME, cluster.fetch_map()).await);
+        let summary = status.map(|status| (status.groups, status.diagnoses));
+        panic!("stuck: the phase \"{name}\" did not end within {PHASE_TIMEOUT:?}; the status is {summary:?}");
+    }
+}
+
+async fn compare_copies(cluster: &Cluster) {
+    let client = AdminClient::from_services(
+        cluster.endpoint.clone(),
+        cluster.map_service.clone(),
+        cluster.metadata_service.clone(),
+    );
+    let report = client.verify_copies(|_, _| {}).await.expect("the cluster is healthy");
+    assert!(report.problems.is_empty(), "unequal copies: {:?}", report.problems);
+}

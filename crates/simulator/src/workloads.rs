@@ -1,0 +1,125 @@
+//! Programs that use the file system through the client library, and check what it returns.
+
+mod appends;
+mod files;
+mod locks;
+mod namespace;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_client::{Client, File, OpenOptions};
+use epochfs_runtime::{Task, spawn_owned};
+use futures::future::{BoxFuture, join_all};
+
+use crate::cluster::Cluster;
+use crate::node::NodeKind;
+
+/// A program that several actors run concurrently, each step on a random client.
+trait Workload: Send + Sync {
+    /// Runs a few calls. It is dropped if the client crashes.
+    fn run_step(self: Arc<Self>, client: Client) -> BoxFuture<'static, ()>;
+    /// Reads the final state while no fault is active, and checks it together with everything earlier.
+    fn check_final_state(self: Arc<Self>, client: Client) -> BoxFuture<'static, ()>;
+}
+
+/// The number of actors of each workload.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "each field is named after its module")]
+pub struct ActorCounts {
+    pub files: usize,
+    pub appends: usize,
+    pub locks: usize,
+    pub namespace: usize,
+}
+
+impl ActorCounts {
+    /// Draws a mix, which always includes reads and writes.
+    pub fn draw(cluster: &Cluster) -> Self {
+        let draw_count = |count| if cluster.world.draw_bool(0.25) { count } else { 0 };
+        Self {
+            files: cluster.world.draw_value(2..=4),
+            appends: draw_count(2),
+            locks: draw_count(2),
+            namespace: draw_count(1),
+        }
+    }
+}
+
+/// The running workloads.
+pub struct Workloads {
+    cluster: Arc<Cluster>,
+    workloads: Vec<Arc<dyn Workload>>,
+    actors: Vec<Task>,
+    is_stopping: Arc<AtomicBool>,
+}
+
+impl Workloads {
+    /// Starts the actors.
+    pub fn start(cluster: &Arc<Cluster>, counts: ActorCounts) -> Self {
+        let mut this =
+            Self { cluster: cluster.clone(), workloads: Vec::new(), actors: Vec::new(), is_stopping: Arc::default() };
+        this.add_workload(Arc::new(files::FileWorkload::new(cluster)), counts.files);
+        this.add_workload(Arc::new(appends::AppendWorkload::new(cluster)), counts.appends);
+        this.add_workload(Arc::new(locks::LockWorkload::new(cluster)), counts.locks);
+        this.add_workload(Arc::new(namespace::NamespaceWorkload::new(cluster)), counts.namespace.min(1));
+        this
+    }
+
+    fn add_workload(&mut self, workload: Arc<dyn Workload>, actor_count: usize) {
+        for _ in 0..actor_count {
+            let (cluster, workload, is_stopping) = (self.cluster.clone(), workload.clone(), self.is_stopping.clone());
+            self.actors.push(spawn_owned(async move {
+                while !is_stopping.load(Ordering::Relaxed) {
+                    cluster.draw_node(&[NodeKind::Client]).run_client(|client| workload.clone().run_step(client)).await;
+                    tokio::time::sleep(cluster.world.draw_duration(2000)).await;
+                }
+            }));
+        }
+        if actor_count > 0 {
+            self.workloads.push(workload);
+        }
+    }
+
+    /// Lets the actors finish their steps. Returns when every call has ended.
+    pub async fn stop(&mut self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        join_all(std::mem::take(&mut self.actors)).await;
+    }
+
+    /// Reads everything through a random client, and checks the histories.
+    pub async fn check_final_state(&self) {
+        self.check_workloads(&self.workloads).await;
+    }
+
+    /// Like [`Workloads::check_final_state`], but only for the first workload, whose check writes nothing.
+    pub async fn check_files(&self) {
+        self.check_workloads(&self.workloads[..1]).await;
+    }
+
+    async fn check_workloads(&self, workloads: &[Arc<dyn Workload>]) {
+        for workload in workloads {
+            let node = self.cluster.draw_node(&[NodeKind::Client]);
+            let result = node.run_client(|client| workload.clone().check_final_state(client)).await;
+            result.expect("no client crashes after the faults");
+        }
+    }
+}
+
+/// Waits as a program does between two calls.
+async fn wait_between_calls(cluster: &Cluster) {
+    if cluster.world.draw_bool(0.6) {
+        tokio::time::sleep(cluster.world.draw_duration(600) - Duration::from_millis(1)).await;
+    }
+}
+
+/// Opens the file `path`, and creates it if it is missing.
+async fn open_or_create(cluster: &Cluster, client: &Client, path: &str) -> Option<File> {
+    cluster.check_result(client.open_path(path, OpenOptions::CREATE).await)
+}
+
+async fn read_bytes(cluster: &Cluster, file: &File, offset: u64, length: u64) -> Option<Vec<u8>> {
+    cluster.check_result(file.read(offset, length).await).map(|chunks: Vec<Bytes>| chunks.concat())
+}

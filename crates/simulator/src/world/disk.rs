@@ -1,0 +1,85 @@
+//! A process's handles to a disk. The process can crash between any two operations, and then changes nothing more.
+
+use std::io::{self, IoSlice};
+use std::sync::Arc;
+
+use epochfs_runtime::{Disk, DiskFile, DiskSpace, MemoryDisk};
+
+use super::{CrashTrigger, Process};
+
+impl std::fmt::Debug for Process {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.machine.name)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct ProcessDisk {
+    pub disk: Arc<MemoryDisk>,
+    pub process: Arc<Process>,
+}
+
+impl Disk for ProcessDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.process.pass_trigger(CrashTrigger::DiskOperation)?;
+        Ok(Arc::new(ProcessFile {
+            file: self.process.observe_disk_result(self.disk.open_file(name))?,
+            process: self.process.clone(),
+        }))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.disk.list_files()
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.process.pass_trigger(CrashTrigger::DiskOperation)?;
+        self.process.observe_disk_result(self.disk.rename_file(old_name, new_name))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.process.pass_trigger(CrashTrigger::DiskOperation)?;
+        self.process.observe_disk_result(self.disk.remove_file(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.process.pass_trigger(CrashTrigger::DiskOperation)?;
+        self.process.observe_disk_result(self.disk.sync_directory())
+    }
+
+    fn get_space(&self) -> io::Result<DiskSpace> {
+        self.disk.get_space()
+    }
+}
+
+#[derive(Debug)]
+struct ProcessFile {
+    file: Arc<dyn DiskFile>,
+    process: Arc<Process>,
+}
+
+impl DiskFile for ProcessFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.process.observe_disk_result(self.file.read_at(offset, buffer))
+    }
+
+    fn write_at(&self, offset: u64, buffers: &mut [IoSlice<'_>]) -> io::Result<()> {
+        self.process.pass_trigger(CrashTrigger::DiskOperation)?;
+        self.process.machine.world.record_trace((offset, buffers.iter().map(|buffer| buffer.len()).sum::<usize>()));
+        self.process.observe_disk_result(self.file.write_at(offset, buffers))
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.file.get_length()
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.process.pass_trigger(CrashTrigger::DiskOperation)?;
+        self.process.observe_disk_result(self.file.set_length(length))
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.process.pass_trigger(CrashTrigger::DiskOperation)?;
+        self.process.observe_disk_result(self.file.sync_data())
+    }
+}

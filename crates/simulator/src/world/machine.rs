@@ -1,0 +1,123 @@
+//! A machine: an address, disks and clocks, which outlive its processes.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use epochfs_runtime::MemoryDisk;
+use parking_lot::Mutex;
+
+use super::{Process, World};
+
+/// Large enough for any workload, so that a disk is full only when a fault makes it so.
+const DISK_CAPACITY_BYTES: u64 = 4 << 30;
+
+/// Returns the address at which the process of the machine `name` can listen.
+pub fn get_address(name: &str) -> String {
+    format!("{name}:7000")
+}
+
+/// A machine, which runs one process at a time.
+pub struct Machine {
+    /// The simulation.
+    pub world: Arc<World>,
+    /// The host name.
+    pub name: Arc<str>,
+    disks: Mutex<Vec<Arc<MemoryDisk>>>,
+    process: Mutex<Weak<Process>>,
+    pub(super) conditions: Mutex<Conditions>,
+}
+
+/// What distinguishes a machine from an ideal one.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Conditions {
+    pub extra_disk_delay: Duration,
+    pub wall_clock_offset: Duration,
+    pub boot_clock_offset: Duration,
+}
+
+impl Machine {
+    /// Creates a machine with `disk_count` empty disks.
+    pub fn new(world: &Arc<World>, name: &str, disk_count: usize) -> Arc<Self> {
+        let machine = Self {
+            world: world.clone(),
+            name: name.into(),
+            disks: Mutex::default(),
+            process: Mutex::default(),
+            conditions: Mutex::default(),
+        };
+        machine.install_empty_disks(disk_count);
+        Arc::new(machine)
+    }
+
+    /// Returns the address at which the machine's process can listen.
+    pub fn get_address(&self) -> String {
+        get_address(&self.name)
+    }
+
+    /// Powers the machine on if necessary, and starts a process without tasks.
+    pub fn start_process(self: &Arc<Self>) -> Arc<Process> {
+        assert!(self.get_process().is_none(), "{} already runs a process", self.name);
+        self.world.network.power_on(&self.world, &self.name);
+        let process = Process::new(self.clone());
+        *self.process.lock() = Arc::downgrade(&process);
+        process
+    }
+
+    /// Returns the process, unless it has crashed.
+    pub fn get_process(&self) -> Option<Arc<Process>> {
+        self.process.lock().upgrade().filter(|process| !process.has_crashed())
+    }
+
+    /// Ends the process without closing its connections, and loses or tears what is not synced.
+    pub fn lose_power(&self) {
+        self.world.network.power_off(&self.name);
+        if let Some(process) = self.get_process() {
+            process.kill();
+        }
+        for disk in self.get_disks() {
+            disk.lose_power(self.world.draw_value(0..u64::MAX));
+        }
+    }
+
+    /// Returns the disks.
+    pub fn get_disks(&self) -> Vec<Arc<MemoryDisk>> {
+        self.disks.lock().clone()
+    }
+
+    /// Returns copies of the disks, as a power loss would leave them now.
+    pub fn copy_disks(&self) -> Vec<Arc<MemoryDisk>> {
+        self.get_disks()
+            .iter()
+            .map(|disk| Arc::new(disk.copy_after_power_loss(self.world.draw_value(0..u64::MAX))))
+            .collect()
+    }
+
+    /// Powers the machine off, and replaces its disks.
+    pub fn replace_disks(&self, disks: Vec<Arc<MemoryDisk>>) {
+        self.lose_power();
+        *self.disks.lock() = disks;
+    }
+
+    /// Powers the machine off, and replaces its disks with empty ones.
+    pub fn erase_disks(&self) {
+        self.lose_power();
+        self.install_empty_disks(self.get_disks().len());
+    }
+
+    fn install_empty_disks(&self, disk_count: usize) {
+        let create_disk = |index| Arc::new(MemoryDisk::new(&format!("{}/{index}", self.name), DISK_CAPACITY_BYTES));
+        *self.disks.lock() = (0..disk_count).map(create_disk).collect();
+    }
+
+    /// Makes every disk operation take up to `delay` longer.
+    pub fn set_extra_disk_delay(&self, delay: Duration) {
+        self.conditions.lock().extra_disk_delay = delay;
+    }
+
+    /// Sets the wall clock to a random time, and advances the boot clock by `boot_clock_step`.
+    pub fn jump_clocks(&self, boot_clock_step: Duration) {
+        let mut conditions = self.conditions.lock();
+        conditions.wall_clock_offset = self.world.draw_duration(10_000_000_000);
+        conditions.boot_clock_offset += boot_clock_step;
+    }
+}
