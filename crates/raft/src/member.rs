@@ -79,7 +79,9 @@ impl Member {
             let term = self.read_metrics(|metrics| {
                 let has_applied_earlier_terms =
                     metrics.last_applied.is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id);
-                let has_quorum = metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < silence_timeout);
+                // A sole voter sends no heartbeats.
+                let has_quorum = metrics.membership_config.voter_ids().eq([metrics.id])
+                    || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < silence_timeout);
                 let is_leader = metrics.state == ServerState::Leader && metrics.running_state.is_ok();
                 (is_leader && has_applied_earlier_terms && has_quorum).then_some(metrics.current_term)
             });

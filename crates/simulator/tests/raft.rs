@@ -180,9 +180,10 @@ fn run_seeds<F: Future<Output = ()> + Send + 'static>(expected_paths: &[&str], s
 }
 
 #[test]
-fn single_member_keeps_its_state_across_a_power_loss() {
+fn single_member_keeps_leading_when_idle_and_survives_a_power_loss() {
     run_seeds(&[], |world| async move {
         let mut service = Service::start(world, 1).await;
+        sleep(Duration::from_secs(10)).await;
         service.insert_numbers(50).await;
         service.machines[0].lose_power();
         service.start_member(0);
