@@ -15,6 +15,8 @@ start_cluster() {
     export EPOCHFS_CONFIG=$cluster_directory/admin.toml
     trap stop_cluster EXIT
     "$epochfs" local up "$cluster_directory" --servers 6 --mounts 4 >"$work_directory/mounts"
+    # pjdfstest also runs as other users.
+    chmod o+x "$cluster_directory"
     mapfile -t mounts <"$work_directory/mounts"
     echo "Cluster is up, with ${#mounts[@]} mounts."
 }
@@ -67,7 +69,9 @@ start_membership_changes() {
 run_case() {
     local name=$1 log=$work_directory/$1.log start_seconds=$SECONDS run_index=0 start_epoch end_epoch exit_status
     shift
-    while kill -0 "$changer_pid" 2>/dev/null; do
+    while true; do
+        # finish_suite reports why the membership changes have stopped, and fails.
+        kill -0 "$changer_pid" 2>/dev/null || finish_suite
         local directory=$name.$((run_index++))
         mkdir "${mounts[0]}/$directory"
         start_epoch=$(get_epoch)
@@ -88,7 +92,7 @@ run_case() {
         fi
     done
     echo "FAILED  $name"
-    tail -n 30 "$log" || true
+    tail -n 30 "$log"
     failed_cases+=("$name")
 }
 

@@ -1,0 +1,69 @@
+//! Blocked calls and locks while nodes fail.
+
+use std::fs::TryLockError;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use nix::errno::Errno;
+
+use crate::directory::SharedDirectory;
+use crate::locks::try_lock_range;
+use crate::support::{Signal, TestCluster, wait_until};
+
+fn list_node_names(cluster: &TestCluster, prefix: &str) -> Vec<String> {
+    cluster.list_nodes().into_iter().map(|node| node.name).filter(|name| name.starts_with(prefix)).collect()
+}
+
+/// Starts `command`, and terminates it once it waits for the mount.
+fn terminate_blocked_process(command: &mut Command) {
+    let mut child = command.stderr(Stdio::null()).spawn().unwrap();
+    let mut blocked_sample_count = 0;
+    wait_until("the process is blocked", || {
+        assert_eq!(child.try_wait().unwrap(), None, "the call returned although the cluster is unavailable");
+        let wait_channel = std::fs::read_to_string(format!("/proc/{}/wchan", child.id())).unwrap();
+        blocked_sample_count += usize::from(wait_channel.contains("request") || wait_channel.contains("fuse"));
+        blocked_sample_count == 10
+    });
+    rustix::process::kill_process(rustix::process::Pid::from_child(&child), Signal::TERM).unwrap();
+    wait_until("the process has ended", || child.try_wait().unwrap().is_some());
+    assert_eq!(child.wait().unwrap().signal(), Some(libc::SIGTERM));
+}
+
+#[test]
+fn process_blocked_on_an_unavailable_cluster_can_be_killed() {
+    let cluster = Arc::new(TestCluster::start(3, 1));
+    let directory = SharedDirectory::create_on(cluster.clone());
+    let signal_nodes =
+        |prefix, signal| list_node_names(&cluster, prefix).iter().for_each(|name| cluster.send_signal(name, signal));
+
+    // It blocks in `fsync`, and again when its exit closes the file.
+    signal_nodes("storage", Signal::STOP);
+    let output_argument = format!("of={}", directory.get_path(0, "file").display());
+    terminate_blocked_process(Command::new("dd").args(["if=/dev/zero", "count=1", "conv=fsync", &output_argument]));
+    signal_nodes("metadata", Signal::STOP);
+    terminate_blocked_process(Command::new("mkdir").arg(directory.get_path(0, "directory")));
+
+    signal_nodes("storage", Signal::CONT);
+    signal_nodes("metadata", Signal::CONT);
+    assert_eq!(std::fs::read(directory.get_path(0, "file")).unwrap(), [0; 512]);
+}
+
+#[test]
+fn locks_survive_a_metadata_restart_and_end_with_their_client() {
+    let cluster = Arc::new(TestCluster::start_with_options(3, 2, &["--session-timeout", "10s"]));
+    let directory = SharedDirectory::create_on(cluster.clone());
+    let [holder, waiter] = [0, 1].map(|mount_index| directory.open_file(mount_index, "file"));
+    holder.lock().unwrap();
+    try_lock_range(&holder, libc::F_WRLCK, 0, 10).unwrap();
+
+    let names = list_node_names(&cluster, "metadata");
+    names.iter().for_each(|name| cluster.kill_node(name));
+    cluster.run_local("start", &names.iter().map(String::as_str).collect::<Vec<_>>());
+    assert!(matches!(waiter.try_lock(), Err(TryLockError::WouldBlock)));
+    assert_eq!(try_lock_range(&waiter, libc::F_WRLCK, 9, 1), Err(Errno::EAGAIN));
+
+    cluster.kill_node("mount-0");
+    waiter.lock().unwrap();
+    assert_eq!(try_lock_range(&waiter, libc::F_WRLCK, 9, 1), Ok(()));
+}

@@ -1,0 +1,158 @@
+//! Mappings, copies, holes, extended attributes and permissions.
+
+use std::fs::{self, File, Permissions};
+use std::io::Read;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use memmap2::MmapMut;
+use rustix::fs::{CWD, FallocateFlags, RenameFlags, SeekFrom, XattrFlags};
+use rustix::io::Errno;
+
+use crate::directory::{SharedDirectory, read_range};
+use crate::support::{generate_random_bytes, wait_until};
+
+#[allow(unsafe_code)]
+fn map_file(file: &File) -> MmapMut {
+    // SAFETY: the tests do not shrink a mapped file, and hold no reference into a mapping while its file changes.
+    unsafe { MmapMut::map_mut(file) }.unwrap()
+}
+
+fn read_with_sendfile(file: &File, length: usize) -> Vec<u8> {
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    rustix::fs::sendfile(writer, file, Some(&mut 0), length).unwrap();
+    let mut data = Vec::new();
+    reader.read_to_end(&mut data).unwrap();
+    data
+}
+
+#[test]
+fn stores_to_a_mapping_are_visible_after_msync_and_after_munmap() {
+    let directory = SharedDirectory::create();
+    let (file, mut expected) = (directory.open_file(0, "file"), generate_random_bytes(3_000_001));
+    file.set_len(expected.len() as u64).unwrap();
+    let mut mapping = map_file(&file);
+    drop(file);
+    mapping.copy_from_slice(&expected);
+    mapping.flush().unwrap();
+    assert!(fs::read(directory.get_path(1, "file")).unwrap() == expected);
+
+    expected[70_000] ^= 1;
+    mapping[70_000] ^= 1;
+    drop(mapping);
+    assert!(fs::read(directory.get_path(1, "file")).unwrap() == expected);
+}
+
+#[test]
+fn mapping_and_sendfile_follow_the_writes_of_another_mount() {
+    let directory = SharedDirectory::create();
+    fs::write(directory.get_path(0, "file"), b"0").unwrap();
+    let reader = directory.open_file(1, "file");
+    let mapping = map_file(&reader);
+    assert_eq!((mapping[0], read_with_sendfile(&reader, 10)), (b'0', b"0".to_vec()));
+
+    let writer = directory.open_file(0, "file");
+    for value in [b'1', b'2'] {
+        writer.write_all_at(&[value], 0).unwrap();
+        wait_until("the mapping shows the write", || std::hint::black_box(&mapping)[0] == value);
+        assert_eq!(read_with_sendfile(&reader, 10), [value]);
+    }
+    writer.write_all_at(b"3 and more", 0).unwrap();
+    assert_eq!(read_with_sendfile(&reader, reader.metadata().unwrap().len() as usize), b"3 and more");
+}
+
+#[test]
+fn copied_program_runs_from_another_mount() {
+    let directory = SharedDirectory::create();
+    // A descriptor of this process could leak into another test's child, and make the file busy.
+    assert!(Command::new("cp").arg("/bin/sh").arg(directory.get_path(0, "sh")).status().unwrap().success());
+    assert_eq!(Command::new(directory.get_path(1, "sh")).args(["-c", "exit 42"]).status().unwrap().code(), Some(42));
+}
+
+#[test]
+fn copy_file_range_copies_up_to_the_end_of_the_source() {
+    let directory = SharedDirectory::create();
+    let data = generate_random_bytes(9_000_001);
+    fs::write(directory.get_path(0, "source"), &data).unwrap();
+    let [source, target] = ["source", "target"].map(|name| directory.open_file(1, name));
+    assert_eq!(
+        rustix::fs::copy_file_range(&source, Some(&mut 7), &target, Some(&mut 100), usize::MAX / 4),
+        Ok(data.len() - 7)
+    );
+    assert!(fs::read(directory.get_path(0, "target")).unwrap() == [&[0; 100], &data[7..]].concat());
+}
+
+#[test]
+fn holes_read_as_zeros_and_are_found_by_seeking() {
+    const DATA_OFFSET: u64 = 100 << 20;
+    let directory = SharedDirectory::create();
+    let writer = directory.open_file(0, "file");
+    writer.write_all_at(&[1; 1000], DATA_OFFSET).unwrap();
+    writer.set_len(2 * DATA_OFFSET).unwrap();
+    rustix::fs::fallocate(&writer, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, DATA_OFFSET + 1, 2).unwrap();
+    assert_eq!(rustix::fs::fallocate(&writer, FallocateFlags::KEEP_SIZE, 0, 4096), Err(Errno::OPNOTSUPP));
+    drop(writer);
+
+    let file = File::open(directory.get_path(1, "file")).unwrap();
+    assert_eq!(read_range(&file, DATA_OFFSET - 1, 5), [0, 1, 0, 0, 1]);
+    assert_eq!(file.metadata().unwrap().blocks(), 2);
+    assert_eq!(rustix::fs::seek(&file, SeekFrom::Hole(0)), Ok(0));
+    assert_eq!(rustix::fs::seek(&file, SeekFrom::Data(0)), Ok(DATA_OFFSET));
+    let hole_offset = rustix::fs::seek(&file, SeekFrom::Hole(DATA_OFFSET + 10)).unwrap();
+    assert!((DATA_OFFSET + 1000..DATA_OFFSET + (16 << 20)).contains(&hole_offset), "hole at {hole_offset}");
+    assert_eq!(rustix::fs::seek(&file, SeekFrom::Data(hole_offset)), Err(Errno::NXIO));
+}
+
+#[test]
+fn renameat2_exchanges_or_refuses_to_replace() {
+    let directory = SharedDirectory::create();
+    ["first", "second"].into_iter().for_each(|name| fs::write(directory.get_path(0, name), name).unwrap());
+    let rename = |flags| {
+        rustix::fs::renameat_with(CWD, directory.get_path(1, "first"), CWD, directory.get_path(1, "second"), flags)
+    };
+    assert_eq!(rename(RenameFlags::NOREPLACE), Err(Errno::EXIST));
+    assert_eq!(rename(RenameFlags::EXCHANGE), Ok(()));
+    assert_eq!(fs::read(directory.get_path(0, "first")).unwrap(), b"second");
+    assert_eq!(fs::read(directory.get_path(0, "second")).unwrap(), b"first");
+}
+
+#[test]
+fn extended_attributes_are_shared_and_unenforced_namespaces_are_refused() {
+    let directory = SharedDirectory::create();
+    let [writer, reader] = [0, 1].map(|mount_index| directory.open_file(mount_index, "file"));
+    let set_attribute = |name, flags| rustix::fs::fsetxattr(&writer, name, b"kelvin", flags);
+    assert_eq!(set_attribute("user.unit", XattrFlags::REPLACE), Err(Errno::NODATA));
+    assert_eq!(set_attribute("user.unit", XattrFlags::CREATE), Ok(()));
+    assert_eq!(set_attribute("user.unit", XattrFlags::CREATE), Err(Errno::EXIST));
+    assert_eq!(set_attribute("system.nfs4_acl", XattrFlags::empty()), Err(Errno::OPNOTSUPP));
+
+    let mut buffer = [0; 10];
+    assert_eq!(rustix::fs::fgetxattr(&reader, "user.unit", &mut buffer[..5]), Err(Errno::RANGE));
+    assert_eq!(rustix::fs::fgetxattr(&reader, "user.unit", &mut buffer[..]), Ok(6));
+    assert_eq!(&buffer[..6], b"kelvin");
+    assert_eq!(rustix::fs::flistxattr(&reader, &mut buffer[..]), Ok(10));
+    assert_eq!(&buffer, b"user.unit\0");
+    rustix::fs::fremovexattr(&writer, "user.unit").unwrap();
+    assert_eq!(rustix::fs::fgetxattr(&reader, "user.unit", &mut buffer[..]), Err(Errno::NODATA));
+}
+
+#[test]
+fn unprivileged_write_needs_permission_and_clears_the_setuid_bit() {
+    const NOBODY_ID: u32 = 65_534;
+    let directory = SharedDirectory::create();
+    let file = directory.open_file(0, "file");
+    let append_unprivileged = || {
+        let mut command = Command::new("sh");
+        command.args(["-c", "echo line 2>/dev/null >> \"$0\""]).arg(directory.get_path(1, "file"));
+        if rustix::process::geteuid().is_root() {
+            command.uid(NOBODY_ID).gid(NOBODY_ID);
+        }
+        command.status().unwrap().success()
+    };
+    file.set_permissions(Permissions::from_mode(0o444)).unwrap();
+    assert!(!append_unprivileged());
+    file.set_permissions(Permissions::from_mode(0o4666)).unwrap();
+    assert!(append_unprivileged());
+    assert_eq!((file.metadata().unwrap().mode() & 0o7777, read_range(&file, 0, 100)), (0o666, b"line\n".to_vec()));
+}

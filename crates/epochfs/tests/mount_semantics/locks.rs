@@ -1,0 +1,105 @@
+//! `fcntl` and `flock` locks across mounts. One process has a different lock owner on each mount.
+
+use std::fs::{File, TryLockError};
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+
+use nix::errno::Errno;
+use nix::fcntl::{FcntlArg, fcntl};
+
+use crate::directory::{MOUNT_COUNT, SharedDirectory, read_range};
+
+fn build_lock(lock_type: i32, start: i64, length: i64) -> libc::flock {
+    libc::flock { l_type: lock_type as i16, l_whence: libc::SEEK_SET as i16, l_start: start, l_len: length, l_pid: 0 }
+}
+
+pub fn try_lock_range(file: &File, lock_type: i32, start: i64, length: i64) -> nix::Result<()> {
+    fcntl(file, FcntlArg::F_SETLK(&build_lock(lock_type, start, length))).map(drop)
+}
+
+fn increment_under_lock(lock: impl Fn(&File) + Sync, unlock: impl Fn(&File) + Sync) {
+    const INCREMENT_COUNT: usize = 30;
+    let directory = SharedDirectory::create();
+    let counter = directory.open_file(0, "counter");
+    counter.write_all_at(&[0], 0).unwrap();
+    directory.run_on_all_mounts(|mount_index| {
+        let file = directory.open_file(mount_index, "counter");
+        for _ in 0..INCREMENT_COUNT {
+            lock(&file);
+            file.write_all_at(&[read_range(&file, 0, 1)[0] + 1], 0).unwrap();
+            unlock(&file);
+        }
+    });
+    assert_eq!(read_range(&counter, 0, 1), [(MOUNT_COUNT * INCREMENT_COUNT) as u8]);
+}
+
+#[test]
+fn blocking_range_lock_protects_a_counter() {
+    increment_under_lock(
+        |file| assert_eq!(fcntl(file, FcntlArg::F_OFD_SETLKW(&build_lock(libc::F_WRLCK, 0, 1))), Ok(0)),
+        |file| assert_eq!(fcntl(file, FcntlArg::F_OFD_SETLK(&build_lock(libc::F_UNLCK, 0, 1))), Ok(0)),
+    );
+}
+
+#[test]
+fn blocking_flock_protects_a_counter() {
+    increment_under_lock(|file| file.lock().unwrap(), |file| file.unlock().unwrap());
+}
+
+#[test]
+fn range_locks_conflict_only_where_they_overlap_and_end_at_any_close() {
+    let directory = SharedDirectory::create();
+    let [first_file, second_file] = [0, 1].map(|mount_index| directory.open_file(mount_index, "file"));
+    try_lock_range(&first_file, libc::F_WRLCK, 100, 100).unwrap();
+    try_lock_range(&first_file, libc::F_RDLCK, 150, 0).unwrap();
+
+    assert_eq!(try_lock_range(&second_file, libc::F_WRLCK, 0, 100), Ok(()));
+    assert_eq!(try_lock_range(&second_file, libc::F_RDLCK, 149, 1), Err(Errno::EAGAIN));
+    assert_eq!(try_lock_range(&second_file, libc::F_RDLCK, 150, 10), Ok(()));
+    let mut lock = build_lock(libc::F_RDLCK, 0, 0);
+    fcntl(&second_file, FcntlArg::F_GETLK(&mut lock)).unwrap();
+    assert_eq!((i32::from(lock.l_type), lock.l_start, lock.l_len), (libc::F_WRLCK, 100, 50));
+
+    drop(directory.open_file(0, "file"));
+    assert_eq!(try_lock_range(&second_file, libc::F_WRLCK, 0, 0), Ok(()));
+}
+
+#[test]
+fn open_file_description_lock_ends_with_its_description() {
+    let directory = SharedDirectory::create();
+    let [locked_file, _other_file, waiting_file] =
+        [0, 0, 1].map(|mount_index| directory.open_file(mount_index, "file"));
+    let lock = build_lock(libc::F_WRLCK, 0, 0);
+    fcntl(&locked_file, FcntlArg::F_OFD_SETLK(&lock)).unwrap();
+    drop(locked_file.try_clone().unwrap());
+    assert_eq!(fcntl(&waiting_file, FcntlArg::F_OFD_SETLK(&lock)), Err(Errno::EAGAIN));
+    drop(locked_file);
+    assert_eq!(fcntl(&waiting_file, FcntlArg::F_OFD_SETLKW(&lock)), Ok(0));
+}
+
+#[test]
+fn flock_is_free_for_another_mount_once_close_has_returned() {
+    let directory = SharedDirectory::create();
+    let observer = directory.open_file(2, "file");
+    for round in 0..20 {
+        let file = directory.open_file(round % 2, "file");
+        file.try_lock().unwrap();
+        if round == 0 {
+            assert!(matches!(observer.try_lock_shared(), Err(TryLockError::WouldBlock)));
+        }
+    }
+}
+
+#[test]
+fn signal_interrupts_a_lock_wait_and_leaves_no_lock() {
+    let directory = SharedDirectory::create();
+    let [holder, _open_on_waiting_mount, next_holder] =
+        [0, 1, 2].map(|mount_index| directory.open_file(mount_index, "file"));
+    holder.lock().unwrap();
+    // flock(1) implements its timeout with a signal handler, and relies on EINTR.
+    let mut waiter = Command::new("flock");
+    waiter.args(["--timeout", "0.3", "--conflict-exit-code", "75"]).arg(directory.get_path(1, "file")).arg("true");
+    assert_eq!(waiter.status().unwrap().code(), Some(75));
+    holder.unlock().unwrap();
+    next_holder.try_lock().unwrap();
+}
