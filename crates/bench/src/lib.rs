@@ -8,6 +8,7 @@ pub mod cycle;
 mod data;
 mod fields;
 mod file_system;
+mod metadata;
 mod phase;
 mod rank;
 mod report;
@@ -15,6 +16,7 @@ mod worker;
 
 pub use checkpoint::{Checkpoint, Pattern};
 pub use file_system::{FileSystem, connect_client};
+pub use metadata::{MetadataBenchmark, MetadataPhase, MetadataReport, MetadataWorkload};
 pub use phase::{Phase, Runner, Target};
 pub use rank::Operation;
 pub use report::{Percentiles, PhaseReport};

@@ -21,7 +21,7 @@ use crate::progress::Progress;
 const MAX_RECORD_SIZE: ByteSize = ByteSize::gib(1);
 const MAX_MOUNT_PROCESS_COUNT: usize = 4096;
 const MAX_RANK_COUNT: u32 = 1 << 20;
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum BenchCommand {
@@ -33,6 +33,8 @@ pub enum BenchCommand {
     Cycle(Box<bench_cycle::CycleArguments>),
     /// Provide clients on another machine to `epochfs bench cycle --remote-workers`
     CycleWorker(bench_cycle::CycleWorkerArguments),
+    /// Create, stat, list and delete files in one directory, and open one file on all ranks
+    Metadata(super::bench_metadata::MetadataArguments),
     /// Runs the job on standard input
     #[command(hide = true)]
     Worker,
@@ -135,6 +137,7 @@ impl BenchCommand {
             Self::Read(arguments) => run_read(global, arguments).await?,
             Self::Cycle(arguments) => return bench_cycle::run_benchmark(global, *arguments).await,
             Self::CycleWorker(arguments) => return bench_cycle::run_worker(global, arguments).await,
+            Self::Metadata(arguments) => return arguments.run(global).await,
             Self::Worker => return epochfs_bench::run_worker().await,
         };
         global.print_result(&report, format_report)?;
@@ -191,6 +194,24 @@ async fn run_read(global: &GlobalArguments, arguments: ReadArguments) -> Result<
     Ok(BenchReport { wrong_bytes: Some(read.wrong_bytes), read: Some(read), ..report })
 }
 
+/// Returns `mount_points`, or `client_count` library clients if there are none.
+pub fn select_target(
+    global: &GlobalArguments,
+    mount_points: Vec<PathBuf>,
+    client_count: NonZero<usize>,
+) -> Result<Target> {
+    if mount_points.is_empty() {
+        return Ok(Target::Library {
+            config_path: global.get_config_path(CLIENT_CONFIG_NAME)?,
+            client_count: client_count.get(),
+        });
+    }
+    for path in &mount_points {
+        ensure!(path.is_dir(), "the mount point {} is not an accessible directory", path.display());
+    }
+    Ok(Target::Mounts(mount_points))
+}
+
 impl WorkloadArguments {
     fn validate(self, global: &GlobalArguments) -> Result<Workload> {
         let total_bytes =
@@ -212,22 +233,12 @@ impl WorkloadArguments {
             ranks.end - 1,
             self.ranks - 1
         );
-        let target = if self.mount_points.is_empty() {
-            Target::Library {
-                config_path: global.get_config_path(CLIENT_CONFIG_NAME)?,
-                client_count: self.clients.get(),
-            }
-        } else {
-            ensure!(
-                ranks.len() <= MAX_MOUNT_PROCESS_COUNT,
-                "{} ranks exceed the limit of {MAX_MOUNT_PROCESS_COUNT} processes",
-                ranks.len()
-            );
-            for path in &self.mount_points {
-                ensure!(path.is_dir(), "the mount point {} is not an accessible directory", path.display());
-            }
-            Target::Mounts(self.mount_points)
-        };
+        ensure!(
+            self.mount_points.is_empty() || ranks.len() <= MAX_MOUNT_PROCESS_COUNT,
+            "{} ranks exceed the limit of {MAX_MOUNT_PROCESS_COUNT} processes",
+            ranks.len()
+        );
+        let target = select_target(global, self.mount_points, self.clients)?;
         let runner = Runner { executable: std::env::current_exe()?, target };
         Ok(Workload {
             runner,

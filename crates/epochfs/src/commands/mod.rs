@@ -2,6 +2,7 @@
 
 mod bench;
 mod bench_cycle;
+mod bench_metadata;
 mod demo;
 mod init;
 mod local;
