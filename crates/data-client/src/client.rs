@@ -137,6 +137,7 @@ impl StorageClient {
             Ok(response) => return Ok(Reply { response, payload }),
             Err(refusal) => refusal,
         };
+        tracing::debug!(method_id = M::ID, %refusal, "a storage server refused a request");
         if let Refusal::StaleEpoch { server_epoch, delta } = &refusal {
             self.update_statistics(|statistics| statistics.stale_refusal_count += 1);
             if let Some(delta) = delta

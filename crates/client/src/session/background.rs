@@ -113,14 +113,16 @@ async fn release_dropped_handles(mut dropped_handles: mpsc::UnboundedReceiver<(A
     let mut releases = FuturesUnordered::new();
     loop {
         tokio::select! {
-            biased;
-            Some(_) = releases.next() => {}
-            Some((inode, handle_id)) = dropped_handles.recv() => releases.push(spawn(async move {
-                if let Err(error) = inode.release_handle(handle_id, inode.get_error_count()).await {
-                    tracing::warn!(inode_id = %inode.id, %error, "cannot save a file that was dropped without close");
+                    biased;
+                    Some(_) = releases.next() => {}
+                    Some((inode, handle_id)) = dropped_handles.recv() => releases.push(spawn(async move {
+                        let result = inode.release_handle(handle_id, inode.get_error_count()).await;
+        // Closing the client saves the file and ends the session, possibly before the handle is closed.
+        if let Err(error) = result && (error != Error::SessionEnded || !inode.is_clean()) {
+                            tracing::warn!(inode_id = %inode.id, %error, "cannot save a file that was dropped without close");
+                        }
+                    })),
+                    else => return,
                 }
-            })),
-            else => return,
-        }
     }
 }

@@ -1,0 +1,8 @@
+//! Tests of the client library against a cluster in the same process.
+
+mod cluster;
+mod data;
+mod locks;
+mod paths;
+mod sessions;
+mod sharing;

@@ -1,0 +1,54 @@
+//! The calls that take paths.
+
+use epochfs_client::OpenOptions;
+use epochfs_client::metadata::{NewNode, Permissions};
+
+use crate::cluster::{read_all, run_with_cluster};
+
+#[test]
+fn paths_follow_symbolic_links_and_detect_loops() {
+    run_with_cluster(async |cluster| {
+        let client = cluster.connect_client().await;
+        let directory_id = client.create_directories("a//b/").await.unwrap().inode_id;
+        assert_eq!(client.create_directories("/a/b").await.unwrap().inode_id, directory_id);
+        let permissions = Permissions { mode: 0o777, user_id: 0, group_id: 0 };
+        for (name, target) in [("parent", ".."), ("absolute", "/a/file"), ("loop", "loop")] {
+            let node = NewNode::SymbolicLink(target.into());
+            client.create_node(directory_id, name.as_bytes(), node, permissions).await.unwrap();
+        }
+        let file = client.open_path("/a/b/parent/file", OpenOptions::CREATE).await.unwrap();
+        let linked_file = client.open_path("/a/b/absolute", OpenOptions::READ).await.unwrap();
+        assert_eq!(linked_file.get_inode(), file.get_inode());
+        assert_eq!(client.resolve_path("/a/b/loop").await.unwrap_err().get_errno(), libc::ELOOP);
+        assert_eq!(client.create_directories("/a/file").await.unwrap_err().get_errno(), libc::ENOTDIR);
+        assert_eq!(client.remove_path("/a").await.unwrap_err().get_errno(), libc::ENOTEMPTY);
+    });
+}
+
+#[test]
+fn open_file_survives_rename_and_removal() {
+    run_with_cluster(async |cluster| {
+        let client = cluster.connect_client().await;
+        let file = client.open_path("old", OpenOptions::CREATE).await.unwrap();
+        client.rename_path("old", "new").await.unwrap();
+        let names = Vec::from_iter(client.list_path("/").await.unwrap().into_iter().map(|entry| entry.name));
+        assert_eq!(names, [b"new"]);
+        client.remove_path("new").await.unwrap();
+        file.write(2, "data".into()).await.unwrap();
+        file.sync().await.unwrap();
+        assert_eq!(read_all(&file).await, b"\0\0data");
+        assert_eq!(client.resolve_path("new").await.unwrap_err().get_errno(), libc::ENOENT);
+    });
+}
+
+#[test]
+fn truncating_open_discards_the_writes_of_another_descriptor() {
+    run_with_cluster(async |cluster| {
+        let client = cluster.connect_client().await;
+        let file = client.open_path("file", OpenOptions::CREATE).await.unwrap();
+        file.write(0, "old data".into()).await.unwrap();
+        client.open_path("file", OpenOptions { truncate: true, ..OpenOptions::WRITE }).await.unwrap();
+        file.write(4, "new".into()).await.unwrap();
+        assert_eq!(read_all(&file).await, b"\0\0\0\0new");
+    });
+}

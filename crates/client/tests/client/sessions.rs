@@ -1,0 +1,52 @@
+//! The end of sessions and handles.
+
+use epochfs_client::{Error, OpenOptions};
+
+use crate::cluster::{read_all, run_with_cluster, wait_until};
+
+#[test]
+fn evicted_client_fails_its_open_files_and_continues_in_a_new_session() {
+    run_with_cluster(async |cluster| {
+        let client = cluster.connect_client().await;
+        let old_file = client.open_path("/file", OpenOptions::CREATE).await.unwrap();
+        old_file.write(0, "saved".into()).await.unwrap();
+        old_file.sync().await.unwrap();
+        cluster.evict_all_clients().await;
+        let late_write = async { old_file.write(0, "stale data".into()).await.and(old_file.sync().await) };
+        assert_eq!(late_write.await, Err(Error::SessionEnded));
+        assert_eq!(old_file.read(0, 5).await.unwrap_err().get_errno(), libc::EIO);
+        assert_eq!(read_all(&client.open_path("/file", OpenOptions::READ).await.unwrap()).await, b"saved");
+    });
+}
+
+#[test]
+fn dropping_a_client_saves_its_files_and_ends_its_session() {
+    run_with_cluster(async |cluster| {
+        let file = cluster.connect_client().await.open_path("/file", OpenOptions::CREATE).await.unwrap();
+        file.write(0, "dropped".into()).await.unwrap();
+        drop(file);
+        wait_until(async || cluster.list_open_file_counts().await.is_empty()).await;
+        let file = cluster.connect_client().await.open_path("/file", OpenOptions::READ).await.unwrap();
+        assert_eq!(read_all(&file).await, b"dropped");
+    });
+}
+
+#[test]
+fn cancelled_open_leaks_no_handle() {
+    run_with_cluster(async |cluster| {
+        let client = cluster.connect_client().await;
+        assert!(futures::poll!(Box::pin(client.open_path("/file", OpenOptions::CREATE))).is_pending());
+        wait_until(async || client.resolve_path("/file").await.is_ok()).await;
+        wait_until(async || cluster.list_open_file_counts().await == [0]).await;
+    });
+}
+
+#[test]
+fn closed_client_refuses_calls() {
+    run_with_cluster(async |cluster| {
+        let client = cluster.connect_client().await;
+        client.close().await.unwrap();
+        assert_eq!(client.resolve_path("/").await, Err(Error::SessionEnded));
+        assert_eq!(cluster.list_open_file_counts().await, []);
+    });
+}
