@@ -28,6 +28,23 @@ pub struct SystemCall {
     arguments: [u64; 6],
 }
 
+impl SystemCall {
+    /// Returns whether the call resolves a path, and does not return attributes.
+    pub fn only_checks_permissions(self) -> bool {
+        matches!(self.number, libc::SYS_openat | libc::SYS_mkdirat | libc::SYS_unlinkat)
+    }
+
+    /// Returns whether the call returns the attributes of a path, and not those of a descriptor.
+    pub fn is_stat_by_path(self) -> bool {
+        let flags = match self.number {
+            libc::SYS_newfstatat => self.arguments[3],
+            libc::SYS_statx => self.arguments[2],
+            _ => return false,
+        };
+        flags & libc::AT_EMPTY_PATH as u64 == 0
+    }
+}
+
 /// A call of `write`, `pwrite`, `writev`, `pwritev` or `pwritev2`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WriteCall {
@@ -65,9 +82,14 @@ impl CallInspector {
     ///
     /// Returns `None` if the thread cannot be inspected, or writes with another system call.
     pub fn find_write_call(&self, thread_id: u32) -> Option<WriteCall> {
+        decode_write_call(thread_id, self.find_system_call(thread_id)?)
+    }
+
+    /// Returns the system call of `thread_id`, which must be waiting for a reply from this process.
+    pub fn find_system_call(&self, thread_id: u32) -> Option<SystemCall> {
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
             match self.read_state(thread_id) {
-                ThreadState::Blocked(system_call) => return decode_write_call(thread_id, system_call),
+                ThreadState::Blocked(system_call) => return Some(system_call),
                 ThreadState::Unknown => return None,
                 ThreadState::Running if attempt_index < YIELD_ATTEMPT_COUNT => std::thread::yield_now(),
                 ThreadState::Running => std::thread::sleep(RETRY_DELAY),

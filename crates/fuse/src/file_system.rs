@@ -1,30 +1,23 @@
 //! The FUSE request handlers. Each one converts its arguments, starts one operation, and converts the result.
 
 use std::ffi::OsStr;
-use std::io::{self, IoSlice};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_client::Error;
-use epochfs_client::metadata::{Attributes, InodeId, LockKind, MAX_NAME_BYTES, NewNode, Permissions, RenameMode};
+use epochfs_client::metadata::{Attributes, InodeId, Lock, LockKind, LockMode, NewNode, Permissions, RenameMode};
 use fuser::*;
 
-use crate::attributes::{PREFERRED_IO_BYTES, build_node, build_permissions, convert_attributes};
+use crate::attributes::{build_node, build_permissions};
 use crate::dispatcher::{Dispatcher, Reply, send_ok};
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
+use crate::replies::{send_attributes, send_chunks, send_created, send_entry, send_opened, send_statistics};
 use crate::write_joiner::{JoinedWrite, Piece, RequestLimit};
 use crate::{convert_error, directory, extended_attributes, kernel_settings, locks};
-
-/// The kernel asks again each time that it needs a name or attributes, because another client can change them.
-const NO_CACHING: Duration = Duration::ZERO;
-/// Inode numbers are never reused.
-const GENERATION: Generation = Generation(0);
-/// The unit of the figures of `statfs`.
-const STATFS_UNIT_BYTES: u64 = 4096;
 
 pub struct FileSystem {
     state: Arc<MountState>,
@@ -74,6 +67,19 @@ impl FileSystem {
         self.dispatcher.run(request, reply, operation, send_result);
     }
 
+    /// Like [`Self::call_client`], for a call that returns a directory entry.
+    fn reply_with_entry<F: Future<Output = Result<Attributes, Error>> + Send + 'static>(
+        &self,
+        request: &Request,
+        reply: ReplyEntry,
+        start_call: impl FnOnce(Arc<MountState>) -> F + Send + 'static,
+    ) {
+        let state = self.state.clone();
+        self.call_client(request, reply, start_call, move |reply, attributes| {
+            send_entry(reply, state.publish_attributes(&attributes));
+        });
+    }
+
     fn create_node(
         &self,
         request: &Request,
@@ -86,40 +92,21 @@ impl FileSystem {
         let call = async move |state: Arc<MountState>| {
             state.client.create_node(InodeId(parent.0), &name, node, permissions).await
         };
-        self.call_client(request, reply, call, send_entry);
+        self.reply_with_entry(request, reply, call);
     }
 
-    fn set_lock(
-        &self,
-        request: &Request,
-        handle: FileHandle,
-        lock: epochfs_client::metadata::Lock,
-        should_wait: bool,
-        reply: ReplyEmpty,
-    ) {
+    fn set_lock(&self, request: &Request, handle: FileHandle, lock: Lock, should_wait: bool, reply: ReplyEmpty) {
         let (state, thread_id) = (self.state.clone(), request.pid());
         let operation = async move {
             let file = state.get_current_file(handle, thread_id).await?;
             locks::set_lock(&file, lock, should_wait).await.map_err(convert_error)
         };
-        if should_wait && lock.mode != epochfs_client::metadata::LockMode::Unlocked {
+        if should_wait && lock.mode != LockMode::Unlocked {
             self.dispatcher.run_interruptible(request, reply, operation);
         } else {
             self.dispatcher.run(request, reply, operation, send_ok);
         }
     }
-}
-
-fn send_entry(reply: ReplyEntry, attributes: Attributes) {
-    reply.entry(&NO_CACHING, &convert_attributes(&attributes), GENERATION);
-}
-
-fn send_attributes(reply: ReplyAttr, attributes: Attributes) {
-    reply.attr(&NO_CACHING, &convert_attributes(&attributes));
-}
-
-fn send_chunks(reply: ReplyData, chunks: Vec<Bytes>) {
-    reply.data_vectored(&chunks.iter().map(|chunk| IoSlice::new(chunk)).collect::<Vec<_>>());
 }
 
 impl Filesystem for FileSystem {
@@ -133,23 +120,17 @@ impl Filesystem for FileSystem {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let name = name.as_bytes().to_vec();
-        self.call_client(
-            request,
-            reply,
-            async move |state| state.client.lookup(InodeId(parent.0), &name).await,
-            send_entry,
-        );
+        let (name, thread_id) = (name.as_bytes().to_vec(), request.pid());
+        self.reply_with_entry(request, reply, async move |state| {
+            let result = state.client.lookup(InodeId(parent.0), &name).await;
+            result.inspect(|attributes| state.attribute_cache.record_lookup(attributes, thread_id))
+        });
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let thread_id = request.pid();
-        self.run(
-            request,
-            reply,
-            async move |state| state.get_attributes(InodeId(inode.0), thread_id).await,
-            send_attributes,
-        );
+        let operation = async move |state: Arc<MountState>| state.get_attributes(InodeId(inode.0), thread_id).await;
+        self.run(request, reply, operation, send_attributes);
     }
 
     fn setattr(
@@ -220,17 +201,13 @@ impl Filesystem for FileSystem {
         let name = name.as_bytes().to_vec();
         let call =
             async move |state: Arc<MountState>| state.client.link(InodeId(inode.0), InodeId(parent.0), &name).await;
-        self.call_client(request, reply, call, send_entry);
+        self.reply_with_entry(request, reply, call);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name.as_bytes().to_vec();
-        self.call_client(
-            request,
-            reply,
-            async move |state| state.client.unlink(InodeId(parent.0), &name).await,
-            send_ok,
-        );
+        let call = async move |state: Arc<MountState>| state.client.unlink(InodeId(parent.0), &name).await;
+        self.call_client(request, reply, call, send_ok);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -276,9 +253,7 @@ impl Filesystem for FileSystem {
             state.complete_returned_call(InodeId(inode.0), thread_id).await;
             Ok((state.open_file(InodeId(inode.0), flags, should_clear_set_id_bits).await?, state))
         };
-        self.run(request, reply, operation, |reply, (file, state)| {
-            reply.opened(state.register_file(file, None), FopenFlags::FOPEN_DIRECT_IO);
-        });
+        self.run(request, reply, operation, |reply, (file, state)| send_opened(reply, state.register_file(file)));
     }
 
     fn create(
@@ -299,14 +274,8 @@ impl Filesystem for FileSystem {
             Ok((state.create_file(InodeId(parent.0), &name, build_permissions(mode, owner), flags).await?, state))
         };
         self.run(request, reply, operation, |reply, ((file, attributes), state)| {
-            let handle = state.register_file(file, Some(&attributes));
-            reply.created(
-                &NO_CACHING,
-                &convert_attributes(&attributes),
-                GENERATION,
-                handle,
-                FopenFlags::FOPEN_DIRECT_IO,
-            );
+            let handle = state.register_file(file);
+            send_created(reply, handle, state.publish_attributes(&attributes));
         });
     }
 
@@ -424,26 +393,7 @@ impl Filesystem for FileSystem {
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
-        self.call_client(
-            request,
-            reply,
-            async |state| state.client.get_capacity().await,
-            |reply, statistics| {
-                let unit_count = statistics.capacity.total_bytes / STATFS_UNIT_BYTES;
-                let free_unit_count = statistics.capacity.available_bytes / STATFS_UNIT_BYTES;
-                let free_inode_count = statistics.max_inode_count.saturating_sub(statistics.inode_count);
-                reply.statfs(
-                    unit_count,
-                    free_unit_count,
-                    free_unit_count,
-                    statistics.max_inode_count,
-                    free_inode_count,
-                    PREFERRED_IO_BYTES,
-                    MAX_NAME_BYTES as u32,
-                    STATFS_UNIT_BYTES as u32,
-                );
-            },
-        );
+        self.call_client(request, reply, async |state| state.client.get_capacity().await, send_statistics);
     }
 
     fn setxattr(

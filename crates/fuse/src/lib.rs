@@ -1,11 +1,12 @@
 //! The FUSE mount: POSIX system calls on top of the client library.
 //!
 //! Invariants:
-//! - The kernel caches no names or attributes, and no data for `read` or `write`. All caching is the client library's,
-//!   under its leases.
+//! - The kernel caches no names, no attributes of regular files, and no data for `read` or `write`. The client library
+//!   caches data, under its leases.
 //! - A FUSE thread never waits for the cluster, so a blocked request does not delay others.
 //! - This is the only crate that depends on `fuser`.
 
+mod attribute_cache;
 mod attributes;
 mod caller;
 mod directory;
@@ -20,6 +21,7 @@ mod mount_state;
 mod open_file;
 mod open_inode;
 mod page_cache;
+mod replies;
 mod write_joiner;
 
 pub use mount::{Mount, MountError, MountOptions};

@@ -1,6 +1,7 @@
 //! The state that all requests share, and the operations that involve several parts of it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_client::metadata::{Attributes, FileType, InodeId, Permissions};
@@ -8,18 +9,21 @@ use epochfs_client::{Client, OpenOptions};
 use fuser::{Errno, FileHandle, OpenAccMode, OpenFlags, SetAttr};
 use tokio::sync::broadcast::error::RecvError;
 
-use crate::attributes::{change_attributes, clear_set_id_bits, remove_set_id_bits};
+use crate::attribute_cache::{AttributeCache, get_kernel_lifetime};
+use crate::attributes::{change_attributes, clear_set_id_bits, convert_attributes, remove_set_id_bits};
 use crate::caller::CallInspector;
 use crate::convert_error;
 use crate::file_table::FileTable;
 use crate::open_file::OpenFile;
 use crate::page_cache::PageCache;
+use crate::replies::KernelAttributes;
 
 pub struct MountState {
     pub client: Client,
     pub files: FileTable,
     pub inspector: CallInspector,
     pub page_cache: Arc<PageCache>,
+    pub attribute_cache: AttributeCache,
 }
 
 /// An open file whose handle the kernel has not received yet. Dropping it closes the file.
@@ -30,7 +34,13 @@ pub struct NewFile {
 
 impl MountState {
     pub fn new(client: Client) -> Self {
-        Self { client, files: FileTable::default(), inspector: CallInspector::default(), page_cache: Arc::default() }
+        Self {
+            client,
+            files: FileTable::default(),
+            inspector: CallInspector::default(),
+            page_cache: Arc::default(),
+            attribute_cache: AttributeCache::default(),
+        }
     }
 
     /// Drops the cached pages of each file whose lease ends.
@@ -63,9 +73,24 @@ impl MountState {
         }
     }
 
-    pub async fn get_attributes(&self, inode_id: InodeId, thread_id: u32) -> Result<Attributes, Errno> {
+    pub async fn get_attributes(&self, inode_id: InodeId, thread_id: u32) -> Result<KernelAttributes, Errno> {
+        // An older size would make the kernel discard the mapped pages that an open file has gained since.
+        if self.files.find_inode(inode_id).is_none()
+            && let Some(attributes) = self.attribute_cache.find_attributes(inode_id, thread_id, &self.inspector)
+        {
+            return Ok(KernelAttributes { attributes: convert_attributes(&attributes), lifetime: Duration::ZERO });
+        }
         self.complete_returned_call(inode_id, thread_id).await;
-        self.client.get_attributes(inode_id).await.map_err(convert_error)
+        Ok(self.publish_attributes(&self.client.get_attributes(inode_id).await.map_err(convert_error)?))
+    }
+
+    /// Records current `attributes`, and prepares them for the kernel.
+    pub fn publish_attributes(&self, attributes: &Attributes) -> KernelAttributes {
+        self.attribute_cache.record_directory(attributes);
+        if let Some(inode) = self.files.find_inode(attributes.inode_id) {
+            inode.record_set_id_bits(remove_set_id_bits(attributes.mode) != attributes.mode);
+        }
+        KernelAttributes { attributes: convert_attributes(attributes), lifetime: get_kernel_lifetime(attributes) }
     }
 
     pub async fn set_attributes(
@@ -74,7 +99,7 @@ impl MountState {
         handle: Option<FileHandle>,
         request: SetAttr,
         should_clear_set_id_bits: bool,
-    ) -> Result<Attributes, Errno> {
+    ) -> Result<KernelAttributes, Errno> {
         let inode = self.files.find_inode(inode_id);
         if let Some(inode) = &inode {
             // The kernel holds the inode lock, so no write call is running.
@@ -85,14 +110,7 @@ impl MountState {
         }
         let file = handle.and_then(|handle| self.files.get_file(handle).ok());
         let attributes = change_attributes(&self.client, inode_id, file, request).await.map_err(convert_error)?;
-        self.record_mode(&attributes);
-        Ok(attributes)
-    }
-
-    fn record_mode(&self, attributes: &Attributes) {
-        if let Some(inode) = self.files.find_inode(attributes.inode_id) {
-            inode.record_set_id_bits(remove_set_id_bits(attributes.mode) != attributes.mode);
-        }
+        Ok(self.publish_attributes(&attributes))
     }
 
     /// Clears the setuid and setgid bits for an unprivileged write. Only a file's first write costs a request.
@@ -149,10 +167,8 @@ impl MountState {
         }
     }
 
-    pub fn register_file(&self, new_file: NewFile, attributes: Option<&Attributes>) -> FileHandle {
-        let handle = self.files.insert_file(new_file.file, new_file.is_writable);
-        attributes.inspect(|attributes| self.record_mode(attributes));
-        handle
+    pub fn register_file(&self, new_file: NewFile) -> FileHandle {
+        self.files.insert_file(new_file.file, new_file.is_writable)
     }
 
     /// Reads for a system call or, if `is_for_page_cache`, for the page cache.

@@ -1,0 +1,82 @@
+//! Short-lived caching of attributes, which saves the round trips that one system call would repeat.
+//!
+//! The kernel caches no names, so each path is looked up again, and each lookup returns current attributes. The kernel
+//! then asks for the same attributes again, for a permission check or for `stat`, unless they are still valid.
+
+use std::hash::Hash;
+use std::time::{Duration, Instant};
+
+use epochfs_client::metadata::{Attributes, FileType, InodeId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::caller::CallInspector;
+
+const ATTRIBUTE_LIFETIME: Duration = Duration::from_millis(10);
+/// A table of this size drops its expired entries before it grows.
+const CLEANUP_ENTRY_COUNT: usize = 1024;
+
+/// Returns for how long the kernel may use `attributes`.
+///
+/// Those of a regular file are never valid, however briefly: of two concurrent lookups the kernel keeps the reply that
+/// arrives first, so `stat` could miss a write that had returned before it started.
+pub fn get_kernel_lifetime(attributes: &Attributes) -> Duration {
+    if attributes.file_type == FileType::Regular { Duration::ZERO } else { ATTRIBUTE_LIFETIME }
+}
+
+type Table<K> = Mutex<FxHashMap<K, (Attributes, Instant)>>;
+
+#[derive(Default)]
+pub struct AttributeCache {
+    /// Each change of a directory makes the kernel discard its attributes. The next create then asks for them while it
+    /// holds the directory's lock, for which all other creates on the mount wait.
+    directories: Table<InodeId>,
+    /// The regular file that each thread looked up last.
+    files_by_thread_id: Table<u32>,
+}
+
+impl AttributeCache {
+    pub fn record_directory(&self, attributes: &Attributes) {
+        // Replies can be reordered.
+        let is_newest = |known: &Attributes| known.change_time <= attributes.change_time;
+        if attributes.file_type == FileType::Directory {
+            insert_entry(&self.directories, attributes.inode_id, attributes, is_newest);
+        }
+    }
+
+    pub fn record_lookup(&self, attributes: &Attributes, thread_id: u32) {
+        if attributes.file_type == FileType::Regular {
+            insert_entry(&self.files_by_thread_id, thread_id, attributes, |_| true);
+        }
+    }
+
+    /// Returns the attributes of a file that the current call of `thread_id` has looked up, or those of a directory if
+    /// the call only checks its permissions.
+    pub fn find_attributes(&self, inode_id: InodeId, thread_id: u32, inspector: &CallInspector) -> Option<Attributes> {
+        let is_usable = |entry: &(Attributes, Instant)| entry.0.inode_id == inode_id && is_valid(entry);
+        let file = self.files_by_thread_id.lock().remove(&thread_id).filter(is_usable);
+        let directory = || self.directories.lock().get(&inode_id).copied().filter(is_usable);
+        let (attributes, _) = file.or_else(directory)?;
+        let call = inspector.find_system_call(thread_id)?;
+        (call.only_checks_permissions() || (file.is_some() && call.is_stat_by_path())).then_some(attributes)
+    }
+}
+
+fn is_valid((_, time): &(Attributes, Instant)) -> bool {
+    time.elapsed() < ATTRIBUTE_LIFETIME
+}
+
+fn insert_entry<K: Eq + Hash>(
+    table: &Table<K>,
+    key: K,
+    attributes: &Attributes,
+    may_replace: impl Fn(&Attributes) -> bool,
+) {
+    let mut entries = table.lock();
+    if entries.len() >= CLEANUP_ENTRY_COUNT {
+        entries.retain(|_, entry| is_valid(entry));
+    }
+    if entries.get(&key).is_none_or(|(known, _)| may_replace(known)) {
+        entries.insert(key, (*attributes, Instant::now()));
+    }
+}

@@ -1,0 +1,64 @@
+//! Conversion of results to FUSE replies.
+
+use std::io::IoSlice;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_client::metadata::{MAX_NAME_BYTES, Statistics};
+use fuser::{
+    FileAttr, FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEntry, ReplyOpen, ReplyStatfs,
+};
+
+use crate::attributes::PREFERRED_IO_BYTES;
+
+/// The kernel looks a name up each time that it uses it, because another client can change it.
+const NAME_LIFETIME: Duration = Duration::ZERO;
+/// Inode numbers are never reused.
+const GENERATION: Generation = Generation(0);
+const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
+/// The unit of the figures of `statfs`.
+const STATFS_UNIT_BYTES: u64 = 4096;
+
+/// Attributes, and for how long the kernel may use them.
+pub struct KernelAttributes {
+    pub attributes: FileAttr,
+    pub lifetime: Duration,
+}
+
+pub fn send_entry(reply: ReplyEntry, KernelAttributes { attributes, lifetime }: KernelAttributes) {
+    reply.entry_with_ttls(&lifetime, &NAME_LIFETIME, &attributes, GENERATION);
+}
+
+pub fn send_attributes(reply: ReplyAttr, KernelAttributes { attributes, lifetime }: KernelAttributes) {
+    reply.attr(&lifetime, &attributes);
+}
+
+pub fn send_opened(reply: ReplyOpen, handle: FileHandle) {
+    reply.opened(handle, OPEN_FLAGS);
+}
+
+pub fn send_created(
+    reply: ReplyCreate,
+    handle: FileHandle,
+    KernelAttributes { attributes, lifetime }: KernelAttributes,
+) {
+    reply.created_with_ttls(&lifetime, &NAME_LIFETIME, &attributes, GENERATION, handle, OPEN_FLAGS);
+}
+
+pub fn send_chunks(reply: ReplyData, chunks: Vec<Bytes>) {
+    reply.data_vectored(&chunks.iter().map(|chunk| IoSlice::new(chunk)).collect::<Vec<_>>());
+}
+
+pub fn send_statistics(reply: ReplyStatfs, statistics: Statistics) {
+    let free_unit_count = statistics.capacity.available_bytes / STATFS_UNIT_BYTES;
+    reply.statfs(
+        statistics.capacity.total_bytes / STATFS_UNIT_BYTES,
+        free_unit_count,
+        free_unit_count,
+        statistics.max_inode_count,
+        statistics.max_inode_count.saturating_sub(statistics.inode_count),
+        PREFERRED_IO_BYTES,
+        MAX_NAME_BYTES as u32,
+        STATFS_UNIT_BYTES as u32,
+    );
+}
