@@ -16,7 +16,8 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One of the two Raft services.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
 pub enum Service {
     /// The map service.
     Map,
@@ -72,7 +73,7 @@ impl AdminClient {
         };
         match tokio::time::timeout(self.timeout, client.call_leader(request, ATTEMPT_TIMEOUT)).await {
             Ok(result) => result.with_context(|| {
-                format!("the {service} service refused the request; this command needs the cluster's admin.toml")
+                format!("the {service} service refused the request; check that --config is this cluster's admin.toml")
             }),
             Err(_) => Err(anyhow!(
                 "no leader of the {service} service answered within {:?} at {}; check that a majority of its members run",

@@ -1,9 +1,13 @@
 //! The operator's client: requests to the services, and the operations that are built from them.
 
 mod client;
+mod files;
+mod members;
 mod status;
 mod verify;
 
 pub use client::{AdminClient, Service};
+pub use files::{DamagedFile, FileLocation, StripeLocation};
+pub use members::MemberView;
 pub use status::{MigrationView, ServerView, StatusView};
 pub use verify::{VerifyProblem, VerifyReport};

@@ -8,7 +8,7 @@ use epochfs_protocol::map::{Capacity, ServerStatistics};
 use epochfs_protocol::metadata::ClientStatus;
 use serde::Serialize;
 
-use crate::AdminClient;
+use crate::{AdminClient, MemberView, Service};
 
 /// Longer than an election. The status of the storage servers is useful without the metadata service too.
 const METADATA_TIMEOUT: Duration = Duration::from_secs(5);
@@ -23,6 +23,7 @@ pub struct StatusView {
     pub health: Health,
     pub capacity: Capacity,
     pub servers: Vec<ServerView>,
+    pub members: Vec<MemberView>,
     pub groups: GroupCounts,
     pub migration: MigrationView,
     pub stale_request_count: u64,
@@ -72,25 +73,52 @@ pub struct MigrationView {
 }
 
 impl AdminClient {
-    /// Returns the status, with the clients.
+    /// Returns the map service's status, with what only the metadata service and the Raft leaders know.
     pub async fn get_status_view(&self) -> anyhow::Result<StatusView> {
-        let (status, clients) =
-            tokio::join!(self.get_status(), async { self.clone().with_timeout(METADATA_TIMEOUT).list_clients().await });
-        let mut view = StatusView::from(&status?);
-        match clients {
-            Ok(clients) => {
+        let metadata_client = self.clone().with_timeout(METADATA_TIMEOUT);
+        let (map_result, metadata_result) =
+            tokio::join!(async { tokio::try_join!(self.get_status(), self.list_members(Service::Map)) }, async {
+                tokio::try_join!(metadata_client.list_clients(), metadata_client.list_members(Service::Metadata))
+            },);
+        let (status, map_members) = map_result?;
+        let mut view = StatusView::from(&status);
+        view.add_members(map_members);
+        match metadata_result {
+            Ok((clients, metadata_members)) => {
+                view.add_members(metadata_members);
                 view.client_count = Some(clients.len());
                 view.diagnoses.extend(diagnose_clients(&clients));
             }
             Err(error) => {
                 view.health = Health::Unavailable;
-                let remedy = "Files cannot be opened or closed until it does; stored data is not affected.".to_owned();
-                let kind = DiagnosisKind::MetadataUnavailable;
-                view.diagnoses
-                    .insert(0, Diagnosis { kind, server_names: Vec::new(), message: format!("{error:#}."), remedy });
+                let remedy = "Files cannot be opened or closed until they do; stored data is not affected.".to_owned();
+                let (kind, message) = (DiagnosisKind::MetadataUnavailable, format!("{error:#}."));
+                view.diagnoses.insert(0, Diagnosis { kind, server_names: Vec::new(), message, remedy });
             }
         }
         Ok(view)
+    }
+}
+
+impl StatusView {
+    /// Adds the members of one service.
+    fn add_members(&mut self, members: Vec<MemberView>) {
+        let unreachable_members: Vec<_> = members.iter().filter(|member| !member.is_reachable).collect();
+        if let Some(service) = unreachable_members.first().map(|member| member.service) {
+            let server_names: Vec<_> = unreachable_members.iter().map(|member| member.name.clone()).collect();
+            let message = format!(
+                "The {service} service's leader cannot reach {}; {} of its {} members are left.",
+                server_names.join(", "),
+                members.len() - server_names.len(),
+                members.len()
+            );
+            let remedy = format!("Restart each, or run `epochfs member add {service} HOST:PORT --replace NAME`.");
+            self.diagnoses.push(Diagnosis { kind: DiagnosisKind::MemberDown, server_names, message, remedy });
+            if self.health == Health::Ok {
+                self.health = Health::Degraded;
+            }
+        }
+        self.members.extend(members);
     }
 }
 
@@ -130,6 +158,7 @@ impl From<&Status> for StatusView {
             health: status.health,
             capacity: status.capacity,
             servers,
+            members: Vec::new(),
             groups: status.groups,
             migration: MigrationView::from(&status.migration),
             stale_request_count: status.stale_request_count,

@@ -11,6 +11,7 @@ use futures::future::join_all;
 use serde::Serialize;
 
 use crate::AdminClient;
+use crate::files::get_server_name;
 
 /// Groups that are read together, per server of the cluster. Their copies are read at about the same time.
 const BATCH_GROUPS_PER_SERVER: usize = 32;
@@ -88,8 +89,7 @@ impl AdminClient {
         let is_map_stale = results.iter().any(|result| result.as_ref().is_err_and(is_stale));
         let mut copies: BTreeMap<_, _> = groups.iter().map(|group| (*group, Vec::new())).collect();
         for ((server_id, groups), result) in groups_by_server.iter().zip(results) {
-            let name =
-                map.servers.get(server_id).map_or_else(|| format!("server {server_id}"), |server| server.name.clone());
+            let name = get_server_name(map, *server_id);
             for group in groups {
                 let digest = match &result {
                     Ok(digests) => digests.get(group).cloned().ok_or_else(|| "it has no copy".to_owned()),

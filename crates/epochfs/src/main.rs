@@ -34,7 +34,7 @@ fn main() -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            output::print_message(format_args!("error: {error:#}"));
+            output::print_message(format_args!("error: {}", output::format_error(&error)));
             ExitCode::FAILURE
         }
     }

@@ -25,6 +25,14 @@ pub fn print_message(message: impl Display) {
     let _ = writeln!(std::io::stderr(), "{message}");
 }
 
+/// Joins the messages of `error` and its causes, except those that an outer message already includes.
+pub fn format_error(error: &anyhow::Error) -> String {
+    let messages = error.chain().map(|cause| cause.to_string());
+    messages
+        .reduce(|text, cause| if text.contains(&cause) { text } else { format!("{text}: {cause}") })
+        .unwrap_or_default()
+}
+
 pub fn format_bytes(bytes: u64) -> String {
     ByteSize(bytes).to_string()
 }

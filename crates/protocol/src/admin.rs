@@ -172,6 +172,8 @@ pub enum DiagnosisKind {
     MetadataUnavailable,
     /// A client has stopped renewing its session. `epochfs status` adds this kind.
     ClientSilent,
+    /// A member of a Raft service does not answer its leader. `epochfs status` adds this kind.
+    MemberDown,
 }
 
 /// Returns the recent epochs and bandwidths.

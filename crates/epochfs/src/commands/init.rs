@@ -32,13 +32,13 @@ pub struct InitArguments {
     /// Directory for the files and the cluster's certificate authority. Keep it: new nodes need it
     directory: PathBuf,
     /// Members of the map service; five survive two crashes
-    #[arg(long, value_delimiter = ',', num_args = 1.., value_name = "HOSTS")]
+    #[arg(long, value_delimiter = ',', value_name = "HOSTS")]
     map: Vec<HostArgument>,
     /// Members of the metadata service [default for a new cluster: the hosts of --map]
-    #[arg(long, value_delimiter = ',', num_args = 1.., value_name = "HOSTS")]
+    #[arg(long, value_delimiter = ',', value_name = "HOSTS")]
     metadata: Vec<HostArgument>,
     /// Storage servers
-    #[arg(long, value_delimiter = ',', num_args = 1.., value_name = "HOSTS")]
+    #[arg(long, value_delimiter = ',', value_name = "HOSTS")]
     storage: Vec<HostArgument>,
     /// Directory under which each node stores its data, in a subdirectory with its name
     #[arg(long, default_value = DEFAULT_DATA_DIRECTORY, value_name = "DIRECTORY")]

@@ -3,9 +3,13 @@
 mod bench;
 mod bench_cycle;
 mod bench_metadata;
+mod client;
 mod demo;
+mod generate;
 mod init;
 mod local;
+mod locate;
+mod member;
 mod migration;
 mod mount;
 pub mod mount_helper;
@@ -14,6 +18,7 @@ mod server;
 mod status;
 mod temporary_cluster;
 mod verify;
+mod web;
 
 use anyhow::Result;
 use epochfs_monitoring::{LogTarget, initialize_logging};
@@ -42,11 +47,24 @@ pub enum Command {
     /// Wait for, pause and pace the movement of data
     #[command(subcommand)]
     Migration(migration::MigrationCommand),
+    /// List and evict clients
+    #[command(subcommand)]
+    Client(client::ClientCommand),
+    /// List and replace the members of the map service and the metadata service
+    #[command(subcommand)]
+    Member(member::MemberCommand),
+    /// Show a file's stripes, groups and servers, or the files that failed servers affect
+    Locate(locate::LocateArguments),
     /// Read all copies; exit 0 only if every extent has three equal, valid ones
     Verify,
     /// Measure checkpoints and reads, through mounts or the client library
     #[command(subcommand)]
     Bench(bench::BenchCommand),
+    /// Serve a read-only status page
+    Web(web::WebArguments),
+    /// Generate shell completions and manual pages
+    #[command(subcommand)]
+    Generate(generate::GenerateCommand),
 }
 
 impl Command {
@@ -64,6 +82,11 @@ impl Command {
                 run_async(get_core_count().clamp(2, MAX_DEFAULT_WORKER_THREADS), command.run(global))
             }
             Self::Bench(command) => run_tool(command.run(global)),
+            Self::Client(command) => run_tool(command.run(global)),
+            Self::Member(command) => run_tool(command.run(global)),
+            Self::Locate(arguments) => run_tool(locate::locate_files(global, arguments)),
+            Self::Web(arguments) => run_tool(web::serve_page(global, arguments)),
+            Self::Generate(command) => command.run(),
             Self::Verify => run_tool(verify::verify_copies(global)),
         }
     }

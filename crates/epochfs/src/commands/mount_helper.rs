@@ -25,7 +25,7 @@ const FORWARDED_OPTIONS: &[&str] = &[
 /// Mounts epochfs. `mount -t epochfs CONFIG MOUNT_POINT` runs this program.
 #[derive(Parser)]
 #[command(name = "mount.epochfs", version)]
-struct HelperArguments {
+pub struct HelperArguments {
     /// The client's configuration file
     config: PathBuf,
     /// An existing directory

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use epochfs_config::{Config, NodeConfig, NodeRole};
 use epochfs_monitoring::{LogTarget, create_registry, initialize_logging};
+use epochfs_protocol::Role;
 use epochfs_runtime::{DirectoryDisk, Disk, ThrottledDisk};
 use epochfs_transport::NodeResources;
 
@@ -66,6 +67,11 @@ pub fn run_node(global: &GlobalArguments, arguments: ServeArguments) -> Result<(
 
 async fn acquire_resources(config: &Config, node: &NodeConfig) -> Result<NodeResources> {
     let endpoint = config.create_endpoint()?;
+    let role = endpoint.get_credentials().get_role();
+    ensure!(
+        role == Role::Server,
+        "[credentials] has the role {role:?}, and a node needs Server; `epochfs init` creates its file"
+    );
     let listener = match &node.listen_address {
         Some(address) => bind_listener(address, "node.listen_address").await?,
         None => bind_listener(&node.address.get_listen_address(), "node.address").await?,

@@ -79,7 +79,7 @@ fn describe_health(status: &StatusView) -> String {
     match status.health {
         Health::Ok => "ok (all data has three copies)".to_owned(),
         Health::Degraded if groups.degraded == 0 => {
-            "degraded (all data has three copies, and a server needs attention)".to_owned()
+            "degraded (all data has three copies, and a node needs attention)".to_owned()
         }
         Health::Degraded => format!(
             "degraded (reads and writes work; {} of {} groups have data with fewer than three copies)",

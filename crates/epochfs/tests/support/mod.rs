@@ -157,6 +157,22 @@ impl Drop for TestCluster {
     }
 }
 
+/// A child process that is killed when this value is dropped.
+pub struct ChildGuard(pub std::process::Child);
+
+impl Drop for ChildGuard {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// Returns a loopback address that no other test uses, so that fixed ports are free on it.
+pub fn generate_loopback_host() -> String {
+    let bytes = generate_random_bytes(3);
+    format!("127.{}.{}.{}", bytes[0] | 1, bytes[1], bytes[2] / 2 + 1)
+}
+
 /// Returns `epochfs ARGUMENTS...`, independent of the environment's configuration.
 pub fn create_command(arguments: &[&str]) -> Command {
     let mut command = Command::new(EXECUTABLE);

@@ -1,0 +1,182 @@
+//! Relates files to placement groups and servers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path};
+
+use anyhow::{Context, Result, bail, ensure};
+use epochfs_map::{ClusterMap, Layout};
+use epochfs_protocol::admin::ListDamagedGroups;
+use epochfs_protocol::metadata::{FileCursor, InodeId, ListFiles, ResolvePath};
+use epochfs_types::{DataId, GroupIndex, ServerId};
+use serde::Serialize;
+
+use crate::{AdminClient, Service};
+
+/// The placement of a file.
+#[derive(Clone, Debug, Serialize)]
+pub struct FileLocation {
+    /// Path from the file system's root.
+    pub path: String,
+    /// The epoch of the map that was used.
+    pub epoch: u64,
+    /// The file's size.
+    pub size_bytes: u64,
+    /// Identifies the file's contents on the storage servers.
+    pub data_id: DataId,
+    /// Bytes per stripe.
+    pub stripe_size_bytes: u32,
+    /// Stripes of the whole file, including holes.
+    pub stripe_count: u64,
+    /// The requested stripes.
+    pub stripes: Vec<StripeLocation>,
+}
+
+/// The placement of one stripe.
+#[derive(Clone, Debug, Serialize)]
+pub struct StripeLocation {
+    /// Index of the stripe in the file.
+    pub index: u64,
+    /// File offset of its first byte.
+    pub offset: u64,
+    /// Its placement group.
+    pub group: GroupIndex,
+    /// Names of the group's members, primary first.
+    pub servers: Vec<String>,
+    /// Names of the servers that still hold the group's older data, during a migration.
+    pub former_servers: Vec<String>,
+}
+
+/// A file with stripes in groups in which some data has no copy on a server that is up.
+#[derive(Clone, Debug, Serialize)]
+pub struct DamagedFile {
+    /// Path from the file system's root.
+    pub path: String,
+    /// The file's size.
+    pub size_bytes: u64,
+    /// Number of its stripes in such groups.
+    pub damaged_stripe_count: u64,
+    /// Whether some of those groups have no copy on any server, up or down.
+    pub is_lost: bool,
+    /// Servers that are down, and whose return may make the data readable.
+    pub down_servers: BTreeSet<String>,
+}
+
+impl AdminClient {
+    /// Returns up to `max_stripe_count` stripes, from the one that contains `offset`, of the file at `path`.
+    pub async fn locate_file(&self, path: &Path, offset: u64, max_stripe_count: usize) -> Result<FileLocation> {
+        let names = split_path(path)?;
+        let name_count = names.len();
+        let request = ResolvePath { session_id: None, start_id: InodeId::ROOT, names };
+        let resolved = self.call_service(Service::Metadata, &request).await?;
+        let resolved = resolved.with_context(|| format!("cannot find {} in the file system", path.display()))?;
+        ensure!(
+            resolved.resolved_count as usize == name_count,
+            "{} leads through a symbolic link; pass a path in a mount",
+            path.display()
+        );
+        let layout =
+            resolved.attributes.contents.with_context(|| format!("{} is not a regular file", path.display()))?.layout;
+        let map = self.get_map().await?;
+        let (size_bytes, stripe_size) = (resolved.attributes.size, u64::from(layout.stripe_size_bytes));
+        let stripe_count = size_bytes.div_ceil(stripe_size);
+        let indexes = (offset / stripe_size..stripe_count).take(max_stripe_count);
+        Ok(FileLocation {
+            path: Path::new("/").join(path).display().to_string(),
+            epoch: map.epoch.0,
+            size_bytes,
+            data_id: layout.data_id,
+            stripe_size_bytes: layout.stripe_size_bytes,
+            stripe_count,
+            stripes: indexes.map(|index| locate_stripe(&map, layout, index)).collect(),
+        })
+    }
+
+    /// Returns the files that have stripes in damaged groups, ordered by path.
+    pub async fn list_damaged_files(&self) -> Result<Vec<DamagedFile>> {
+        let damaged_groups = self.call_service(Service::Map, &ListDamagedGroups).await?;
+        let damaged_groups: BTreeMap<_, _> =
+            damaged_groups.into_iter().map(|row| (row.group, row.down_server_names)).collect();
+        let group_count = self.get_status().await?.groups.total;
+        let (mut files, mut next_cursor) = (Vec::new(), (!damaged_groups.is_empty()).then(FileCursor::default));
+        while let Some(cursor) = next_cursor {
+            let page = self.call_service(Service::Metadata, &ListFiles { cursor }).await??;
+            next_cursor = page.next_cursor;
+            for listed in page.files {
+                let path = String::from_utf8_lossy(&listed.path).into_owned();
+                let mut file = DamagedFile {
+                    path,
+                    size_bytes: listed.size,
+                    damaged_stripe_count: 0,
+                    is_lost: false,
+                    down_servers: BTreeSet::new(),
+                };
+                for (group, stripe_count) in count_stripes_by_group(listed.layout, listed.size, group_count) {
+                    let Some(down_servers) = damaged_groups.get(&group) else { continue };
+                    file.damaged_stripe_count += stripe_count;
+                    file.is_lost |= down_servers.is_empty();
+                    file.down_servers.extend(down_servers.iter().cloned());
+                }
+                files.extend((file.damaged_stripe_count > 0).then_some(file));
+            }
+        }
+        files.sort_by(|left, right| left.path.cmp(&right.path));
+        Ok(files)
+    }
+}
+
+fn split_path(path: &Path) -> Result<Vec<Vec<u8>>> {
+    let mut names = Vec::new();
+    for component in path.components() {
+        match component {
+            Component::Normal(name) => names.push(name.as_bytes().to_vec()),
+            Component::ParentDir => {
+                bail!("{} contains \"..\"; pass a path in a mount, or one from the root", path.display())
+            }
+            _ => {}
+        }
+    }
+    Ok(names)
+}
+
+/// Returns each group that a file of `size` bytes uses, with its number of stripes. Stripes cycle through the groups.
+fn count_stripes_by_group(layout: Layout, size: u64, group_count: u32) -> impl Iterator<Item = (GroupIndex, u64)> {
+    let stripe_size = u64::from(layout.stripe_size_bytes);
+    let stripe_count = size.div_ceil(stripe_size);
+    let count_stripes = move |index: u64| (stripe_count - index).div_ceil(group_count.into());
+    (0..stripe_count.min(group_count.into()))
+        .map(move |index| (layout.get_group(index * stripe_size, group_count), count_stripes(index)))
+}
+
+fn locate_stripe(map: &ClusterMap, layout: Layout, index: u64) -> StripeLocation {
+    let offset = index * u64::from(layout.stripe_size_bytes);
+    let group = layout.get_group(offset, map.groups.len() as u32);
+    let row = &map.groups[group.to_usize()];
+    let members = row.configuration.iter().flat_map(|configuration| configuration.members);
+    StripeLocation {
+        index,
+        offset,
+        group,
+        servers: members.map(|member| get_server_name(map, member.server_id)).collect(),
+        former_servers: row.former_members.iter().map(|member| get_server_name(map, member.server_id)).collect(),
+    }
+}
+
+pub(crate) fn get_server_name(map: &ClusterMap, server_id: ServerId) -> String {
+    map.servers.get(&server_id).map_or_else(|| format!("server {server_id}"), |server| server.name.clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stripe_counts_equal_those_of_the_placement_function() {
+        let layout = Layout { data_id: DataId(9), stripe_size_bytes: 65_536 };
+        for size in [0, 1, 65_536, 5 * 65_536, 17 * 65_536 + 1] {
+            let mut expected = BTreeMap::new();
+            (0..size).step_by(65_536).for_each(|offset| *expected.entry(layout.get_group(offset, 5)).or_insert(0) += 1);
+            assert_eq!(count_stripes_by_group(layout, size, 5).collect::<BTreeMap<_, _>>(), expected);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! `epochfs client`.
+
+use anyhow::{Result, ensure};
+use epochfs_admin::Service;
+use epochfs_protocol::metadata::{ClientStatus, EvictClient};
+use epochfs_types::SessionId;
+use serde::Serialize;
+
+use crate::arguments::GlobalArguments;
+use crate::output::format_table;
+
+#[derive(clap::Subcommand)]
+pub enum ClientCommand {
+    /// List the sessions of mounts and library clients
+    List,
+    /// End a session now, and release its files and locks. Its unsaved writes fail with EIO
+    Evict {
+        /// A session ID, or the name of exactly one client
+        client: String,
+    },
+}
+
+#[derive(Serialize)]
+struct ClientView {
+    session_id: SessionId,
+    name: String,
+    idle_seconds: u64,
+    open_file_count: u64,
+    recalled_lease_count: u64,
+    is_evicting: bool,
+}
+
+impl From<ClientStatus> for ClientView {
+    fn from(client: ClientStatus) -> Self {
+        let ClientStatus { session_id, client_name, idle_time, open_file_count, recalled_lease_count, is_evicting } =
+            client;
+        Self {
+            session_id,
+            name: client_name,
+            idle_seconds: idle_time.as_secs(),
+            open_file_count,
+            recalled_lease_count,
+            is_evicting,
+        }
+    }
+}
+
+impl ClientCommand {
+    pub async fn run(self, global: &GlobalArguments) -> Result<()> {
+        let admin = global.create_admin_client()?;
+        let mut clients: Vec<_> = admin.list_clients().await?.into_iter().map(ClientView::from).collect();
+        let Self::Evict { client: key } = self else {
+            return global.print_result(&clients, |clients| format_clients(clients));
+        };
+        clients.retain(|client| client.name == key || client.session_id.to_string() == key);
+        let session_ids: Vec<_> = clients.iter().map(|client| client.session_id.0).collect();
+        ensure!(clients.len() <= 1, "{key:?} matches the sessions {session_ids:?}; pass one session ID");
+        // An ID without a session was evicted before. A name without one is more likely misspelled.
+        ensure!(
+            !clients.is_empty() || key.parse::<u64>().is_ok(),
+            "no client is named {key:?}; see `epochfs client list`"
+        );
+        for client in &clients {
+            admin.call_service(Service::Metadata, &EvictClient { session_id: client.session_id }).await??;
+        }
+        global.print_result(&clients, |clients| match clients.first() {
+            Some(client) => format!("Evicted session {}.", client.session_id),
+            None => format!("Session {key} does not exist, or has already ended."),
+        })
+    }
+}
+
+fn format_clients(clients: &[ClientView]) -> String {
+    let rows = clients.iter().map(|client| {
+        [
+            client.session_id.to_string(),
+            client.name.clone(),
+            if client.is_evicting { "evicting".to_owned() } else { format!("{}s", client.idle_seconds) },
+            client.open_file_count.to_string(),
+            client.recalled_lease_count.to_string(),
+        ]
+    });
+    format_table(["SESSION", "NAME", "IDLE", "OPEN FILES", "FILES THAT OTHERS WAIT FOR"], rows)
+}

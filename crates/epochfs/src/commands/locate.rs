@@ -1,0 +1,88 @@
+//! `epochfs locate`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use epochfs_admin::{DamagedFile, FileLocation};
+
+use crate::arguments::GlobalArguments;
+use crate::output::{escape_text, format_bytes, format_table};
+
+#[derive(clap::Args)]
+pub struct LocateArguments {
+    /// A file in a mount, or its path from the file system's root
+    #[arg(required_unless_present = "damaged")]
+    path: Option<PathBuf>,
+    /// Start with the stripe that contains this offset
+    #[arg(long, default_value = "0", value_name = "SIZE")]
+    offset: ByteSize,
+    /// Largest number of stripes to list
+    #[arg(long, default_value_t = 16_384, value_parser = clap::value_parser!(u32).range(1..=1_000_000), value_name = "COUNT")]
+    limit: u32,
+    /// List the files that may have data with no copy on a server that is up
+    #[arg(long, conflicts_with_all = ["path", "offset", "limit"])]
+    damaged: bool,
+}
+
+pub async fn locate_files(global: &GlobalArguments, arguments: LocateArguments) -> Result<()> {
+    let Some(path) = arguments.path else {
+        let files = global.create_admin_client()?.list_damaged_files().await?;
+        return global.print_result(&files, |files| format_damaged_files(files));
+    };
+    let mut global = global.clone();
+    let path = match translate_mounted_path(&path)? {
+        Some((path, config_path)) => {
+            // The mount names its cluster, and a client's credentials suffice.
+            global.config.get_or_insert(config_path);
+            path
+        }
+        None => path,
+    };
+    let location =
+        global.create_admin_client()?.locate_file(&path, arguments.offset.0, arguments.limit as usize).await?;
+    global.print_result(&location, format_location)
+}
+
+/// If `path` exists in a mount, returns its path from the file system's root, and the mount's configuration file.
+fn translate_mounted_path(path: &Path) -> Result<Option<(PathBuf, PathBuf)>> {
+    let Ok(path) = path.canonicalize() else { return Ok(None) };
+    let Some(mount) = epochfs_local::find_mount(&path)? else { return Ok(None) };
+    Ok(Some((mount.root.join(path.strip_prefix(&mount.mount_point)?), mount.source)))
+}
+
+fn format_location(location: &FileLocation) -> String {
+    let rows = location.stripes.iter().map(|stripe| {
+        let mut servers = stripe.servers.join(" ");
+        if !stripe.former_servers.is_empty() {
+            servers += &format!(" (older data on {})", stripe.former_servers.join(" "));
+        }
+        [stripe.index.to_string(), stripe.offset.to_string(), stripe.group.to_string(), servers]
+    });
+    let mut text = format!(
+        "{}: {} in {} stripes of {}, data_id {}, at epoch {}\n\n{}",
+        escape_text(&location.path),
+        format_bytes(location.size_bytes),
+        location.stripe_count,
+        format_bytes(location.stripe_size_bytes.into()),
+        location.data_id,
+        location.epoch,
+        format_table(["STRIPE", "OFFSET", "GROUP", "SERVERS (PRIMARY FIRST)"], rows)
+    );
+    if location.stripes.last().is_some_and(|stripe| stripe.index + 1 < location.stripe_count) {
+        text += "\n\nMore stripes follow; pass --offset or --limit.";
+    }
+    text
+}
+
+fn format_damaged_files(files: &[DamagedFile]) -> String {
+    if files.is_empty() {
+        return "No file has data without a copy on a server that is up.".to_owned();
+    }
+    let rows = files.iter().map(|file| {
+        let down_servers: Vec<&str> = file.down_servers.iter().map(String::as_str).collect();
+        let state = if file.is_lost { "lost".to_owned() } else { format!("needs {}", down_servers.join(" ")) };
+        [file.path.clone(), format_bytes(file.size_bytes), file.damaged_stripe_count.to_string(), state]
+    });
+    format_table(["FILE", "SIZE", "DAMAGED STRIPES", "STATE"], rows)
+}

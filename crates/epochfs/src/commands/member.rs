@@ -1,0 +1,81 @@
+//! `epochfs member`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use epochfs_admin::{MemberView, Service};
+use epochfs_config::Address;
+use epochfs_protocol::raft::ChangeMembers;
+
+use crate::arguments::GlobalArguments;
+use crate::output::{format_table, print_message};
+
+/// A new member copies the service's whole state before it votes.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(3600);
+
+#[derive(clap::Subcommand)]
+pub enum MemberCommand {
+    /// List the members of both services
+    List,
+    /// Add a running node with an empty directory. Returns when it has copied the state and votes
+    Add {
+        #[arg(value_enum, ignore_case = true)]
+        service: Service,
+        /// The new node's HOST:PORT
+        address: Address,
+        /// Name or address of a member to remove in the same change
+        #[arg(long, value_name = "MEMBER")]
+        replace: Option<String>,
+    },
+    /// Remove a member
+    Remove {
+        #[arg(value_enum, ignore_case = true)]
+        service: Service,
+        /// The member's name or address
+        member: String,
+    },
+}
+
+impl MemberCommand {
+    pub async fn run(self, global: &GlobalArguments) -> Result<()> {
+        let admin = global.create_admin_client()?;
+        let (service, request) = match self {
+            Self::List => {
+                let (map, metadata) =
+                    tokio::try_join!(admin.list_members(Service::Map), admin.list_members(Service::Metadata))?;
+                return global.print_result(&[map, metadata].concat(), |members| format_members(members));
+            }
+            Self::Add { service, address, replace } => {
+                (service, ChangeMembers { add_address: Some(address.to_string()), remove_member: replace })
+            }
+            Self::Remove { service, member } => {
+                (service, ChangeMembers { add_address: None, remove_member: Some(member) })
+            }
+        };
+        let list_addresses =
+            |members: &[MemberView]| members.iter().map(|member| member.address.clone()).collect::<Vec<_>>();
+        let old_addresses = list_addresses(&admin.list_members(service).await?);
+        admin.clone().with_timeout(CHANGE_TIMEOUT).call_service(service, &request).await??;
+        let members = admin.list_members(service).await?;
+        global.print_result(&members, |members| format_members(members))?;
+        match list_addresses(&members) {
+            addresses if addresses == old_addresses => print_message("The members have not changed."),
+            addresses => print_message(format_args!(
+                "A starting process needs one current member in its file. At the next opportunity, set\n{service}_addresses = {addresses:?}"
+            )),
+        }
+        Ok(())
+    }
+}
+
+fn format_members(members: &[MemberView]) -> String {
+    let rows = members.iter().map(|member| {
+        let state = match member.missing_entry_count {
+            _ if !member.is_reachable => "unreachable".to_owned(),
+            0 => "current".to_owned(),
+            count => format!("{count} entries behind"),
+        };
+        [member.service.to_string(), member.name.clone(), member.role.to_owned(), state, member.address.clone()]
+    });
+    format_table(["SERVICE", "NAME", "ROLE", "STATE", "ADDRESS"], rows)
+}

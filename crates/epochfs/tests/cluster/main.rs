@@ -1,0 +1,13 @@
+//! Tests of whole clusters: real processes, sockets, files and mounts, driven as an operator drives them.
+
+mod deployment;
+mod diagnosis;
+mod drain;
+mod failures;
+mod main_job;
+mod monitoring;
+mod roles;
+mod space;
+#[path = "../support/mod.rs"]
+mod support;
+mod workload;
