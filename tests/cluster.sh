@@ -6,6 +6,8 @@
 repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 epochfs=${EPOCHFS:-$repository/target/release/epochfs}
 failed_cases=()
+# Processes that a suite has started, and that end with the cluster.
+background_pids=()
 
 # Sets `work_directory` and the array `mounts`. Everything is stopped and deleted at exit, except after a failure.
 start_cluster() {
@@ -26,6 +28,7 @@ stop_cluster() {
     if [[ -n ${changer_pid:-} ]]; then
         kill -- "-$changer_pid" 2>/dev/null || true
     fi
+    ((${#background_pids[@]} == 0)) || kill "${background_pids[@]}" || true
     "$epochfs" local down "$cluster_directory" || exit_status=1
     if ((exit_status == 0)); then
         rm -rf "$work_directory"

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use epochfs_config::{Config, NodeConfig, NodeRole};
+use epochfs_config::{Config, NodeConfig, NodeRole, open_data_directory};
 use epochfs_monitoring::{LogTarget, create_registry, initialize_logging};
 use epochfs_protocol::Role;
-use epochfs_runtime::{DirectoryDisk, Disk, ThrottledDisk};
+use epochfs_runtime::{Disk, ThrottledDisk};
 use epochfs_transport::NodeResources;
 
 use crate::arguments::GlobalArguments;
@@ -78,13 +78,14 @@ async fn acquire_resources(config: &Config, node: &NodeConfig) -> Result<NodeRes
     };
     let bandwidth = config.storage.disk_bandwidth.filter(|_| node.role == NodeRole::Storage);
     let open_disk = |path| {
-        let disk: Arc<dyn Disk> = Arc::new(DirectoryDisk::open(path)?);
+        let disk: Arc<dyn Disk> =
+            Arc::new(open_data_directory(path, node.role, endpoint.get_credentials().get_cluster_id())?);
         Ok(match bandwidth.and_then(|size| NonZero::new(size.0)) {
             Some(bytes_per_second) => Arc::new(ThrottledDisk::new(disk, bytes_per_second)),
             None => disk,
         })
     };
-    let disks = node.directories.iter().map(|path| open_disk(path)).collect::<std::io::Result<_>>();
+    let disks = node.directories.iter().map(|path| open_disk(path)).collect::<Result<_>>();
     let disks = disks.context("cannot use node.directories")?;
     Ok(NodeResources {
         endpoint,

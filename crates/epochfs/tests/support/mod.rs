@@ -200,7 +200,13 @@ pub fn expect_success(command: &mut Command) -> String {
 /// Returns the standard error of `command`, which must exit with an error status.
 #[track_caller]
 pub fn expect_failure(command: &mut Command) -> String {
-    let output = command.output().unwrap();
+    // A node that wrongly accepts its configuration would run forever.
+    let mut limited_command = Command::new("timeout");
+    limited_command.arg(WAIT_TIMEOUT.as_secs().to_string()).arg(command.get_program()).args(command.get_args());
+    limited_command
+        .env_remove("EPOCHFS_CONFIG")
+        .envs(command.get_envs().filter_map(|(key, value)| Some((key, value?))));
+    let output = limited_command.output().unwrap();
     assert!(matches!(output.status.code(), Some(1 | 2)), "{command:?} ended with {}", describe_output(&output));
     String::from_utf8(output.stderr).unwrap()
 }
