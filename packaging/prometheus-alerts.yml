@@ -1,5 +1,5 @@
 # Example alert rules. They expect the servers in a scrape job named epochfs, and the mounts in epochfs-mounts.
-# The epochfs_map_ gauges describe the whole cluster, so the rules take them from the map service's leader.
+# The map service's gauges describe the whole cluster, so the rules take them from its leader.
 groups:
   - name: epochfs
     rules:
