@@ -115,6 +115,13 @@ impl Buffer {
         Self { storage, length }
     }
 
+    /// Like [`Buffer::allocate`], but a buffer below 32 KiB is page-aligned too.
+    pub fn allocate_aligned(length: usize) -> Self {
+        let mut buffer = Self::allocate(length.max(MIN_POOLED_BYTES));
+        buffer.truncate(length);
+        buffer
+    }
+
     /// Shortens the buffer to at most `length` bytes.
     pub fn truncate(&mut self, length: usize) {
         self.length = self.length.min(length);

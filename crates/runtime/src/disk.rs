@@ -1,13 +1,18 @@
 //! A flat directory of files. Every method may block, so call it within [`crate::run_blocking`].
 
 use std::fs::{self, File};
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::buffer::spare_capacity;
-use rustix::io::retry_on_intr;
+use rustix::fs::OFlags;
+use rustix::io::{ReadWriteFlags, retry_on_intr};
+
+/// Offsets, lengths and buffer addresses of a file from [`Disk::open_direct_file`] must be multiples of this.
+pub const DIRECT_ALIGNMENT_BYTES: usize = 4096;
+/// `TMPFS_MAGIC` in `statfs(2)`.
+const TMPFS_TYPE: rustix::fs::FsWord = 0x0102_1994;
 
 /// Size and free space of the file system that holds a [`Disk`].
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +27,10 @@ pub struct DiskSpace {
 pub trait Disk: Send + Sync + std::fmt::Debug {
     /// Opens the file `name` for reading and writing, and creates it if it is missing.
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Like [`Disk::open_file`], but reads and writes bypass the page cache. See [`DIRECT_ALIGNMENT_BYTES`].
+    fn open_direct_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_file(name)
+    }
     /// Returns the names of all files, sorted.
     fn list_files(&self) -> io::Result<Vec<String>>;
     /// Renames a file atomically, replacing `new_name`.
@@ -52,6 +61,11 @@ pub trait DiskFile: Send + Sync + std::fmt::Debug {
         self.read_at(offset, &mut buffer)?;
         Ok(buffer)
     }
+    /// Fills `buffer` from `offset` and returns `true` if that needs no disk access. It is the one method that never
+    /// blocks.
+    fn try_read_cached(&self, _offset: u64, _buffer: &mut [u8]) -> bool {
+        false
+    }
     /// Writes all of `buffers`, consecutively, at `offset`.
     fn write_at(&self, offset: u64, buffers: &mut [IoSlice<'_>]) -> io::Result<()>;
     /// Returns the file's length.
@@ -69,6 +83,8 @@ pub struct DirectoryDisk {
     /// Holds an exclusive `flock`, so that two nodes cannot use one directory.
     directory: File,
     device_id: u64,
+    /// Whether the file system is tmpfs, which has no disk to wait for.
+    is_in_memory: bool,
 }
 
 impl DirectoryDisk {
@@ -87,15 +103,29 @@ impl DirectoryDisk {
             fs::TryLockError::Error(error) => add_path(error),
         })?;
         let device_id = directory.metadata().map_err(add_path)?.dev();
-        Ok(Self { path, directory, device_id })
+        let is_in_memory =
+            rustix::fs::fstatfs(&directory).map_err(|error| add_path(error.into()))?.f_type == TMPFS_TYPE;
+        Ok(Self { path, directory, device_id, is_in_memory })
+    }
+
+    fn open_with_flags(&self, name: &str, flags: OFlags) -> io::Result<Arc<dyn DiskFile>> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false).mode(0o600).custom_flags(flags.bits() as i32);
+        Ok(Arc::new(LocalFile { file: options.open(self.path.join(name))?, is_in_memory: self.is_in_memory }))
     }
 }
 
 impl Disk for DirectoryDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        Ok(Arc::new(options.open(self.path.join(name))?))
+        self.open_with_flags(name, OFlags::empty())
+    }
+
+    fn open_direct_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        match self.open_with_flags(name, OFlags::DIRECT) {
+            // The file system does not support O_DIRECT.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => self.open_file(name),
+            result => result,
+        }
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
@@ -136,29 +166,27 @@ impl Disk for DirectoryDisk {
     }
 }
 
-impl DiskFile for File {
+#[derive(Debug)]
+struct LocalFile {
+    file: File,
+    is_in_memory: bool,
+}
+
+impl DiskFile for LocalFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
-    fn read_to_vec(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        // Reads into uninitialized capacity, which saves one pass over the buffer.
-        let mut buffer = Vec::with_capacity(length);
-        while buffer.len() < length {
-            let read_offset = offset + buffer.len() as u64;
-            if retry_on_intr(|| rustix::io::pread(self, spare_capacity(&mut buffer), read_offset))? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-        }
-        buffer.truncate(length);
-        Ok(buffer)
+    fn try_read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        let flags = if self.is_in_memory { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
+        rustix::io::preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, flags) == Ok(buffer.len())
     }
 
     fn write_at(&self, mut offset: u64, mut buffers: &mut [IoSlice<'_>]) -> io::Result<()> {
         // Removes leading empty buffers, for which `pwritev` would return 0.
         IoSlice::advance_slices(&mut buffers, 0);
         while !buffers.is_empty() {
-            let written_bytes = retry_on_intr(|| rustix::io::pwritev(self, buffers, offset))?;
+            let written_bytes = retry_on_intr(|| rustix::io::pwritev(&self.file, buffers, offset))?;
             offset += written_bytes as u64;
             IoSlice::advance_slices(&mut buffers, written_bytes);
         }
@@ -166,14 +194,14 @@ impl DiskFile for File {
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.set_len(length)
+        self.file.set_len(length)
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        File::sync_data(self)
+        self.file.sync_data()
     }
 }

@@ -15,7 +15,7 @@ mod task;
 mod throttled_disk;
 
 pub use buffer::Buffer;
-pub use disk::{DirectoryDisk, Disk, DiskFile, DiskSpace};
+pub use disk::{DIRECT_ALIGNMENT_BYTES, DirectoryDisk, Disk, DiskFile, DiskSpace};
 pub use host::{Host, get_boot_time, get_random_u64, get_wall_time};
 pub use instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
 #[cfg(feature = "simulation")]

@@ -6,12 +6,16 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 
 use crate::options::Geometry;
-use crate::segment::{Segment, SegmentFiles, SegmentId};
+use crate::segment::{IoMode, Segment, SegmentFiles, SegmentId};
 
 /// Space charged for each payload's index record, of which a journal and two snapshots each hold two copies.
 const INDEX_BYTES_PER_PAYLOAD: u64 = 256;
 /// A payload goes to the first lane whose backlog is below this, so that light load keeps few files dirty.
 const LANE_BACKLOG_BYTES: u64 = 1 << 20;
+
+/// Whether a lane takes new payloads or older ones, and how it writes them.
+const LANE_KINDS: [(bool, IoMode); 4] =
+    [(true, IoMode::Buffered), (true, IoMode::Direct), (false, IoMode::Buffered), (false, IoMode::Direct)];
 
 /// Space of a store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,8 +50,8 @@ pub(crate) enum Pressure {
 }
 
 /// A queue of payloads that one writer appends to one segment after another.
-#[derive(Default)]
 pub(crate) struct Lane {
+    pub mode: IoMode,
     open_segment: Option<Arc<Segment>>,
     /// For each unwritten payload, its record's position and its segment.
     pub queue: VecDeque<(u64, Arc<Segment>)>,
@@ -91,7 +95,7 @@ pub(crate) struct Allocator {
     geometry: Geometry,
     files: Arc<SegmentFiles>,
     directories: Vec<Directory>,
-    /// For each directory, `writer_count` lanes for new payloads, and as many for older ones.
+    /// For each directory, `writer_count` lanes of each of the [`LANE_KINDS`].
     pub lanes: Vec<Lane>,
     pub segments: BTreeMap<SegmentId, SegmentState>,
     /// Sum of `used_bytes` in `segments`.
@@ -107,11 +111,15 @@ impl Allocator {
         let create_state = |(segment, length): &(Arc<Segment>, u64)| {
             (segment.id, SegmentState { segment: Arc::downgrade(segment), used_bytes: *length, reused_bytes: 0 })
         };
+        let lane_kinds = files.disks.iter().flat_map(|_| LANE_KINDS);
+        let lane_modes = lane_kinds.flat_map(|(_, mode)| std::iter::repeat_n(mode, geometry.writer_count));
         Self {
             geometry,
             files: files.clone(),
             directories: files.disks.iter().map(|_| Directory::default()).collect(),
-            lanes: (0..files.disks.len() * 2 * geometry.writer_count).map(|_| Lane::default()).collect(),
+            lanes: lane_modes
+                .map(|mode| Lane { mode, open_segment: None, queue: VecDeque::new(), queued_bytes: 0 })
+                .collect(),
             segments: segments.iter().map(create_state).collect(),
             used_bytes: segments.iter().map(|(_, length)| length).sum(),
             next_segment_number: segments.iter().map(|(segment, _)| segment.id.number + 1).max().unwrap_or(0),
@@ -157,7 +165,7 @@ impl Allocator {
 
     /// Records the free space that each directory's file system has reported.
     pub fn set_file_system_bytes(&mut self, available_bytes: &[u64]) {
-        let lanes_by_directory = self.lanes.chunks(2 * self.geometry.writer_count);
+        let lanes_by_directory = self.lanes.chunks(LANE_KINDS.len() * self.geometry.writer_count);
         for ((directory, lanes), &bytes) in self.directories.iter_mut().zip(lanes_by_directory).zip(available_bytes) {
             let queued_bytes: u64 = lanes.iter().map(|lane| lane.queued_bytes).sum();
             directory.file_system_bytes = bytes.min(1 << 56) as i64 - queued_bytes as i64;
@@ -166,9 +174,10 @@ impl Allocator {
 
     /// Queues `payload`, which belongs to the record at `position`, for writing.
     pub fn allocate_payload(&mut self, position: u64, payload: Bytes, class: PayloadClass) -> Allocation {
-        let length = payload.len() as u64;
+        let mode = self.geometry.select_io_mode(payload.len() as u64);
+        let length = mode.get_padded_length(payload.len()) as u64;
         let directory_index = self.select_directory(length);
-        let lane_index = self.select_lane(directory_index, class);
+        let lane_index = self.select_lane(directory_index, (class == PayloadClass::New, mode));
         let segment = self.lanes[lane_index].open_segment.take().unwrap_or_else(|| self.open_segment(directory_index));
         let state = self.segments.get_mut(&segment.id).expect("an open segment has a state");
         let segment_offset = state.used_bytes as u32;
@@ -205,9 +214,10 @@ impl Allocator {
         directory_index
     }
 
-    fn select_lane(&self, directory_index: usize, class: PayloadClass) -> usize {
+    fn select_lane(&self, directory_index: usize, kind: (bool, IoMode)) -> usize {
         let lane_count = self.geometry.writer_count;
-        let first_index = (2 * directory_index + usize::from(class != PayloadClass::New)) * lane_count;
+        let kind_index = LANE_KINDS.iter().position(|other| *other == kind).expect("every kind is listed");
+        let first_index = (directory_index * LANE_KINDS.len() + kind_index) * lane_count;
         (first_index..first_index + lane_count)
             .min_by_key(|&index| self.lanes[index].queued_bytes / LANE_BACKLOG_BYTES)
             .expect("writer_count is at least 1")

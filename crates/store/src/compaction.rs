@@ -192,7 +192,7 @@ fn move_payload<M: GroupMetadata>(
     let Some(location) = resident.extent.get_location().filter(|location| location.segment.id == segment_id) else {
         return Ok(());
     };
-    let payload = location.read_unverified()?;
+    let payload = location.read_unverified(shared.log.geometry.select_io_mode(location.length.into()))?;
     let mut guard = shared.lock_group(resident.group);
     let index = &guard.state.index;
     let extents = if resident.is_staged { index.get_staged_extents() } else { index.get_extents() };

@@ -4,18 +4,19 @@ use std::borrow::Borrow;
 use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{self, AtomicU64};
 
 use bytes::Bytes;
-use epochfs_runtime::record_coverage;
+use epochfs_runtime::{record_coverage, run_blocking};
 use epochfs_types::{
     BLOCK_SIZE_BYTES, Checksums, Extent, ExtentKind, MAX_EXTENT_BYTES, MAX_FILE_SIZE_BYTES, Version, compute_checksums,
 };
 use parking_lot::Mutex;
 
 use crate::StoreError;
+use crate::options::Geometry;
 use crate::record::{ExtentRecord, LocationRecord};
-use crate::segment::{Segment, SegmentId};
+use crate::segment::{IoMode, Segment, SegmentId};
 
 /// An extent to store. A tombstone has no checksums and an empty payload.
 #[derive(Clone, Debug)]
@@ -101,8 +102,18 @@ impl Location {
     }
 
     /// Returns the bytes without verifying them. It may block.
-    pub fn read_unverified(&self) -> Result<Bytes, StoreError> {
-        self.segment.read_bytes(self.segment_offset, self.length as usize)
+    pub fn read_unverified(&self, mode: IoMode) -> Result<Bytes, StoreError> {
+        self.segment.read_bytes(self.segment_offset, self.length as usize, mode)
+    }
+
+    /// Verifies the `bytes` of this location, which was selected for `range`, and returns those within `range`.
+    fn verify_bytes(&self, bytes: Bytes, range: Range<u64>) -> Result<Bytes, String> {
+        if compute_checksums(range.start - u64::from(self.head_bytes), &bytes) != self.checksums {
+            let path = self.segment.files.get_path(self.segment.id);
+            return Err(format!("checksum mismatch in {path} after byte {}", self.segment_offset));
+        }
+        let start = usize::from(self.head_bytes);
+        Ok(bytes.slice(start..start + (range.end - range.start) as usize))
     }
 }
 
@@ -110,6 +121,8 @@ struct Entry {
     extent: Extent,
     /// Bytes that no durable extent supersedes. Only the index uses it, under the group's lock.
     visible_bytes: AtomicU64,
+    /// One bit for each block that was read, by block index modulo 64.
+    read_blocks: AtomicU64,
     /// `None` for a tombstone. Compaction and repair replace it.
     location: Mutex<Option<Location>>,
 }
@@ -138,7 +151,12 @@ impl StoredExtent {
         if let Some(location) = &location {
             location.segment.add_payload(location.length);
         }
-        Self(Arc::new(Entry { extent, visible_bytes: AtomicU64::new(0), location: Mutex::new(location) }))
+        Self(Arc::new(Entry {
+            extent,
+            visible_bytes: AtomicU64::new(0),
+            read_blocks: AtomicU64::new(0),
+            location: Mutex::new(location),
+        }))
     }
 
     pub(crate) fn from_record(
@@ -194,27 +212,39 @@ impl StoredExtent {
         self.0.location.lock().as_ref().map(|location| location.select_blocks(self.0.extent.offset, range))
     }
 
-    /// Returns the bytes at the file offsets `range`, after verifying the blocks that they touch. It may block.
-    pub(crate) fn read_verified(&self, range: Range<u64>) -> Result<Bytes, StoreError> {
+    /// Returns the bytes at the file offsets `range`, after verifying the blocks that they touch.
+    pub(crate) async fn read_verified(&self, range: Range<u64>, geometry: &Geometry) -> Result<Bytes, StoreError> {
         let extent = self.0.extent;
         let is_within_extent = !range.is_empty() && intersect_ranges(&range, &extent.get_range()) == range;
         let Some(location) = is_within_extent.then(|| self.select_blocks(&range)).flatten() else {
             return Err(StoreError::InvalidArgument(format!("offsets {range:?} are not in the payload of {extent:?}")));
         };
-        let report_corruption = |reason| {
-            record_coverage("store_corrupt_extent");
-            StoreError::Corrupt { extent, reason }
+        // Most data is read once or never, so only what is read again enters the page cache.
+        let mode = match self.mark_read(&range) {
+            true => IoMode::Buffered,
+            false => geometry.select_io_mode(location.length.into()),
         };
-        let bytes = location.read_unverified().map_err(|error| report_corruption(error.to_string()))?;
-        if compute_checksums(range.start - u64::from(location.head_bytes), &bytes) != location.checksums {
-            let path = location.segment.files.get_path(location.segment.id);
-            return Err(report_corruption(format!(
-                "checksum mismatch in {path} after byte {}",
-                location.segment_offset
-            )));
-        }
-        let start = usize::from(location.head_bytes);
-        Ok(bytes.slice(start..start + (range.end - range.start) as usize))
+        let read_cached = || location.segment.try_read_cached(location.segment_offset, location.length as usize);
+        let result = match (mode == IoMode::Buffered).then(read_cached).flatten() {
+            Some(bytes) => location.verify_bytes(bytes, range),
+            None => {
+                run_blocking(move || {
+                    let bytes = location.read_unverified(mode).map_err(|error| error.to_string())?;
+                    location.verify_bytes(bytes, range)
+                })
+                .await
+            }
+        };
+        result
+            .map_err(|reason| StoreError::Corrupt { extent, reason })
+            .inspect_err(|_| record_coverage("store_corrupt_extent"))
+    }
+
+    /// Records a read of the file offsets `range`. Returns whether all of its blocks were read before.
+    fn mark_read(&self, range: &Range<u64>) -> bool {
+        let mask =
+            get_block_indexes(range).fold(0, |mask, block_index| mask | 1 << (block_index % u64::from(u64::BITS)));
+        self.0.read_blocks.fetch_or(mask, atomic::Ordering::Relaxed) & mask == mask
     }
 }
 

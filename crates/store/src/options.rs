@@ -5,10 +5,13 @@ use std::time::Duration;
 use epochfs_types::MAX_EXTENT_BYTES;
 
 use crate::StoreError;
+use crate::segment::IoMode;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
+/// Shorter payloads do not arrive in huge pages, and their padding would waste more than 1.6%.
+const MIN_DIRECT_BYTES: u64 = 256 * KIB;
 const MIN_CAPACITY_BYTES: u64 = MIB;
 /// Keeps the offsets within a segment below `u32::MAX`.
 const MAX_SEGMENT_BYTES: u64 = 2 * GIB;
@@ -26,6 +29,10 @@ pub struct StoreOptions {
     pub pool_bytes: Option<u64>,
     /// Limit of the segments that receive new data concurrently, per directory.
     pub writer_count: usize,
+    /// Whether large payloads bypass the page cache when they are written, and when they are read for the first time.
+    ///
+    /// Turn it off if data is usually read soon after it is written and fits in memory. See `journal/store.md`.
+    pub use_direct_io: bool,
     /// Time for which a sparse segment is left alone while space is plentiful, since its data may be deleted too.
     pub compaction_delay: Duration,
 }
@@ -38,6 +45,7 @@ impl Default for StoreOptions {
             journal_bytes: None,
             pool_bytes: None,
             writer_count: 16,
+            use_direct_io: true,
             compaction_delay: Duration::from_secs(30),
         }
     }
@@ -71,6 +79,7 @@ pub(crate) struct Geometry {
     /// Free space that is not reported as available. It includes `compaction_reserve_bytes`.
     pub reserve_bytes: u64,
     pub writer_count: usize,
+    pub use_direct_io: bool,
     pub compaction_delay: Duration,
 }
 
@@ -90,7 +99,13 @@ impl Geometry {
             compaction_reserve_bytes,
             reserve_bytes: compaction_reserve_bytes + (usable_bytes / 32).min(16 * GIB),
             writer_count: options.writer_count,
+            use_direct_io: options.use_direct_io,
             compaction_delay: options.compaction_delay,
         }
+    }
+
+    /// Returns the mode for a transfer of `length` bytes that are not expected to be read soon.
+    pub fn select_io_mode(&self, length: u64) -> IoMode {
+        if self.use_direct_io && length >= MIN_DIRECT_BYTES { IoMode::Direct } else { IoMode::Buffered }
     }
 }

@@ -68,7 +68,8 @@ pub(crate) async fn write_payloads(log: Arc<Log>, lane_index: usize) -> Result<I
 /// Writes the first payloads of a lane with one system call. Returns `false` if the lane is empty.
 fn write_batch(log: &Log, lane_index: usize) -> Result<bool, StoreError> {
     let state = log.state.lock();
-    let Some((_, segment)) = state.allocator.lanes[lane_index].queue.front().cloned() else { return Ok(false) };
+    let lane = &state.allocator.lanes[lane_index];
+    let (mode, Some((_, segment))) = (lane.mode, lane.queue.front().cloned()) else { return Ok(false) };
     let unwritten_payloads = segment.unwritten_payloads.lock();
     drop(state);
     let offset = unwritten_payloads[0].0;
@@ -77,15 +78,16 @@ fn write_batch(log: &Log, lane_index: usize) -> Result<bool, StoreError> {
     let payloads: Vec<Bytes> = batch.map(|(_, payload)| payload.clone()).collect();
     drop(unwritten_payloads);
 
-    let file = log.files.open_file(segment.id)?;
-    let mut buffers: Vec<_> = payloads.iter().map(|payload| IoSlice::new(payload)).collect();
+    let file = log.files.open_file(segment.id, mode)?;
+    let parts: Vec<_> = payloads.iter().flat_map(|payload| mode.prepare_buffers(payload)).collect();
+    let mut buffers: Vec<_> = parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
     log.files.check_io("write", segment.id, file.write_at(offset.into(), &mut buffers))?;
     segment.unwritten_payloads.lock().drain(..payloads.len());
 
     let mut state = log.state.lock();
     let is_created = offset == 0 && !state.allocator.is_reused(segment.id);
     state.dirty_segments.entry(segment.id).or_insert((file, false)).1 |= is_created;
-    state.allocator.finish_write(lane_index, payloads.len(), payloads.iter().map(|bytes| bytes.len() as u64).sum());
+    state.allocator.finish_write(lane_index, payloads.len(), parts.iter().map(|part| part.len() as u64).sum());
     drop(state);
     log.sync_signal.notify_one();
     Ok(true)

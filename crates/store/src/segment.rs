@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use epochfs_runtime::{Disk, DiskFile};
+use epochfs_runtime::{Buffer, DIRECT_ALIGNMENT_BYTES, Disk, DiskFile};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use crate::StoreError;
 use crate::error::remove_file;
 
 const NAME_PREFIX: &str = "segment-";
-const MAX_OPEN_FILE_COUNT: usize = 256;
+const MAX_OPEN_FILE_COUNT: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct SegmentId {
@@ -35,6 +35,44 @@ impl SegmentId {
     }
 }
 
+/// Whether a transfer uses the page cache. All writes to one segment have the same mode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum IoMode {
+    Buffered,
+    Direct,
+}
+
+impl IoMode {
+    /// Returns the bytes that a payload of `length` takes in its segment.
+    pub fn get_padded_length(self, length: usize) -> usize {
+        if self == Self::Direct { length.next_multiple_of(DIRECT_ALIGNMENT_BYTES) } else { length }
+    }
+
+    /// Returns the buffers that write `payload` and its padding. Only what is not aligned is copied.
+    pub fn prepare_buffers(self, payload: &Bytes) -> [Bytes; 2] {
+        let usable_bytes = match self {
+            Self::Buffered => payload.len(),
+            Self::Direct if is_aligned(payload.as_ptr().addr()) => {
+                payload.len() - payload.len() % DIRECT_ALIGNMENT_BYTES
+            }
+            Self::Direct => 0,
+        };
+        let remainder = &payload[usable_bytes..];
+        if remainder.is_empty() {
+            return [payload.clone(), Bytes::new()];
+        }
+        let mut copy = Buffer::allocate_aligned(self.get_padded_length(remainder.len()));
+        let (content, padding) = copy.split_at_mut(remainder.len());
+        content.copy_from_slice(remainder);
+        padding.fill(0);
+        [payload.slice(..usable_bytes), copy.into_bytes()]
+    }
+}
+
+fn is_aligned(value: usize) -> bool {
+    value.is_multiple_of(DIRECT_ALIGNMENT_BYTES)
+}
+
 /// What all segments of a store share: the directories, the open files and the totals.
 pub(crate) struct SegmentFiles {
     pub disks: Vec<Arc<dyn Disk>>,
@@ -42,7 +80,7 @@ pub(crate) struct SegmentFiles {
     live_bytes: AtomicU64,
     /// Number of payloads in all segments.
     payload_count: AtomicU64,
-    open_files: Mutex<FxHashMap<SegmentId, Arc<dyn DiskFile>>>,
+    open_files: Mutex<FxHashMap<(SegmentId, IoMode), Arc<dyn DiskFile>>>,
     retired_segments: Mutex<Vec<SegmentId>>,
     /// Notified when a segment is retired.
     pub retirement_signal: Notify,
@@ -86,26 +124,31 @@ impl SegmentFiles {
         result.map_err(|error| StoreError::from_io(operation, self.get_path(segment_id), &error))
     }
 
+    fn find_open_file(&self, segment_id: SegmentId, mode: IoMode) -> Option<Arc<dyn DiskFile>> {
+        self.open_files.lock().get(&(segment_id, mode)).cloned()
+    }
+
     /// Returns the segment's file, from a bounded cache.
-    pub fn open_file(&self, segment_id: SegmentId) -> Result<Arc<dyn DiskFile>, StoreError> {
-        if let Some(file) = self.open_files.lock().get(&segment_id) {
-            return Ok(file.clone());
+    pub fn open_file(&self, segment_id: SegmentId, mode: IoMode) -> Result<Arc<dyn DiskFile>, StoreError> {
+        if let Some(file) = self.find_open_file(segment_id, mode) {
+            return Ok(file);
         }
-        let file =
-            self.check_io("open", segment_id, self.get_disk(segment_id).open_file(&segment_id.get_file_name()))?;
+        let (disk, name) = (self.get_disk(segment_id), segment_id.get_file_name());
+        let result = if mode == IoMode::Direct { disk.open_direct_file(&name) } else { disk.open_file(&name) };
+        let file = self.check_io("open", segment_id, result)?;
         let mut open_files = self.open_files.lock();
         if open_files.len() >= MAX_OPEN_FILE_COUNT {
             let evicted_index = segment_id.number as usize % open_files.len();
-            let evicted_id = open_files.keys().nth(evicted_index).copied();
-            open_files.remove(&evicted_id.expect("evicted_index is below the length"));
+            let evicted_key = open_files.keys().nth(evicted_index).copied();
+            open_files.remove(&evicted_key.expect("evicted_index is below the length"));
         }
-        open_files.insert(segment_id, file.clone());
+        open_files.insert((segment_id, mode), file.clone());
         Ok(file)
     }
 
     pub fn remove_file(&self, segment_id: SegmentId) -> Result<(), StoreError> {
         // Closing the last descriptor frees the blocks, which is too slow to do under the lock.
-        let _open_file = self.open_files.lock().remove(&segment_id);
+        let _files = [IoMode::Buffered, IoMode::Direct].map(|mode| self.open_files.lock().remove(&(segment_id, mode)));
         remove_file(self.get_disk(segment_id), &segment_id.get_file_name())
     }
 
@@ -145,13 +188,25 @@ impl Segment {
         self.files.payload_count.fetch_sub(1, Ordering::Relaxed);
     }
 
-    /// Returns `length` bytes of one payload, from memory if they are not yet written. It may block.
-    pub fn read_bytes(&self, offset: u32, length: usize) -> Result<Bytes, StoreError> {
+    /// Returns `length` bytes of one payload. An unaligned read ignores `preferred_mode`. It may block.
+    pub fn read_bytes(&self, offset: u32, length: usize, preferred_mode: IoMode) -> Result<Bytes, StoreError> {
         if let Some(bytes) = self.find_unwritten_bytes(offset, length) {
             return Ok(bytes);
         }
-        let result = self.files.open_file(self.id)?.read_to_vec(offset.into(), length);
-        self.files.check_io("read", self.id, result).map(Bytes::from)
+        let mut buffer = Buffer::allocate(length);
+        let is_aligned = is_aligned(offset as usize) && is_aligned(length) && is_aligned(buffer.as_ptr().addr());
+        let file = self.files.open_file(self.id, if is_aligned { preferred_mode } else { IoMode::Buffered })?;
+        self.files.check_io("read", self.id, file.read_at(offset.into(), &mut buffer))?;
+        Ok(buffer.into_bytes())
+    }
+
+    /// Returns `length` bytes of one payload if they are in memory. It never blocks.
+    pub fn try_read_cached(&self, offset: u32, length: usize) -> Option<Bytes> {
+        self.find_unwritten_bytes(offset, length).or_else(|| {
+            let file = self.files.find_open_file(self.id, IoMode::Buffered)?;
+            let mut buffer = Buffer::allocate(length);
+            file.try_read_cached(offset.into(), &mut buffer).then(|| buffer.into_bytes())
+        })
     }
 
     fn find_unwritten_bytes(&self, offset: u32, length: usize) -> Option<Bytes> {

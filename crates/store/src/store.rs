@@ -118,8 +118,7 @@ impl<M: GroupMetadata> Store<M> {
 
     /// Returns the bytes at the file offsets `range` of a data extent, after verifying the blocks that they touch.
     pub async fn read_extent(&self, extent: &StoredExtent, range: Range<u64>) -> Result<Bytes, StoreError> {
-        let extent = extent.clone();
-        run_blocking(move || extent.read_verified(range)).await
+        extent.read_verified(range, &self.shared.log.geometry).await
     }
 
     /// Durably removes the extents of the given files from all groups, staged ones too. It works on a full store.

@@ -16,10 +16,10 @@ const GROUP_COUNT: u32 = 8;
 
 async fn write_and_delete(store: TestStore, group: GroupIndex) {
     let mut random = StdRng::seed_from_u64(group.0.into());
-    for sequence in 1..400 {
+    for sequence in 1..200 {
         let offset = random.random_range(0..MIB);
         let extent =
-            create_extent(sequence, random.random_range(0..8), offset..offset + random.random_range(1..100 * KIB));
+            create_extent(sequence, random.random_range(0..8), offset..offset + random.random_range(1..400 * KIB));
         let operations = vec![Operation::Put(add_payload(extent)), Operation::SetDurableVersion(extent.version)];
         store.lock_group(group).commit(operations, Some(sequence)).unwrap();
         if random.random_bool(0.03) {

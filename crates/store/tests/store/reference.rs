@@ -49,7 +49,7 @@ impl ReferenceGroup {
     }
 
     fn generate_record(&mut self, random: &mut StdRng) -> Extent {
-        let max_length = *[1, 100, 20_000, 200_000].choose(random).unwrap();
+        let max_length = *[1, 100, 20_000, 400_000].choose(random).unwrap();
         let alignment = *[1, 4096, BLOCK_SIZE_BYTES].choose(random).unwrap();
         let offset = random.random_range(0..FILE_BYTES) / alignment * alignment;
         let range = offset..offset + random.random_range(1..=max_length);
