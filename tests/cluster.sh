@@ -68,7 +68,8 @@ start_membership_changes() {
 }
 
 # Runs the command in the remaining arguments as the case NAME, and repeats it until an epoch has passed during a run.
-# The command gets a new directory as its last argument, relative to the root of the file system.
+# The command gets a new directory as its last argument, relative to the root of the file system. The last run's
+# files stay, so later changes migrate them.
 run_case() {
     local name=$1 log=$work_directory/$1.log start_seconds=$SECONDS run_index=0 start_epoch end_epoch exit_status
     shift
@@ -88,11 +89,11 @@ run_case() {
         set -e
         end_epoch=$(get_epoch)
         ((exit_status == 0)) || break
-        rm -r "${mounts[1]:?}/$directory"
         if ((end_epoch > start_epoch)); then
             printf 'ok      %-28s %4d s, epochs %d to %d\n' "$name" $((SECONDS - start_seconds)) "$start_epoch" "$end_epoch"
             return
         fi
+        rm -r "${mounts[1]:?}/$directory"
     done
     echo "FAILED  $name"
     tail -n 30 "$log"
