@@ -77,17 +77,27 @@ fn open_file_description_lock_ends_with_its_description() {
     assert_eq!(fcntl(&waiting_file, FcntlArg::F_OFD_SETLKW(&lock)), Ok(0));
 }
 
+/// Gives this thread an empty descriptor table. Otherwise the children that other tests start would inherit its
+/// descriptors, and hold their locks until `execve` has closed them.
+#[allow(unsafe_code)]
+fn unshare_descriptors() {
+    // SAFETY: other threads keep their table, and the calling thread has opened nothing yet.
+    assert_eq!(unsafe { libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_UNSHARE as i32) }, 0);
+}
+
 #[test]
 fn flock_is_free_for_another_mount_once_close_has_returned() {
     let directory = SharedDirectory::create();
-    let observer = directory.open_file(2, "file");
-    for round in 0..20 {
-        let file = directory.open_file(round % 2, "file");
-        file.try_lock().unwrap();
-        if round == 0 {
-            assert!(matches!(observer.try_lock_shared(), Err(TryLockError::WouldBlock)));
+    let lock_on_alternating_mounts = || {
+        unshare_descriptors();
+        let files: Vec<_> = (0..20).map(|round| directory.open_file(round % 2, "file")).collect();
+        files[0].lock().unwrap();
+        assert!(matches!(files[1].try_lock_shared(), Err(TryLockError::WouldBlock)));
+        for file in files {
+            file.try_lock().unwrap();
         }
-    }
+    };
+    std::thread::scope(|scope| scope.spawn(lock_on_alternating_mounts).join().unwrap());
 }
 
 #[test]
