@@ -113,8 +113,13 @@ impl File {
 
     /// Writes `data` at the end of the file, atomically among all clients, and returns its offset.
     pub async fn append(&self, data: Bytes) -> Result<u64, Error> {
+        self.append_chunks(vec![data]).await
+    }
+
+    /// Like [`Self::append`] with the concatenation of `chunks`.
+    pub async fn append_chunks(&self, chunks: Vec<Bytes>) -> Result<u64, Error> {
         self.check_writable()?;
-        self.inode.append(vec![data]).await
+        self.inode.append(chunks).await
     }
 
     /// Returns when all of this client's writes to the file are saved on three servers. It is free if they already are.

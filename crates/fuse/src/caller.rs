@@ -98,6 +98,10 @@ impl CallInspector {
         None
     }
 
+    pub fn can_inspect(&self, thread_id: u32) -> bool {
+        self.read_state(thread_id) != ThreadState::Unknown
+    }
+
     /// Returns false if `thread_id` has certainly returned from `system_call`.
     pub fn may_be_in_call(&self, thread_id: u32, system_call: SystemCall) -> bool {
         let state = self.read_state(thread_id);

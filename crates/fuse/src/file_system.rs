@@ -15,7 +15,7 @@ use crate::attributes::{build_node, build_permissions};
 use crate::dispatcher::{Dispatcher, Reply, send_ok};
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
-use crate::replies::{send_attributes, send_chunks, send_created, send_entry, send_opened, send_statistics};
+use crate::replies::{send_attributes, send_chunks, send_created, send_entry, send_statistics};
 use crate::write_joiner::{JoinedWrite, Piece, RequestLimit};
 use crate::{convert_error, directory, extended_attributes, kernel_settings, locks};
 
@@ -93,6 +93,17 @@ impl FileSystem {
             state.client.create_node(InodeId(parent.0), &name, node, permissions).await
         };
         self.reply_with_entry(request, reply, call);
+    }
+
+    /// Parallel writes let the ranks of one node wait for their round trips to a shared file at the same time. They are
+    /// off where calls probably cannot be inspected, because only the inode lock then keeps their pieces together.
+    fn choose_open_flags(&self, request: &Request, flags: OpenFlags) -> FopenFlags {
+        let is_parallel = flags.acc_mode() != OpenAccMode::O_RDONLY
+            && flags.0 & libc::O_DIRECT == 0
+            && self.state.inspector.can_inspect(request.pid());
+        let mut open_flags = FopenFlags::FOPEN_DIRECT_IO;
+        open_flags.set(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES, is_parallel);
+        open_flags
     }
 
     fn set_lock(&self, request: &Request, handle: FileHandle, lock: Lock, should_wait: bool, reply: ReplyEmpty) {
@@ -248,12 +259,14 @@ impl Filesystem for FileSystem {
         should_clear_set_id_bits: bool,
         reply: ReplyOpen,
     ) {
-        let thread_id = request.pid();
+        let (thread_id, open_flags) = (request.pid(), self.choose_open_flags(request, flags));
         let operation = async move |state: Arc<MountState>| {
-            state.complete_returned_call(InodeId(inode.0), thread_id).await;
+            state.complete_returned_calls(InodeId(inode.0), thread_id).await;
             Ok((state.open_file(InodeId(inode.0), flags, should_clear_set_id_bits).await?, state))
         };
-        self.run(request, reply, operation, |reply, (file, state)| send_opened(reply, state.register_file(file)));
+        self.run(request, reply, operation, move |reply, (file, state)| {
+            reply.opened(state.register_file(file), open_flags)
+        });
     }
 
     fn create(
@@ -269,13 +282,13 @@ impl Filesystem for FileSystem {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let name = name.as_bytes().to_vec();
+        let (name, open_flags) = (name.as_bytes().to_vec(), self.choose_open_flags(request, flags));
         let operation = async move |state: Arc<MountState>| {
             Ok((state.create_file(InodeId(parent.0), &name, build_permissions(mode, owner), flags).await?, state))
         };
-        self.run(request, reply, operation, |reply, ((file, attributes), state)| {
+        self.run(request, reply, operation, move |reply, ((file, attributes), state)| {
             let handle = state.register_file(file);
-            send_created(reply, handle, state.publish_attributes(&attributes));
+            send_created(reply, handle, open_flags, state.publish_attributes(&attributes));
         });
     }
 
@@ -316,22 +329,23 @@ impl Filesystem for FileSystem {
             Err(errno) => return reply.error(errno),
         };
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            let write = JoinedWrite { offset: Some(offset), data: Bytes::copy_from_slice(data) };
+            let write = JoinedWrite { offset: Some(offset), chunks: vec![Bytes::copy_from_slice(data)] };
             return self.dispatcher.run(request, reply, async move { file.apply_write(write).await }, send_length);
         }
         let thread_id = request.pid();
         let needs_inspection = self.request_limit.may_split_any_call(length.into());
         let call = needs_inspection.then(|| self.state.inspector.find_write_call(thread_id)).flatten();
         let piece = Piece { thread_id, call, offset, is_append: flags.0 & libc::O_APPEND != 0 };
-        let write = file.get_inode().write_piece(file.clone(), piece, data, self.request_limit);
+        let joined = file.get_inode().join_piece(piece, data, self.request_limit);
+        let is_last_piece = joined.unfinished_call.is_none() || call.is_none();
         let operation = async move |state: Arc<MountState>| {
-            let call_continues = write.await?;
             if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
                 state.clear_set_id_bits_of_file(&file).await?;
             }
+            file.get_inode().apply_piece(&file, piece, joined, &state.inspector).await?;
             // With direct I/O, the kernel sends no FSYNC for `O_SYNC` and `O_DSYNC`.
-            if flags.0 & libc::O_DSYNC != 0 && !call_continues {
-                file.get_inode().complete_call_if(|_, _| true).await;
+            if flags.0 & libc::O_DSYNC != 0 && is_last_piece {
+                file.get_inode().complete_returned_calls(&state.inspector, thread_id).await;
                 file.sync().await?;
             }
             Ok(())
@@ -365,7 +379,7 @@ impl Filesystem for FileSystem {
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let operation = async |file: Arc<OpenFile>| {
             // The kernel holds the inode lock, so no write call is running.
-            file.get_inode().complete_call_if(|_, _| true).await;
+            file.get_inode().complete_calls_if(|_, _| true).await;
             file.sync().await
         };
         self.run_on_file(request, reply, handle, operation, send_ok);

@@ -95,7 +95,7 @@ impl Mount {
             () = shutdown => epochfs_runtime::run_blocking(move || self.unmounter.unmount()).await,
         };
         for file in self.state.files.list_files() {
-            file.get_inode().complete_returned_call(&self.state.inspector, 0).await;
+            file.get_inode().complete_returned_calls(&self.state.inspector, 0).await;
         }
         result.map_err(|error| MountError::Failed(self.mount_point, error))
     }

@@ -62,14 +62,14 @@ impl MountState {
     /// Returns the file of `handle`, once all write calls to it that have returned are visible to `thread_id`.
     pub async fn get_current_file(&self, handle: FileHandle, thread_id: u32) -> Result<Arc<OpenFile>, Errno> {
         let file = self.files.get_file(handle)?;
-        file.get_inode().complete_returned_call(&self.inspector, thread_id).await;
+        file.get_inode().complete_returned_calls(&self.inspector, thread_id).await;
         Ok(file)
     }
 
     /// Makes all write calls to `inode_id` that have returned visible to `thread_id`.
-    pub async fn complete_returned_call(&self, inode_id: InodeId, thread_id: u32) {
+    pub async fn complete_returned_calls(&self, inode_id: InodeId, thread_id: u32) {
         if let Some(inode) = self.files.find_inode(inode_id) {
-            inode.complete_returned_call(&self.inspector, thread_id).await;
+            inode.complete_returned_calls(&self.inspector, thread_id).await;
         }
     }
 
@@ -80,7 +80,7 @@ impl MountState {
         {
             return Ok(KernelAttributes { attributes: convert_attributes(&attributes), lifetime: Duration::ZERO });
         }
-        self.complete_returned_call(inode_id, thread_id).await;
+        self.complete_returned_calls(inode_id, thread_id).await;
         Ok(self.publish_attributes(&self.client.get_attributes(inode_id).await.map_err(convert_error)?))
     }
 
@@ -103,7 +103,7 @@ impl MountState {
         let inode = self.files.find_inode(inode_id);
         if let Some(inode) = &inode {
             // The kernel holds the inode lock, so no write call is running.
-            inode.complete_call_if(|_, _| true).await;
+            inode.complete_calls_if(|_, _| true).await;
         }
         if should_clear_set_id_bits && inode.as_ref().is_none_or(|inode| inode.may_have_set_id_bits()) {
             clear_set_id_bits(&self.client, inode_id).await.map_err(convert_error)?;
@@ -192,7 +192,7 @@ impl MountState {
     pub async fn sync_all_files(&self, thread_id: u32) -> Result<(), Errno> {
         let mut result = Ok(());
         for file in self.files.list_files() {
-            file.get_inode().complete_returned_call(&self.inspector, thread_id).await;
+            file.get_inode().complete_returned_calls(&self.inspector, thread_id).await;
             result = result.and(file.sync().await.inspect_err(|errno| file.defer_error(*errno)));
         }
         result

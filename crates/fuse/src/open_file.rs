@@ -1,6 +1,7 @@
 //! The operations on one open file description.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochfs_client::File;
 use epochfs_client::metadata::LockKind;
@@ -21,13 +22,14 @@ pub struct OpenFile {
     file: File,
     inode: Arc<OpenInode>,
     is_writable: bool,
+    is_released: AtomicBool,
     /// The failure of bytes that a `write` had reported as written. The next `fsync` or `close` returns it.
     deferred_error: Mutex<Option<Errno>>,
 }
 
 impl OpenFile {
     pub fn new(handle: FileHandle, file: File, inode: Arc<OpenInode>, is_writable: bool) -> Self {
-        Self { handle, file, inode, is_writable, deferred_error: Mutex::default() }
+        Self { handle, file, inode, is_writable, is_released: AtomicBool::new(false), deferred_error: Mutex::default() }
     }
 
     pub fn get_file(&self) -> &File {
@@ -38,19 +40,16 @@ impl OpenFile {
         &self.inode
     }
 
-    pub async fn apply_write(&self, write: JoinedWrite) -> Result<(), Errno> {
-        let result = match write.offset {
-            Some(offset) => self.file.write(offset, write.data).await,
-            None => self.file.append(write.data).await.map(drop),
-        };
-        result.map_err(convert_error)
+    pub fn is_released(&self) -> bool {
+        self.is_released.load(Ordering::SeqCst)
     }
 
-    /// Applies a write whose system call cannot return an error any more.
-    pub async fn apply_answered_write(&self, write: JoinedWrite) {
-        if let Err(errno) = self.apply_write(write).await {
-            self.defer_error(errno);
-        }
+    pub async fn apply_write(&self, write: JoinedWrite) -> Result<(), Errno> {
+        let result = match write.offset {
+            Some(offset) => self.file.write_chunks(offset, write.chunks).await,
+            None => self.file.append_chunks(write.chunks).await.map(drop),
+        };
+        result.map_err(convert_error)
     }
 
     pub fn defer_error(&self, errno: Errno) {
@@ -80,7 +79,8 @@ impl OpenFile {
     /// Handles the end of the last descriptor and mapping. Stores to a mapping can arrive after the last flush, and
     /// open file description locks have an owner that no flush names.
     pub async fn release(&self, flock_owner: Option<LockOwner>) -> Result<(), Errno> {
-        self.inode.complete_call_if(|_, file| file.handle == self.handle).await;
+        self.is_released.store(true, Ordering::SeqCst);
+        self.inode.complete_calls_if(|_, file| file.is_released()).await;
         let mut result = if self.is_writable { self.sync().await } else { Ok(()) };
         let mut owners: Vec<_> = (self.inode.range_lock_owners.lock())
             .extract_if(|_, handle| *handle == self.handle)

@@ -9,14 +9,14 @@ use rustc_hash::FxHashMap;
 
 use crate::caller::CallInspector;
 use crate::open_file::OpenFile;
-use crate::write_joiner::{Piece, ReleasedWrites, RequestLimit, WriteJoiner};
+use crate::write_joiner::{JoinedPiece, Piece, RequestLimit, UnfinishedCall, join_piece};
 
 #[derive(Default)]
 pub struct OpenInode {
-    /// Locked from the joining of a piece until the client library has accepted the result.
-    joiner: Arc<tokio::sync::Mutex<WriteJoiner>>,
-    /// What the joiner waits for, and through which descriptor. It is readable while `joiner` is locked.
-    awaited_piece: Mutex<Option<(Piece, Arc<OpenFile>)>>,
+    /// The write calls that are between two pieces, each with its descriptor.
+    unfinished_calls: Mutex<Vec<(UnfinishedCall, Arc<OpenFile>)>>,
+    /// Held while calls that were removed from `unfinished_calls` are completed.
+    completion_mutex: tokio::sync::Mutex<()>,
     /// Whether the file is known to have no setuid or setgid bit that a write must clear.
     has_no_set_id_bits: AtomicBool,
     /// The owners that may hold `fcntl` locks, each with the descriptor of its last request.
@@ -24,76 +24,65 @@ pub struct OpenInode {
 }
 
 impl OpenInode {
-    /// Writes one FUSE request. The future returns whether the call has more pieces.
-    pub fn write_piece(
-        self: &Arc<Self>,
-        file: Arc<OpenFile>,
+    /// Joins one FUSE write request with the retained bytes of its call. [`Self::apply_piece`] must follow.
+    pub fn join_piece(&self, piece: Piece, data: &[u8], limit: RequestLimit) -> JoinedPiece {
+        let continued_call =
+            self.unfinished_calls.lock().extract_if(.., |(call, _)| call.is_continued_by(&piece)).next();
+        join_piece(continued_call.map(|(call, _)| call), piece, data, limit)
+    }
+
+    pub async fn apply_piece(
+        &self,
+        file: &Arc<OpenFile>,
         piece: Piece,
-        data: &[u8],
-        limit: RequestLimit,
-    ) -> impl Future<Output = Result<bool, Errno>> + use<> {
-        // `data` is borrowed, and must be copied now. The lock is almost always free, because the kernel sends one write
-        // per inode at a time, and then the joiner's copy is the only one.
-        let attempt = match self.joiner.clone().try_lock_owned() {
-            Ok(mut joiner) => Ok((joiner.push_piece(piece, data, limit), joiner)),
-            Err(_) => Err(data.to_vec()),
-        };
-        let inode = self.clone();
-        async move {
-            let (released, mut joiner) = match attempt {
-                Ok(joined) => joined,
-                Err(data) => {
-                    let mut joiner = inode.joiner.clone().lock_owned().await;
-                    (joiner.push_piece(piece, &data, limit), joiner)
+        joined: JoinedPiece,
+        inspector: &CallInspector,
+    ) -> Result<(), Errno> {
+        if let Some(write) = joined.write {
+            // Inspecting every concurrent writer would be slow, and only the order of overlapping writes matters.
+            let range = write.offset.map_or(0..u64::MAX, |offset| offset..offset + write.get_length());
+            self.complete_calls_if(|call, _| {
+                let (awaited, retained_range) = (call.get_awaited_piece(), call.get_retained_range());
+                let is_independent = awaited.call.is_some()
+                    && awaited.thread_id != piece.thread_id
+                    && (retained_range.end <= range.start || range.end <= retained_range.start);
+                !is_independent && has_returned(call, inspector, piece.thread_id)
+            })
+            .await;
+            // An error ends the call, and the kernel counts only the earlier pieces as written.
+            file.apply_write(write).await.inspect_err(|errno| {
+                if joined.includes_earlier_pieces {
+                    file.defer_error(*errno);
                 }
-            };
-            let call_continues = released.call_continues;
-            let result = inode.apply_writes(&file, released).await;
-            if result.is_err() {
-                // The error ends the call, and the kernel does not count this piece as written.
-                joiner.take_retained_write();
-            }
-            *inode.awaited_piece.lock() = joiner.get_awaited_piece().map(|piece| (piece, file));
-            result.map(|()| call_continues)
+            })?;
         }
+        if let Some(call) = joined.unfinished_call {
+            self.unfinished_calls.lock().push((call, file.clone()));
+            // If the caller was killed during the write, its descriptor may be gone already.
+            self.complete_calls_if(|_, file| file.is_released()).await;
+        }
+        Ok(())
     }
 
-    async fn apply_writes(&self, file: &OpenFile, released: ReleasedWrites) -> Result<(), Errno> {
-        if let Some(write) = released.earlier_write {
-            let (_, earlier_file) = self.awaited_piece.lock().clone().expect("retained bytes have an awaited piece");
-            earlier_file.apply_answered_write(write).await;
-        }
-        let Some(write) = released.write else { return Ok(()) };
-        file.apply_write(write).await.inspect_err(|errno| {
-            if released.answered_byte_count > 0 {
-                file.defer_error(*errno);
-            }
-        })
+    /// Writes the retained bytes of calls that have returned without their awaited piece. That happens when a call
+    /// could not be inspected, or failed in the kernel. `thread_id` is the thread that needs the bytes.
+    pub async fn complete_returned_calls(&self, inspector: &CallInspector, thread_id: u32) {
+        self.complete_calls_if(|call, _| has_returned(call, inspector, thread_id)).await;
     }
 
-    /// Writes the retained bytes of a call that has returned without the piece that the joiner waits for. That happens
-    /// when the call could not be inspected, or failed in the kernel. `thread_id` is the thread that needs the bytes.
-    pub async fn complete_returned_call(&self, inspector: &CallInspector, thread_id: u32) {
-        let Some((piece, _)) = self.awaited_piece.lock().clone() else { return };
-        let is_running = piece.thread_id != thread_id
-            && piece.call.is_some_and(|call| inspector.may_be_in_call(piece.thread_id, call.system_call));
-        if !is_running {
-            self.complete_call_if(|awaited_piece, _| *awaited_piece == piece).await;
-        }
-    }
-
-    /// Writes the retained bytes if `has_returned` accepts the awaited piece and its descriptor.
-    pub async fn complete_call_if(&self, has_returned: impl Fn(&Piece, &OpenFile) -> bool) {
-        let find_file = || self.awaited_piece.lock().clone().filter(|(piece, file)| has_returned(piece, file));
-        if find_file().is_none() {
+    /// Writes the retained bytes of the calls that, with their descriptors, `should_complete` accepts.
+    pub async fn complete_calls_if(&self, should_complete: impl Fn(&UnfinishedCall, &OpenFile) -> bool) {
+        if self.unfinished_calls.lock().is_empty() && self.completion_mutex.try_lock().is_ok() {
             return;
         }
-        let mut joiner = self.joiner.lock().await;
-        let Some((_, file)) = find_file() else { return };
-        if let Some(write) = joiner.take_retained_write() {
-            file.apply_answered_write(write).await;
+        let _completion_guard = self.completion_mutex.lock().await;
+        let calls: Vec<_> =
+            (self.unfinished_calls.lock()).extract_if(.., |(call, file)| should_complete(call, file)).collect();
+        for (write, file) in calls.into_iter().filter_map(|(call, file)| Some((call.into_write()?, file))) {
+            if let Err(errno) = file.apply_write(write).await {
+                file.defer_error(errno);
+            }
         }
-        *self.awaited_piece.lock() = None;
     }
 
     pub fn may_have_set_id_bits(&self) -> bool {
@@ -103,4 +92,11 @@ impl OpenInode {
     pub fn record_set_id_bits(&self, are_present: bool) {
         self.has_no_set_id_bits.store(!are_present, Ordering::Relaxed);
     }
+}
+
+/// Returns whether `call` must be treated as finished by a request of `thread_id` that is not part of it.
+fn has_returned(call: &UnfinishedCall, inspector: &CallInspector, thread_id: u32) -> bool {
+    let awaited = call.get_awaited_piece();
+    awaited.thread_id == thread_id
+        || awaited.call.is_none_or(|call| !inspector.may_be_in_call(awaited.thread_id, call.system_call))
 }

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_client::metadata::{MAX_NAME_BYTES, Statistics};
-use fuser::{
-    FileAttr, FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEntry, ReplyOpen, ReplyStatfs,
-};
+use fuser::{FileAttr, FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEntry, ReplyStatfs};
 
 use crate::attributes::PREFERRED_IO_BYTES;
 
@@ -15,7 +13,6 @@ use crate::attributes::PREFERRED_IO_BYTES;
 const NAME_LIFETIME: Duration = Duration::ZERO;
 /// Inode numbers are never reused.
 const GENERATION: Generation = Generation(0);
-const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 /// The unit of the figures of `statfs`.
 const STATFS_UNIT_BYTES: u64 = 4096;
 
@@ -33,16 +30,13 @@ pub fn send_attributes(reply: ReplyAttr, KernelAttributes { attributes, lifetime
     reply.attr(&lifetime, &attributes);
 }
 
-pub fn send_opened(reply: ReplyOpen, handle: FileHandle) {
-    reply.opened(handle, OPEN_FLAGS);
-}
-
 pub fn send_created(
     reply: ReplyCreate,
     handle: FileHandle,
+    flags: FopenFlags,
     KernelAttributes { attributes, lifetime }: KernelAttributes,
 ) {
-    reply.created_with_ttls(&lifetime, &NAME_LIFETIME, &attributes, GENERATION, handle, OPEN_FLAGS);
+    reply.created_with_ttls(&lifetime, &NAME_LIFETIME, &attributes, GENERATION, handle, flags);
 }
 
 pub fn send_chunks(reply: ReplyData, chunks: Vec<Bytes>) {
