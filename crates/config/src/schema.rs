@@ -112,6 +112,8 @@ pub struct StorageConfig {
     pub capacity: Option<ByteSize>,
     /// Limit on the server's buffers.
     pub memory_limit: Option<ByteSize>,
+    /// Whether large writes and first reads bypass the page cache.
+    pub direct_io: Option<bool>,
     /// Limit on the bytes per second that each directory reads and writes, for benchmarks of many servers on one machine.
     pub disk_bandwidth: Option<ByteSize>,
 }

@@ -90,6 +90,8 @@ impl Template {
         self.add_optional_key(comment, "capacity", config.storage.capacity.map(format_exact_size), "\"10 TiB\"");
         let memory_limit = config.storage.memory_limit.map(format_exact_size);
         self.add_optional_key("Limit on the server's buffers.", "memory_limit", memory_limit, "\"4 GiB\"");
+        let comment = "Whether large writes and first reads bypass the page cache. Default: true.";
+        self.add_optional_key(comment, "direct_io", config.storage.direct_io, "false");
         let comment = "For benchmarks: limit on the bytes per second of each directory. Default: none.";
         self.add_optional_key(
             comment,

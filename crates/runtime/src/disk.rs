@@ -45,6 +45,10 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
     fn get_name(&self) -> String {
         format!("{self:?}")
     }
+    /// Returns whether the files are in memory, so that no operation waits for a device.
+    fn is_in_memory(&self) -> bool {
+        false
+    }
     /// Returns a number that is equal for disks that share their free space, or `None` if this disk shares none.
     fn get_file_system_id(&self) -> Option<u64> {
         None
@@ -163,6 +167,10 @@ impl Disk for DirectoryDisk {
 
     fn get_file_system_id(&self) -> Option<u64> {
         Some(self.device_id)
+    }
+
+    fn is_in_memory(&self) -> bool {
+        self.is_in_memory
     }
 }
 

@@ -149,7 +149,7 @@ impl Server {
                 let _ = timeout(HOLD_TIMEOUT, self.pacer.wait_until_idle()).await;
             }
             file.data_bytes += range.end - range.start;
-            match self.groups.store.read_extent(&stored, range.clone()).await {
+            match self.groups.store.read_extent_once(&stored, range.clone()).await {
                 Ok(data) => hasher.update(&data),
                 Err(error) => match self.repair_extent(group, &stored, range, &error).await {
                     Some(data) => {

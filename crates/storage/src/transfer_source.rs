@@ -71,7 +71,7 @@ impl Server {
         for (fragment, stored) in self.find_fragments(&fence, &extents)? {
             let mut payload = Bytes::new();
             if fragment.kind == ExtentKind::Data {
-                let result = self.groups.store.read_extent(&stored, fragment.get_range()).await;
+                let result = self.groups.store.read_extent_once(&stored, fragment.get_range()).await;
                 // The reply does not wait for the repair, which could otherwise wait for this server in turn.
                 payload = result.map_err(|error| self.start_repair(fence.group, stored, &error))?;
             }

@@ -55,7 +55,7 @@ pub(crate) struct Lane {
     open_segment: Option<Arc<Segment>>,
     /// For each unwritten payload, its record's position and its segment.
     pub queue: VecDeque<(u64, Arc<Segment>)>,
-    queued_bytes: u64,
+    pub queued_bytes: u64,
 }
 
 #[derive(Default)]
@@ -80,8 +80,8 @@ pub(crate) struct SegmentState {
     pub segment: Weak<Segment>,
     /// Bytes that were assigned to payloads.
     pub used_bytes: u64,
-    /// Length of the file when the segment was opened.
-    reused_bytes: u64,
+    /// Length of the file when the segment was opened. If it is not 0, the file's name is durable.
+    pub reused_bytes: u64,
 }
 
 /// The location that [`Allocator::allocate_payload`] chose.
@@ -235,11 +235,6 @@ impl Allocator {
         let state = SegmentState { segment: Arc::downgrade(&segment), used_bytes: 0, reused_bytes };
         self.segments.insert(segment_id, state);
         segment
-    }
-
-    /// Returns whether the segment's file existed, durably, before the segment was opened.
-    pub fn is_reused(&self, segment_id: SegmentId) -> bool {
-        self.segments[&segment_id].reused_bytes > 0
     }
 
     /// Stops appending to the open segments that `should_close` accepts.

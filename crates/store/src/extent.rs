@@ -14,7 +14,6 @@ use epochfs_types::{
 use parking_lot::Mutex;
 
 use crate::StoreError;
-use crate::options::Geometry;
 use crate::record::{ExtentRecord, LocationRecord};
 use crate::segment::{IoMode, Segment, SegmentId};
 
@@ -213,16 +212,11 @@ impl StoredExtent {
     }
 
     /// Returns the bytes at the file offsets `range`, after verifying the blocks that they touch.
-    pub(crate) async fn read_verified(&self, range: Range<u64>, geometry: &Geometry) -> Result<Bytes, StoreError> {
+    pub(crate) async fn read_verified(&self, range: Range<u64>, mode: IoMode) -> Result<Bytes, StoreError> {
         let extent = self.0.extent;
         let is_within_extent = !range.is_empty() && intersect_ranges(&range, &extent.get_range()) == range;
         let Some(location) = is_within_extent.then(|| self.select_blocks(&range)).flatten() else {
             return Err(StoreError::InvalidArgument(format!("offsets {range:?} are not in the payload of {extent:?}")));
-        };
-        // Most data is read once or never, so only what is read again enters the page cache.
-        let mode = match self.mark_read(&range) {
-            true => IoMode::Buffered,
-            false => geometry.select_io_mode(location.length.into()),
         };
         let read_cached = || location.segment.try_read_cached(location.segment_offset, location.length as usize);
         let result = match (mode == IoMode::Buffered).then(read_cached).flatten() {
@@ -241,9 +235,10 @@ impl StoredExtent {
     }
 
     /// Records a read of the file offsets `range`. Returns whether all of its blocks were read before.
-    fn mark_read(&self, range: &Range<u64>) -> bool {
-        let mask =
-            get_block_indexes(range).fold(0, |mask, block_index| mask | 1 << (block_index % u64::from(u64::BITS)));
+    pub(crate) fn mark_read(&self, range: &Range<u64>) -> bool {
+        let mask = get_block_indexes(range)
+            .take(u64::BITS as usize)
+            .fold(0, |mask, block_index| mask | 1 << (block_index % u64::from(u64::BITS)));
         self.0.read_blocks.fetch_or(mask, atomic::Ordering::Relaxed) & mask == mask
     }
 }

@@ -79,13 +79,15 @@ pub(crate) struct Geometry {
     /// Free space that is not reported as available. It includes `compaction_reserve_bytes`.
     pub reserve_bytes: u64,
     pub writer_count: usize,
-    pub use_direct_io: bool,
+    use_direct_io: bool,
+    /// Whether all directories are on tmpfs.
+    pub is_in_memory: bool,
     pub compaction_delay: Duration,
 }
 
 impl Geometry {
     /// `total_bytes` is the size of the file systems, and `reachable_bytes` their part that others do not occupy.
-    pub fn new(options: &StoreOptions, total_bytes: u64, reachable_bytes: u64) -> Self {
+    pub fn new(options: &StoreOptions, total_bytes: u64, reachable_bytes: u64, is_in_memory: bool) -> Self {
         let capacity_bytes = options.capacity_bytes.unwrap_or(total_bytes);
         let usable_bytes = capacity_bytes.min(reachable_bytes).max(MIN_CAPACITY_BYTES);
         let default_segment_bytes = (usable_bytes / 4096).clamp((usable_bytes / 128).min(16 * MIB), 512 * MIB);
@@ -99,7 +101,8 @@ impl Geometry {
             compaction_reserve_bytes,
             reserve_bytes: compaction_reserve_bytes + (usable_bytes / 32).min(16 * GIB),
             writer_count: options.writer_count,
-            use_direct_io: options.use_direct_io,
+            use_direct_io: options.use_direct_io && !is_in_memory,
+            is_in_memory,
             compaction_delay: options.compaction_delay,
         }
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_runtime::{record_coverage, run_blocking};
+use epochfs_runtime::{DIRECT_ALIGNMENT_BYTES, record_coverage, run_blocking};
 use futures::future::{Either, join_all};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -24,19 +24,36 @@ use crate::log::Log;
 use crate::snapshot::SnapshotTrigger;
 use crate::store::Shared;
 
-/// Linux's limit of the buffers in one `pwritev`.
-const MAX_BUFFER_COUNT: usize = 1024;
+/// Stays below Linux's limit of 1024 buffers in one `pwritev`.
+const MAX_BUFFER_COUNT: usize = 1000;
 /// A writer stops gathering payloads at this length, so that they are released and synced soon.
 const TARGET_WRITE_BYTES: usize = 2 << 20;
+const MAX_INLINE_BYTES: u64 = 128 << 10;
 const FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const SPACE_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Runs the blocking `operation`, and repeats it for as long as it finds the file system full.
+/// Runs `operation`, which writes about `length` bytes, on a thread that may block.
+///
+/// A short operation on tmpfs runs on the calling thread, because it takes less time than waking another one.
+async fn run_disk_operation<T: Send + 'static>(
+    log: &Log,
+    length: u64,
+    operation: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if log.geometry.is_in_memory && length <= MAX_INLINE_BYTES {
+        tokio::task::coop::consume_budget().await;
+        return operation();
+    }
+    run_blocking(operation).await
+}
+
+/// Like [`run_disk_operation`], but repeats `operation` for as long as it finds the file system full.
 async fn retry_while_full<T: Send + 'static>(
     log: &Log,
+    length: u64,
     operation: impl FnOnce() -> Result<T, StoreError> + Clone + Send + 'static,
 ) -> Result<T, StoreError> {
-    let mut result = run_blocking(operation.clone()).await;
+    let mut result = run_disk_operation(log, length, operation.clone()).await;
     let Some(error) = result.as_ref().err().filter(|error| error.is_out_of_space()) else { return result };
     record_coverage("store_file_system_full");
     tracing::warn!(%error, "waiting for free space in the file system");
@@ -52,16 +69,18 @@ async fn retry_while_full<T: Send + 'static>(
 
 pub(crate) async fn write_payloads(log: Arc<Log>, lane_index: usize) -> Result<Infallible, StoreError> {
     loop {
-        log.lane_signals[lane_index].notified().await;
-        if log.state.lock().allocator.lanes[lane_index].queue.is_empty() {
+        let queued_bytes = log.state.lock().allocator.lanes[lane_index].queued_bytes;
+        if queued_bytes == 0 {
+            log.lane_signals[lane_index].notified().await;
             continue;
         }
         let writer_log = log.clone();
-        let drain_lane = move || {
-            while write_batch(&writer_log, lane_index)? {}
+        let write_batches = move || {
+            // A thread that was woken for a long write keeps going until the lane is empty.
+            while write_batch(&writer_log, lane_index)? && queued_bytes > MAX_INLINE_BYTES {}
             Ok(())
         };
-        retry_while_full(&log, drain_lane).await?;
+        retry_while_full(&log, queued_bytes, write_batches).await?;
     }
 }
 
@@ -70,6 +89,7 @@ fn write_batch(log: &Log, lane_index: usize) -> Result<bool, StoreError> {
     let state = log.state.lock();
     let lane = &state.allocator.lanes[lane_index];
     let (mode, Some((_, segment))) = (lane.mode, lane.queue.front().cloned()) else { return Ok(false) };
+    let reused_bytes = state.allocator.segments[&segment.id].reused_bytes;
     let unwritten_payloads = segment.unwritten_payloads.lock();
     drop(state);
     let offset = unwritten_payloads[0].0;
@@ -81,13 +101,20 @@ fn write_batch(log: &Log, lane_index: usize) -> Result<bool, StoreError> {
     let file = log.files.open_file(segment.id, mode)?;
     let parts: Vec<_> = payloads.iter().flat_map(|payload| mode.prepare_buffers(payload)).collect();
     let mut buffers: Vec<_> = parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
+    let written_bytes: u64 = parts.iter().map(|part| part.len() as u64).sum();
+    let end_offset = u64::from(offset) + written_bytes;
+    if end_offset < reused_bytes && !log.geometry.is_in_memory {
+        // The kernel reads a page from the disk before it overwrites a part of it.
+        let page_end = end_offset.next_multiple_of(DIRECT_ALIGNMENT_BYTES as u64).min(reused_bytes);
+        buffers.push(IoSlice::new(&[0; DIRECT_ALIGNMENT_BYTES][..(page_end - end_offset) as usize]));
+    }
     log.files.check_io("write", segment.id, file.write_at(offset.into(), &mut buffers))?;
     segment.unwritten_payloads.lock().drain(..payloads.len());
 
     let mut state = log.state.lock();
-    let is_created = offset == 0 && !state.allocator.is_reused(segment.id);
+    let is_created = offset == 0 && reused_bytes == 0;
     state.dirty_segments.entry(segment.id).or_insert((file, false)).1 |= is_created;
-    state.allocator.finish_write(lane_index, payloads.len(), parts.iter().map(|part| part.len() as u64).sum());
+    state.allocator.finish_write(lane_index, payloads.len(), written_bytes);
     drop(state);
     log.sync_signal.notify_one();
     Ok(true)
@@ -112,11 +139,11 @@ pub(crate) async fn sync_payloads(
         let directory_indexes: BTreeSet<_> = created_segments.map(|(id, _)| usize::from(id.directory_index)).collect();
         let directory_syncs = directory_indexes.into_iter().map(|index| {
             let disk = log.files.disks[index].clone();
-            Either::Left(run_blocking(move || sync_directory(&*disk)))
+            Either::Left(run_disk_operation(&log, 0, move || sync_directory(&*disk)))
         });
         let segment_syncs = dirty_segments.into_iter().map(|(segment_id, (file, _))| {
             let files = log.files.clone();
-            Either::Right(run_blocking(move || files.check_io("sync", segment_id, file.sync_data())))
+            Either::Right(run_disk_operation(&log, 0, move || files.check_io("sync", segment_id, file.sync_data())))
         });
         let syncs: Vec<_> = segment_syncs.chain(directory_syncs).collect();
         join_all(syncs).await.into_iter().collect::<Result<(), _>>()?;
@@ -139,13 +166,14 @@ pub(crate) async fn write_journal(
         let records = take_records(&log, ready_count as usize);
         let record_count = records.len() as u64;
         let body = Bytes::from(encode_frame(synced_position + 1, &records));
+        let body_bytes = body.len() as u64;
         let (writer_log, journal) = (log.clone(), journal.clone());
         let append_frame = move || {
             let frame_bytes = journal.lock().append_frame(&body, record_count, writer_log.geometry.journal_bytes)?;
             writer_log.set_synced_position(synced_position + record_count);
             writer_log.refresh_free_space().map(|()| frame_bytes)
         };
-        snapshot_trigger.add_replay_cost(retry_while_full(&log, append_frame).await?);
+        snapshot_trigger.add_replay_cost(retry_while_full(&log, body_bytes, append_frame).await?);
     }
 }
 

@@ -103,7 +103,7 @@ fn compute_geometry(disks: &[Arc<dyn Disk>], options: &StoreOptions, used_bytes:
     let spaces = measure_space(disks)?;
     let total_bytes = spaces.iter().map(|space| space.total_bytes).fold(0, u64::saturating_add);
     let reachable_bytes = spaces.iter().map(|space| space.available_bytes).fold(used_bytes, u64::saturating_add);
-    Ok(Geometry::new(options, total_bytes, reachable_bytes))
+    Ok(Geometry::new(options, total_bytes, reachable_bytes, disks.iter().all(|disk| disk.is_in_memory())))
 }
 
 /// The state that the snapshot and the journal build.

@@ -15,7 +15,7 @@ use crate::StoreError;
 use crate::error::remove_file;
 
 const NAME_PREFIX: &str = "segment-";
-const MAX_OPEN_FILE_COUNT: usize = 512;
+const MAX_OPEN_FILE_COUNT: usize = 768;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct SegmentId {

@@ -15,6 +15,7 @@ use crate::compaction::compact_segments;
 use crate::group::GroupTable;
 use crate::log::Log;
 use crate::recovery::{RecoveredStore, recover_store};
+use crate::segment::IoMode;
 use crate::snapshot::{SnapshotTrigger, take_snapshots};
 use crate::{GroupGuard, GroupMetadata, LogPosition, StoreError, StoreOptions, StoredExtent, Usage, pipeline};
 
@@ -118,7 +119,17 @@ impl<M: GroupMetadata> Store<M> {
 
     /// Returns the bytes at the file offsets `range` of a data extent, after verifying the blocks that they touch.
     pub async fn read_extent(&self, extent: &StoredExtent, range: Range<u64>) -> Result<Bytes, StoreError> {
-        extent.read_verified(range, &self.shared.log.geometry).await
+        // Most data is read once or never, so only what is read again enters the page cache.
+        match extent.mark_read(&range) {
+            true => extent.read_verified(range, IoMode::Buffered).await,
+            false => self.read_extent_once(extent, range).await,
+        }
+    }
+
+    /// Like [`Self::read_extent`], for scrub and migration: a large read bypasses the page cache, however often it recurs.
+    pub async fn read_extent_once(&self, extent: &StoredExtent, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let mode = self.shared.log.geometry.select_io_mode(range.end.saturating_sub(range.start));
+        extent.read_verified(range, mode).await
     }
 
     /// Durably removes the extents of the given files from all groups, staged ones too. It works on a full store.

@@ -123,6 +123,7 @@ async fn run_role(config: &Config, node: &NodeConfig, resources: NodeResources) 
                 ..Default::default()
             };
             options.store.capacity_bytes = config.storage.capacity.map(|size| size.0);
+            options.store.use_direct_io = config.storage.direct_io.unwrap_or(options.store.use_direct_io);
             options.memory_limit_bytes = config.storage.memory_limit.map_or(options.memory_limit_bytes, |size| size.0);
             Ok(epochfs_storage::run(options, resources).await?)
         }
