@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow};
 use epochfs_config::Config;
 use epochfs_map::ClusterMap;
 use epochfs_protocol::admin::{ChangeReport, ChangeServers, GetMap, GetStatus, ServerChange, Status};
-use epochfs_protocol::metadata::{ClientStatus, ListClients};
+use epochfs_protocol::metadata::{ClientStatus, ListClients, MetadataError, MetadataResponse};
 use epochfs_protocol::{LeaderResponse, Method};
 use epochfs_transport::{Endpoint, ServiceClient};
 
@@ -83,9 +83,19 @@ impl AdminClient {
         }
     }
 
+    /// Sends `request` to the metadata service, and again for as long as it is pending.
+    pub async fn call_metadata<T, M: Method<Response = MetadataResponse<T>>>(&self, request: &M) -> Result<T> {
+        loop {
+            match self.call_service(Service::Metadata, request).await? {
+                Err(MetadataError::Pending) => {}
+                result => return Ok(result?),
+            }
+        }
+    }
+
     /// Returns the sessions of the metadata service.
     pub async fn list_clients(&self) -> Result<Vec<ClientStatus>> {
-        Ok(self.call_service(Service::Metadata, &ListClients).await??)
+        self.call_metadata(&ListClients).await
     }
 
     /// Returns the state of the cluster.

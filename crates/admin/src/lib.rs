@@ -1,5 +1,6 @@
 //! The operator's client: requests to the services, and the operations that are built from them.
 
+mod backup;
 mod client;
 mod files;
 mod members;

@@ -5,11 +5,14 @@ use std::sync::Arc;
 use epochfs_protocol::metadata::*;
 use epochfs_protocol::reclamation::{FindDeletedData, GetDeletions};
 use epochfs_protocol::{LeaderResponse, Method};
-use epochfs_transport::Router;
+use epochfs_transport::{Request, Responder, Router};
+use futures::FutureExt;
+use prometheus_client::metrics::histogram::Histogram;
 use tokio::time::Instant;
 
 use crate::leader::{Leader, RequestError, RequestResult};
 use crate::service::Service;
+use crate::state::Applied;
 
 struct Routes<'a> {
     service: &'a Arc<Service>,
@@ -21,7 +24,8 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     let mut routes = Routes { service, router };
     routes.add_session_methods();
     routes.add_query_methods();
-    routes.add_method("mutate", |leader, request: Mutate| async move { leader.mutate(request).await });
+    routes.add_backup_methods();
+    routes.add_mutate_method();
     routes
         .add_method("wait_for_lock", |leader, request: WaitForLock| async move { leader.wait_for_lock(request).await });
     routes.add_leader_method("get_deletions", |leader, request: GetDeletions| async move {
@@ -85,23 +89,43 @@ impl Routes<'_> {
         });
     }
 
+    fn add_backup_methods(&mut self) {
+        self.add_method("read_backup", Leader::read_backup);
+        self.add_method("restore_backup", |leader, request: RestoreBackup| async move {
+            leader.restore_backup(request).await
+        });
+        self.add_method("release_unreferenced_data", |leader, _: ReleaseUnreferencedData| async move {
+            leader.release_unreferenced_data().await
+        });
+    }
+
+    /// Most mutations wait for nothing but their commit. The proposer answers those, which saves a task and a timer.
+    fn add_mutate_method(&mut self) {
+        self.add_handler("mutate", |request: Mutate, reply| {
+            let (leader, session_id) = (reply.leader.clone(), request.session_id);
+            let on_result = move |reply: Reply<Mutate>, result| match result {
+                Ok(Applied::Complete(outcome)) => reply.send(Ok(Ok(outcome))),
+                Err(error) => reply.send(Ok(Err(error))),
+                Ok(applied) => reply
+                    .spawn(move |leader| limit_wait(async move { leader.finish_mutation(session_id, applied).await })),
+            };
+            if let Some((request, reply)) = leader.try_start_mutation(request, reply, on_result) {
+                reply.spawn(|leader| limit_wait(async move { leader.mutate(request).await }));
+            }
+        });
+    }
+
     /// Adds a method that answers `Pending` if `handler` takes longer than [`MAX_WAIT`].
-    fn add_method<M, T, F>(
-        &mut self,
-        name: &'static str,
-        handler: impl Fn(Arc<Leader>, M) -> F + Copy + Send + Sync + 'static,
-    ) where
+    fn add_method<M, T, F>(&mut self, name: &'static str, handler: impl Fn(Arc<Leader>, M) -> F + Send + Sync + 'static)
+    where
         M: Method<Response = MetadataResponse<T>>,
         T: Send + 'static,
         F: Future<Output = RequestResult<T>> + Send + 'static,
     {
-        self.add_leader_method(name, move |leader, request: M| async move {
-            let result = tokio::time::timeout(MAX_WAIT, handler(leader, request)).await;
-            separate_refusal(result.unwrap_or(Err(MetadataError::Pending.into())))
-        });
+        self.add_leader_method(name, move |leader, request: M| limit_wait(handler(leader, request)));
     }
 
-    /// Adds a method that answers `NotLeader` unless this member leads until `handler` has succeeded.
+    /// Adds a method whose `handler` bounds its own duration.
     fn add_leader_method<M, T, F>(
         &mut self,
         name: &'static str,
@@ -111,19 +135,57 @@ impl Routes<'_> {
         T: Send + 'static,
         F: Future<Output = RequestResult<T>> + Send + 'static,
     {
+        self.add_handler(name, move |request: M, reply| reply.spawn(|leader| handler(leader, request)));
+    }
+
+    /// Adds a method that a follower answers with `NotLeader`.
+    fn add_handler<M, T>(&mut self, name: &'static str, handler: impl Fn(M, Reply<M>) + Send + Sync + 'static)
+    where
+        M: Method<Response = LeaderResponse<T>>,
+    {
         let (service, durations) = (self.service.clone(), self.service.metrics.get_request_durations(name));
-        self.router.add_method(move |request: M| {
-            let leader = service.leader.read().clone();
-            let handling = leader.map(|leader| (handler(leader.clone(), request), leader));
-            let (service, durations, start_time) = (service.clone(), durations.clone(), Instant::now());
-            async move {
-                let Some((handling, leader)) = handling else { return Err(service.raft.get_not_leader()) };
-                let result = leader.run_until_stopped(handling).await;
-                durations.observe(start_time.elapsed().as_secs_f64());
-                result.map_err(|_| service.raft.get_not_leader())
-            }
+        self.router.add_synchronous_handler(move |request: Request<M>, responder| {
+            let Some(leader) = service.leader.read().clone() else {
+                return responder.send(&Err(service.raft.get_not_leader()));
+            };
+            handler(
+                request.message,
+                Reply { leader, responder, durations: durations.clone(), start_time: Instant::now() },
+            );
         });
     }
+}
+
+/// A request that the leader has accepted.
+struct Reply<M> {
+    leader: Arc<Leader>,
+    responder: Responder<M>,
+    durations: Histogram,
+    start_time: Instant,
+}
+
+impl<T: Send + 'static, M: Method<Response = LeaderResponse<T>>> Reply<M> {
+    fn send(self, result: RequestResult<T>) {
+        self.responder.send(&result.map_err(|_| self.leader.get_not_leader()));
+        self.durations.observe(self.start_time.elapsed().as_secs_f64());
+    }
+
+    /// Sends the result of `handler` from a new task, or `NotLeader` if the leadership ends first.
+    fn spawn<F: Future<Output = RequestResult<T>> + Send + 'static>(self, handler: impl FnOnce(Arc<Leader>) -> F) {
+        // Boxing keeps the large future from being copied into each one that wraps it.
+        let handling = Box::pin(handler(self.leader.clone()));
+        epochfs_runtime::spawn(async move {
+            let result = self.leader.run_until_stopped(handling).await;
+            self.send(result);
+        });
+    }
+}
+
+fn limit_wait<T>(
+    handling: impl Future<Output = RequestResult<T>>,
+) -> impl Future<Output = RequestResult<Result<T, MetadataError>>> {
+    let handling = tokio::time::timeout(MAX_WAIT, handling);
+    handling.map(|result| separate_refusal(result.unwrap_or(Err(MetadataError::Pending.into()))))
 }
 
 fn separate_refusal<T>(result: RequestResult<T>) -> RequestResult<Result<T, MetadataError>> {

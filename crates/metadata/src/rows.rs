@@ -8,6 +8,7 @@
 //! Invariant: replaying the journal over the B-tree gives the current rows.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 
 use epochfs_raft::{StateError, Table};
@@ -20,7 +21,7 @@ const ROW_TABLE: Table = Table::new("rows");
 const JOURNAL_TABLE: Table = Table::new("journal");
 
 /// Journal bytes after which the next sweep starts. The cache's memory is a small multiple of this.
-pub const SWEEP_THRESHOLD_BYTES: usize = 32 << 20;
+pub const SWEEP_THRESHOLD_BYTES: usize = 64 << 20;
 
 /// Rows that a transaction sweeps in addition to the number that it changed, so that every sweep ends.
 const EXTRA_SWEPT_ROW_COUNT: usize = 16;
@@ -43,8 +44,16 @@ impl Key {
     }
 }
 
-/// The encoded value of a row, or `None` if the row was removed.
-type CachedRow = Option<Box<[u8]>>;
+#[derive(Clone)]
+struct CachedRow {
+    /// `None` if the row was removed.
+    value: Option<Box<[u8]>>,
+    /// Whether the B-tree is known not to have the row, so that its removal need not be cached.
+    is_new: bool,
+}
+
+/// A change in a journal record: the key, and the new value unless the row is removed.
+type JournalChange<'a> = (Key, Option<&'a [u8]>);
 
 struct Sweep {
     /// The cached rows below this key have been written.
@@ -66,7 +75,7 @@ impl Flush {
     pub fn write(&self, transaction: &WriteTransaction) -> Result<(), StateError> {
         let mut row_table = transaction.open_table(ROW_TABLE)?;
         for (key, row) in &self.swept_rows {
-            match row {
+            match &row.value {
                 Some(value) => row_table.insert(key.encode().as_slice(), &**value)?,
                 None => row_table.remove(key.encode().as_slice())?,
             };
@@ -86,9 +95,12 @@ pub struct Rows {
     /// `None` until the first transaction has created the table.
     stored_rows: Option<ReadOnlyTable<&'static [u8], &'static [u8]>>,
     cached_rows: BTreeMap<Key, CachedRow>,
-    changed_keys: Vec<Key>,
+    /// The encoded changes since the last flush.
+    record: Vec<u8>,
+    change_count: usize,
     /// Keys of the cached rows that the running transaction writes to the B-tree.
     swept_keys: Vec<Key>,
+    value_buffer: Vec<u8>,
     next_sequence: u64,
     /// Bytes that were added to the journal since the last sweep started.
     unswept_bytes: usize,
@@ -108,8 +120,12 @@ impl Rows {
             let (sequence, record) = entry?;
             rows.next_sequence = u64::from_be_bytes(sequence.value().try_into()?) + 1;
             rows.unswept_bytes += record.value().len();
-            let changes: Vec<(Key, Option<&[u8]>)> = postcard::from_bytes(record.value())?;
-            rows.cached_rows.extend(changes.into_iter().map(|(key, value)| (key, value.map(Box::from))));
+            let mut remaining_bytes = record.value();
+            while !remaining_bytes.is_empty() {
+                let ((key, value), rest): (JournalChange, _) = postcard::take_from_bytes(remaining_bytes)?;
+                rows.cached_rows.insert(key, CachedRow { value: value.map(Box::from), is_new: false });
+                remaining_bytes = rest;
+            }
         }
         Ok(rows)
     }
@@ -122,7 +138,7 @@ impl Rows {
     /// Returns the value of the row `key`.
     pub fn get<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>, StateError> {
         if let Some(row) = self.cached_rows.get(&key) {
-            return row.as_deref().map(decode_value).transpose();
+            return row.value.as_deref().map(decode_value).transpose();
         }
         let Some(stored_rows) = &self.stored_rows else { return Ok(None) };
         stored_rows.get(key.encode().as_slice())?.map(|value| decode_value(value.value())).transpose()
@@ -146,7 +162,7 @@ impl Rows {
             let decoded_rows = merged_rows.filter_map(|row| match row {
                 EitherOrBoth::Left((key, value)) => Some(decode_value(value.value()).map(|value| (key, value))),
                 EitherOrBoth::Right((key, row)) | EitherOrBoth::Both(_, (key, row)) => {
-                    Some(decode_value(row.as_deref()?).map(|value| (*key, value)))
+                    Some(decode_value(row.value.as_deref()?).map(|value| (*key, value)))
                 }
             });
             decoded_rows.take(limit).collect()
@@ -155,23 +171,37 @@ impl Rows {
 
     /// Sets the value of the row `key`.
     pub fn put<T: Serialize>(&mut self, key: Key, value: &T) {
-        self.cached_rows.insert(key, Some(encode_value(value).into()));
-        self.changed_keys.push(key);
+        self.set_value(key, value, false);
+    }
+
+    /// Like [`Rows::put`], for a row that does not exist. If it is removed before the next sweep, it costs no I/O.
+    pub fn put_new<T: Serialize>(&mut self, key: Key, value: &T) {
+        self.set_value(key, value, true);
+    }
+
+    fn set_value<T: Serialize>(&mut self, key: Key, value: &T, is_new: bool) {
+        self.value_buffer.clear();
+        append_encoded(&mut self.value_buffer, value);
+        append_encoded(&mut self.record, &(key, Some(ByteString(&self.value_buffer))));
+        self.change_count += 1;
+        self.cached_rows.entry(key).or_insert(CachedRow { value: None, is_new }).value =
+            Some(self.value_buffer[..].into());
     }
 
     /// Removes the row `key`.
     pub fn remove(&mut self, key: Key) {
-        self.cached_rows.insert(key, None);
-        self.changed_keys.push(key);
+        append_encoded(&mut self.record, &(key, None::<ByteString>));
+        self.change_count += 1;
+        match self.cached_rows.entry(key) {
+            Entry::Occupied(entry) if entry.get().is_new => drop(entry.remove()),
+            entry => drop(entry.insert_entry(CachedRow { value: None, is_new: false })),
+        }
     }
 
     /// Returns what the current transaction must write. No row may change before [`Rows::finish_flush`].
     pub fn start_flush(&mut self, sweep_threshold_bytes: usize) -> Flush {
-        self.changed_keys.sort_unstable();
-        self.changed_keys.dedup();
-        let changes = self.changed_keys.drain(..).map(|key| (key, self.cached_rows[&key].as_deref().map(ByteString)));
-        let changes: Vec<_> = changes.collect();
-        let (record, swept_row_count) = (encode_value(&changes), changes.len() + EXTRA_SWEPT_ROW_COUNT);
+        let record = std::mem::take(&mut self.record);
+        let swept_row_count = std::mem::take(&mut self.change_count) + EXTRA_SWEPT_ROW_COUNT;
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         self.unswept_bytes += record.len();
@@ -217,10 +247,8 @@ impl Serialize for ByteString<'_> {
     }
 }
 
-fn encode_value<T: Serialize>(value: &T) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(128);
-    postcard::to_extend(value, &mut bytes).expect("encoding into memory cannot fail");
-    bytes
+fn append_encoded<T: Serialize>(buffer: &mut Vec<u8>, value: &T) {
+    postcard::to_extend(value, buffer).expect("encoding into memory cannot fail");
 }
 
 fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StateError> {

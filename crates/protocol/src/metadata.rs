@@ -95,6 +95,9 @@ crate::define_methods! {
     550, Administrator: ListClients => MetadataResponse<Vec<ClientStatus>>;
     551, Administrator: EvictClient => MetadataResponse<()>;
     552, Administrator: ListFiles => MetadataResponse<FilePage>;
+    553, Administrator: ReadBackup => MetadataResponse<BackupPart>;
+    554, Administrator: RestoreBackup => MetadataResponse<()>;
+    555, Administrator: ReleaseUnreferencedData => MetadataResponse<()>;
 }
 
 /// Longest time for which the leader holds a request that waits for an event.

@@ -1,5 +1,6 @@
 //! One module per command: its arguments, its effect and its output.
 
+mod backup;
 mod bench;
 mod bench_cycle;
 mod bench_metadata;
@@ -57,6 +58,12 @@ pub enum Command {
     Locate(locate::LocateArguments),
     /// Read all copies; exit 0 only if every extent has three equal, valid ones
     Verify,
+    /// Save the state of a service to a file
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
+    /// Recover from the loss of a service
+    #[command(subcommand)]
+    Restore(backup::RestoreCommand),
     /// Measure checkpoints and reads, through mounts or the client library
     #[command(subcommand)]
     Bench(bench::BenchCommand),
@@ -81,12 +88,18 @@ impl Command {
             Self::Bench(command @ bench::BenchCommand::Worker) => {
                 run_async(get_core_count().clamp(2, MAX_DEFAULT_WORKER_THREADS), command.run(global))
             }
+            // All of its library clients are in this process.
+            Self::Bench(command @ bench::BenchCommand::Metadata(_)) => {
+                run_async((get_core_count() / 2).max(2), command.run(global))
+            }
             Self::Bench(command) => run_tool(command.run(global)),
             Self::Client(command) => run_tool(command.run(global)),
             Self::Member(command) => run_tool(command.run(global)),
             Self::Locate(arguments) => run_tool(locate::locate_files(global, arguments)),
             Self::Web(arguments) => run_tool(web::serve_page(global, arguments)),
             Self::Generate(command) => command.run(),
+            Self::Backup(command) => run_tool(command.run(global)),
+            Self::Restore(command) => run_tool(command.run(global)),
             Self::Verify => run_tool(verify::verify_copies(global)),
         }
     }

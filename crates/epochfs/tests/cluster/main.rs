@@ -5,6 +5,7 @@ mod diagnosis;
 mod drain;
 mod failures;
 mod main_job;
+mod metadata;
 mod monitoring;
 mod roles;
 mod space;

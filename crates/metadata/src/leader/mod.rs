@@ -3,6 +3,7 @@
 //! A [`Leader`] exists for one period of leadership, and nothing in it is replicated. The next one derives recalls,
 //! repairs and evictions from the state, and clients repeat the requests that were waiting.
 
+mod backup;
 mod notifier;
 mod proposer;
 mod reclamation;
@@ -14,6 +15,8 @@ mod topics;
 
 use std::sync::Arc;
 
+use backup::OpenBackup;
+use epochfs_protocol::NotLeader;
 use epochfs_protocol::metadata::MetadataError;
 use epochfs_runtime::{get_random_u64, spawn_owned};
 pub use notifier::Notifier;
@@ -22,7 +25,7 @@ use sizes::SizeQueries;
 use tokio::sync::{mpsc, watch};
 
 use crate::service::{Error, Service};
-use crate::state::{Change, Settings, State, StateResult, Topic, split_failure};
+use crate::state::{Change, NameHash, Settings, State, StateResult, Topic, split_failure};
 
 /// The reason why a handler or task did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +51,7 @@ pub struct Leader {
     notifier: Arc<Notifier>,
     proposals: mpsc::Sender<Proposal>,
     size_queries: SizeQueries,
+    open_backup: OpenBackup,
     /// Its sender is dropped when the leadership ends.
     stop_signal: watch::Receiver<()>,
 }
@@ -67,8 +71,16 @@ impl Leader {
         let (proposals, proposal_receiver) = mpsc::channel(proposer::QUEUE_CAPACITY);
         let (_stop_sender, stop_signal) = watch::channel(());
         let notifier = service.raft.get_state().attach_notifier();
-        let size_queries = SizeQueries::default();
-        let leader = Arc::new(Self { service: service.clone(), term, notifier, proposals, size_queries, stop_signal });
+        let (size_queries, open_backup) = Default::default();
+        let leader = Arc::new(Self {
+            service: service.clone(),
+            term,
+            notifier,
+            proposals,
+            size_queries,
+            open_backup,
+            stop_signal,
+        });
         let proposer = spawn_owned(leader.clone().run_proposer(proposal_receiver));
         tokio::select! {
             biased;
@@ -81,11 +93,16 @@ impl Leader {
         let options = &self.service.options;
         let settings =
             Settings { stripe_size_bytes: options.stripe_size_bytes, max_inode_count: options.max_inode_count };
-        self.propose_small(Change::Configure { settings, name_hash_seed: get_random_u64() }).await?;
+        self.propose_small(Change::Configure { settings, name_hash: NameHash::new(get_random_u64()) }).await?;
         let _publication = Publication(&self.service);
         *self.service.leader.write() = Some(self.clone());
         tracing::info!(term = self.term, "serving as the metadata leader");
-        futures::try_join!(self.run_session_timer(), self.report_ended_sessions(), self.run_repairs()).map(drop)
+        futures::try_join!(self.run_timeouts(), self.report_ended_sessions(), self.run_repairs()).map(drop)
+    }
+
+    /// Returns the reply for a request that this leader can no longer answer.
+    pub fn get_not_leader(&self) -> NotLeader {
+        self.service.raft.get_not_leader()
     }
 
     /// Runs `operation`, unless the leadership ends first.
@@ -115,6 +132,11 @@ impl Leader {
     /// Reads the state, which is at least as new as the caller's last confirmation or proposal.
     fn read_state<T>(&self, query: impl FnOnce(&State) -> StateResult<T>) -> RequestResult<T> {
         let result = query(&self.service.raft.get_state().read_state());
+        self.convert_result(result)
+    }
+
+    /// Stops the node if `result` is a failure of its disk.
+    fn convert_result<T>(&self, result: StateResult<T>) -> RequestResult<T> {
         Ok(split_failure(result).map_err(|error| self.stop_node(Error::State(error)))??)
     }
 

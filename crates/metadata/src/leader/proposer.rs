@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochfs_runtime::get_wall_time;
+use epochfs_runtime::{get_wall_time, spawn_owned};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, oneshot};
@@ -25,17 +25,28 @@ const SMALL_CHANGE_BYTES: usize = 2048;
 pub struct Proposal {
     change: Change,
     size_bytes: usize,
-    result_sender: oneshot::Sender<ChangeResult>,
+    /// Is dropped without a call if the leadership ends.
+    on_result: Box<dyn FnOnce(ChangeResult) + Send>,
+}
+
+impl Proposal {
+    /// `size_bytes` is an upper bound of the encoded size of `change`. `on_result` must not block.
+    pub(super) fn new(
+        change: Change,
+        size_bytes: usize,
+        on_result: impl FnOnce(ChangeResult) + Send + 'static,
+    ) -> Self {
+        Self { change, size_bytes, on_result: Box::new(on_result) }
+    }
 }
 
 impl Leader {
     /// Commits and applies `change`, whose encoding has at most `size_bytes`.
     pub(super) async fn propose(&self, change: Change, size_bytes: usize) -> RequestResult<Applied> {
         let (result_sender, result_receiver) = oneshot::channel();
-        self.proposals
-            .send(Proposal { change, size_bytes, result_sender })
-            .await
-            .map_err(|_| RequestError::NotLeader)?;
+        // Sending fails if the request has timed out.
+        let proposal = Proposal::new(change, size_bytes, |result| drop(result_sender.send(result)));
+        self.proposals.send(proposal).await.map_err(|_| RequestError::NotLeader)?;
         Ok(result_receiver.await.map_err(|_| RequestError::NotLeader)??)
     }
 
@@ -51,23 +62,20 @@ impl Leader {
                 biased;
                 Some(result) = writes.next() => if result == Err(RequestError::NotLeader) { return },
                 Some(proposal) = receiver.recv(), if writes.len() < MAX_IN_FLIGHT_COUNT => {
-                    writes.push(self.write_batch(collect_batch(proposal, &mut receiver)));
+                    writes.push(spawn_owned(self.clone().write_batch(collect_batch(proposal, &mut receiver))));
                 }
             }
         }
     }
 
-    async fn write_batch(&self, batch: Vec<Proposal>) -> RequestResult<()> {
+    async fn write_batch(self: Arc<Self>, batch: Vec<Proposal>) -> RequestResult<()> {
         self.service.metrics.batch_sizes.observe(batch.len() as f64);
-        let (changes, result_senders): (Vec<_>, Vec<_>) =
-            batch.into_iter().map(|proposal| (proposal.change, proposal.result_sender)).unzip();
+        let (changes, callbacks): (Vec<_>, Vec<_>) =
+            batch.into_iter().map(|proposal| (proposal.change, proposal.on_result)).unzip();
         let command = Command { time: get_wall_time().into(), changes };
         let results =
             self.service.raft.write_in_term(self.term, &command).await.map_err(|_| RequestError::NotLeader)?;
-        for (result_sender, result) in result_senders.into_iter().zip(results) {
-            // A request that has timed out no longer waits.
-            drop(result_sender.send(result));
-        }
+        callbacks.into_iter().zip(results).for_each(|(on_result, result)| on_result(result));
         Ok(())
     }
 }

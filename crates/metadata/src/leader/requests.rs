@@ -8,8 +8,9 @@ use epochfs_protocol::metadata::{
 };
 use epochfs_types::SessionId;
 
+use super::proposer::Proposal;
 use super::{Leader, RequestError, RequestResult};
-use crate::state::{Applied, Change, Topic, check_request_limits};
+use crate::state::{Applied, Change, ChangeResult, Topic, check_request_limits};
 
 const MAX_PATH_NAME_COUNT: usize = 2048;
 
@@ -22,7 +23,32 @@ impl Leader {
             }
             _ => None,
         };
-        match self.propose(Change::Mutate { request, end_offset }, size_bytes).await? {
+        self.finish_mutation(session_id, self.propose(Change::Mutate { request, end_offset }, size_bytes).await?).await
+    }
+
+    /// Proposes `request` without a task, and passes `context` and the result to `on_result`. Returns both arguments if
+    /// the request is invalid or must wait first; [`Self::mutate`] handles those cases.
+    pub fn try_start_mutation<T: Send + 'static>(
+        &self,
+        request: Mutate,
+        context: T,
+        on_result: impl FnOnce(T, ChangeResult) + Send + 'static,
+    ) -> Option<(Mutate, T)> {
+        let is_resize = matches!(request.operation, Operation::Resize { .. });
+        let (false, Ok(size_bytes), Ok(permit)) =
+            (is_resize, check_request_limits(&request), self.proposals.try_reserve())
+        else {
+            return Some((request, context));
+        };
+        permit.send(Proposal::new(Change::Mutate { request, end_offset: None }, size_bytes, |result| {
+            on_result(context, result)
+        }));
+        None
+    }
+
+    /// Waits until the outcome of an applied mutation may be returned.
+    pub async fn finish_mutation(self: &Arc<Self>, session_id: SessionId, applied: Applied) -> RequestResult<Outcome> {
+        match applied {
             Applied::Complete(outcome) => Ok(outcome),
             Applied::Incomplete(outcome) => self.complete_outcome(session_id, outcome).await,
             Applied::Done | Applied::Session(_) => unreachable!("a mutation returns an outcome"),

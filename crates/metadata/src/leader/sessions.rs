@@ -72,7 +72,7 @@ impl Leader {
         Ok(clients)
     }
 
-    pub(super) async fn run_session_timer(&self) -> RequestResult<()> {
+    pub(super) async fn run_timeouts(&self) -> RequestResult<()> {
         let mut check_time = Instant::now();
         loop {
             sleep(TIMEOUT_CHECK_INTERVAL).await;
@@ -81,6 +81,7 @@ impl Leader {
                 record_coverage("metadata_leader_paused");
                 self.notifier.renew_all_sessions();
             }
+            self.open_backup.close_if_idle();
             let session_ids = self.notifier.expire_sessions(check_time);
             if let Some(first_session_id) = session_ids.first() {
                 tracing::warn!(%first_session_id, session_count = session_ids.len(), "evicting timed-out sessions");

@@ -15,7 +15,7 @@ const MAX_NAME_LIST_BYTES: usize = 64 * 1024;
 /// Upper limit of an inode's values.
 const MAX_TOTAL_VALUE_BYTES: usize = 256 * 1024;
 
-type ExtendedAttributes = BTreeMap<Name, Vec<u8>>;
+pub type ExtendedAttributes = BTreeMap<Name, Vec<u8>>;
 
 impl State {
     pub(super) fn set_attributes(&mut self, inode_id: InodeId, changes: AttributeChanges) -> StateResult<Attributes> {

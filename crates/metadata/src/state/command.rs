@@ -8,8 +8,10 @@ use epochfs_protocol::metadata::{
 use epochfs_types::{Epoch, SessionId};
 use serde::{Deserialize, Serialize};
 
+use super::{NameHash, Part};
+
 /// One entry of the Raft log.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Command {
     /// The leader's wall time.
     pub time: Timestamp,
@@ -19,10 +21,10 @@ pub struct Command {
 /// One atomic change of the state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
-    /// Each leader's first change. The first of all formats the namespace, with `name_hash_seed`.
+    /// Each leader's first change. The first of all formats the namespace, with `name_hash`.
     Configure {
         settings: Settings,
-        name_hash_seed: u64,
+        name_hash: NameHash,
     },
     /// The session keeps its timeout, also under a leader with other options.
     OpenSession {
@@ -53,6 +55,8 @@ pub enum Change {
         eviction_epoch: Epoch,
         end_offset: EndOffset,
     },
+    RestorePart(Box<Part>),
+    ReleaseUnreferencedData,
 }
 
 /// The leader's options that affect the results of changes.

@@ -37,9 +37,18 @@ impl State {
         if data_id.0 != inode_id.0 {
             self.rows.remove(get_replacement_data_key(data_id));
         }
-        if !data.is_written {
-            return;
+        if data.is_written {
+            self.append_deletion(Some(data_id));
         }
+    }
+
+    pub(super) fn release_unreferenced_data(&mut self) {
+        self.header.protected_ids.clear();
+        self.append_deletion(None);
+    }
+
+    /// Logs the deletion of `data_id`. `None` makes the servers check all of their data.
+    fn append_deletion(&mut self, data_id: Option<DataId>) {
         let positions = &mut self.header.deletion_positions;
         self.rows.put(RowKind::Deletion.get_key(positions.end, 0), &data_id);
         positions.end += 1;
@@ -53,11 +62,13 @@ impl State {
     /// Returns the entries of the deletion log from `cursor` on.
     pub fn get_deletions(&self, cursor: u64) -> StateResult<Deletions> {
         let positions = &self.header.deletion_positions;
-        let has_skipped_entries = !(positions.start..=positions.end).contains(&cursor);
-        let start = if has_skipped_entries { positions.end } else { cursor };
-        let entries = self.rows.scan(RowKind::Deletion.get_keys_from(start, 0), MAX_REPLY_DELETION_COUNT)?;
+        let is_in_log = (positions.start..=positions.end).contains(&cursor);
+        let start = if is_in_log { cursor } else { positions.end };
+        let entries =
+            self.rows.scan::<Option<DataId>>(RowKind::Deletion.get_keys_from(start, 0), MAX_REPLY_DELETION_COUNT)?;
         let next_cursor = start + entries.len() as u64;
-        let data_ids = entries.into_iter().map(|(_, data_id)| data_id).collect();
+        let data_ids: Vec<_> = entries.iter().filter_map(|(_, data_id)| *data_id).collect();
+        let has_skipped_entries = !is_in_log || data_ids.len() < entries.len();
         let deleted = DeletedData { data_ids, minimum_epoch: self.header.eviction_epoch };
         Ok(Deletions { deleted, next_cursor, has_skipped_entries })
     }
@@ -65,9 +76,10 @@ impl State {
     /// Returns those of `candidates` that this namespace has issued and that belong to no file.
     pub fn find_deleted_data(&self, candidates: &[DataId]) -> StateResult<DeletedData> {
         let mut data_ids = Vec::new();
-        for &data_id in candidates {
-            let is_issued = (self.header.first_owned_id..=self.header.last_id).contains(&data_id.0);
-            if is_issued && !self.is_data_live(data_id)? {
+        // During a restore, the inodes of live contents can still be missing.
+        for &data_id in candidates.iter().filter(|_| self.header.check_not_restoring().is_ok()) {
+            let is_protected = self.header.protected_ids.iter().any(|ids| ids.contains(&data_id.0));
+            if data_id.0 <= self.header.last_id && !is_protected && !self.is_data_live(data_id)? {
                 data_ids.push(data_id);
             }
         }

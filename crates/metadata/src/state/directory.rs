@@ -14,8 +14,20 @@ use crate::rows::Key;
 
 const INDEX_BITS: u32 = 4;
 
-/// Tests use short hashes, so that names collide.
-const HASH_BITS: u32 = if cfg!(test) { 8 } else { 58 };
+/// The hash function of a namespace's names.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct NameHash {
+    pub seed: u64,
+    /// Number of low bits that are dropped. Tests drop more, so that names collide.
+    pub dropped_bit_count: u8,
+}
+
+impl NameHash {
+    /// Returns the longest hash with which a cookie is a positive `i64`.
+    pub fn new(seed: u64) -> Self {
+        Self { seed, dropped_bit_count: INDEX_BITS as u8 + 2 }
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
@@ -75,9 +87,10 @@ impl State {
     /// Returns the bucket of `name`, without checking that `directory_id` is a directory.
     pub(super) fn get_bucket<'a>(&self, directory_id: InodeId, name: &'a [u8]) -> StateResult<Bucket<'a>> {
         check_name(name)?;
-        let hash = SipHasher13::new_with_keys(self.header.name_hash_seed, directory_id.0).hash(name);
+        let NameHash { seed, dropped_bit_count } = self.header.name_hash;
+        let hash = SipHasher13::new_with_keys(seed, directory_id.0).hash(name);
         // Hash 0 is unused, because its cookies are reserved.
-        let key = RowKind::Bucket.get_key(directory_id.0, (hash >> (u64::BITS - HASH_BITS)) + 1);
+        let key = RowKind::Bucket.get_key(directory_id.0, (hash >> dropped_bit_count) + 1);
         Ok(Bucket { key, name, entries: self.rows.get(key)?.unwrap_or_default() })
     }
 

@@ -202,7 +202,8 @@ impl State {
     ) -> StateResult<()> {
         let file = self.open_files.get_mut(&inode_id).expect("the caller has checked that the file is open");
         let session_files = &mut self.sessions.get_mut(&session_id).expect("a holder has a session").open_files;
-        let index = file.search_holder(session_id).unwrap_or_else(|index| {
+        let search_result = file.search_holder(session_id);
+        let index = search_result.unwrap_or_else(|index| {
             file.holders.insert(index, Holder { session_id, ..Holder::default() });
             session_files.insert(inode_id);
             index
@@ -215,8 +216,10 @@ impl State {
             has_released_locks = !holder.locks.is_empty() || !holder.queued_locks.is_empty();
             session_files.remove(&inode_id);
             self.rows.remove(key);
-        } else {
+        } else if search_result.is_ok() {
             self.rows.put(key, &file.holders[index]);
+        } else {
+            self.rows.put_new(key, &file.holders[index]);
         }
         let old_summary = file.summary;
         file.update_summary();
@@ -250,11 +253,13 @@ impl State {
     /// Changes the status of a file, if it is open.
     pub(super) fn update_status(&mut self, inode_id: InodeId, update: impl FnOnce(&mut FileStatus)) {
         let Some(file) = self.open_files.get_mut(&inode_id) else { return };
+        let had_row = file.status != FileStatus::default();
         update(&mut file.status);
         let key = RowKind::FileStatus.get_key(inode_id.0, 0);
         match file.status == FileStatus::default() {
             true => self.rows.remove(key),
-            false => self.rows.put(key, &file.status),
+            false if had_row => self.rows.put(key, &file.status),
+            false => self.rows.put_new(key, &file.status),
         }
         if file.status.needs_repair() {
             self.files_to_repair.insert(inode_id);

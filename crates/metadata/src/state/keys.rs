@@ -20,7 +20,7 @@ pub enum RowKind {
     ExtendedAttributes = 3,
     /// Data ID, 0: nothing. Marks live contents whose ID is not the ID of their inode.
     ReplacementData = 4,
-    /// Position in the deletion log, 0: `DataId`.
+    /// Position in the deletion log, 0: `Option<DataId>`.
     Deletion = 5,
     /// Session, 0: `Session`.
     Session = 6,

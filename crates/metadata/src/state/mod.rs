@@ -4,6 +4,7 @@
 //! A change validates everything before its first modification, so a refused change has no effect.
 
 mod attributes;
+mod backup;
 mod command;
 mod deletion;
 mod directory;
@@ -22,8 +23,12 @@ mod size;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
+use backup::Restore;
+pub use backup::{BackupReader, Part};
 pub use command::*;
+pub use directory::NameHash;
 use epochfs_protocol::metadata::{InodeId, MetadataError, Timestamp};
 use epochfs_raft::StateError;
 use epochfs_types::{Epoch, SessionId};
@@ -80,11 +85,11 @@ fn require(condition: bool, error: MetadataError) -> StateResult<()> {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Header {
     settings: Settings,
-    name_hash_seed: u64,
+    name_hash: NameHash,
     /// The highest ID that was issued. Inode IDs and data IDs share this counter.
     last_id: u64,
-    /// The first ID that this namespace issued since it was formatted or restored.
-    first_owned_id: u64,
+    /// IDs that a lost namespace may have issued. Their contents are not reported as deleted.
+    protected_ids: Vec<Range<u64>>,
     last_session_id: u64,
     /// Orders the queued lock requests.
     last_lock_ticket: u64,
@@ -94,7 +99,8 @@ struct Header {
     /// Highest epoch of an eviction or a size commit.
     minimum_epoch: Epoch,
     /// The positions of the entries in the deletion log.
-    deletion_positions: std::ops::Range<u64>,
+    deletion_positions: Range<u64>,
+    restore: Option<Restore>,
 }
 
 /// The namespace, the sessions, and their handles and locks.
@@ -141,10 +147,12 @@ impl State {
             Change::OpenSession { request, timeout } => {
                 return self.open_session(request, timeout).map(Applied::Session);
             }
-            Change::Configure { settings, name_hash_seed } => self.configure(settings, name_hash_seed),
+            Change::Configure { settings, name_hash } => self.configure(settings, name_hash),
             Change::CloseSession(request) => self.close_session(&request)?,
             Change::StartEviction(session_id) => self.end_session(session_id, SessionPhase::Evicting),
             Change::RemoveSessions { session_ids, epoch } => self.remove_sessions(&session_ids, epoch)?,
+            Change::RestorePart(part) => self.restore_part(*part)?,
+            Change::ReleaseUnreferencedData => self.release_unreferenced_data(),
             Change::FinishTruncation { inode_id, contents } => self.finish_truncation(inode_id, contents)?,
             Change::FinishSizeRecovery { inode_id, eviction_epoch, end_offset } => {
                 self.finish_size_recovery(inode_id, eviction_epoch, end_offset)?
@@ -153,12 +161,24 @@ impl State {
         Ok(Applied::Done)
     }
 
-    fn configure(&mut self, settings: Settings, name_hash_seed: u64) {
+    fn configure(&mut self, settings: Settings, name_hash: NameHash) {
         self.header.settings = settings;
-        if self.header.last_id == 0 {
-            self.header.name_hash_seed = name_hash_seed;
-            self.create_root();
+        if self.header.inode_count == 0 {
+            self.format_namespace(name_hash);
         }
+    }
+
+    /// Starts the counters at a value that grows with time, faster than any namespace can advance them. A service that
+    /// has lost all of its directories therefore repeats no ID that the storage servers or the map service know.
+    fn format_namespace(&mut self, name_hash: NameHash) {
+        const NANOSECONDS_PER_ID: u64 = 256;
+        const START_OF_2026: i64 = 1_767_225_600_000_000_000;
+        let base = (self.now.0.saturating_sub(START_OF_2026).max(0) as u64 / NANOSECONDS_PER_ID).max(InodeId::ROOT.0);
+        let header = &mut self.header;
+        (header.name_hash, header.last_id, header.last_session_id) = (name_hash, base, base);
+        header.protected_ids.push(0..base + 1);
+        header.deletion_positions = base..base;
+        self.create_root();
     }
 
     fn allocate_id(&mut self) -> u64 {

@@ -48,13 +48,12 @@ impl State {
         let Mutate { session_id, slot, request_id, operation } = request;
         self.check_session(session_id)?;
         let slot_key = RowKind::Slot.get_key(session_id.0, slot.into());
-        match self.rows.get::<(RequestId, Result<Outcome, MetadataError>)>(slot_key)? {
-            Some((last_request_id, _)) if last_request_id > request_id => return Err(MetadataError::Duplicate.into()),
-            Some((last_request_id, result)) if last_request_id == request_id => {
-                epochfs_runtime::record_coverage("metadata_request_deduplicated");
-                return Ok(Applied::Incomplete(result?));
-            }
-            _ => {}
+        // The row starts with the request ID, so a new request does not decode the stored result.
+        if self.rows.get::<RequestId>(slot_key)?.is_some_and(|last_request_id| last_request_id >= request_id) {
+            epochfs_runtime::record_coverage("metadata_request_deduplicated");
+            let slot = self.rows.get::<(RequestId, Result<Outcome, MetadataError>)>(slot_key)?;
+            let (_, result) = slot.filter(|slot| slot.0 == request_id).ok_or(MetadataError::Duplicate)?;
+            return Ok(Applied::Incomplete(result?));
         }
         let result = split_failure(self.apply_operation(Caller { session_id, request_id }, operation, end_offset))?;
         // `Pending` has no effect, so a retry executes the request again.

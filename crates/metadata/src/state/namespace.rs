@@ -44,12 +44,12 @@ pub fn check_removable(inode: &Inode, is_directory: bool) -> StateResult<()> {
 
 impl State {
     pub(super) fn create_root(&mut self) {
-        let root_id = InodeId(self.allocate_id());
+        let root_id = InodeId::ROOT;
         let body = Body::Directory { parent_id: root_id, name: Vec::new() };
         // Like /tmp, so that a new file system is usable by everybody until an administrator restricts it.
         let permissions = Permissions { mode: 0o1777, user_id: 0, group_id: 0 };
         self.put_inode(root_id, &Inode::new(body, permissions, self.now));
-        (self.header.inode_count, self.header.first_owned_id) = (1, root_id.0);
+        self.header.inode_count = 1;
     }
 
     pub(super) fn create(

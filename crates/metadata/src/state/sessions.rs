@@ -101,6 +101,7 @@ impl State {
     }
 
     pub(super) fn open_session(&mut self, request: OpenSession, timeout: Duration) -> StateResult<SessionId> {
+        self.header.check_not_restoring()?;
         if let Some(session_id) = self.sessions_by_nonce.get(&request.nonce) {
             return Ok(*session_id);
         }

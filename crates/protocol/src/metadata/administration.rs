@@ -75,3 +75,42 @@ pub struct ListedFile {
     /// The placement.
     pub layout: Layout,
 }
+
+/// Returns the next part of a backup, which shows the namespace as it was at the request for its first part.
+///
+/// The leader keeps one backup open. A leader change, a newer backup or a minute without a request ends it, and its
+/// requests then fail with `Invalid`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBackup {
+    /// Random number that identifies the backup.
+    pub backup_id: u64,
+    /// 0, or the index of the last part that was received plus 1.
+    pub part_index: u64,
+}
+
+/// The reply to a [`ReadBackup`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackupPart {
+    /// At most [`MAX_BACKUP_PART_BYTES`], in a versioned format that only the service reads.
+    pub bytes: Vec<u8>,
+    /// Whether the backup is complete.
+    pub is_last: bool,
+}
+
+/// Upper limit of the bytes of a [`BackupPart`].
+pub const MAX_BACKUP_PART_BYTES: usize = 1 << 20;
+
+/// Restores one part of a backup. The parts are sent in order; repeating one, or all, has no effect.
+///
+/// The first part needs an empty namespace, and evicts every session. No session opens until after the last part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoreBackup {
+    /// The `bytes` of a [`BackupPart`].
+    pub bytes: Vec<u8>,
+}
+
+/// Lets the storage servers delete the contents that a lost namespace created after its backup.
+///
+/// Until then, a new or restored namespace never reports contents as deleted that it has not known.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseUnreferencedData;

@@ -1,5 +1,6 @@
 //! Tests of the state machine, on an in-memory database.
 
+mod formats;
 mod leases;
 mod locks;
 mod namespace;
@@ -55,6 +56,7 @@ struct Fixture {
     database: Database,
     /// The events of the last change.
     events: Vec<Event>,
+    commands: Vec<Command>,
     time: Timestamp,
     last_request_id: RequestId,
 }
@@ -68,26 +70,32 @@ struct TestHandle {
 }
 
 impl Fixture {
+    /// Returns a namespace whose names often collide.
     fn new() -> Self {
+        Self::format(Timestamp(0), NameHash { seed: 7, dropped_bit_count: 56 })
+    }
+
+    fn format(time: Timestamp, name_hash: NameHash) -> Self {
         let (state, database) = (State::default(), create_database());
         let mut fixture =
-            Self { state, database, events: Vec::new(), time: Timestamp(0), last_request_id: RequestId(0) };
-        fixture.set_max_inode_count(1000);
+            Self { state, database, events: Vec::new(), commands: Vec::new(), time, last_request_id: RequestId(0) };
+        fixture.configure(1000, name_hash);
         fixture
     }
 
-    fn set_max_inode_count(&mut self, max_inode_count: u64) {
+    fn configure(&mut self, max_inode_count: u64, name_hash: NameHash) {
         let settings = Settings { stripe_size_bytes: 1 << 20, max_inode_count };
-        self.apply(Change::Configure { settings, name_hash_seed: 7 }).unwrap();
+        self.apply(Change::Configure { settings, name_hash }).unwrap();
     }
 
     fn apply(&mut self, change: Change) -> ChangeResult {
         self.time.0 += 1000;
-        let build_command = || Command { time: self.time, changes: vec![change.clone()] };
-        let mut results = self.state.apply_command(build_command()).unwrap();
+        let command = Command { time: self.time, changes: vec![change] };
+        self.commands.push(command.clone());
+        let mut results = self.state.apply_command(command.clone()).unwrap();
         self.events = self.state.take_events();
         let mut restarted = State::load(load_rows(&self.database)).unwrap();
-        assert_eq!(restarted.apply_command(build_command()).unwrap(), results, "a restarted member disagrees");
+        assert_eq!(restarted.apply_command(command).unwrap(), results, "a restarted member disagrees");
         assert_eq!(restarted.take_events(), self.events, "a restarted member has other events");
         flush_rows(&mut restarted.rows, &self.database);
         results.remove(0)

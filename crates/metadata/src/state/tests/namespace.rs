@@ -160,7 +160,7 @@ fn invalid_names_and_the_inode_limit_are_refused() {
         assert!(matches!(create_file(&mut fixture, name), Err(MetadataError::Invalid(_))), "name {name:?}");
     }
     assert_eq!(create_file(&mut fixture, &"x".repeat(256)), Err(MetadataError::NameTooLong));
-    fixture.set_max_inode_count(2);
+    fixture.configure(2, NameHash::new(0));
     create_file(&mut fixture, &"x".repeat(255)).unwrap();
     assert_eq!(create_file(&mut fixture, "second"), Err(MetadataError::NoSpace));
 }

@@ -34,7 +34,7 @@ proptest! {
         for step in steps {
             match step {
                 Step::Put(key, value) => {
-                    rows.put(key, &value);
+                    if expected.contains_key(&key) { rows.put(key, &value) } else { rows.put_new(key, &value) }
                     expected.insert(key, value);
                 }
                 Step::Remove(key) => {

@@ -1,0 +1,67 @@
+//! `epochfs backup` and `epochfs restore`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use epochfs_protocol::metadata::{GetStatistics, ReleaseUnreferencedData};
+use serde_json::json;
+
+use crate::arguments::GlobalArguments;
+use crate::output::format_bytes;
+use crate::progress::Progress;
+
+#[derive(clap::Subcommand)]
+pub enum BackupCommand {
+    /// Write all names and attributes, as of one moment, to a file. File contents are not included
+    Namespace {
+        /// The file to create or replace
+        file: PathBuf,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum RestoreCommand {
+    /// Restore a backup into an empty metadata service. Run it again if it is interrupted
+    Namespace {
+        /// A file from `epochfs backup namespace`
+        file: PathBuf,
+    },
+    /// Let the storage servers delete, irreversibly, the contents of the files that a restore did not bring back
+    ReleaseData,
+}
+
+impl BackupCommand {
+    pub async fn run(self, global: &GlobalArguments) -> Result<()> {
+        let Self::Namespace { file } = self;
+        let result = global.create_admin_client()?.back_up_namespace(&file).await;
+        let bytes = result.with_context(|| format!("cannot back up to {}", file.display()))?;
+        global.print_result(&json!({ "bytes": bytes }), |_| {
+            format!("Wrote {} to {}.", format_bytes(bytes), file.display())
+        })
+    }
+}
+
+impl RestoreCommand {
+    pub async fn run(self, global: &GlobalArguments) -> Result<()> {
+        let client = global.create_admin_client()?;
+        match self {
+            Self::Namespace { file } => {
+                let progress = Progress::new("restoring");
+                let show_progress =
+                    move |count, total| progress.update(count, total, format!("{count} of {total} parts"));
+                client
+                    .restore_namespace(&file, show_progress)
+                    .await
+                    .with_context(|| format!("cannot restore {}", file.display()))?;
+                let inode_count = client.call_metadata(&GetStatistics).await?.inode_count;
+                global.print_result(&json!({ "inode_count": inode_count }), |_| {
+                    format!("The namespace has {inode_count} inodes. The contents of newer files stay on the servers until `epochfs restore release-data`.")
+                })
+            }
+            Self::ReleaseData => {
+                client.call_metadata(&ReleaseUnreferencedData).await?;
+                global.print_result(&json!({}), |_| "The servers now delete the unreferenced contents.".to_owned())
+            }
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Backups of the namespace, and their restoration.
+//!
+//! A backup has the inodes that have a name, and the directory entries. It has no sessions, handles or locks.
+
+use std::ops::Range;
+
+use epochfs_protocol::metadata::{InodeId, MetadataError};
+use epochfs_raft::StateError;
+use epochfs_types::Generation;
+use serde::{Deserialize, Serialize};
+
+use super::attributes::ExtendedAttributes;
+use super::directory::Entry;
+use super::inode::{Body, Inode};
+use super::keys::{HEADER_KEY, RowKind, get_extended_attributes_key, get_replacement_data_key};
+use super::{Header, NameHash, SessionPhase, State, StateResult};
+use crate::rows::{Key, Rows};
+
+/// The first byte of each part.
+const BACKUP_FORMAT_VERSION: u8 = 1;
+
+const MAX_PART_ROW_COUNT: usize = 2048;
+
+/// A part ends once it has this many bytes. One more record still fits within `MAX_BACKUP_PART_BYTES`.
+const TARGET_PART_BYTES: usize = 512 << 10;
+
+/// One part of a backup. It is a stored format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    backup_id: u64,
+    index: u64,
+    content: Content,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Content {
+    Start { name_hash: NameHash, last_id: u64, protected_ids: Vec<Range<u64>> },
+    Records(Vec<Record>),
+    End,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Record {
+    Inode { inode_id: InodeId, inode: Inode, extended_attributes: ExtendedAttributes },
+    Bucket { directory_id: InodeId, hash: u64, entries: Vec<Entry> },
+}
+
+impl Part {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_vec(&(BACKUP_FORMAT_VERSION, self)).expect("encoding into memory cannot fail")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, MetadataError> {
+        let message = match bytes.split_first() {
+            Some((&BACKUP_FORMAT_VERSION, rest)) => match postcard::from_bytes(rest) {
+                Ok(part) => return Ok(part),
+                Err(error) => format!("the backup is damaged: {error}"),
+            },
+            _ => format!(
+                "the backup's format version is {:?}; this service reads {BACKUP_FORMAT_VERSION}",
+                bytes.first()
+            ),
+        };
+        Err(MetadataError::Invalid(message))
+    }
+
+    pub fn is_last(&self) -> bool {
+        matches!(self.content, Content::End)
+    }
+}
+
+/// Produces the parts of one backup from rows that no longer change.
+pub struct BackupReader {
+    pub backup_id: u64,
+    rows: Rows,
+    /// The first key of each part from index 1 on, as far as known. Keeping them lets a request be repeated.
+    start_keys: Vec<Key>,
+}
+
+impl BackupReader {
+    pub fn new(backup_id: u64, rows: Rows) -> Self {
+        Self { backup_id, rows, start_keys: vec![RowKind::Inode.get_key(0, 0)] }
+    }
+
+    pub fn read_part(&mut self, index: u64) -> StateResult<Part> {
+        let content = match index.checked_sub(1) {
+            None => self.read_start()?,
+            Some(position) if position < self.start_keys.len() as u64 => self.read_records(position as usize)?,
+            Some(_) => return Err(MetadataError::Invalid(format!("part_index {index} is not the next one")).into()),
+        };
+        Ok(Part { backup_id: self.backup_id, index, content })
+    }
+
+    fn read_start(&self) -> StateResult<Content> {
+        let header: Header = self.rows.get(HEADER_KEY)?.unwrap_or_default();
+        header.check_not_restoring()?;
+        let Header { name_hash, last_id, protected_ids, .. } = header;
+        Ok(Content::Start { name_hash, last_id, protected_ids })
+    }
+
+    fn read_records(&mut self, position: usize) -> Result<Content, StateError> {
+        let keys = self.start_keys[position]..=RowKind::Bucket.get_key(u64::MAX, u64::MAX);
+        let (mut records, mut part_bytes, mut last_key) = (Vec::new(), 0, None);
+        for (key, ()) in self.rows.scan(keys, MAX_PART_ROW_COUNT)? {
+            last_key = Some(key);
+            if let Some(record) = self.read_record(key)? {
+                part_bytes += postcard::to_vec(&record)?.len();
+                records.push(record);
+            }
+            if part_bytes >= TARGET_PART_BYTES {
+                break;
+            }
+        }
+        let Some(Key(kind, first, second)) = last_key else { return Ok(Content::End) };
+        self.start_keys.truncate(position + 1);
+        self.start_keys.push(Key(kind, first, second + 1));
+        Ok(Content::Records(records))
+    }
+
+    fn read_record(&self, key: Key) -> Result<Option<Record>, StateError> {
+        let inode_id = InodeId(key.1);
+        if key.0 == RowKind::Bucket as u8 {
+            return Ok(self.rows.get(key)?.map(|entries| Record::Bucket {
+                directory_id: inode_id,
+                hash: key.2,
+                entries,
+            }));
+        }
+        let Some(inode) = self.rows.get::<Inode>(key)?.filter(|inode| inode.link_count > 0) else { return Ok(None) };
+        let extended_attributes = self.rows.get(get_extended_attributes_key(inode_id))?.unwrap_or_default();
+        Ok(Some(Record::Inode { inode_id, inode, extended_attributes }))
+    }
+}
+
+/// The progress of the last restore.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Restore {
+    backup_id: u64,
+    /// `None` when it has finished.
+    next_index: Option<u64>,
+}
+
+impl Header {
+    pub(super) fn check_not_restoring(&self) -> Result<(), MetadataError> {
+        match self.restore.and_then(|restore| restore.next_index) {
+            Some(_) => {
+                Err(MetadataError::Invalid("a restore is unfinished; run `epochfs restore namespace` again".to_owned()))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl State {
+    pub(super) fn restore_part(&mut self, Part { backup_id, index, content }: Part) -> StateResult<()> {
+        let next_index = match self.header.restore {
+            Some(restore) if restore.backup_id == backup_id => restore.next_index,
+            _ => Some(0),
+        };
+        match next_index {
+            Some(next_index) if index == next_index && (index == 0) == matches!(content, Content::Start { .. }) => {}
+            Some(next_index) if index >= next_index => {
+                return Err(MetadataError::Invalid(format!(
+                    "the backup's part {index} is not the expected part {next_index}"
+                ))
+                .into());
+            }
+            _ => return Ok(()),
+        }
+        let next_index = (!matches!(content, Content::End)).then_some(index + 1);
+        match content {
+            Content::Start { name_hash, last_id, protected_ids } => {
+                self.start_restore(name_hash, last_id, protected_ids)?
+            }
+            Content::Records(records) => records.into_iter().for_each(|record| self.restore_record(record)),
+            Content::End => {}
+        }
+        self.header.restore = Some(Restore { backup_id, next_index });
+        Ok(())
+    }
+
+    fn start_restore(
+        &mut self,
+        name_hash: NameHash,
+        last_id: u64,
+        mut protected_ids: Vec<Range<u64>>,
+    ) -> StateResult<()> {
+        if self.header.inode_count > 1 || self.header.check_not_restoring().is_err() {
+            let message = format!(
+                "the namespace is not empty (inode_count {}); to replace it, stop all metadata members, empty their directories and start them",
+                self.header.inode_count
+            );
+            return Err(MetadataError::Invalid(message).into());
+        }
+        for (session_id, _) in self.list_sessions(SessionPhase::Active).collect::<Vec<_>>() {
+            self.end_session(session_id, SessionPhase::Evicting);
+        }
+        // The margin covers what the lost namespace issued after the backup, even if the clock is now behind.
+        const ID_MARGIN: u64 = 1 << 40;
+        self.header.last_id = self.header.last_id.max(last_id.saturating_add(ID_MARGIN));
+        protected_ids.push(last_id + 1..self.header.last_id + 1);
+        (self.header.name_hash, self.header.protected_ids) = (name_hash, protected_ids);
+        self.rows.remove(get_extended_attributes_key(InodeId::ROOT));
+        Ok(())
+    }
+
+    fn restore_record(&mut self, record: Record) {
+        let (inode_id, mut inode, extended_attributes) = match record {
+            Record::Bucket { directory_id, hash, entries } => {
+                return self.rows.put(RowKind::Bucket.get_key(directory_id.0, hash), &entries);
+            }
+            Record::Inode { inode_id, inode, extended_attributes } => (inode_id, inode, extended_attributes),
+        };
+        if let Body::Regular(data) = &mut inode.body {
+            // The file may have been written or shrunk after the backup. No file is shrunk as often as IDs advance.
+            (data.is_written, data.contents.generation) = (true, Generation(self.header.last_id));
+            if data.contents.layout.data_id.0 != inode_id.0 {
+                self.rows.put(get_replacement_data_key(data.contents.layout.data_id), &());
+            }
+        }
+        if !extended_attributes.is_empty() {
+            self.rows.put(get_extended_attributes_key(inode_id), &extended_attributes);
+        }
+        self.header.inode_count += u64::from(inode_id != InodeId::ROOT);
+        self.put_inode(inode_id, &inode);
+    }
+}
