@@ -54,7 +54,7 @@ fn backup_restores_a_lost_namespace_and_keeps_newer_data() {
         assert_eq!(cluster.run_json(&["restore", "namespace", backup])["inode_count"], 4);
     }
 
-    wait_until("the mount has a new session", || root.join("run").exists());
+    wait_until("the mount has a new session", || fs::File::open(root.join("run/kept")).is_ok());
     assert_eq!(fs::read_to_string(root.join("run/kept")).unwrap(), "forecast");
     assert!(!root.join("run/newer").exists());
     fs::File::options().write(true).open(root.join("run/shrunk")).unwrap().write_all_at(b"ALYSIS", 2).unwrap();
