@@ -41,7 +41,7 @@ pub(crate) fn parse_host_and_port(text: &str) -> Result<(String, Option<u16>)> {
     };
     ensure!(
         is_valid_host,
-        "address {text:?} has an invalid host; expected a form such as node7:7300 or [fd00::7]:7300"
+        "address {text:?} has an invalid host; expected a form such as server7:7300 or [fd00::7]:7300"
     );
     let parse_port = |port: &str| {
         let port = port.parse().ok().filter(|port| *port != 0);
@@ -86,7 +86,7 @@ mod tests {
     #[test]
     fn listen_address_is_the_wildcard_only_for_host_names() {
         let cases = [
-            (" Node7:7300 ", "0.0.0.0:7300"),
+            (" Server7:7300 ", "0.0.0.0:7300"),
             ("10.0.0.7:7300", "10.0.0.7:7300"),
             ("[fd00::7]:7300", "[fd00::7]:7300"),
             ("localhost:7300", "localhost:7300"),
@@ -98,7 +98,8 @@ mod tests {
 
     #[test]
     fn invalid_addresses_are_refused_with_the_cause() {
-        let cases = [("node7", "no port"), ("node7:0", "invalid port"), ("fd00::7", "invalid host"), (":1", "host")];
+        let cases =
+            [("server7", "no port"), ("server7:0", "invalid port"), ("fd00::7", "invalid host"), (":1", "host")];
         for (text, expected) in cases {
             assert!(text.parse::<Address>().unwrap_err().to_string().contains(expected), "{text}");
         }
