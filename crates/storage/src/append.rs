@@ -179,6 +179,7 @@ impl Server {
     pub async fn handle_append(self: Arc<Self>, request: Request<Append>, responder: Responder<Append>) {
         let create_response =
             |is_synced| AppendResponse { is_synced, available_bytes: self.groups.store.get_usage().available_bytes };
+        let _client_write = self.pacer.start_client_write(request.payload.len() as u64);
         let result = async {
             let position = self.accept_record(request.message, request.payload).await?;
             responder.send_progress(&Ok(create_response(false)));
@@ -203,7 +204,6 @@ impl Server {
             if let RecordOrigin::Write { session_id, lowest_unsaved_request_id, .. } = *origin {
                 self.sessions.update_session(session_id, |session| session.raise_bound(lowest_unsaved_request_id));
             }
-            self.pacer.record_client_write(payload.len() as u64);
         }
         let accept =
             pin!(self.groups.wait_for_progress(fence.group, |mut locked| match locked.check_append(version) {

@@ -15,12 +15,14 @@ use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use crate::map_follower::View;
-use crate::pacer::{Fetch, MAX_CONCURRENT_FETCHES, Priority};
+use crate::pacer::{Fetch, Priority};
 use crate::server::{CALL_TIMEOUT, Server};
 use crate::transfer::{Source, list_holders, split_into_fetches};
 
 /// Limit on the groups that are listed at the same time.
 const MAX_CONCURRENT_LISTS: usize = 64;
+/// Limit on the groups that are copied at the same time.
+const MAX_CONCURRENT_JOBS: usize = 32;
 /// Time after which groups that could not be copied are tried again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Shortest time between two completeness reports, each of which is a map revision.
@@ -131,7 +133,7 @@ impl Server {
         let (epoch, earliest_end) = (self.follower.get_view().epoch, Instant::now() + ROUND_INTERVAL);
         let round = Round { epoch, earliest_end, has_delayed_repair: jobs.len() < job_count };
         let tasks = stream::iter(jobs).map(|job| spawn_owned(self.clone().run_job(job, round)));
-        tasks.buffer_unordered(MAX_CONCURRENT_FETCHES).collect::<Vec<_>>().await.contains(&true)
+        tasks.buffer_unordered(MAX_CONCURRENT_JOBS).collect::<Vec<_>>().await.contains(&true)
     }
 
     /// Copies the job's extents, and then counts their versions as covered. Returns whether it did.
@@ -166,25 +168,35 @@ impl Server {
         round: Round,
     ) -> Option<()> {
         let bytes = sum_payload_bytes(&extents);
-        let permit = loop {
-            let view = self.follower.get_view().clone();
-            if round.is_over(&view, priority) {
-                return None;
-            }
+        let observe_state = || {
+            let view = self.follower.get_view();
             let remaining_bytes = self.metrics.backfill_remaining_bytes.get().max(0) as u64;
-            let fetch = Fetch { priority, bytes, remaining_bytes };
-            if let Some(permit) = self.pacer.request_permit(&fetch, &view.migration).await {
-                break permit;
+            (!round.is_over(&view, priority))
+                .then(|| (Fetch { priority, bytes, remaining_bytes }, view.migration.clone()))
+        };
+        let (_buffer, is_urgent) = loop {
+            let (fetch, settings) = observe_state()?;
+            if let Some(buffer) = self.pacer.request_fetch(&fetch, &settings).await {
+                break (buffer, self.pacer.is_urgent(&fetch, &settings));
             }
         };
         // The reserve is for tails, compaction and writes in flight.
-        if bytes > self.groups.store.get_usage().available_bytes {
+        let has_space = || bytes <= self.groups.store.get_usage().available_bytes;
+        if !has_space() {
             record_coverage("backfill: no space");
             return None;
         }
-        let moved_bytes = self.copy_extents(sources, phase, extents, permit.is_urgent).await?;
-        self.metrics.backfill_moved_bytes.inc_by(moved_bytes);
-        self.pacer.record_fetched_bytes(moved_bytes);
+        let fetched = self.fetch_from_sources(sources, &extents, is_urgent).await?;
+        let turn = loop {
+            let (fetch, settings) = observe_state()?;
+            if let Some(turn) = self.pacer.request_write_turn(&fetch, &settings).await {
+                break turn;
+            }
+        };
+        let position = has_space().then(|| self.store_fetched_extents(sources[0].group, phase, fetched))??;
+        self.groups.store.wait_synced(position).await.ok()?;
+        turn.finish();
+        self.pacer.record_fetched_bytes(bytes);
         Some(())
     }
 

@@ -38,6 +38,20 @@ impl Server {
         if fence.server_id == self.identity.server_id { Ok(()) } else { Err(Refusal::Unavailable) }
     }
 
+    /// Checks again, under its group's lock, a request that was current on arrival and has waited since.
+    ///
+    /// Epochs that changed only other groups do not refuse it, or each of them would discard all queued payloads.
+    pub fn check_admitted_fence(&self, fence: &Fence, configuration_epoch: Epoch) -> Result<(), Refusal> {
+        match self.check_fence(fence) {
+            Err(Refusal::StaleEpoch { .. }) if configuration_epoch <= fence.epoch => Ok(()),
+            // The group has applied a map that the view does not show yet.
+            Ok(()) if configuration_epoch > fence.epoch && is_safeguard_enabled(Safeguard::EpochCheck) => {
+                Err(Refusal::Unavailable)
+            }
+            result => result,
+        }
+    }
+
     /// Holds a request whose group is sealed until the next epoch, so that the client need not poll for it.
     pub async fn wait_for_next_epoch(&self, fence: &Fence) -> Refusal {
         let _ = timeout(HOLD_TIMEOUT, self.follower.wait_for_view(|view| view.epoch > fence.epoch)).await;

@@ -30,14 +30,19 @@ impl Server {
         metrics.stored_bytes.set(usage.stored_bytes as i64);
         metrics.available_bytes.set(usage.available_bytes as i64);
         let (mut unreachable_peers, mut peer_latencies) = (Vec::new(), Vec::new());
+        let view = self.follower.get_view().clone();
         for peer in self.peers.read().values() {
             let (failure, latency) = peer.take_report();
+            if failure.is_some() && view.is_server_up(peer.server_id) {
+                // One late reply must not count as a partition, and a real one must stay visible without traffic.
+                peer.suspect_failure();
+            }
             unreachable_peers.extend(failure);
             peer_latencies.extend(latency.map(|latency| (peer.server_id, latency)));
         }
         Heartbeat {
             member: self.identity,
-            revision: self.follower.get_view().revision,
+            revision: view.revision,
             log_position: self.groups.store.get_synced_position(),
             statistics: ServerStatistics {
                 stored_bytes: usage.stored_bytes,

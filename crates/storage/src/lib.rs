@@ -31,6 +31,7 @@ mod staging;
 mod startup;
 mod transfer;
 mod transfer_source;
+mod window;
 mod write;
 
 use std::time::Duration;

@@ -1,28 +1,37 @@
-//! Decides when backfill may use this server's disk and network.
+//! Decides when backfill may use this server's disk.
 //!
-//! Backfill runs at full speed while no client writes, and stops within one fetch when one does. It competes with
-//! clients, one fetch at a time, only for repair and while it is behind the schedule that meets the deadline.
+//! | Clients | Migration on schedule | Repair, or migration behind its schedule |
+//! |---|---|---|
+//! | None | Full speed | Full speed |
+//! | Reading | Keeps the disk's queue very short | The same, plus a share of the clients' bytes |
+//! | Writing | Waits | A share of the clients' bytes |
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_map::MigrationSettings;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, sleep_until};
 
-/// Time after a client's request during which the server counts as busy.
-const BUSY_INTERVAL: Duration = Duration::from_millis(50);
-/// Bytes of client writes, within [`BUSY_INTERVAL`] of each other, that make the server busy. A log file does not.
+use crate::window::{Window, WindowPermit};
+
+/// Unsynced bytes of client writes that make the server busy. A log file does not.
 const BUSY_WRITE_BYTES: u64 = 256 * 1024;
-/// Longest time for which backfill sleeps before it looks at the settings and the load again.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// Part of the deadline in which the schedule finishes. The rest is slack for restarts and estimation errors.
-const SCHEDULE_FRACTION: f64 = 0.8;
-/// Fetches in flight on an idle server.
-pub const MAX_CONCURRENT_FETCHES: usize = 16;
-/// Fetches in flight while clients read.
-const FETCHES_DURING_READS: usize = 2;
-/// Fetches in flight while clients write, for repair and for a migration that is behind its schedule.
-const FETCHES_DURING_WRITES: usize = 1;
+/// Time for which the server still counts as busy after that, which bridges the gaps within a checkpoint.
+const BUSY_INTERVAL: Duration = Duration::from_millis(50);
+/// Time after a client's read during which backfill expects more of them.
+const READ_INTERVAL: Duration = Duration::from_secs(2);
+/// Delay that backfill may add to the disk's queue, with and without recent reads.
+const QUEUE_DELAY_DURING_READS: Duration = Duration::from_millis(4);
+const QUEUE_DELAY_WHILE_IDLE: Duration = Duration::from_millis(20);
+/// Time after which waiting backfill looks at the load and the settings again.
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// The schedule is a straight line between these parts of the deadline. Before the first, no idle time was seen yet.
+/// After the second is slack for restarts and estimation errors.
+const SCHEDULE_FRACTIONS: (f64, f64) = (0.1, 0.8);
+/// Limit on the client bytes whose share backfill can claim later.
+const MAX_CREDIT_BYTES: i64 = 8 << 20;
 
 /// Why a group needs backfill. Lower values go first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,73 +44,7 @@ pub enum Priority {
     Migration,
 }
 
-#[derive(Debug, PartialEq)]
-enum Decision {
-    Start { is_urgent: bool },
-    WaitUntil(Instant),
-    WaitForFetch,
-}
-
-#[derive(Default)]
-struct State {
-    last_write_time: Option<Instant>,
-    /// Bytes of client writes since the last pause of [`BUSY_INTERVAL`].
-    burst_bytes: u64,
-    last_read_time: Option<Instant>,
-    /// When the current backfill started, and the bytes that it has fetched since.
-    progress: Option<(Instant, u64)>,
-    /// Time at which the maximum rate allows the next fetch.
-    next_fetch_time: Option<Instant>,
-    fetch_count: usize,
-}
-
-impl State {
-    /// Returns the time until which client writes keep the server busy, if that is in the future.
-    fn get_busy_end(&self, now: Instant) -> Option<Instant> {
-        let busy_end = self.last_write_time? + BUSY_INTERVAL;
-        (self.burst_bytes >= BUSY_WRITE_BYTES && busy_end > now).then_some(busy_end)
-    }
-
-    fn is_behind_schedule(&self, remaining_bytes: u64, deadline: Duration, now: Instant) -> bool {
-        self.progress.is_some_and(|(start_time, fetched_bytes)| {
-            let scheduled_fraction = (now - start_time).as_secs_f64() / (deadline.as_secs_f64() * SCHEDULE_FRACTION);
-            (fetched_bytes as f64) < scheduled_fraction * (fetched_bytes + remaining_bytes) as f64
-        })
-    }
-
-    fn try_start_fetch(&mut self, fetch: &Fetch, settings: &MigrationSettings, now: Instant) -> Decision {
-        let is_migration = fetch.priority == Priority::Migration;
-        let is_urgent = !is_migration
-            || settings.ignores_clients
-            || self.is_behind_schedule(fetch.remaining_bytes, settings.deadline, now);
-        let rate_limit = settings.max_bytes_per_second.filter(|_| is_migration);
-        let busy_end = self.get_busy_end(now);
-        let wait_end = [
-            (is_migration && settings.is_paused).then_some(now + POLL_INTERVAL),
-            self.next_fetch_time.filter(|time| rate_limit.is_some() && *time > now),
-            busy_end.filter(|_| !is_urgent),
-        ];
-        if let Some(wait_end) = wait_end.into_iter().flatten().max() {
-            return Decision::WaitUntil(wait_end.min(now + POLL_INTERVAL));
-        }
-        let max_fetch_count = match fetch.priority {
-            Priority::LastCopy => MAX_CONCURRENT_FETCHES,
-            _ if settings.ignores_clients => MAX_CONCURRENT_FETCHES,
-            _ if busy_end.is_some() => FETCHES_DURING_WRITES,
-            _ if self.last_read_time.is_some_and(|time| now < time + BUSY_INTERVAL) => FETCHES_DURING_READS,
-            _ => MAX_CONCURRENT_FETCHES,
-        };
-        if self.fetch_count >= max_fetch_count {
-            return Decision::WaitForFetch;
-        }
-        self.fetch_count += 1;
-        self.next_fetch_time =
-            rate_limit.map(|rate| now + Duration::from_secs_f64(fetch.bytes as f64 / rate.max(1) as f64));
-        Decision::Start { is_urgent }
-    }
-}
-
-/// A fetch that backfill wants to start.
+/// One batch of extents that backfill wants to copy.
 pub struct Fetch {
     pub priority: Priority,
     pub bytes: u64,
@@ -109,37 +52,145 @@ pub struct Fetch {
     pub remaining_bytes: u64,
 }
 
-/// The load of one server, and its fetches in flight.
+#[derive(Debug, PartialEq)]
+enum Turn {
+    /// Joins the disk's queue at once.
+    Compete,
+    /// Goes through the window.
+    UseIdleCapacity,
+    Wait,
+}
+
 #[derive(Default)]
+struct State {
+    unsynced_write_bytes: u64,
+    busy_end_time: Option<Instant>,
+    last_read_time: Option<Instant>,
+    /// Client bytes against which backfill has not yet claimed its share.
+    credit_bytes: i64,
+    /// When the current backfill started, and the bytes that it has fetched since.
+    progress: Option<(Instant, u64)>,
+    /// Time at which the maximum rate allows the next fetch.
+    next_fetch_time: Option<Instant>,
+}
+
+impl State {
+    fn is_busy(&self, now: Instant) -> bool {
+        self.unsynced_write_bytes >= BUSY_WRITE_BYTES || self.busy_end_time.is_some_and(|time| now < time)
+    }
+
+    fn add_credit(&mut self, bytes: u64) {
+        self.credit_bytes = (self.credit_bytes + bytes as i64).min(MAX_CREDIT_BYTES);
+    }
+
+    fn is_behind_schedule(&self, remaining_bytes: u64, deadline: Duration, now: Instant) -> bool {
+        self.progress.is_some_and(|(start_time, fetched_bytes)| {
+            let (first, last) = SCHEDULE_FRACTIONS;
+            let scheduled_fraction = ((now - start_time).div_duration_f64(deadline) - first) / (last - first);
+            (fetched_bytes as f64) < scheduled_fraction * (fetched_bytes + remaining_bytes) as f64
+        })
+    }
+
+    /// Returns the client bytes for which `fetch` may move one byte, or `None` if it may use only idle capacity.
+    fn get_share_divisor(&self, fetch: &Fetch, settings: &MigrationSettings, now: Instant) -> Option<u64> {
+        match fetch.priority {
+            _ if settings.ignores_clients => Some(0),
+            Priority::LastCopy => Some(1),
+            _ if self.is_behind_schedule(fetch.remaining_bytes, settings.deadline, now) => Some(2),
+            Priority::Repair => Some(10),
+            Priority::Migration => None,
+        }
+    }
+
+    fn take_turn(&mut self, fetch: &Fetch, settings: &MigrationSettings, now: Instant) -> Turn {
+        match self.get_share_divisor(fetch, settings, now) {
+            Some(divisor) if divisor == 0 || self.credit_bytes > 0 => {
+                self.credit_bytes -= (fetch.bytes * divisor) as i64;
+                Turn::Compete
+            }
+            _ if self.is_busy(now) => Turn::Wait,
+            _ => Turn::UseIdleCapacity,
+        }
+    }
+
+    /// Returns the time until which a pause or the maximum rate delays `fetch`, or else counts it against the rate.
+    fn delay_fetch(&mut self, fetch: &Fetch, settings: &MigrationSettings, now: Instant) -> Option<Instant> {
+        if fetch.priority != Priority::Migration {
+            return None;
+        }
+        if settings.is_paused {
+            return Some(now + 10 * POLL_INTERVAL);
+        }
+        let rate = settings.max_bytes_per_second?;
+        // A timer fires late, so a fetch may make up for a short delay.
+        let start_time = self.next_fetch_time.filter(|time| *time + POLL_INTERVAL > now).unwrap_or(now);
+        if start_time > now {
+            return Some(start_time.min(now + 10 * POLL_INTERVAL));
+        }
+        self.next_fetch_time = Some(start_time + Duration::from_secs_f64(fetch.bytes as f64 / rate.max(1) as f64));
+        None
+    }
+}
+
+/// The client load of one server, and its backfill in flight.
 pub struct Pacer {
     state: Mutex<State>,
-    fetch_ended: tokio::sync::Notify,
+    /// Bytes that were fetched and wait for their turn.
+    buffer_budget: Arc<Semaphore>,
+    write_window: Window,
+    read_window: Window,
 }
 
-/// Permission for one fetch.
-pub struct FetchPermit<'a> {
+/// A client's write, until it is synced.
+pub struct ClientWrite<'a> {
     pacer: &'a Pacer,
-    /// Whether the source must serve the fetch even while its clients write.
-    pub is_urgent: bool,
+    bytes: u64,
 }
 
-impl Drop for FetchPermit<'_> {
+impl Drop for ClientWrite<'_> {
     fn drop(&mut self) {
-        self.pacer.state.lock().fetch_count -= 1;
-        self.pacer.fetch_ended.notify_waiters();
+        let state = &mut *self.pacer.state.lock();
+        if state.unsynced_write_bytes >= BUSY_WRITE_BYTES {
+            state.busy_end_time = Some(Instant::now() + BUSY_INTERVAL);
+        }
+        state.unsynced_write_bytes -= self.bytes;
+    }
+}
+
+/// Permission for backfill to read from or write to the disk.
+pub struct DiskTurn<'a> {
+    pacer: &'a Pacer,
+    permit: Option<WindowPermit<'a>>,
+}
+
+impl DiskTurn<'_> {
+    /// Ends a turn whose operation has succeeded.
+    pub fn finish(self) {
+        let has_reads = self.pacer.state.lock().last_read_time.is_some_and(|time| time.elapsed() < READ_INTERVAL);
+        if let Some(permit) = self.permit {
+            permit.finish(if has_reads { QUEUE_DELAY_DURING_READS } else { QUEUE_DELAY_WHILE_IDLE });
+        }
     }
 }
 
 impl Pacer {
-    pub fn record_client_write(&self, bytes: u64) {
-        let (now, state) = (Instant::now(), &mut *self.state.lock());
-        let is_same_burst = state.last_write_time.is_some_and(|time| now < time + BUSY_INTERVAL);
-        state.burst_bytes = if is_same_burst { state.burst_bytes + bytes } else { bytes };
-        state.last_write_time = Some(now);
+    /// `buffer_bytes` is at least the largest fetch.
+    pub fn new(buffer_bytes: usize) -> Self {
+        let buffer_budget = Arc::new(Semaphore::new(buffer_bytes));
+        Self { state: Mutex::default(), buffer_budget, write_window: Window::new(0, 2), read_window: Window::new(0, 1) }
     }
 
-    pub fn record_client_read(&self) {
-        self.state.lock().last_read_time = Some(Instant::now());
+    pub fn start_client_write(&self, bytes: u64) -> ClientWrite<'_> {
+        let state = &mut *self.state.lock();
+        state.unsynced_write_bytes += bytes;
+        state.add_credit(bytes);
+        ClientWrite { pacer: self, bytes }
+    }
+
+    pub fn record_client_read(&self, bytes: u64) {
+        let state = &mut *self.state.lock();
+        state.last_read_time = Some(Instant::now());
+        state.add_credit(bytes);
     }
 
     /// Starts the schedule if `has_work` and it is not running, and otherwise ends it.
@@ -156,22 +207,53 @@ impl Pacer {
 
     /// Waits until no client writes to this server.
     pub async fn wait_until_idle(&self) {
-        loop {
-            let Some(busy_end) = self.state.lock().get_busy_end(Instant::now()) else { return };
-            sleep_until(busy_end).await;
+        while self.state.lock().is_busy(Instant::now()) {
+            sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Returns a permit if `fetch` may start now. Otherwise it waits until that may have changed, and returns `None`.
-    pub async fn request_permit(&self, fetch: &Fetch, settings: &MigrationSettings) -> Option<FetchPermit<'_>> {
-        let fetch_ended = self.fetch_ended.notified();
-        let decision = self.state.lock().try_start_fetch(fetch, settings, Instant::now());
-        match decision {
-            Decision::Start { is_urgent } => return Some(FetchPermit { pacer: self, is_urgent }),
-            Decision::WaitUntil(time) => sleep_until(time).await,
-            Decision::WaitForFetch => fetch_ended.await,
+    /// Returns whether the source must serve `fetch` even while its clients write.
+    pub fn is_urgent(&self, fetch: &Fetch, settings: &MigrationSettings) -> bool {
+        self.state.lock().get_share_divisor(fetch, settings, Instant::now()).is_some()
+    }
+
+    /// Returns a buffer if `fetch` may start now. Otherwise it waits until that may have changed, and returns `None`.
+    pub async fn request_fetch(&self, fetch: &Fetch, settings: &MigrationSettings) -> Option<OwnedSemaphorePermit> {
+        let end_time = self.state.lock().delay_fetch(fetch, settings, Instant::now());
+        if let Some(end_time) = end_time {
+            sleep_until(end_time).await;
+            return None;
         }
-        None
+        self.buffer_budget.clone().acquire_many_owned(fetch.bytes as u32).await.ok()
+    }
+
+    /// Returns a turn if the fetched extents may be stored now. Otherwise it waits a little, and returns `None`.
+    pub async fn request_write_turn(&self, fetch: &Fetch, settings: &MigrationSettings) -> Option<DiskTurn<'_>> {
+        let turn = self.state.lock().take_turn(fetch, settings, Instant::now());
+        match turn {
+            Turn::Compete => Some(DiskTurn { pacer: self, permit: None }),
+            Turn::UseIdleCapacity => self.enter_window(&self.write_window, fetch.bytes).await,
+            Turn::Wait => {
+                sleep(POLL_INTERVAL).await;
+                None
+            }
+        }
+    }
+
+    /// Waits until this server may read `bytes` for another server's backfill that is not urgent.
+    pub async fn wait_for_read_turn(&self, bytes: u64) -> DiskTurn<'_> {
+        loop {
+            self.wait_until_idle().await;
+            if let Some(turn) = self.enter_window(&self.read_window, bytes).await {
+                return turn;
+            }
+        }
+    }
+
+    /// Returns `None` if clients have started to write meanwhile.
+    async fn enter_window<'a>(&'a self, window: &'a Window, bytes: u64) -> Option<DiskTurn<'a>> {
+        let permit = window.acquire_permit(bytes).await;
+        (!self.state.lock().is_busy(Instant::now())).then_some(DiskTurn { pacer: self, permit: Some(permit) })
     }
 }
 
@@ -179,47 +261,53 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    const MIGRATION: Fetch = Fetch { priority: Priority::Migration, bytes: 100, remaining_bytes: 900 };
+    const MIGRATION: Fetch = Fetch { priority: Priority::Migration, bytes: 100, remaining_bytes: 1000 };
 
-    /// A server that has fetched a tenth of its backfill in `elapsed_time`, and is receiving a checkpoint.
-    fn create_busy_state(elapsed_time: Duration) -> (State, Instant) {
+    /// Returns the fetches that compete while clients write 2,000 bytes, `elapsed_time` after the backfill started.
+    fn count_competing_fetches(priority: Priority, elapsed_time: Duration) -> usize {
         let start_time = Instant::now();
-        let (now, progress) = (start_time + elapsed_time, Some((start_time, 100)));
-        (State { last_write_time: Some(now), burst_bytes: BUSY_WRITE_BYTES, progress, ..State::default() }, now)
+        let mut state =
+            State { unsynced_write_bytes: BUSY_WRITE_BYTES, progress: Some((start_time, 0)), ..State::default() };
+        state.add_credit(2000);
+        let (fetch, settings) = (Fetch { priority, ..MIGRATION }, MigrationSettings::default());
+        let turns = (0..100).map(|_| state.take_turn(&fetch, &settings, start_time + elapsed_time));
+        turns.filter(|turn| *turn != Turn::Wait).count()
     }
 
     #[test]
-    fn migration_on_schedule_yields_to_writes_and_then_uses_the_idle_time() {
-        let ((mut state, now), settings) = (create_busy_state(Duration::from_secs(60)), MigrationSettings::default());
-        assert_eq!(state.try_start_fetch(&MIGRATION, &settings, now), Decision::WaitUntil(now + BUSY_INTERVAL));
-        for _ in 0..MAX_CONCURRENT_FETCHES {
-            let decision = state.try_start_fetch(&MIGRATION, &settings, now + BUSY_INTERVAL);
-            assert_eq!(decision, Decision::Start { is_urgent: false });
-        }
+    fn share_of_the_clients_bytes_depends_on_priority_and_schedule() {
+        let (early, late) = (Duration::from_secs(120), Duration::from_secs(3600));
+        assert_eq!(count_competing_fetches(Priority::Migration, early), 0);
+        assert_eq!(count_competing_fetches(Priority::Repair, early), 2);
+        assert_eq!(count_competing_fetches(Priority::Migration, late), 10);
+        assert_eq!(count_competing_fetches(Priority::LastCopy, early), 20);
     }
 
-    #[test]
-    fn migration_behind_schedule_competes_with_one_fetch() {
-        let ((mut state, now), settings) = (create_busy_state(Duration::from_secs(3600)), MigrationSettings::default());
-        assert_eq!(state.try_start_fetch(&MIGRATION, &settings, now), Decision::Start { is_urgent: true });
-        assert_eq!(state.try_start_fetch(&MIGRATION, &settings, now), Decision::WaitForFetch);
+    #[tokio::test(start_paused = true)]
+    async fn migration_resumes_shortly_after_the_last_write_is_synced() {
+        let (pacer, settings) = (Pacer::new(1000), MigrationSettings::default());
+        let write = pacer.start_client_write(BUSY_WRITE_BYTES);
+        sleep(Duration::from_secs(10)).await;
+        assert!(pacer.request_write_turn(&MIGRATION, &settings).await.is_none());
+        drop(write);
+        assert!(pacer.request_write_turn(&MIGRATION, &settings).await.is_none());
+        sleep(BUSY_INTERVAL).await;
+        assert!(pacer.request_write_turn(&MIGRATION, &settings).await.is_some());
     }
 
     #[test]
     fn pause_stops_migration_but_not_repair() {
         let (mut state, now) = (State::default(), Instant::now());
         let settings = MigrationSettings { is_paused: true, ..MigrationSettings::default() };
-        assert_eq!(state.try_start_fetch(&MIGRATION, &settings, now), Decision::WaitUntil(now + POLL_INTERVAL));
-        let repair = Fetch { priority: Priority::Repair, ..MIGRATION };
-        assert_eq!(state.try_start_fetch(&repair, &settings, now), Decision::Start { is_urgent: true });
+        assert!(state.delay_fetch(&MIGRATION, &settings, now).is_some());
+        assert_eq!(state.delay_fetch(&Fetch { priority: Priority::Repair, ..MIGRATION }, &settings, now), None);
     }
 
     #[test]
     fn maximum_rate_spaces_the_fetches() {
         let (mut state, now) = (State::default(), Instant::now());
         let settings = MigrationSettings { max_bytes_per_second: Some(800), ..MigrationSettings::default() };
-        assert_eq!(state.try_start_fetch(&MIGRATION, &settings, now), Decision::Start { is_urgent: false });
-        let expected_decision = Decision::WaitUntil(now + Duration::from_millis(125));
-        assert_eq!(state.try_start_fetch(&MIGRATION, &settings, now), expected_decision);
+        assert_eq!(state.delay_fetch(&MIGRATION, &settings, now), None);
+        assert_eq!(state.delay_fetch(&MIGRATION, &settings, now), Some(now + Duration::from_millis(125)));
     }
 }

@@ -70,7 +70,7 @@ impl Server {
             return Err(self.wait_for_next_epoch(&read.fence).await);
         };
         let permit = self.read_budget.clone().acquire_many_owned(read.length).await.expect("the budget stays open");
-        self.pacer.record_client_read();
+        self.pacer.record_client_read(read.length.into());
         let result = self.groups.run_in_phase(group, query.phase, self.read_confirmed(&query)).await;
         // An eviction is followed by deletions that no version orders, so the session is checked after the selection.
         if let Err(Refusal::Evicted) = self.check_fence(&read.fence) {

@@ -21,6 +21,7 @@ use crate::map_follower::MapFollower;
 use crate::metrics::Metrics;
 use crate::pacer::Pacer;
 use crate::peer::Peer;
+use crate::window::Window;
 
 /// Longest time for which a request waits for a map, a configuration change or an earlier record.
 pub const HOLD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -57,6 +58,8 @@ pub struct Server {
     /// Extents whose repair is running in the background.
     pub repairs: Mutex<BTreeSet<(GroupIndex, Extent)>>,
     pub pacer: Pacer,
+    /// The client writes that this server has ordered as a primary, and that are not saved yet.
+    pub write_window: Window,
     pub metrics: Metrics,
 }
 

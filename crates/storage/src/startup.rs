@@ -16,7 +16,10 @@ use tokio::sync::Semaphore;
 use crate::group::{Groups, StoredReplica};
 use crate::map_follower::MapFollower;
 use crate::metrics::Metrics;
+use crate::pacer::Pacer;
 use crate::server::{Backoff, CALL_TIMEOUT, Server};
+use crate::window::Window;
+use crate::write::MIN_CONCURRENT_WRITES;
 use crate::{Error, Options};
 
 /// What a server stores about itself. It is part of the store's format.
@@ -76,7 +79,8 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         backfill_changed: Default::default(),
         peer_refused: Default::default(),
         repairs: Default::default(),
-        pacer: Default::default(),
+        pacer: Pacer::new(budget_bytes / 2),
+        write_window: Window::new(MAX_EXTENT_BYTES, MIN_CONCURRENT_WRITES),
         metrics: Metrics::register(&mut registry.lock()),
     });
     let _heartbeats = spawn_isolated("heartbeat", server.clone().send_heartbeats());

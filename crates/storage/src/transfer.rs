@@ -7,7 +7,7 @@ use epochfs_map::Group;
 use epochfs_protocol::peer::{ExtentList, FetchExtents, GroupFence, ListExtents, PeerRefusal};
 use epochfs_replication::{Phase, VersionSet};
 use epochfs_runtime::{get_random_u64, record_coverage};
-use epochfs_store::{NewExtent, Operation};
+use epochfs_store::{LogPosition, NewExtent, Operation};
 use epochfs_transport::{Payload, Reply};
 use epochfs_types::{DataId, Epoch, Extent, GroupIndex, MAX_EXTENT_BYTES, ServerId, compute_checksums};
 
@@ -17,7 +17,7 @@ use crate::server::{DISK_CALL_TIMEOUT, Server, attach_permit};
 use crate::transfer_source::MAX_LISTED_EXTENTS;
 
 /// Payload size from which a fetch takes no further extent. It bounds the delay that a fetch can cause a client.
-const FETCH_TARGET_BYTES: u64 = 1024 * 1024;
+const FETCH_TARGET_BYTES: u64 = 128 * 1024;
 
 /// Another server's copy of a group, in the configuration of `epoch`.
 pub struct Source {
@@ -107,28 +107,35 @@ impl Server {
         response?.into_iter().map(verify_fragment).collect()
     }
 
-    /// Copies one batch of [`split_into_fetches`] from the first of `sources` that has it, and returns its size.
-    ///
-    /// Returns `None` if none has, if the store is full, or if the group has left `phase`.
-    pub async fn copy_extents(
+    /// Fetches one batch of [`split_into_fetches`] from the first of `sources` that has it.
+    pub async fn fetch_from_sources(
         &self,
         sources: &[Source],
-        phase: Phase,
-        extents: Vec<Extent>,
+        extents: &[Extent],
         is_urgent: bool,
-    ) -> Option<u64> {
+    ) -> Option<Vec<NewExtent>> {
         for source in sources {
-            let Ok(fetched) = self.fetch_extents(source, extents.clone(), is_urgent).await else {
-                record_coverage("transfer: source failed");
-                continue;
-            };
-            let mut locked = self.lock_in_phase(source.group, phase)?;
-            let fetched = self.remove_deleted_extents(fetched);
-            let payload_bytes = fetched.iter().map(|new| new.payload.len() as u64).sum();
-            locked.extents.commit(fetched.into_iter().map(Operation::Put).collect(), None).ok()?;
-            return Some(payload_bytes);
+            match self.fetch_extents(source, extents.to_vec(), is_urgent).await {
+                Ok(fetched) => return Some(fetched),
+                Err(_) => record_coverage("transfer: source failed"),
+            }
         }
         None
+    }
+
+    /// Returns `None` if the store is full, or if the group has left `phase`.
+    pub fn store_fetched_extents(
+        &self,
+        group: GroupIndex,
+        phase: Phase,
+        fetched: Vec<NewExtent>,
+    ) -> Option<LogPosition> {
+        let mut locked = self.lock_in_phase(group, phase)?;
+        let fetched = self.remove_deleted_extents(fetched);
+        let payload_bytes = fetched.iter().map(|new| new.payload.len() as u64).sum();
+        let position = locked.extents.commit(fetched.into_iter().map(Operation::Put).collect(), None).ok()?;
+        self.metrics.backfill_moved_bytes.inc_by(payload_bytes);
+        Some(position)
     }
 
     /// Lists the lowest extents of `versions` on the first of `sources` that covers any, and moves it to the front.
@@ -176,8 +183,10 @@ impl Server {
             };
             self.retain_missing_extents(group, &mut list.extents);
             for extents in split_into_fetches(list.extents) {
-                let Some(payload_bytes) = self.copy_extents(&sources, phase, extents, true).await else { return false };
-                self.metrics.backfill_moved_bytes.inc_by(payload_bytes);
+                let fetched = self.fetch_from_sources(&sources, &extents, true).await;
+                if fetched.and_then(|fetched| self.store_fetched_extents(group, phase, fetched)).is_none() {
+                    return false;
+                }
             }
             list.versions.into_iter().for_each(|range| versions.remove(range));
         }

@@ -10,6 +10,7 @@ use epochfs_types::{Checksums, Extent, ExtentKind, MAX_EXTENT_BYTES, Version, Ve
 use tokio::time::timeout;
 
 use crate::group::LockedGroup;
+use crate::pacer::DiskTurn;
 use crate::server::{HOLD_TIMEOUT, Server};
 
 /// Number of extents after which a list is cut off.
@@ -62,11 +63,16 @@ impl Server {
             extent.offset.checked_add(extent.length).filter(|_| extent.version.sequence > 0)?;
             sum.checked_add(extent.get_payload_bytes())
         });
-        payload_bytes.filter(|bytes| *bytes <= MAX_EXTENT_BYTES).ok_or(PeerRefusal::Invalid)?;
+        let payload_bytes = payload_bytes.filter(|bytes| *bytes <= MAX_EXTENT_BYTES).ok_or(PeerRefusal::Invalid)?;
         self.admit_group_request(&fence).await?;
-        if !is_urgent {
-            timeout(HOLD_TIMEOUT, self.pacer.wait_until_idle()).await.map_err(|_| PeerRefusal::Busy)?;
-        }
+        let turn = match is_urgent {
+            true => None,
+            false => Some(
+                timeout(HOLD_TIMEOUT, self.pacer.wait_for_read_turn(payload_bytes))
+                    .await
+                    .map_err(|_| PeerRefusal::Busy)?,
+            ),
+        };
         let (mut fragments, mut payloads) = (Vec::new(), Vec::new());
         for (fragment, stored) in self.find_fragments(&fence, &extents)? {
             let mut payload = Bytes::new();
@@ -78,6 +84,7 @@ impl Server {
             fragments.push((fragment, compute_checksums(fragment.offset, &payload)));
             payloads.push(payload);
         }
+        turn.into_iter().for_each(DiskTurn::finish);
         Ok((fragments, payloads))
     }
 

@@ -1,6 +1,7 @@
 //! The primary's side of the requests that change a file, and the query of the end offset that they imply.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_protocol::storage::{Fence, GetEndOffset, Refusal, Truncate, Write, WriteContent, WriteStage};
@@ -13,12 +14,28 @@ use crate::append::Replication;
 use crate::server::Server;
 use crate::space::Reservation;
 
+/// Time for which ordered writes may wait for the members' disks. The rest wait unordered, in the receive buffers.
+///
+/// A configuration change must transfer and sync what is ordered, so this bounds the time for which it stalls writes.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(80);
+/// Writes in flight that a slow disk still gets.
+pub const MIN_CONCURRENT_WRITES: usize = 4;
+/// Writes up to this size do not wait behind a checkpoint's.
+const MAX_UNQUEUED_BYTES: u64 = 16 * 1024;
+
 impl Server {
     pub async fn handle_write(self: Arc<Self>, request: Request<Write>, responder: Responder<Write>) {
         let Request { message: write, payload, .. } = request;
         let result = async {
-            let replication = self.order_write(&write, payload).await?;
-            self.finish_replication(replication, || responder.send_progress(&Ok(WriteStage::Acknowledged))).await
+            let (group, checksums) = self.admit_write(&write, &payload).await?;
+            let bytes = payload.len() as u64;
+            let _client_write = self.pacer.start_client_write(bytes);
+            let permit =
+                if bytes > MAX_UNQUEUED_BYTES { Some(self.write_window.acquire_permit(bytes).await) } else { None };
+            let replication = self.order_write(&write, group, (checksums, payload)).await?;
+            self.finish_replication(replication, || responder.send_progress(&Ok(WriteStage::Acknowledged))).await?;
+            permit.into_iter().for_each(|permit| permit.finish(MAX_QUEUE_DELAY));
+            Ok(())
         };
         let result = self.complete_refusal(&write.fence, result.await).await;
         responder.send(&result.map(|()| WriteStage::Saved));
@@ -33,20 +50,29 @@ impl Server {
         }
     }
 
-    /// Gives `write` its version, stores it, and starts sending it to the other members.
-    async fn order_write(&self, write: &Write, payload: Bytes) -> Result<Replication, Refusal> {
-        let session_id = write.fence.session_id.ok_or_else(|| Refusal::Invalid("a write needs a session".into()))?;
-        let (group, checksums) = self.validate_write(write, &payload)?;
+    /// Checks a write on its arrival, and returns its group and its checksums.
+    async fn admit_write(&self, write: &Write, payload: &Bytes) -> Result<(GroupIndex, Checksums), Refusal> {
+        let (group, checksums) = self.validate_write(write, payload)?;
         self.admit_request(&write.fence).await?;
-        if checksums != compute_checksums(write.offset, &payload) {
+        if checksums != compute_checksums(write.offset, payload) {
             return Err(Refusal::ChecksumMismatch);
         }
+        Ok((group, checksums))
+    }
+
+    /// Gives `write` its version, stores it, and starts sending it to the other members.
+    async fn order_write(
+        &self,
+        write: &Write,
+        group: GroupIndex,
+        (checksums, payload): (Checksums, Bytes),
+    ) -> Result<Replication, Refusal> {
+        let session_id = write.fence.session_id.ok_or_else(|| Refusal::Invalid("a write needs a session".into()))?;
         let payload_bytes = payload.len() as u64;
         let reservations = self.reserve_member_space(group, payload_bytes).await?;
-        self.pacer.record_client_write(payload_bytes);
 
         let mut locked = self.groups.lock(group);
-        self.check_fence(&write.fence)?;
+        self.check_admitted_fence(&write.fence, locked.get_phase().epoch)?;
         let assign_write = |replica: &_, has_space| {
             self.sessions.update_session(session_id, |session| {
                 epochfs_replication::Replica::assign_write(

@@ -89,7 +89,7 @@ struct ClusterArguments {
     #[arg(long, default_value = "40MB", value_name = "SIZE")]
     server_bandwidth: ByteSize,
     /// Limit on each server's buffers
-    #[arg(long, default_value = "64MiB", value_name = "SIZE")]
+    #[arg(long, default_value = "256MiB", value_name = "SIZE")]
     memory_limit: ByteSize,
     /// Stripe size of files
     #[arg(long, default_value = "64KiB", value_name = "SIZE")]

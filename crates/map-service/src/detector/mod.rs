@@ -5,7 +5,7 @@
 //! | A missed heartbeat or a peer's refused connection, and a refused probe | Down | At most 0.35 s |
 //! | No heartbeat, and no answer to probes | Down | 1.6 s |
 //! | No heartbeat, but it answers probes, or most servers are silent and no peer complains | Down | 10 s |
-//! | Heartbeats, but servers cannot reach each other | Partitioned: the fewest servers that end it | 1 s |
+//! | Heartbeats, but servers cannot reach each other | Partitioned: the fewest servers that end it | 2 s |
 //! | Its peers wait much longer for it than for others | Slow | See `latency` |
 
 mod latency;
@@ -29,7 +29,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1600);
 const UNCORROBORATED_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time for which a server must send heartbeats while a peer cannot reach it, before the pair counts as partitioned.
-const PARTITION_TIME: Duration = Duration::from_secs(1);
+const PARTITION_TIME: Duration = Duration::from_secs(2);
 /// A server's earlier verdicts are forgotten after it has been healthy for this long.
 const FAULT_MEMORY: Duration = Duration::from_secs(300);
 

@@ -110,7 +110,7 @@ fn partitions_exclude_the_fewest_servers_until_they_heal() {
     for (broken_links, expected_index) in [((1..SERVER_COUNT).map(|peer| [0, peer]).collect(), 0), (vec![[2, 4]], 4)] {
         let mut leader = Leader::new();
         let verdicts = leader.run(20_000, &Faults { broken_links, ..Faults::default() });
-        assert_eq!(verdicts, [(expected_index, Liveness::Partitioned, 1300)]);
+        assert_eq!(verdicts, [(expected_index, Liveness::Partitioned, 2300)]);
         assert_eq!(leader.run(1000, &Faults::default()), [(expected_index, Liveness::Healthy, 300)]);
     }
 }

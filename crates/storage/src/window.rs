@@ -1,0 +1,131 @@
+//! A limit on the bytes in flight that keeps a disk busy, and its queue short.
+//!
+//! By Little's law, an operation that entered behind `n` bytes and took `latency` shows that `n * target / latency`
+//! bytes can be in flight within the target latency. The window follows that estimate, so it needs no tuning for the
+//! speed of the disk. `journal/migration-pacing.md` has the measurements.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+struct State {
+    size_bytes: f64,
+    used_bytes: u64,
+    operation_count: usize,
+    /// The latency without a queue.
+    min_latency: Duration,
+}
+
+impl State {
+    fn record_latency(&mut self, bytes: u64, queued_bytes: u64, latency: Duration, max_queue_delay: Duration) {
+        self.min_latency = self.min_latency.min(latency);
+        let target = self.min_latency + max_queue_delay;
+        let estimate = queued_bytes as f64 * target.div_duration_f64(latency.max(Duration::from_micros(1)));
+        if latency <= target {
+            // At most doubles in one round trip.
+            self.size_bytes = self.size_bytes.max(estimate.min(self.size_bytes + bytes as f64));
+        } else if estimate < self.size_bytes {
+            // The operations of one round trip share one step.
+            self.size_bytes -= (self.size_bytes - estimate) * bytes as f64 / queued_bytes.max(1) as f64;
+        }
+    }
+}
+
+/// Admits operations in the order of their arrival.
+pub struct Window {
+    /// This many operations may be in flight whatever their size.
+    min_operation_count: usize,
+    state: Mutex<State>,
+    queue: tokio::sync::Mutex<()>,
+    released: Notify,
+}
+
+/// One operation in flight. Dropping it without [`WindowPermit::finish`] leaves the window's size unchanged.
+pub struct WindowPermit<'a> {
+    window: &'a Window,
+    bytes: u64,
+    /// The bytes in flight at its start, including its own.
+    queued_bytes: u64,
+    start_time: Instant,
+}
+
+impl Window {
+    pub fn new(initial_bytes: u64, min_operation_count: usize) -> Self {
+        let state =
+            State { size_bytes: initial_bytes as f64, used_bytes: 0, operation_count: 0, min_latency: Duration::MAX };
+        Self { min_operation_count, state: Mutex::new(state), queue: Default::default(), released: Notify::new() }
+    }
+
+    pub async fn acquire_permit(&self, bytes: u64) -> WindowPermit<'_> {
+        let _turn = self.queue.lock().await;
+        loop {
+            if let Some(permit) = self.try_acquire_permit(bytes) {
+                return permit;
+            }
+            self.released.notified().await;
+        }
+    }
+
+    fn try_acquire_permit(&self, bytes: u64) -> Option<WindowPermit<'_>> {
+        let state = &mut *self.state.lock();
+        if state.operation_count >= self.min_operation_count && (state.used_bytes + bytes) as f64 > state.size_bytes {
+            return None;
+        }
+        (state.used_bytes, state.operation_count) = (state.used_bytes + bytes, state.operation_count + 1);
+        Some(WindowPermit { window: self, bytes, queued_bytes: state.used_bytes, start_time: Instant::now() })
+    }
+}
+
+impl WindowPermit<'_> {
+    /// Ends the operation, and adjusts the window so that operations wait about `max_queue_delay` for each other.
+    pub fn finish(self, max_queue_delay: Duration) {
+        let latency = self.start_time.elapsed();
+        self.window.state.lock().record_latency(self.bytes, self.queued_bytes, latency, max_queue_delay);
+    }
+}
+
+impl Drop for WindowPermit<'_> {
+    fn drop(&mut self) {
+        let state = &mut *self.window.state.lock();
+        (state.used_bytes, state.operation_count) = (state.used_bytes - self.bytes, state.operation_count - 1);
+        self.window.released.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+
+    use super::*;
+
+    const OPERATION_BYTES: u64 = 100_000;
+
+    /// Returns the time of 4,000 operations on a disk that serves them in order, and the last one's latency.
+    async fn run_operations(initial_bytes: u64, transfer_time: Duration, sync_time: Duration) -> (Duration, Duration) {
+        let (window, start_time) = (Window::new(initial_bytes, 1), Instant::now());
+        let queue_end_time = Mutex::new(start_time);
+        let run_operation = async |_| {
+            let permit = window.acquire_permit(OPERATION_BYTES).await;
+            let end_time = (*queue_end_time.lock()).max(Instant::now()) + transfer_time;
+            *queue_end_time.lock() = end_time;
+            tokio::time::sleep_until(end_time + sync_time).await;
+            let latency = permit.start_time.elapsed();
+            permit.finish(Duration::from_millis(20));
+            latency
+        };
+        let latencies: Vec<_> = stream::iter(0..4000).map(&run_operation).buffered(1000).collect().await;
+        (start_time.elapsed(), latencies[3999])
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn window_fills_the_disk_and_bounds_its_queue_from_any_initial_size() {
+        for (initial_bytes, sync_milliseconds) in [(0, 1), (0, 30), (50_000_000, 1), (50_000_000, 30)] {
+            let (transfer_time, sync_time) = (Duration::from_millis(2), Duration::from_millis(sync_milliseconds));
+            let (total_time, latency) = run_operations(initial_bytes, transfer_time, sync_time).await;
+            assert!(total_time < transfer_time * 4200, "simulated time {total_time:?} from {initial_bytes} bytes");
+            assert!(latency < sync_time + Duration::from_millis(30), "simulated latency {latency:?}");
+        }
+    }
+}
