@@ -70,7 +70,7 @@ impl Window {
 
     fn try_acquire_permit(&self, bytes: u64) -> Option<WindowPermit<'_>> {
         let state = &mut *self.state.lock();
-        if state.operation_count >= self.min_operation_count && (state.used_bytes + bytes) as f64 > state.size_bytes {
+        if state.operation_count >= self.min_operation_count && state.used_bytes as f64 >= state.size_bytes {
             return None;
         }
         (state.used_bytes, state.operation_count) = (state.used_bytes + bytes, state.operation_count + 1);

@@ -5,7 +5,7 @@
 //! | A missed heartbeat or a peer's refused connection, and a refused probe | Down | At most 0.35 s |
 //! | No heartbeat, and no answer to probes | Down | 1.6 s |
 //! | No heartbeat, but it answers probes, or most servers are silent and no peer complains | Down | 10 s |
-//! | Heartbeats, but servers cannot reach each other | Partitioned: the fewest servers that end it | 2 s |
+//! | Heartbeats, but servers cannot reach each other | Partitioned: the fewest servers that end it | 2 s; 15 s if many |
 //! | Its peers wait much longer for it than for others | Slow | See `latency` |
 
 mod latency;
@@ -30,6 +30,10 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(1600);
 const UNCORROBORATED_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time for which a server must send heartbeats while a peer cannot reach it, before the pair counts as partitioned.
 const PARTITION_TIME: Duration = Duration::from_secs(2);
+/// Servers that are overloaded miss pings too, and excluding them would overload the rest. So if more than one in this
+/// many servers would be excluded, the pairs must stay unreachable for [`WIDE_PARTITION_TIME`].
+const SERVERS_PER_PARTITIONED_SERVER: usize = 10;
+const WIDE_PARTITION_TIME: Duration = Duration::from_secs(15);
 /// A server's earlier verdicts are forgotten after it has been healthy for this long.
 const FAULT_MEMORY: Duration = Duration::from_secs(300);
 
@@ -189,12 +193,16 @@ impl Detector {
 
     /// Returns each sender and receiver that both send heartbeats, while the receiver does not answer the sender.
     pub fn list_unreachable_pairs(&self) -> Vec<(ServerId, ServerId)> {
+        self.list_pairs_unreachable_for(PARTITION_TIME)
+    }
+
+    fn list_pairs_unreachable_for(&self, duration: Duration) -> Vec<(ServerId, ServerId)> {
         let mut pairs = Vec::new();
         for (sender_id, sender) in self.servers.iter().filter(|(_, sender)| !sender.is_silent(self.now)) {
             for (receiver_id, (since, _)) in &sender.unreachable_peers {
                 let Some(receiver) = self.servers.get(receiver_id) else { continue };
                 let since = (*since).max(sender.continuous_since).max(receiver.continuous_since);
-                if sender.heartbeat_time.min(receiver.heartbeat_time) >= since + PARTITION_TIME {
+                if sender.heartbeat_time.min(receiver.heartbeat_time) >= since + duration {
                     pairs.push((*sender_id, *receiver_id));
                 }
             }
@@ -240,13 +248,25 @@ impl Detector {
         up_servers().filter(|(server_id, evidence)| is_down(server_id, evidence)).map(|(id, _)| *id).collect()
     }
 
-    /// Returns a small set of servers that includes one of each unreachable pair, by greedy vertex cover.
     fn find_partitioned_servers(&self, verdicts: &BTreeMap<ServerId, Liveness>) -> Vec<ServerId> {
+        let is_excluded = |server_id: &ServerId| self.servers[server_id].liveness.0 == Liveness::Partitioned;
+        // Every current complaint counts here, so that the first of many overloaded servers is not taken for the only one.
+        let suspect_ids = self.cover_unreachable_pairs(verdicts, Duration::ZERO);
+        let suspect_count = self.servers.keys().filter(|id| is_excluded(id) || suspect_ids.contains(id)).count();
+        let is_wide = suspect_count > (self.servers.len() / SERVERS_PER_PARTITIONED_SERVER).max(1);
+        let mut server_ids =
+            self.cover_unreachable_pairs(verdicts, if is_wide { WIDE_PARTITION_TIME } else { PARTITION_TIME });
+        server_ids.extend(suspect_ids.into_iter().filter(is_excluded));
+        server_ids
+    }
+
+    /// Returns a small set of servers that includes one of each pair that is unreachable for `duration`.
+    fn cover_unreachable_pairs(&self, verdicts: &BTreeMap<ServerId, Liveness>, duration: Duration) -> Vec<ServerId> {
         let get_liveness = |server_id: &ServerId| self.servers[server_id].liveness.0;
         let is_usable = |id: &ServerId| {
             matches!(verdicts.get(id).copied().unwrap_or(get_liveness(id)), Liveness::Healthy | Liveness::Slow)
         };
-        let mut pairs = self.list_unreachable_pairs();
+        let mut pairs = self.list_pairs_unreachable_for(duration);
         pairs.retain(|(sender_id, receiver_id)| is_usable(sender_id) && is_usable(receiver_id));
         let mut server_ids = Vec::new();
         loop {

@@ -116,6 +116,12 @@ fn partitions_exclude_the_fewest_servers_until_they_heal() {
 }
 
 #[test]
+fn many_unreachable_pairs_are_taken_for_overload_at_first() {
+    let verdicts = Leader::new().run(20_000, &Faults { broken_links: vec![[0, 1], [2, 3]], ..Faults::default() });
+    assert_eq!(verdicts, [(1, Liveness::Partitioned, 15_300), (3, Liveness::Partitioned, 15_300)]);
+}
+
+#[test]
 fn flapping_server_returns_later_each_time() {
     let mut leader = Leader::new();
     let return_times = [(); 4].map(|()| {
