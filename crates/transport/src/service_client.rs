@@ -5,12 +5,16 @@ use std::time::Duration;
 
 use epochfs_protocol::{LeaderResponse, Method, NotLeader};
 use epochfs_runtime::get_random_u64;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use crate::{Endpoint, TransportError};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// Time after which the search for the leader also tries the next member. A machine that is off never answers.
+const SEARCH_DELAY: Duration = Duration::from_millis(300);
 
 struct Members {
     /// The configured addresses. They are kept because a member's own list can be outdated.
@@ -91,33 +95,55 @@ impl ServiceClient {
     }
 
     /// Tries each address at most once, and returns `None` if a later attempt may succeed.
+    ///
+    /// A member that is silent for [`SEARCH_DELAY`] does not hold up the search, unless it is known as the leader.
     async fn try_each_member<T, M: Method<Response = LeaderResponse<T>>>(
         &self,
         request: &M,
         attempt_timeout: Duration,
     ) -> Result<Option<T>, TransportError> {
-        let mut tried_addresses = Vec::new();
+        let (mut tried_addresses, mut pending_addresses) = (Vec::new(), Vec::new());
+        let (mut attempts, mut has_redirect) = (FuturesUnordered::new(), false);
         let mut permanent_error = Some(TransportError::Unreachable("the service has no configured address".to_owned()));
         loop {
-            let address =
-                self.members.lock().list_addresses().find(|address| !tried_addresses.contains(*address)).cloned();
-            let Some(address) = address else { return permanent_error.map_or(Ok(None), Err) };
-            match self.endpoint.get_channel(&address, Self::LANE).call(request, attempt_timeout).await {
-                Ok(Ok(response)) => {
+            let (next_address, leader_address) = {
+                let members = self.members.lock();
+                let next_address = members.list_addresses().find(|address| !tried_addresses.contains(*address));
+                (next_address.cloned(), members.leader_address.clone())
+            };
+            let is_exhausted = next_address.is_none();
+            if let Some(address) = next_address {
+                tried_addresses.push(address.clone());
+                pending_addresses.push(address.clone());
+                attempts.push(async move {
+                    (self.endpoint.get_channel(&address, Self::LANE).call(request, attempt_timeout).await, address)
+                });
+            }
+            let is_leader_pending = leader_address.is_some_and(|address| pending_addresses.contains(&address));
+            let attempt = tokio::select! {
+                biased;
+                attempt = attempts.next() => attempt,
+                () = tokio::time::sleep(SEARCH_DELAY), if !is_leader_pending && (!is_exhausted || has_redirect) => {
+                    if is_exhausted { return Ok(None) } else { continue }
+                }
+            };
+            pending_addresses.retain(|pending| attempt.as_ref().is_none_or(|(_, address)| address != pending));
+            match attempt {
+                None => return permanent_error.map_or(Ok(None), Err),
+                Some((Ok(Ok(response)), address)) => {
                     self.members.lock().leader_address = Some(address);
                     return Ok(Some(response));
                 }
-                Ok(Err(redirect)) => {
+                Some((Ok(Err(redirect)), _)) => {
                     self.members.lock().apply_redirect(redirect);
-                    permanent_error = None;
+                    (permanent_error, has_redirect) = (None, true);
                 }
-                Err(error) => {
+                Some((Err(error), address)) => {
                     tracing::debug!(address, method_id = M::ID, %error, "call to a service member failed");
                     self.members.lock().demote_address(&address);
                     permanent_error = permanent_error.and(error.is_permanent().then_some(error));
                 }
             }
-            tried_addresses.push(address);
         }
     }
 }

@@ -51,3 +51,16 @@ async fn client_fails_if_every_member_refuses_its_credentials() {
     let client = ServiceClient::new(Cluster::new(2).create_endpoint(Role::Client), vec![member.address.clone()]);
     assert_eq!(client.call_leader(&GetLeaderName, TIMEOUT).await, Err(TransportError::Unauthorized));
 }
+
+#[tokio::test]
+async fn silent_member_does_not_delay_the_search_by_the_attempt_timeout() {
+    let cluster = Cluster::new(1);
+    let mut router = Router::default();
+    router.add_method(|GetLeaderName| std::future::pending());
+    let silent_member = start_server(&cluster.create_endpoint(Role::Server), "127.0.0.1:0", router).await;
+    let leader = start_member(&cluster, || Ok("leader".into())).await;
+    let addresses = vec![silent_member.address.clone(), leader.address.clone()];
+    let client = ServiceClient::new(cluster.create_endpoint(Role::Client), addresses);
+    let call = client.call_leader(&GetLeaderName, 100 * TIMEOUT);
+    assert_eq!(tokio::time::timeout(TIMEOUT, call).await.unwrap().unwrap(), "leader");
+}
