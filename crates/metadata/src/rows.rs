@@ -248,7 +248,8 @@ impl Serialize for ByteString<'_> {
 }
 
 fn append_encoded<T: Serialize>(buffer: &mut Vec<u8>, value: &T) {
-    postcard::to_extend(value, buffer).expect("encoding into memory cannot fail");
+    // `postcard::to_extend` would copy byte by byte.
+    *buffer = postcard::serialize_with_flavor(value, std::mem::take(buffer)).expect("encoding into memory cannot fail");
 }
 
 fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StateError> {
