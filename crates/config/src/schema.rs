@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use epochfs_types::BLOCK_SIZE_BYTES;
-use serde::{Deserialize, Serialize};
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Deserializer};
 
 use crate::Address;
 
@@ -69,6 +70,7 @@ impl fmt::Display for NodeRole {
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     /// The kind of server.
+    #[serde(deserialize_with = "deserialize_ignoring_case")]
     pub role: NodeRole,
     /// Name that operators use.
     pub name: String,
@@ -127,7 +129,7 @@ pub struct ProcessConfig {
     /// Address of the HTTP endpoint for Prometheus. `None` disables it.
     pub metrics_address: Option<Address>,
     /// Format of the log on standard error.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_ignoring_case")]
     pub log_format: LogFormat,
 }
 
@@ -143,7 +145,7 @@ pub enum LogFormat {
 }
 
 /// The `[cluster]` table.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterConfig {
     /// Members of the map service.
@@ -258,6 +260,10 @@ pub(crate) fn check_node_name(name: &str) -> Result<()> {
          with a letter or a digit"
     );
     Ok(())
+}
+
+fn deserialize_ignoring_case<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<T, D::Error> {
+    T::deserialize(String::deserialize(deserializer)?.trim().to_lowercase().into_deserializer())
 }
 
 fn check_range<T: PartialOrd + fmt::Display>(key: &str, value: Option<T>, minimum: T, maximum: T) -> Result<()> {
