@@ -1,12 +1,15 @@
 //! Runs one simulation on a runtime with a virtual clock.
 
 use std::cell::RefCell;
-use std::panic::{self, AssertUnwindSafe};
+use std::panic;
+use std::pin::pin;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use epochfs_runtime::Safeguard;
-use tokio::runtime::{Builder, RngSeed, UnhandledPanic};
+use futures::future::select;
+use tokio::sync::Notify;
+use tokio::runtime::{Builder, RngSeed};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -32,6 +35,7 @@ struct Context {
     machine_name: Arc<str>,
     time: Duration,
     failure: Option<String>,
+    failure_event: Arc<Notify>,
 }
 
 thread_local! {
@@ -63,8 +67,9 @@ fn install_panic_hook() {
             }
             let location = panic.location().map(ToString::to_string).unwrap_or_default();
             let message = format!("{} ({}, {location})", panic.payload_as_str().unwrap_or("panic"), describe_context());
-            tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{message}");
-            CONTEXT.with_borrow_mut(|context| context.failure = context.failure.take().or(Some(message)));
+            tracing::error!("{message}");
+tracing::debug!("{}", std::backtrace::Backtrace::capture());
+            CONTEXT.with_borrow_mut(|context| {context.failure.get_or_insert(message); context.failure_event.notify_one();});
         }));
     });
 }
@@ -81,15 +86,15 @@ pub fn run_simulation<F: Future<Output = ()> + Send + 'static>(
         .enable_time()
         .start_paused(true)
         .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
-        .unhandled_panic(UnhandledPanic::ShutdownRuntime)
         .build()
         .expect("a runtime without threads needs no resources");
     let world = runtime.block_on(async { World::new(seed, disabled_safeguard) });
     let controller = Machine::new(&world, "controller", 0);
-    // The panic hook has recorded any failure.
-    let _ = panic::catch_unwind(AssertUnwindSafe(|| {
-        runtime.block_on(async { controller.start_process().spawn(scenario(world.clone())).await })
-    }));
+    let failure_event = CONTEXT.with_borrow(|context| context.failure_event.clone());
+    runtime.block_on(async {
+        let task = controller.start_process().spawn(scenario(world.clone()));
+        select(pin!(failure_event.notified()), task).await;
+    });
     let (failure, duration) = CONTEXT.with_borrow_mut(|context| (context.failure.take(), context.time));
     let outcome =
         Outcome { failure, coverage: world.coverage.lock().clone(), trace_hash: world.get_trace_hash(), duration };
