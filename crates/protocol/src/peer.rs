@@ -150,7 +150,7 @@ pub struct GetLogEnds {
 pub struct FileState {
     /// Writes of an older generation are refused.
     pub generation: Generation,
-    /// Highest end offset of a shared write, limited by later truncations.
+    /// Highest end offset of a shared write since the last truncation.
     pub end_offset: u64,
     /// Version of the last record that changed this state.
     pub version: Version,

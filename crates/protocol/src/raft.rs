@@ -58,7 +58,7 @@ pub enum MemberChangeError {
     Unreachable { address: String },
     #[error("the node at {address} runs the {actual_service} service, not the {expected_service} service")]
     WrongService { address: String, expected_service: String, actual_service: String },
-    #[error("the node at {address} holds the state of an earlier membership. Empty its directory and retry")]
+    #[error("the node at {address} holds the state of another service. Empty its directory and retry")]
     NotEmpty { address: String },
     #[error("another member is named {name}. Start the new node with a different name and retry")]
     DuplicateName { name: String },

@@ -189,10 +189,12 @@ impl Member {
     ) -> Result<(), MemberChangeError> {
         let address = address.to_owned();
         let membership = self.get_membership();
+        // A former member, or a learner whose addition was not committed, has a log that is consistent with this one.
+        let is_same_service = description.membership.nodes().any(|(id, _)| membership.get_node(id).is_some());
         if description.service_name != self.service_name {
             let (expected_service, actual_service) = (self.service_name.to_owned(), description.service_name.clone());
             Err(MemberChangeError::WrongService { address, expected_service, actual_service })
-        } else if !description.is_empty() {
+        } else if description.membership.nodes().next().is_some() && !is_same_service {
             Err(MemberChangeError::NotEmpty { address })
         } else if membership.nodes().any(|(id, member)| member.name == description.name && !removed_ids.contains(id)) {
             Err(MemberChangeError::DuplicateName { name: description.name.clone() })

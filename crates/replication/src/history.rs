@@ -115,7 +115,8 @@ impl History {
             RecordOrigin::Truncate { generation } => {
                 let file = self.tables.files.entry(extent.data_id).or_default();
                 file.generation = generation;
-                file.end_offset = file.end_offset.min(extent.offset);
+                // The truncation commits the size. A remainder would outlive a later one that skips this group.
+                file.end_offset = 0;
                 file.version = extent.version;
             }
         }

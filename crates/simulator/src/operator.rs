@@ -124,7 +124,8 @@ impl Operator {
         let (old_node, new_node) = (cluster.draw_node(&[kind]), cluster.start_node(kind));
         let add_address = Some(new_node.machine.get_address());
         let request = ChangeMembers { add_address, remove_member: Some(old_node.machine.name.to_string()) };
-        while service.call_leader(&request, Duration::from_secs(20)).await.expect("it is authorized").is_err() {
+        while let Err(error) = service.call_leader(&request, Duration::from_secs(20)).await.expect("it is authorized") {
+tracing::info!("{request:?} was refused: {error}");
             sleep(POLL_INTERVAL).await;
         }
         cluster.world.record_coverage("operator: service member replaced");

@@ -10,7 +10,7 @@ use crate::node::NodeKind;
 use crate::world::World;
 
 /// The capacity of a server in a pool that a simulation can afford to fill.
-pub const SMALL_CAPACITY_BYTES: u64 = 8 << 20;
+pub const SMALL_CAPACITY_BYTES: u64 = 16 << 20;
 
 /// The size and the tunables of a cluster.
 #[derive(Clone, Debug)]

@@ -291,6 +291,11 @@ fn leader_is_replaced_online_and_unsafe_changes_are_refused() {
             assert_eq!(service.change_members(Some(3), Some(leader)).await, Ok(3));
         }
         service.insert_numbers(1).await;
+        service.machines[leader].erase_disks();
+        service.initial_members = vec![service.machines[leader].get_address()];
+        service.start_member(leader);
+        sleep(Duration::from_secs(1)).await;
+        service.client = ServiceClient::new(create_endpoint(Role::Administrator), vec!["m3:7000".to_owned()]);
         let result = service.change_members(Some(leader), None).await;
         assert!(matches!(result, Err(MemberChangeError::NotEmpty { .. })), "{result:?}");
 

@@ -12,6 +12,9 @@ use super::{Workload, open_or_create, read_bytes, wait_between_calls};
 use crate::cluster::Cluster;
 use crate::history::{CellLayout, Effect, FileHistory, Mutation, NEVER, SizeObservation};
 
+/// Bounds the stored bytes, so that they fit in a small pool.
+const MAX_FILE_COUNT: usize = 20;
+
 struct TrackedFile {
     path: String,
     history: Mutex<FileHistory>,
@@ -45,7 +48,7 @@ impl FileWorkload {
     fn draw_file(&self) -> Arc<TrackedFile> {
         let world = &self.cluster.world;
         let mut files = self.files.lock();
-        if files.active.len() == self.active_file_count && world.draw_bool(0.08) {
+        if files.active.len() == self.active_file_count && files.all.len() < MAX_FILE_COUNT && world.draw_bool(0.08) {
             files.active.remove(0);
         }
         if files.active.len() < self.active_file_count {
@@ -123,7 +126,6 @@ impl TrackedFile {
     fn finish_mutation(&self, cluster: &Cluster, id: usize) {
         let mutation = &mut self.history.lock().mutations[id];
         mutation.ticks.end = cluster.take_tick();
-        mutation.is_saved = mutation.effect == Effect::SetSize;
         tracing::info!("{}: mutation {id} returned at tick {}", self.path, mutation.ticks.end);
     }
 
@@ -157,6 +159,7 @@ impl<'a> Handle<'a> {
     ) -> Option<Self> {
         let (path, cell_count) = (&tracked_file.path, tracked_file.history.lock().layout.get_cell_count());
         let is_created = tracked_file.history.lock().mutations.iter().skip(1).any(|mutation| mutation.is_saved);
+        let mut unsaved_ids = Vec::new();
         let file = if !is_writable && is_created {
             cluster.check_result(client.open_path(path, OpenOptions::READ).await)?
         } else if cluster.world.draw_bool(truncation_probability) {
@@ -164,12 +167,13 @@ impl<'a> Handle<'a> {
             let file = cluster
                 .check_result(client.open_path(path, OpenOptions { truncate: true, ..OpenOptions::CREATE }).await)?;
             tracked_file.finish_mutation(cluster, id);
+            unsaved_ids.push(id);
             file
         } else {
             open_or_create(cluster, client, path).await?
         };
-        tracing::info!("{path}: opened inode {:?}, is_writable {is_writable}", file.get_inode());
-        Some(Self { cluster, tracked_file, file, cell_count, unsaved_ids: Vec::new() })
+        tracing::info!("{path}: opened data_id {}, is_writable {is_writable}", file.get_layout().data_id);
+        Some(Self { cluster, tracked_file, file, cell_count, unsaved_ids })
     }
 
     fn draw_cells(&self) -> Range<usize> {

@@ -34,7 +34,7 @@ impl LockWorkload {
     }
 
     fn create_lock(&self) -> Lock {
-        let (owner, last_offset) = (self.cluster.take_tick(), i64::MAX as u64);
+        let (owner, last_offset) = (self.cluster.take_tick(), u64::MAX);
         Lock { kind: self.kind, owner, process_id: 1, mode: LockMode::Exclusive, first_offset: 0, last_offset }
     }
 

@@ -68,7 +68,7 @@ fn install_panic_hook() {
             let location = panic.location().map(ToString::to_string).unwrap_or_default();
             let message = format!("{} ({}, {location})", panic.payload_as_str().unwrap_or("panic"), describe_context());
             tracing::error!("{message}");
-tracing::debug!("{}", std::backtrace::Backtrace::capture());
+tracing::trace!("{}", std::backtrace::Backtrace::capture());
             CONTEXT.with_borrow_mut(|context| {context.failure.get_or_insert(message); context.failure_event.notify_one();});
         }));
     });
