@@ -125,7 +125,7 @@ impl Operator {
         let add_address = Some(new_node.machine.get_address());
         let request = ChangeMembers { add_address, remove_member: Some(old_node.machine.name.to_string()) };
         while let Err(error) = service.call_leader(&request, Duration::from_secs(20)).await.expect("it is authorized") {
-tracing::info!("{request:?} was refused: {error}");
+            tracing::info!("{request:?} was refused: {error}");
             sleep(POLL_INTERVAL).await;
         }
         cluster.world.record_coverage("operator: service member replaced");

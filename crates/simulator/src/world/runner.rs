@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use epochfs_runtime::Safeguard;
 use futures::future::select;
-use tokio::sync::Notify;
 use tokio::runtime::{Builder, RngSeed};
+use tokio::sync::Notify;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -68,8 +68,11 @@ fn install_panic_hook() {
             let location = panic.location().map(ToString::to_string).unwrap_or_default();
             let message = format!("{} ({}, {location})", panic.payload_as_str().unwrap_or("panic"), describe_context());
             tracing::error!("{message}");
-tracing::trace!("{}", std::backtrace::Backtrace::capture());
-            CONTEXT.with_borrow_mut(|context| {context.failure.get_or_insert(message); context.failure_event.notify_one();});
+            tracing::trace!("{}", std::backtrace::Backtrace::capture());
+            CONTEXT.with_borrow_mut(|context| {
+                context.failure.get_or_insert(message);
+                context.failure_event.notify_one();
+            });
         }));
     });
 }
