@@ -31,6 +31,8 @@ pub(crate) struct Member {
     pub disk: Arc<dyn Disk>,
     pub endpoint: Endpoint,
     pub recovery: Mutex<Recovery>,
+    /// The sender of the last Raft request. It may have joined after the end of this member's log.
+    pub last_sender_address: Mutex<Option<String>>,
     /// See [`crate::RaftNode::watch_leadership`].
     pub leadership: watch::Sender<Option<u64>>,
     /// Held during a change of the members.
@@ -153,6 +155,7 @@ impl Member {
                 if message.member_id != member.log.member_id {
                     return Err(PeerError::WrongMember);
                 }
+                *member.last_sender_address.lock() = Some(message.sender_address);
                 if *member.recovery.lock() == Recovery::Surveying {
                     return Err(PeerError::Recovering);
                 }

@@ -23,6 +23,7 @@ define_methods! {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Addressed<T> {
     pub member_id: MemberId,
+    pub sender_address: String,
     pub request: T,
 }
 

@@ -30,13 +30,15 @@ const STORAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Network {
     pub endpoint: Endpoint,
+    pub own_address: String,
     /// Timeout of heartbeats and votes.
     pub control_timeout: Duration,
 }
 
 impl Network {
     fn create_peer(&self, member_id: MemberId, member: &MemberInfo, lane: u8, timeout: Duration) -> Peer {
-        Peer { member_id, channel: self.endpoint.get_channel(&member.address, lane), timeout }
+        let channel = self.endpoint.get_channel(&member.address, lane);
+        Peer { member_id, own_address: self.own_address.clone(), channel, timeout }
     }
 }
 
@@ -58,6 +60,7 @@ impl RaftNetworkFactory<TypeConfig> for Network {
 
 pub(crate) struct Peer {
     member_id: MemberId,
+    own_address: String,
     channel: Channel,
     timeout: Duration,
 }
@@ -67,7 +70,8 @@ impl Peer {
     where
         Addressed<R>: Method<Response = PeerResult<T>>,
     {
-        let response = self.channel.call(&Addressed { member_id: self.member_id, request }, timeout).await;
+        let message = Addressed { member_id: self.member_id, sender_address: self.own_address.clone(), request };
+        let response = self.channel.call(&message, timeout).await;
         response.map_err(|error| Unreachable::new(&error))?.map_err(|error| Unreachable::new(&error))
     }
 

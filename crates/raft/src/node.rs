@@ -152,7 +152,11 @@ async fn start_member(
     log: LogStore,
     store: StateStore,
 ) -> Result<Arc<Member>, RaftError> {
-    let network = Network { endpoint: endpoint.clone(), control_timeout: options.get_silence_timeout() / 2 };
+    let network = Network {
+        endpoint: endpoint.clone(),
+        own_address: options.address.clone(),
+        control_timeout: options.get_silence_timeout() / 2,
+    };
     let config = options.to_config().validate().map_err(|error| RaftError::Stopped(error.to_string()))?;
     let raft = Raft::new(log.member_id, Arc::new(config), network, log.clone(), store).await;
     let recovery = if log.is_newly_formatted { Recovery::Finished } else { Recovery::Surveying };
@@ -164,6 +168,7 @@ async fn start_member(
         disk,
         endpoint,
         recovery: recovery.into(),
+        last_sender_address: Default::default(),
         leadership: watch::Sender::new(None),
         membership_lock: Default::default(),
         incoming_snapshot: Default::default(),

@@ -96,7 +96,7 @@ impl Member {
         self.raft.runtime_config().elect(true);
     }
 
-    /// Asks the initial members, and the members of every newer membership that the answers reveal.
+    /// Asks the known members, the last sender, and the members of every newer membership that the answers reveal.
     async fn run_survey(&self) -> Survey {
         let member_id = self.log.member_id;
         let mut survey = Survey { member_id, descriptions: [(member_id, self.describe())].into(), silent_count: 0 };
@@ -106,6 +106,7 @@ impl Member {
             if addresses.is_empty() {
                 addresses.clone_from(&self.options.initial_members);
             }
+            addresses.extend(self.last_sender_address.lock().clone());
             addresses.retain(|address| asked_addresses.insert(address.clone()));
             if addresses.is_empty() {
                 return survey;

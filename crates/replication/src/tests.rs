@@ -184,11 +184,9 @@ fn generation_and_end_offset_reach_a_new_member() {
     let truncate = Truncate { fence, groups: Vec::new(), data_id: DATA_ID, generation, size: 550 };
     group.append_assignment(group.replicas[0].assign_truncate(&truncate).unwrap(), &[0, 1, 2]);
     assert_eq!(group.replicas[0].get_file_state(DATA_ID).end_offset, 0);
-    let write = Write { generation, ..group.create_write(2) };
-    group.append_assignment(
-        group.assign_write(0, &Write { request_id: RequestId(9), ..write }, true).unwrap(),
-        &[0, 1, 2],
-    );
+    let write = Write { generation, request_id: RequestId(9), ..group.create_write(2) };
+    let assignment = group.assign_write(0, &write, true).unwrap();
+    group.append_assignment(assignment, &[0, 1, 2]);
     group.advance_durable(create_version(1, 3));
     group.change_members(0, [3, 0, 1]);
     assert_eq!(group.replicas[3].get_file_state(DATA_ID).end_offset, 300);

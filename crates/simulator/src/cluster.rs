@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use epochfs_map::ClusterMap;
 use epochfs_protocol::admin::{GetMap, GetStatus, Status};
+use epochfs_protocol::metadata::{ClientStatus, ListClients};
 use epochfs_protocol::{LeaderResponse, Method, Role};
 use epochfs_transport::{Credentials, Endpoint, EndpointOptions, ServiceClient};
 use epochfs_types::ClusterId;
@@ -40,6 +41,8 @@ pub struct Cluster {
     pub metadata_service: ServiceClient,
     /// Notified whenever a sync or close has reported writes as saved.
     pub save_events: Notify,
+    /// Set before the first disk of a storage server is erased, rolled back or corrupted.
+    pub has_lost_copies: AtomicBool,
     nodes: Mutex<Vec<Arc<Node>>>,
     /// The errors that the faults so far can cause in a client's calls.
     permitted_errors: Mutex<BTreeSet<i32>>,
@@ -58,6 +61,7 @@ impl Cluster {
             settings,
             endpoint,
             save_events: Notify::new(),
+            has_lost_copies: AtomicBool::new(false),
             nodes: Mutex::default(),
             permitted_errors: Mutex::default(),
             last_tick: AtomicU64::new(0),
@@ -86,6 +90,11 @@ impl Cluster {
     /// Returns a random one of [`Cluster::list_nodes`].
     pub fn draw_node(&self, kinds: &[NodeKind]) -> Arc<Node> {
         self.world.draw_item(&self.list_nodes(kinds)).expect("a cluster has nodes of every kind")
+    }
+
+    /// Returns `N` different storage servers, at most three.
+    pub fn draw_servers<const N: usize>(&self) -> [Arc<Node>; N] {
+        self.world.take_items(self.list_nodes(&[NodeKind::Storage]))
     }
 
     /// Returns the node with the host name `name`.
@@ -129,6 +138,16 @@ impl Cluster {
     /// Returns the cluster's status.
     pub async fn fetch_status(&self) -> Status {
         self.call_map_service(&GetStatus).await
+    }
+
+    /// Returns the sessions of the metadata service.
+    pub async fn list_sessions(&self) -> Vec<ClientStatus> {
+        loop {
+            let result = self.metadata_service.call_leader(&ListClients, ATTEMPT_TIMEOUT).await;
+            if let Ok(sessions) = result.expect("the operator is authorized") {
+                return sessions;
+            }
+        }
     }
 
     /// Returns the current map.

@@ -1,14 +1,16 @@
 //! Follows the map, checks its invariants, and sends requests with outdated maps to check promise 3.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_map::{ClusterMap, Configuration, Group, Layout, ServerState};
+use epochfs_map::{ClusterMap, Configuration, Group, Layout, Member, ServerState};
 use epochfs_protocol::storage::{Fence, Read, Write, WriteContent};
 use epochfs_runtime::spawn;
 use epochfs_types::{
-    BLOCK_SIZE_BYTES, DataId, Generation, GroupIndex, RequestId, ServerId, SessionId, compute_checksums,
+    BLOCK_SIZE_BYTES, DataId, Epoch, Generation, GroupIndex, REPLICA_COUNT, RequestId, ServerId, SessionId,
+    compute_checksums,
 };
 use tokio::time::{sleep, timeout};
 
@@ -28,6 +30,9 @@ pub async fn observe_maps(cluster: Arc<Cluster>) {
         sleep(Duration::from_millis(cluster.world.draw_value(100..600))).await;
         let map = cluster.fetch_map().await;
         check_succession(&previous_map, &map);
+        if !cluster.has_lost_copies.load(Ordering::Relaxed) {
+            map.iter_groups().for_each(|(index, group)| check_release(index, group));
+        }
         if map.epoch > previous_map.epoch {
             old_maps.insert(0, previous_map);
             old_maps.truncate(OLD_MAP_COUNT);
@@ -46,8 +51,15 @@ fn is_in_group(group: &Group, server_id: ServerId) -> bool {
         || group.former_members.iter().any(|former| former.server_id == server_id)
 }
 
-fn get_configuration(group: &Group) -> Option<(epochfs_types::Epoch, [epochfs_map::Member; 3])> {
+fn get_configuration(group: &Group) -> Option<(Epoch, [Member; REPLICA_COUNT])> {
     group.configuration.as_ref().map(|configuration| (configuration.epoch, configuration.members))
+}
+
+/// Promise 5: while no disk is lost, the map keeps a former member until three members are complete.
+fn check_release(index: GroupIndex, group: &Group) {
+    let Some(configuration) = &group.configuration else { return };
+    let is_complete = configuration.is_complete == [true; REPLICA_COUNT];
+    assert!(is_complete || !group.former_members.is_empty(), "early release: group {index} is {group:?}");
 }
 
 /// Checks `map`, which was requested after `old_map` was returned.

@@ -7,6 +7,7 @@ use epochfs_map::ServerState;
 use futures::future::{BoxFuture, join, join_all};
 use tokio::time::sleep;
 
+use crate::cluster::Cluster;
 use crate::faults::Fault::{self, *};
 use crate::faults::Injector;
 use crate::node::{Node, NodeKind};
@@ -128,8 +129,8 @@ async fn drain_then_two_losses(injector: Arc<Injector>) {
     erase_two_nodes(&injector, nodes).await;
 }
 
-async fn erase_two_nodes(injector: &Injector, mut nodes: Vec<Arc<Node>>) {
-    let victims = [(); 2].map(|()| nodes.remove(injector.cluster.world.draw_value(0..nodes.len())));
+async fn erase_two_nodes(injector: &Injector, nodes: Vec<Arc<Node>>) {
+    let victims: [_; 2] = injector.cluster.world.take_items(nodes);
     join_all(victims.iter().map(|node| injector.erase_node(node))).await;
 }
 
@@ -192,10 +193,10 @@ async fn server_that_reaches_only_the_map_service(injector: Arc<Injector>) {
 /// The crash of one server causes few epochs and few requests, and saves resume.
 async fn bounded_requests_after_a_crash(injector: Arc<Injector>) {
     const MAX_EPOCH_COUNT: u64 = 10;
-    const MAX_REQUESTS_PER_CLIENT: u64 = 20;
+    const MAX_REQUESTS_PER_CLIENT: u64 = 5;
     let cluster = &injector.cluster;
     sleep(WARM_UP_TIME).await;
-    let old_status = cluster.fetch_status().await;
+    let (old_status, old_request_count) = (cluster.fetch_status().await, count_map_requests(cluster).await);
     let node = cluster.draw_node(&[NodeKind::Storage]);
     let _hold = node.hold_restart();
     node.machine.lose_power();
@@ -204,9 +205,19 @@ async fn bounded_requests_after_a_crash(injector: Arc<Injector>) {
     let status = cluster.fetch_status().await;
     let epoch_count = status.epoch.0 - old_status.epoch.0;
     assert!(epoch_count <= MAX_EPOCH_COUNT, "one crash caused {epoch_count} epochs");
-    let request_count = status.client_request_count.saturating_sub(old_status.client_request_count);
+    let request_count = count_map_requests(cluster).await - old_request_count;
     let max_request_count = MAX_REQUESTS_PER_CLIENT * cluster.settings.client_count as u64;
     assert!(request_count <= max_request_count, "one crash caused {request_count} requests for the map");
+}
+
+/// Returns the number of requests that all clients have sent to the map service.
+async fn count_map_requests(cluster: &Cluster) -> u64 {
+    let mut request_count = 0;
+    for node in cluster.list_nodes(&[NodeKind::Client]) {
+        let statistics = node.run_client(|client| async move { client.get_statistics() }).await;
+        request_count += statistics.expect("no client crashes").map_service_request_count;
+    }
+    request_count
 }
 
 /// Servers crash and are added while the pool is full. Deleting a file makes it writable again.

@@ -1,9 +1,12 @@
 //! The course of every simulation: start, load with faults, recovery, and the final checks.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_admin::AdminClient;
+use epochfs_client::Client;
+use epochfs_client::metadata::FileType;
 use epochfs_runtime::{Safeguard, spawn_owned};
 use tokio::time::{sleep, timeout};
 
@@ -16,8 +19,8 @@ use crate::settings::Settings;
 use crate::workloads::{ActorCounts, Workloads};
 use crate::world::{Outcome, World, run_simulation};
 
-/// Virtual time after which a phase counts as stuck. It covers several session timeouts and repair delays.
-const PHASE_TIMEOUT: Duration = Duration::from_secs(600);
+/// Virtual time after which a phase counts as stuck. It exceeds the interval at which servers look for orphaned data.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(750);
 /// Time in which nodes notice the last faults, so that the status reflects them.
 const DETECTION_TIME: Duration = Duration::from_secs(5);
 
@@ -48,13 +51,47 @@ async fn run_phases(world: Arc<World>, scenario: &Scenario) {
     cluster.forbid_errors();
     run_phase(&cluster, "comparison of the copies", compare_copies(&cluster)).await;
     run_phase(&cluster, "final reads", workloads.check_final_state()).await;
-
-    // Promise 1: what is saved survives the loss of any two servers, also without a replacement.
     run_phase(&cluster, "migration", operator.wait_until_clean()).await;
-    let nodes = [(); 2].map(|()| cluster.draw_node(&[NodeKind::Storage]));
+    if cluster.world.draw_bool(0.75) {
+        run_phase(&cluster, "reads after two losses", read_after_two_losses(&cluster, &workloads)).await;
+    } else {
+        run_phase(&cluster, "reclamation", delete_all_files(&cluster)).await;
+    }
+}
+
+/// Promise 1: what is saved survives the loss of any two servers, also without a replacement.
+async fn read_after_two_losses(cluster: &Cluster, workloads: &Workloads) {
+    // A file of which a crashed client is still a writer needs three servers to determine its size.
+    while cluster.list_sessions().await.iter().any(|session| session.open_file_count > 0) {
+        sleep(Duration::from_secs(1)).await;
+    }
+    let nodes: [_; 2] = cluster.draw_servers();
     let _holds = nodes.each_ref().map(Node::hold_restart);
+    cluster.has_lost_copies.store(true, Ordering::Relaxed);
     nodes.iter().for_each(|node| node.machine.erase_disks());
-    run_phase(&cluster, "reads after two losses", workloads.check_files()).await;
+    workloads.check_files().await;
+}
+
+/// Deletes every file, and waits until the servers store nothing, not even what crashed clients have left.
+async fn delete_all_files(cluster: &Cluster) {
+    let node = cluster.draw_node(&[NodeKind::Client]);
+    let result = node.run_client(|client| async move { remove_entries(&client, "").await }).await;
+    cluster.check_result(result.expect("no client crashes after the faults"));
+    while cluster.fetch_status().await.servers.iter().any(|server| server.statistics.stored_bytes > 0) {
+        sleep(Duration::from_secs(2)).await;
+    }
+    cluster.world.record_coverage("check: all data reclaimed");
+}
+
+async fn remove_entries(client: &Client, directory_path: &str) -> Result<(), epochfs_client::Error> {
+    for entry in client.list_path(&format!("{directory_path}/")).await? {
+        let path = format!("{directory_path}/{}", String::from_utf8_lossy(&entry.name));
+        if entry.attributes.file_type == FileType::Directory {
+            Box::pin(remove_entries(client, &path)).await?;
+        }
+        client.remove_path(&path).await?;
+    }
+    Ok(())
 }
 
 async fn run_phase(cluster: &Cluster, name: &str, phase: impl Future<Output = ()>) {

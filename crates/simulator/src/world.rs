@@ -70,6 +70,11 @@ impl World {
         (!items.is_empty()).then(|| items[self.draw_value(0..items.len())].clone())
     }
 
+    /// Returns `N` different ones of `items`.
+    pub fn take_items<T, const N: usize>(&self, mut items: Vec<T>) -> [T; N] {
+        [(); N].map(|()| items.remove(self.draw_value(0..items.len())))
+    }
+
     /// Returns one of `options`.
     pub fn draw_option<T: Clone, const N: usize>(&self, options: [T; N]) -> T {
         options[self.draw_value(0..N)].clone()

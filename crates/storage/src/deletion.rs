@@ -8,7 +8,6 @@ use std::time::Duration;
 use epochfs_protocol::reclamation::{DeletedData, FindDeletedData, GetDeletions};
 use epochfs_runtime::record_coverage;
 use epochfs_store::NewExtent;
-use epochfs_transport::ServiceClient;
 use epochfs_types::DataId;
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep};
@@ -51,30 +50,22 @@ impl Server {
         extents
     }
 
-    pub async fn run_deletion(
-        self: Arc<Self>,
-        metadata_service: ServiceClient,
-        record: ServerRecord,
-    ) -> Result<Infallible, Error> {
+    pub async fn run_deletion(self: Arc<Self>, record: ServerRecord) -> Result<Infallible, Error> {
         tokio::select! {
-            result = self.follow_deletion_log(&metadata_service, record) => result,
+            result = self.follow_deletion_log(record) => result,
             never = self.prune_sessions() => match never {},
         }
     }
 
-    async fn follow_deletion_log(
-        &self,
-        metadata_service: &ServiceClient,
-        mut record: ServerRecord,
-    ) -> Result<Infallible, Error> {
+    async fn follow_deletion_log(&self, mut record: ServerRecord) -> Result<Infallible, Error> {
         let mut reconciliation_time = Instant::now();
         loop {
             if Instant::now() >= reconciliation_time {
-                self.reconcile_stored_files(metadata_service).await?;
+                self.reconcile_stored_files().await?;
                 reconciliation_time = Instant::now() + RECONCILIATION_INTERVAL;
             }
             let request = GetDeletions { cursor: record.deletion_cursor };
-            let deletions = metadata_service.call_leader(&request, 2 * CALL_TIMEOUT).await?;
+            let deletions = self.metadata_service.call_leader(&request, 2 * CALL_TIMEOUT).await?;
             self.delete_files(deletions.deleted).await?;
             if deletions.has_skipped_entries {
                 record_coverage("deletion: log entries skipped");
@@ -88,14 +79,19 @@ impl Server {
     }
 
     /// Asks the metadata service about every file that this server stores anything of.
-    async fn reconcile_stored_files(&self, metadata_service: &ServiceClient) -> Result<(), Error> {
+    async fn reconcile_stored_files(&self) -> Result<(), Error> {
         let mut data_ids = BTreeSet::from_iter(self.groups.store.list_data_ids());
         for group in self.follower.list_groups(|sets| &sets.local) {
             data_ids.extend(self.groups.lock(group).list_files());
         }
+        self.reconcile_files(data_ids).await
+    }
+
+    /// Deletes those of `data_ids` that the metadata service has deleted.
+    pub async fn reconcile_files(&self, data_ids: BTreeSet<DataId>) -> Result<(), Error> {
         for data_ids in Vec::from_iter(data_ids).chunks(MAX_QUERIED_DATA_IDS) {
             let request = FindDeletedData { data_ids: data_ids.to_vec() };
-            self.delete_files(metadata_service.call_leader(&request, 2 * CALL_TIMEOUT).await?).await?;
+            self.delete_files(self.metadata_service.call_leader(&request, 2 * CALL_TIMEOUT).await?).await?;
         }
         Ok(())
     }

@@ -104,6 +104,10 @@ impl Server {
     pub async fn handle_verify_groups(self: Arc<Self>, request: VerifyGroups) -> Result<Vec<GroupDigest>, Refusal> {
         self.check_group_indexes(&request.groups)?;
         self.admit_request(&request.fence).await.map_err(|refusal| self.attach_delta(&request.fence, refusal))?;
+        // A copy can restore a deleted file on one member, which must not count as a difference. Without the metadata
+        // service, the verification continues and may report one.
+        let data_ids = request.groups.iter().flat_map(|group| self.groups.lock(*group).extents.list_data_ids());
+        let _ = timeout(HOLD_TIMEOUT, self.reconcile_files(data_ids.collect())).await;
         let tasks = stream::iter(request.groups).map(|group| spawn_owned(self.clone().verify_group(group, false)));
         let digests = tasks.buffered(MAX_CONCURRENT_GROUPS).collect().await;
         self.check_fence(&request.fence).map_err(|refusal| self.attach_delta(&request.fence, refusal))?;

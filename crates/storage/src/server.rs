@@ -41,6 +41,7 @@ pub struct Server {
     pub follower: MapFollower,
     pub endpoint: Endpoint,
     pub map_service: ServiceClient,
+    pub metadata_service: ServiceClient,
     pub peers: RwLock<BTreeMap<ServerId, Arc<Peer>>>,
     pub sessions: SessionTable,
     pub activations: Batcher<Activation, ()>,

@@ -68,6 +68,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         groups: Groups::new(store, map.group_count),
         endpoint: endpoint.clone(),
         map_service,
+        metadata_service: ServiceClient::new(endpoint.clone(), options.metadata_addresses),
         peers: Default::default(),
         sessions: Default::default(),
         activations: Default::default(),
@@ -91,12 +92,11 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let _listener = endpoint.serve(listener, create_router(&server), server_options);
     let _backfill = spawn_owned(server.clone().run_backfill());
     let _scrub = spawn_owned(server.clone().run_scrub(options.scrub_interval));
-    let metadata_service = ServiceClient::new(endpoint, options.metadata_addresses);
     tokio::select! {
         error = server.groups.store.wait_failed() => Err(error.into()),
         result = spawn_owned(server.clone().follow_map_service()) => result,
         result = spawn_owned(server.clone().follow_peer_maps()) => result,
-        result = spawn_owned(server.clone().run_deletion(metadata_service, record)) => result,
+        result = spawn_owned(server.clone().run_deletion(record)) => result,
     }
 }
 

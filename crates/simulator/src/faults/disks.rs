@@ -40,6 +40,7 @@ impl Injector {
             && (damage == Damage::Evident || !damaged_kinds.contains(&(kind, Damage::Silent)));
         if is_covered {
             damaged_kinds.push((kind, damage));
+            self.cluster.has_lost_copies.fetch_or(kind == NodeKind::Storage, Ordering::Relaxed);
         }
         is_covered
     }
@@ -146,9 +147,7 @@ impl Injector {
     }
 
     pub(super) async fn lose_two_servers(&self) {
-        let mut nodes = self.cluster.list_nodes(&[NodeKind::Storage]);
-        let [first_node, second_node, slow_node] =
-            [(); 3].map(|()| nodes.remove(self.cluster.world.draw_value(0..nodes.len())));
+        let [first_node, second_node, slow_node] = self.cluster.draw_servers();
         slow_node.machine.set_extra_disk_delay(Duration::from_millis(200));
         self.wait_for_save().await;
         slow_node.machine.set_extra_disk_delay(Duration::ZERO);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::metadata::{EvictClient, ListClients};
+use epochfs_protocol::metadata::EvictClient;
 use tokio::time::{sleep, timeout};
 
 use super::Injector;
@@ -71,8 +71,7 @@ impl Injector {
 
     pub(super) async fn evict_client(&self) {
         let service = &self.cluster.metadata_service;
-        let clients = service.call_leader(&ListClients, ATTEMPT_TIMEOUT).await.expect("the operator is authorized");
-        if let Some(client) = self.cluster.world.draw_item(&clients.unwrap_or_default()) {
+        if let Some(client) = self.cluster.world.draw_item(&self.cluster.list_sessions().await) {
             tracing::info!("evicting {client:?}");
             self.cluster.world.record_coverage("fault: eviction");
             self.cluster.permit_error(libc::EIO);

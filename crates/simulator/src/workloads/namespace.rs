@@ -10,10 +10,11 @@ use epochfs_client::{Client, Error, OpenOptions};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use super::{Workload, wait_between_calls};
+use super::{Workload, read_bytes, wait_between_calls};
 use crate::cluster::Cluster;
 
 const NAMES: [&str; 4] = ["a", "b", "c", "d"];
+const MAX_FILE_BYTES: u64 = 5000;
 
 #[derive(Clone)]
 struct Directory {
@@ -87,8 +88,13 @@ impl NamespaceWorkload {
         let missing_errno = (!entries.contains_key(name)).then_some(libc::ENOENT);
         match world.draw_value(0..4) {
             0 => {
+                let file = self.compare_result(client.open_path(&file_path, OpenOptions::READ).await, missing_errno)?;
                 self.compare_result(client.remove_path(&file_path).await, missing_errno)?;
-                entries.remove(name);
+                if let Some((file, (_, size))) = file.zip(entries.remove(name)) {
+                    wait_between_calls(&self.cluster).await;
+                    let data = read_bytes(&self.cluster, &file, 0, MAX_FILE_BYTES).await?;
+                    assert!(data == vec![1; size as usize], "an open file has changed after its deletion");
+                }
             }
             1 => {
                 self.compare_result(client.rename_path(&file_path, &new_path).await, missing_errno)?;
@@ -98,7 +104,7 @@ impl NamespaceWorkload {
             _ => {
                 let result = client.open_path(&file_path, OpenOptions { exclusive: true, ..OpenOptions::CREATE }).await;
                 if let Some(file) = self.compare_result(result, entries.contains_key(name).then_some(libc::EEXIST))? {
-                    let size = world.draw_value(1..5000);
+                    let size = world.draw_value(1..MAX_FILE_BYTES);
                     self.cluster.check_result(file.write(0, vec![1; size as usize].into()).await)?;
                     entries.insert(name, (file.get_inode(), size));
                     self.cluster.check_result(file.close().await)?;

@@ -1,0 +1,79 @@
+//! Runs a fixed set of seeds, and shows that the checks detect the absence of each safeguard.
+
+use std::ops::Range;
+
+use epochfs_runtime::Safeguard;
+use epochfs_simulator::{Campaign, SCENARIOS, Summary, find_scenario, run_scenario};
+
+fn run_campaign(scenario_name: &str, seeds: Range<u64>, disabled_safeguard: Option<Safeguard>) -> Summary {
+    let scenario = find_scenario(scenario_name).unwrap();
+    Campaign { scenario, seeds, disabled_safeguard, max_failure_count: 1, thread_count: 2 }.run(|_| {})
+}
+
+fn require_success(scenario_name: &str, seeds: Range<u64>) {
+    if let Some((_, failure)) = run_campaign(scenario_name, seeds, None).failures.pop_first() {
+        panic!("{failure}");
+    }
+}
+
+#[test]
+fn random_faults_break_no_promise() {
+    require_success("random_faults", 0..24);
+}
+
+#[test]
+fn directed_scenarios_break_no_promise() {
+    SCENARIOS[1..].iter().for_each(|scenario| require_success(scenario.name, 0..2));
+}
+
+#[test]
+fn seed_replays_exactly() {
+    let run_seed = |seed| std::thread::spawn(move || run_scenario(&SCENARIOS[0], seed, None));
+    let outcomes = [1, 1, 2, 2].map(run_seed).map(|thread| thread.join().unwrap());
+    assert_eq!((&outcomes[0], &outcomes[2]), (&outcomes[1], &outcomes[3]));
+    assert_ne!(outcomes[0].trace_hash, outcomes[2].trace_hash);
+}
+
+/// Searches for a seed that fails without `safeguard`, and checks that it replays and passes with it.
+fn require_detection(safeguard: Safeguard, scenario_name: &str) {
+    let failure = run_campaign(scenario_name, 0..400, Some(safeguard)).failures.pop_first();
+    let (seed, message) = failure.unwrap_or_else(|| panic!("no seed fails without {safeguard:?}"));
+    let outcome = run_scenario(find_scenario(scenario_name).unwrap(), seed, Some(safeguard));
+    assert!(message.contains(&outcome.failure.expect("the failure does not replay")), "{message}");
+    require_success(scenario_name, seed..seed + 1);
+}
+
+#[test]
+fn missing_epoch_check_is_detected() {
+    require_detection(Safeguard::EpochCheck, "paused_client_and_isolated_owner");
+}
+
+#[test]
+fn missing_seal_is_detected() {
+    require_detection(Safeguard::Seal, "overlapping_changes");
+}
+
+#[test]
+fn missing_read_confirmation_is_detected() {
+    require_detection(Safeguard::ReadConfirmation, "paused_client_and_isolated_owner");
+}
+
+#[test]
+fn missing_third_sync_is_detected() {
+    require_detection(Safeguard::ThirdSync, "two_losses_after_sync");
+}
+
+#[test]
+fn missing_deduplication_is_detected() {
+    require_detection(Safeguard::Deduplication, "duplicated_requests");
+}
+
+#[test]
+fn missing_release_rule_is_detected() {
+    require_detection(Safeguard::ReleaseRule, "overlapping_changes");
+}
+
+#[test]
+fn missing_truncate_generation_is_detected() {
+    require_detection(Safeguard::TruncateGeneration, "duplicated_requests");
+}
