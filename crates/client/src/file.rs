@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::inode::Inode;
 use crate::read_ahead::ReadAhead;
 use crate::session::{SessionHandle, run_to_completion};
+use crate::write_pattern::WritePattern;
 use crate::{Error, OpenOptions};
 
 /// An open regular file. It survives unlink and rename.
@@ -31,6 +32,7 @@ pub struct File {
     reported_error_count: AtomicU64,
     read_ahead: Mutex<ReadAhead>,
     prefetch_token: OnceLock<Arc<()>>,
+    write_pattern: Mutex<WritePattern>,
 }
 
 fn check_range(offset: u64, length: u64) -> Result<Range<u64>, Error> {
@@ -58,6 +60,7 @@ impl File {
                 reported_error_count: AtomicU64::new(initial_error_count),
                 read_ahead: Mutex::default(),
                 prefetch_token: OnceLock::new(),
+                write_pattern: Mutex::default(),
             };
             if opened.needs_truncation {
                 file.inode.resize(0, false).await?;
@@ -80,7 +83,7 @@ impl File {
 
     /// Returns whether no other client can change the file before [`crate::Client::subscribe_lease_losses`] reports it.
     pub fn is_cacheable(&self) -> bool {
-        self.inode.get_lease() != Lease::Uncached && self.session_handle.session.is_valid()
+        self.inode.get_lease() >= Lease::Read && self.session_handle.session.is_valid()
     }
 
     /// Returns `length` bytes from `offset`, or fewer at the end of the file. Holes are zeros.
@@ -108,7 +111,7 @@ impl File {
     /// Like [`Self::write`] with the concatenation of `chunks`.
     pub async fn write_chunks(&self, offset: u64, chunks: Vec<Bytes>) -> Result<(), Error> {
         self.check_writable()?;
-        self.inode.write(offset, &chunks).await
+        self.inode.write(offset, &chunks, &self.write_pattern).await
     }
 
     /// Writes `data` at the end of the file, atomically among all clients, and returns its offset.

@@ -3,6 +3,7 @@
 mod buffer;
 mod lease;
 mod locks;
+mod ranges;
 mod read;
 mod resize;
 mod seek;
@@ -22,6 +23,7 @@ use tokio::sync::{RwLock, watch};
 use self::buffer::WriteBuffer;
 use self::lease::Handle;
 use self::locks::LockState;
+use self::ranges::Claims;
 use self::size::SizeState;
 use crate::Error;
 use crate::session::Session;
@@ -45,6 +47,7 @@ struct State {
     handles: BTreeMap<RequestId, Handle>,
     /// The lease that reads and writes use. It changes only while the gate is held exclusively.
     lease: Lease,
+    claims: Claims,
     size: SizeState,
     buffer: WriteBuffer,
     has_flush_timer: bool,
@@ -58,6 +61,7 @@ impl Inode {
         let state = State {
             handles: BTreeMap::new(),
             lease: Lease::Uncached,
+            claims: Claims::default(),
             size: SizeState::new(contents),
             buffer: WriteBuffer::default(),
             has_flush_timer: false,
@@ -130,7 +134,7 @@ impl Inode {
 
     /// Returns the current contents and size. It asks the service unless a lease covers them. The gate must be held.
     async fn resolve_size(&self) -> Result<(Contents, u64), Error> {
-        if self.get_lease() == Lease::Uncached {
+        if self.get_lease() < Lease::Read {
             self.refresh_attributes().await?;
         } else {
             self.session.wait_valid().await?;

@@ -33,6 +33,7 @@ mod read_ahead;
 mod read_cache;
 mod resources;
 mod session;
+mod write_pattern;
 
 pub use client::Client;
 pub use epochfs_data_client::{DataError, Statistics, StorageClient};

@@ -50,6 +50,10 @@ impl Routes<'_> {
             "evict_client",
             |leader, request: EvictClient| async move { leader.evict_client(request).await },
         );
+        self.add_method(
+            "claim_ranges",
+            |leader, request: ClaimRanges| async move { leader.claim_ranges(request).await },
+        );
         self.add_method("list_clients", |leader, _: ListClients| async move { leader.list_clients().await });
         self.add_method("report_size", |leader, request: ReportSize| async move { leader.report_size(request) });
         self.add_leader_method("poll_session", |leader, request: PollSession| async move {

@@ -30,19 +30,24 @@
 //! | Open | Lease | Condition |
 //! |---|---|---|
 //! | For writing | `Exclusive` | All handles belong to this session |
-//! | For reading | `Read` | No other session is `Exclusive`, and no handle for writing is `Uncached` |
+//! | For writing | `Range` | All handles are for writing, and none is `Uncached` |
+//! | For reading | `Read` | No other session is `Exclusive`, and no handle for writing is `Uncached` or `Range` |
 //! | Any other | `Uncached` | |
 //!
 //! Another session's handle recalls an `Exclusive` lease. An `Uncached` handle for writing recalls every `Read` lease,
 //! in its own session too. The open returns when those are gone, so concurrent opens share one recall. A client must
 //! therefore be able to answer a [`Notification::Recall`] while one of its own opens of that file is in flight.
 //!
+//! A `Range` handle recalls `Exclusive` leases, and an `Uncached` one also recalls `Range` leases. A session under a
+//! `Range` lease buffers the writes that lie in its [`ClaimRanges`]. For any other access to the data it returns the
+//! lease, which recalls all others, and then waits for them with `UpgradeLease`.
+//!
 //! # Size and times
 //!
 //! A writer sends a [`SizeCommit`] once its writes are saved: at `fsync`, at `close`, and when it returns an `Exclusive`
 //! lease. Except in directory listings, the service returns current [`Attributes`]: it asks another session's
-//! `Exclusive` holder with [`Notification::QuerySize`], and asks the storage servers if a writer is `Uncached`. A client
-//! that is itself `Exclusive` merges its own uncommitted state into them.
+//! `Exclusive` holder with [`Notification::QuerySize`], or else the storage servers and the sessions that have
+//! claims. A client that is itself `Exclusive` merges its own uncommitted state into them.
 //!
 //! All times come from the service's clock. A client estimates that clock as the latest `service_time` or `change_time`
 //! that it has received plus the `CLOCK_BOOTTIME` since, and stamps each write with the estimate. The modification time
@@ -59,6 +64,7 @@ mod error;
 mod locks;
 mod mutation;
 mod query;
+mod ranges;
 mod session;
 
 use std::time::Duration;
@@ -69,6 +75,7 @@ pub use error::MetadataError;
 pub use locks::*;
 pub use mutation::*;
 pub use query::*;
+pub use ranges::*;
 pub use session::*;
 
 use crate::LeaderResponse;
@@ -81,6 +88,7 @@ crate::define_methods! {
     501, Client: PollSession => MetadataResponse<SessionRenewal>;
     502, Client: CloseSession => MetadataResponse<()>;
     503, Client: ReportSize => MetadataResponse<()>;
+    504, Client: ClaimRanges => MetadataResponse<Option<RangeGrant>>;
     510, Client: Mutate => MetadataResponse<Outcome>;
     520, Client: Lookup => MetadataResponse<Attributes>;
     521, Client: ResolvePath => MetadataResponse<ResolvedPath>;

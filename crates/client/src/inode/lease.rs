@@ -11,7 +11,10 @@ use crate::Error;
 use crate::session::Session;
 
 pub(super) struct Handle {
+    /// A returned `Range` lease stays here until all other clients have returned theirs.
     lease: Lease,
+    /// The request that set `lease`. A recall that names another one is out of date.
+    granted_by: RequestId,
     is_writable: bool,
     /// Serializes the requests that change or close the handle.
     mutex: Arc<tokio::sync::Mutex<()>>,
@@ -26,6 +29,16 @@ impl State {
             Some(Lease::Read) if handles().any(|handle| handle.is_writable) => Lease::Uncached,
             lease => lease.unwrap_or(Lease::Uncached),
         }
+    }
+
+    /// Returns the ID and the `granted_by` of each `Range` handle.
+    pub fn list_range_grants(&self) -> Vec<(RequestId, RequestId)> {
+        let range_handles = self.handles.iter().filter(|(_, handle)| handle.lease == Lease::Range);
+        range_handles.map(|(handle_id, handle)| (*handle_id, handle.granted_by)).collect()
+    }
+
+    fn set_handle_lease(&mut self, handle_id: RequestId, lease: Lease, granted_by: RequestId) {
+        self.handles.entry(handle_id).and_modify(|handle| (handle.lease, handle.granted_by) = (lease, granted_by));
     }
 
     /// Removes a handle if the others have the same lease and can commit all writes, so that I/O need not stop.
@@ -54,35 +67,53 @@ impl Inode {
         let inode_id = opened.attributes.inode_id;
         let inode = session.find_or_insert_inode(inode_id, || Self::new(session.clone(), inode_id, contents));
         opened.attributes = session.merge_attributes(opened.attributes);
-        let handle = Handle { lease: opened.lease, is_writable, mutex: Arc::default() };
+        let handle = Handle { lease: opened.lease, granted_by: opened.handle_id, is_writable, mutex: Arc::default() };
         inode.state.lock().handles.insert(opened.handle_id, handle);
         inode.apply_grant().await;
         Ok((inode, opened))
     }
 
-    /// Answers a recall.
-    pub async fn return_lease(self: &Arc<Self>, handle_id: RequestId) -> Result<(), Error> {
-        let Some((_handle_guard, Lease::Read | Lease::Exclusive)) = self.lock_handle(handle_id).await else {
+    /// Returns the lease of a handle, if it is still the one that `granted_by` set.
+    pub async fn return_lease(self: &Arc<Self>, handle_id: RequestId, granted_by: RequestId) -> Result<(), Error> {
+        let Some((_handle_guard, lease)) = self.lock_handle(handle_id).await else { return Ok(()) };
+        if lease == Lease::Uncached || self.state.lock().handles[&handle_id].granted_by != granted_by {
             return Ok(());
-        };
+        }
         record_coverage("lease: returned");
-        let _gate = self.gate.write().await;
-        self.state.lock().handles.entry(handle_id).and_modify(|handle| handle.lease = Lease::Uncached);
+        let gate = self.gate.write().await;
+        let build_return = |commit| Operation::ReturnLease { inode_id: self.id, handle_id, commit };
+        if lease == Lease::Range {
+            self.save_and_commit(build_return).await?;
+            self.state.lock().claims.drop_all();
+            // The other clients may need this one's gate before they can return their leases.
+            drop(gate);
+            return self.request_upgrade(handle_id).await;
+        }
+        self.state.lock().set_handle_lease(handle_id, Lease::Uncached, granted_by);
         self.switch_lease().await;
-        self.save_and_commit(|commit| Operation::ReturnLease { inode_id: self.id, handle_id, commit }).await
+        let (outcome, request_id) = self.save_and_commit(build_return).await?;
+        let Outcome::Lease(lease) = outcome else { return Err(Error::from_unexpected_reply(outcome)) };
+        self.state.lock().set_handle_lease(handle_id, lease, request_id);
+        self.switch_lease().await;
+        Ok(())
     }
 
     /// Asks for a lease for a handle that has none.
     pub async fn upgrade_lease(self: &Arc<Self>, handle_id: RequestId) -> Result<(), Error> {
         let Some((_handle_guard, Lease::Uncached)) = self.lock_handle(handle_id).await else { return Ok(()) };
+        record_coverage("lease: upgrade requested");
+        self.request_upgrade(handle_id).await
+    }
+
+    /// The reply also means that no lease of another client conflicts with the handle. Its mutex must be held.
+    async fn request_upgrade(self: &Arc<Self>, handle_id: RequestId) -> Result<(), Error> {
         let _permit = self.session.open_permits.acquire().await.expect("the semaphore is never closed");
         let operation = Operation::UpgradeLease { inode_id: self.id, handle_id };
-        let (outcome, _request_guard) = self.session.send_mutation(operation).await?;
+        let (outcome, request_guard) = self.session.send_mutation(operation).await?;
         let Outcome::Opened(opened) = outcome else { return Err(Error::from_unexpected_reply(outcome)) };
-        record_coverage("lease: upgrade answered");
         self.session.resources.storage.get_routing(opened.minimum_epoch).await;
         self.session.merge_attributes(opened.attributes);
-        self.state.lock().handles.entry(handle_id).and_modify(|handle| handle.lease = opened.lease);
+        self.state.lock().set_handle_lease(handle_id, opened.lease, request_guard.get_request_id());
         self.apply_grant().await;
         Ok(())
     }
@@ -113,7 +144,7 @@ impl Inode {
         Some((guard, self.state.lock().handles.get(&handle_id)?.lease))
     }
 
-    async fn apply_grant(self: &Arc<Self>) {
+    pub(super) async fn apply_grant(self: &Arc<Self>) {
         let is_changed = {
             let state = self.state.lock();
             state.compute_lease(None) != state.lease
@@ -130,10 +161,13 @@ impl Inode {
         let mut state = self.state.lock();
         let new_lease = state.compute_lease(None);
         let old_lease = std::mem::replace(&mut state.lease, new_lease);
-        if (old_lease == Lease::Uncached) != (new_lease == Lease::Uncached) {
+        if old_lease != new_lease {
+            state.claims.drop_all();
+        }
+        if (old_lease >= Lease::Read) != (new_lease >= Lease::Read) {
             self.discard_cached_data();
         }
-        if old_lease != Lease::Uncached && new_lease == Lease::Uncached && !state.handles.is_empty() {
+        if old_lease >= Lease::Read && new_lease < Lease::Read && !state.handles.is_empty() {
             self.session.resources.report_lease_loss(self.id);
         }
     }

@@ -42,7 +42,7 @@ impl Drop for OverlayGuard<'_> {
 impl Inode {
     /// Returns the bytes of `range` that lie before the end of the file. `range` is not empty.
     pub async fn read(self: &Arc<Self>, range: Range<u64>, plan: ReadPlan) -> Result<Vec<Bytes>, Error> {
-        let _gate = self.gate.read().await;
+        let _gate = self.enter_shared().await?;
         if self.get_lease() == Lease::Uncached {
             self.publish_shared_writes().await;
             return self.read_uncached(range).await;

@@ -13,7 +13,15 @@ use crate::Error;
 impl Inode {
     /// Sets the size. With `is_grow_only`, a larger size is kept.
     pub async fn resize(self: &Arc<Self>, size: u64, is_grow_only: bool) -> Result<(), Error> {
-        let _gate = self.gate.write().await;
+        // Ranks often all set the size before they write, which must not cost them their `Range` leases.
+        let keeps_ranges = self.get_lease() == Lease::Range && (is_grow_only || size >= self.get_size().await?);
+        if keeps_ranges {
+            let _gate = self.gate.write().await;
+            let (contents, time) = (self.get_known_size().0, self.session.estimate_service_time());
+            self.state.lock().size.record_change(contents, 0, 0, time);
+            return self.send_resize(size, true).await;
+        }
+        let _gate = self.enter_exclusively().await?;
         if self.get_lease() == Lease::Exclusive {
             let (contents, old_size) = self.resolve_size().await?;
             if size >= old_size || is_grow_only {
@@ -22,15 +30,20 @@ impl Inode {
                 return Ok(());
             }
         }
+        self.send_resize(size, is_grow_only).await
+    }
+
+    /// The gate must be held exclusively.
+    async fn send_resize(self: &Arc<Self>, size: u64, is_grow_only: bool) -> Result<(), Error> {
         let result =
             self.save_and_commit(|commit| Operation::Resize { inode_id: self.id, size, is_grow_only, commit }).await;
         self.discard_cached_data();
-        result
+        result.map(drop)
     }
 
     /// Makes `range` read as zeros, and keeps the size.
     pub async fn punch_hole(self: &Arc<Self>, range: Range<u64>) -> Result<(), Error> {
-        let _gate = self.gate.write().await;
+        let _gate = self.enter_exclusively().await?;
         self.save_writes().await;
         let result = loop {
             let result = self.write_zeros(range.clone()).await;

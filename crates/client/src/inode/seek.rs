@@ -48,6 +48,8 @@ impl Inode {
         range: Range<u64>,
         is_match: fn(&Range<u64>, u64) -> bool,
     ) -> Result<Search, Error> {
+        // Other clients may have buffered writes under their claims.
+        drop(self.enter_shared().await?);
         let error_count = self.get_error_count();
         self.sync(error_count).await?;
         let (layout, session) = (self.get_layout(), &self.session);

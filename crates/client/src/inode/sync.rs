@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use epochfs_protocol::metadata::{Lease, Operation, Outcome, SizeCommit};
+use epochfs_types::RequestId;
 
 use super::Inode;
 use super::size::ChangeCursor;
@@ -62,15 +63,15 @@ impl Inode {
     pub(super) async fn save_and_commit(
         self: &Arc<Self>,
         build_operation: impl FnOnce(Option<SizeCommit>) -> Operation,
-    ) -> Result<(), Error> {
+    ) -> Result<(Outcome, RequestId), Error> {
         // A shared write whose caller was cancelled changes the size when it is acknowledged, so after the first wait.
         self.save_writes().await;
         let (commit, cursor) = self.save_writes().await;
-        let (outcome, _request_guard) = self.session.send_mutation(build_operation(commit)).await?;
+        let (outcome, request_guard) = self.session.send_mutation(build_operation(commit)).await?;
         self.state.lock().size.record_commit(cursor);
         if let Outcome::Attributes(attributes) = outcome {
             self.session.merge_attributes(attributes);
         }
-        Ok(())
+        Ok((outcome, request_guard.get_request_id()))
     }
 }

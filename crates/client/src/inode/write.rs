@@ -1,4 +1,4 @@
-//! Writes: buffered under an exclusive lease, and otherwise sent at once.
+//! Writes: buffered under an exclusive lease or a claim, and otherwise sent at once.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use epochfs_protocol::metadata::{Contents, Lease, MetadataError};
 use epochfs_runtime::{record_coverage, spawn};
 use epochfs_types::{BLOCK_SIZE_BYTES, Generation, MAX_FILE_SIZE_BYTES};
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::buffer::consolidate_chunks;
@@ -17,6 +18,7 @@ use super::{Inode, State};
 use crate::Error;
 use crate::extent_map::{get_total_length, slice_chunks};
 use crate::session::run_to_completion;
+use crate::write_pattern::WritePattern;
 
 /// Longest time for which a write stays buffered.
 const FLUSH_DELAY: Duration = Duration::from_millis(100);
@@ -34,11 +36,34 @@ fn build_target(Contents { layout, generation }: Contents, lease: Lease) -> Writ
 
 impl Inode {
     /// Writes `chunks` at `offset`, and returns when every later read sees them.
-    pub async fn write(self: &Arc<Self>, offset: u64, chunks: &[Bytes]) -> Result<(), Error> {
-        let _gate = self.gate.read().await;
-        if self.get_lease() == Lease::Exclusive || self.session.resources.options.buffer_shared_writes {
-            return self.write_buffered(offset, chunks).await;
+    pub async fn write(
+        self: &Arc<Self>,
+        offset: u64,
+        chunks: &[Bytes],
+        pattern: &Mutex<WritePattern>,
+    ) -> Result<(), Error> {
+        let range = get_write_range(offset, chunks)?;
+        if range.is_empty() {
+            return Ok(());
         }
+        let prediction = pattern.lock().record_write(range.clone());
+        loop {
+            let gate = self.gate.read().await;
+            match self.get_lease() {
+                Lease::Range if !self.state.lock().claims.contains_range(&range) => drop(gate),
+                Lease::Uncached | Lease::Read if !self.session.resources.options.buffer_shared_writes => {
+                    return self.write_unbuffered(offset, chunks).await;
+                }
+                _ => return self.write_buffered(offset, chunks).await,
+            }
+            let is_claim_worthwhile = pattern.lock().record_claim();
+            if !is_claim_worthwhile || !self.claim_ranges(prediction, range.end).await? {
+                self.end_range_lease().await?;
+            }
+        }
+    }
+
+    async fn write_unbuffered(self: &Arc<Self>, offset: u64, chunks: &[Bytes]) -> Result<(), Error> {
         loop {
             let result = self.write_shared(self.get_known_size(), offset, chunks).await;
             if !self.prepare_retry(&result).await? {
@@ -61,7 +86,7 @@ impl Inode {
             let _append_guard = inode.append_mutex.lock().await;
             // The gate is not held during the wait for the lock, because its holder may wait for a recall.
             let write = async {
-                let _gate = inode.gate.read().await;
+                let _gate = inode.enter_shared().await?;
                 inode.write_at_end(&chunks).await
             };
             inode.run_with_append_lock(write).await
@@ -246,7 +271,7 @@ impl Inode {
         let mut state = self.state.lock();
         state.buffer.finish_write(write_index);
         // Reads stop overlaying the write now, and the cache may hold older bytes.
-        if state.lease != Lease::Uncached {
+        if state.lease >= Lease::Read {
             self.session.resources.read_cache.lock_entries().invalidate_range(self.id, range);
         }
         if let Some(error) = background_error {

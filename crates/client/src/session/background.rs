@@ -93,11 +93,17 @@ impl Session {
                 // The sender signals by being dropped.
                 let _ = grant_processed.await;
                 let Some(inode) = self.find_inode(inode_id) else { return Ok(()) };
-                inode.return_lease(handle_id).await
+                inode.return_lease(handle_id, granted_by).await
             }
             Notification::QuerySize { inode_id, query_id } => {
                 let uncommitted = self.find_inode(inode_id).and_then(|inode| inode.get_uncommitted());
                 self.call_metadata(&ReportSize { query_id, uncommitted }).await
+            }
+            Notification::RecallRanges { inode_id, query_id } => {
+                if let Some(inode) = self.find_inode(inode_id) {
+                    inode.release_claims().await;
+                }
+                self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
             }
             Notification::LeaseAvailable { inode_id, handle_id } => {
                 tokio::time::sleep(UPGRADE_DELAY).await;

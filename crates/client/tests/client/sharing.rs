@@ -1,11 +1,14 @@
 //! Files that several clients use concurrently.
 
 use std::collections::BTreeSet;
+use std::task::Poll;
 
 use bytes::Bytes;
 use epochfs_client::{File, OpenOptions};
 use epochfs_types::BLOCK_SIZE_BYTES;
 use futures::future::join_all;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::cluster::{Cluster, STRIPE_BYTES, generate_data, read_all, run_with_cluster, wait_until};
 
@@ -108,5 +111,45 @@ fn concurrent_appends_keep_every_line() {
         let mut lines = Vec::from_iter(text.split_inclusive('\n'));
         lines.sort();
         assert_eq!(lines, Vec::from_iter(&expected_lines));
+    });
+}
+
+#[test]
+fn interleaved_writers_do_not_wait_for_the_servers_and_stat_sees_every_write() {
+    run_with_cluster(async |cluster| {
+        const RECORD_BYTES: usize = 47;
+        let (files, observer) = (open_on_new_clients(cluster, 3).await, cluster.connect_client().await);
+        let data = generate_data(1, 300 * RECORD_BYTES as u64);
+        for (index, (record, file)) in data.chunks(RECORD_BYTES).zip(files.iter().cycle()).enumerate() {
+            let mut write =
+                Box::pin(tokio::task::unconstrained(file.write((index * RECORD_BYTES) as u64, data.slice_ref(record))));
+            // From its third record on, each client has claimed its share of the file.
+            if index >= 9 {
+                assert_eq!(futures::poll!(&mut write), Poll::Ready(Ok(())));
+            } else {
+                write.await.unwrap();
+            }
+            assert_eq!(observer.resolve_path(PATH).await.unwrap().size, ((index + 1) * RECORD_BYTES) as u64);
+        }
+        assert!(read_all(&observer.open_path(PATH, OpenOptions::READ).await.unwrap()).await == data);
+    });
+}
+
+#[test]
+fn write_into_the_claim_of_another_client_is_ordered_after_its_buffered_writes() {
+    run_with_cluster(async |cluster| {
+        let files = open_on_new_clients(cluster, 3).await;
+        let (mut random, mut model) = (SmallRng::seed_from_u64(1), vec![0; 4000]);
+        files[0].set_size(model.len() as u64).await.unwrap();
+        for seed in 0..40 {
+            let (file, start) = (&files[random.random_range(0..files.len())], random.random_range(0..2000));
+            let stride_bytes = [10, 30, 40][random.random_range(0..3)];
+            for offset in (start..).step_by(stride_bytes).take(50) {
+                let data = generate_data(seed, 10);
+                model[offset..offset + 10].copy_from_slice(&data);
+                file.write(offset as u64, data).await.unwrap();
+            }
+        }
+        assert!(read_all(&files[1]).await == model);
     });
 }

@@ -6,6 +6,7 @@
 mod backup;
 mod notifier;
 mod proposer;
+mod ranges;
 mod reclamation;
 mod repairs;
 mod requests;
@@ -21,6 +22,7 @@ use epochfs_protocol::metadata::MetadataError;
 use epochfs_runtime::{get_random_u64, spawn_owned};
 pub use notifier::Notifier;
 use proposer::Proposal;
+use ranges::ClaimTables;
 use sizes::SizeQueries;
 use tokio::sync::{mpsc, watch};
 
@@ -52,6 +54,7 @@ pub struct Leader {
     proposals: mpsc::Sender<Proposal>,
     size_queries: SizeQueries,
     open_backup: OpenBackup,
+    claim_tables: ClaimTables,
     /// Its sender is dropped when the leadership ends.
     stop_signal: watch::Receiver<()>,
 }
@@ -71,7 +74,7 @@ impl Leader {
         let (proposals, proposal_receiver) = mpsc::channel(proposer::QUEUE_CAPACITY);
         let (_stop_sender, stop_signal) = watch::channel(());
         let notifier = service.raft.get_state().attach_notifier();
-        let (size_queries, open_backup) = Default::default();
+        let (size_queries, open_backup, claim_tables) = Default::default();
         let leader = Arc::new(Self {
             service: service.clone(),
             term,
@@ -79,6 +82,7 @@ impl Leader {
             proposals,
             size_queries,
             open_backup,
+            claim_tables,
             stop_signal,
         });
         let proposer = spawn_owned(leader.clone().run_proposer(proposal_receiver));
@@ -94,10 +98,17 @@ impl Leader {
         let settings =
             Settings { stripe_size_bytes: options.stripe_size_bytes, max_inode_count: options.max_inode_count };
         self.propose_small(Change::Configure { settings, name_hash: NameHash::new(get_random_u64()) }).await?;
+        self.load_range_holders()?;
         let _publication = Publication(&self.service);
         *self.service.leader.write() = Some(self.clone());
         tracing::info!(term = self.term, "serving as the metadata leader");
-        futures::try_join!(self.run_timeouts(), self.report_ended_sessions(), self.run_repairs()).map(drop)
+        futures::try_join!(
+            self.run_timeouts(),
+            self.report_ended_sessions(),
+            self.run_repairs(),
+            self.sweep_claim_tables()
+        )
+        .map(drop)
     }
 
     /// Returns the reply for a request that this leader can no longer answer.

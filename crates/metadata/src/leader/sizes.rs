@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use epochfs_protocol::metadata::{Attributes, InodeId, Notification, ReportSize, SizeCommit};
 use epochfs_runtime::{get_random_u64, spawn};
-use epochfs_types::SessionId;
+use epochfs_types::{MAX_FILE_SIZE_BYTES, SessionId};
+use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
@@ -116,7 +117,17 @@ impl Leader {
         match (source, attributes.contents) {
             (SizeSource::Holder(session_id), _) => self.query_holder(inode_id, session_id).await,
             (SizeSource::Storage, Some(contents)) => {
-                Ok(Some(SizeReport::Storage(self.query_end_offset(contents).await?)))
+                // A session leaves the list only after the storage servers have its writes, so the list is read first.
+                let holder_ids = self.list_claim_holders(inode_id);
+                let build_query = |query_id| Notification::QuerySize { inode_id, query_id };
+                let reports =
+                    holder_ids.into_iter().map(|holder_id| self.query_range_holder(inode_id, holder_id, build_query));
+                let (mut end_offset, commits) =
+                    try_join(self.query_end_offset(contents), try_join_all(reports)).await?;
+                for commit in commits.into_iter().flatten().filter(|commit| commit.contents == contents) {
+                    end_offset.offset = end_offset.offset.max(commit.end_offset.min(MAX_FILE_SIZE_BYTES));
+                }
+                Ok(Some(SizeReport::Storage(end_offset)))
             }
             (SizeSource::Repair, _) => self.wait_for_source_change(inode_id, source).await.map(|()| None),
             _ => Ok(None),
@@ -124,13 +135,42 @@ impl Leader {
     }
 
     async fn query_holder(&self, inode_id: InodeId, session_id: SessionId) -> RequestResult<Option<SizeReport>> {
+        let source_change = self.wait_for_source_change(inode_id, SizeSource::Holder(session_id));
+        let report =
+            self.request_report(session_id, |query_id| Notification::QuerySize { inode_id, query_id }, source_change);
+        Ok(report.await?.map(SizeReport::Holder))
+    }
+
+    /// Returns a session's answer to a notification, or `None` once the session has no `Range` handle of the file.
+    pub(super) async fn query_range_holder(
+        &self,
+        inode_id: InodeId,
+        session_id: SessionId,
+        build_notification: impl FnOnce(u64) -> Notification,
+    ) -> RequestResult<Option<SizeCommit>> {
+        let topics = [Topic::Session(session_id)];
+        let lease_end =
+            self.wait_for_state(&topics, |state| Ok((!state.is_range_holder(inode_id, session_id)).then_some(())));
+        Ok(self.request_report(session_id, build_notification, lease_end).await?.flatten())
+    }
+
+    /// Notifies a session and returns its report, or `None` if `cancellation` completes first.
+    async fn request_report(
+        &self,
+        session_id: SessionId,
+        build_notification: impl FnOnce(u64) -> Notification,
+        cancellation: impl Future<Output = RequestResult<()>>,
+    ) -> RequestResult<Option<Option<SizeCommit>>> {
         let (query_id, (sender, receiver)) = (get_random_u64(), oneshot::channel());
-        self.size_queries.awaited_reports.lock().insert(query_id, sender);
-        self.notifier.handle_events([Event::Notify(session_id, Notification::QuerySize { inode_id, query_id })]);
+        let receive_report = async {
+            self.size_queries.awaited_reports.lock().insert(query_id, sender);
+            self.notifier.handle_events([Event::Notify(session_id, build_notification(query_id))]);
+            receiver.await
+        };
         let result = tokio::select! {
             biased;
-            Ok(uncommitted) = receiver => Ok(Some(SizeReport::Holder(uncommitted))),
-            result = self.wait_for_source_change(inode_id, SizeSource::Holder(session_id)) => result.map(|()| None),
+            result = cancellation => result.map(|()| None),
+            Ok(uncommitted) = receive_report => Ok(Some(uncommitted)),
         };
         self.size_queries.awaited_reports.lock().remove(&query_id);
         result

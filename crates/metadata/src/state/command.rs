@@ -92,7 +92,7 @@ pub enum Applied {
 pub enum Topic {
     /// The file's leases or its pending repair changed.
     File(InodeId),
-    /// A queued lock of the session was granted or removed, or the session's phase changed.
+    /// A queued lock of the session was granted or removed, it lost a `Range` lease, or its phase changed.
     Session(SessionId),
     /// A session has a new notification.
     Notifications(SessionId),

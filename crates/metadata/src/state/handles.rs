@@ -1,7 +1,8 @@
 //! Opening and closing files, and the only functions that modify an [`OpenFile`]'s handles and status.
 
 use epochfs_protocol::metadata::{
-    Access, EntryName, InodeId, Lease, MetadataError, NewNode, Notification, Opened, Permissions, SizeCommit,
+    Access, ClaimRanges, EntryName, InodeId, Lease, MetadataError, NewNode, Notification, Opened, Permissions,
+    SizeCommit,
 };
 use epochfs_raft::StateError;
 use epochfs_types::{RequestId, SessionId};
@@ -14,7 +15,7 @@ use super::{Event, State, StateResult, Topic, require};
 
 const MAX_OPEN_FILE_COUNT: usize = 1 << 20;
 const MAX_FILE_HANDLE_COUNT: usize = 1 << 14;
-const RECALLABLE_LEASES: [Lease; 2] = [Lease::Exclusive, Lease::Read];
+const RECALLABLE_LEASES: [Lease; 3] = [Lease::Exclusive, Lease::Read, Lease::Range];
 
 impl State {
     pub(super) fn load_open_files(&mut self) -> Result<(), StateError> {
@@ -48,6 +49,41 @@ impl State {
         recalls
     }
 
+    /// Returns each file and session that has a `Range` handle.
+    pub fn list_range_holders(&self) -> Vec<(InodeId, SessionId)> {
+        let holders = self
+            .open_files
+            .iter()
+            .flat_map(|(inode_id, file)| file.holders.iter().map(move |holder| (inode_id, holder)));
+        holders
+            .filter(|(_, holder)| holder.has_range_lease())
+            .map(|(inode_id, holder)| (*inode_id, holder.session_id))
+            .collect()
+    }
+
+    /// Returns whether any session has a `Range` handle of the file.
+    pub fn has_range_lease(&self, inode_id: InodeId) -> bool {
+        self.open_files.get(&inode_id).is_some_and(|file| file.summary.has_range_lease)
+    }
+
+    /// Returns whether `session_id` has a `Range` handle of the file.
+    pub fn is_range_holder(&self, inode_id: InodeId, session_id: SessionId) -> bool {
+        self.get_holder(inode_id, session_id).is_ok_and(Holder::has_range_lease)
+    }
+
+    /// Returns whether `session_id` has a `Range` lease, and no other session can access the file without a claim.
+    pub fn may_claim_ranges(&self, request: &ClaimRanges) -> StateResult<bool> {
+        let ClaimRanges { session_id, inode_id, contents, .. } = *request;
+        self.check_session(session_id)?;
+        if !self.is_range_holder(inode_id, session_id) {
+            return Ok(false);
+        }
+        let OpenFile { summary, status, .. } = &self.open_files[&inode_id];
+        let has_current_contents =
+            status.truncation.is_none() && self.get_inode(inode_id)?.get_data()?.contents == contents;
+        Ok(has_current_contents && !summary.has_unclaimed_access && !summary.is_exclusive_elsewhere(session_id))
+    }
+
     pub(super) fn get_holder(&self, inode_id: InodeId, session_id: SessionId) -> Result<&Holder, MetadataError> {
         self.open_files.get(&inode_id).and_then(|file| file.find_holder(session_id)).ok_or(MetadataError::BadHandle)
     }
@@ -66,7 +102,8 @@ impl State {
         let Ok(handle) = self.get_handle(inode_id, session_id, handle_id) else { return false };
         let file = &self.open_files[&inode_id];
         let has_conflict = file.summary.is_exclusive_elsewhere(session_id)
-            || (handle.is_uncached_writer() && file.summary.has_read_lease);
+            || (handle.is_uncached_writer() && file.summary.has_read_lease)
+            || (handle.lease == Lease::Uncached && file.summary.has_range_lease);
         !has_conflict && !file.status.needs_repair()
     }
 
@@ -158,14 +195,17 @@ impl State {
 
     pub(super) fn return_lease(
         &mut self,
+        caller: Caller,
         inode_id: InodeId,
-        session_id: SessionId,
         handle_id: RequestId,
         commit: Option<SizeCommit>,
-    ) -> StateResult<()> {
-        let handle = self.get_handle(inode_id, session_id, handle_id)?;
-        self.commit_size(inode_id, session_id, commit)?;
-        self.replace_handle(inode_id, session_id, Handle { lease: Lease::Uncached, ..handle })
+    ) -> StateResult<Lease> {
+        let handle = self.get_handle(inode_id, caller.session_id, handle_id)?;
+        self.commit_size(inode_id, caller.session_id, commit)?;
+        let keeps_ranges = handle.lease == Lease::Exclusive && !self.open_files[&inode_id].summary.has_unclaimed_access;
+        let lease = if keeps_ranges { Lease::Range } else { Lease::Uncached };
+        self.replace_handle(inode_id, caller.session_id, Handle { lease, granted_by: caller.request_id, ..handle })?;
+        Ok(lease)
     }
 
     pub(super) fn upgrade_lease(
@@ -208,7 +248,9 @@ impl State {
             session_files.insert(inode_id);
             index
         });
+        let had_range_lease = file.holders[index].has_range_lease();
         update(&mut file.holders[index]);
+        let has_lost_range_lease = had_range_lease && !file.holders[index].has_range_lease();
         let key = RowKind::Holder.get_key(inode_id.0, session_id.0);
         let mut has_released_locks = false;
         if file.holders[index].handles.is_empty() {
@@ -224,8 +266,10 @@ impl State {
         let old_summary = file.summary;
         file.update_summary();
         self.emit_lease_events(inode_id, old_summary);
-        if has_released_locks {
+        if has_released_locks || has_lost_range_lease {
             self.emit_change(Topic::Session(session_id));
+        }
+        if has_released_locks {
             self.grant_queued_locks(inode_id);
         }
         self.release_unused_file(inode_id)

@@ -69,7 +69,7 @@ impl State {
         match outcome {
             Outcome::Opened(opened) => self.is_handle_usable(opened.attributes.inode_id, session_id, opened.handle_id),
             Outcome::Attributes(attributes) => self.is_size_committed(attributes.inode_id, Some(session_id)),
-            Outcome::Done | Outcome::Lock(_) => true,
+            Outcome::Done | Outcome::Lock(_) | Outcome::Lease(_) => true,
         }
     }
 
@@ -94,7 +94,7 @@ impl State {
                 finish(self.close_handle(inode_id, session_id, handle_id, commit))
             }
             Operation::ReturnLease { inode_id, handle_id, commit } => {
-                finish(self.return_lease(inode_id, session_id, handle_id, commit))
+                self.return_lease(caller, inode_id, handle_id, commit).map(Outcome::Lease)
             }
             Operation::UpgradeLease { inode_id, handle_id } => {
                 self.upgrade_lease(caller, inode_id, handle_id).map(Outcome::Opened)

@@ -18,6 +18,11 @@ impl Handle {
     pub fn is_uncached_writer(&self) -> bool {
         self.is_writer && self.lease == Lease::Uncached
     }
+
+    /// Returns whether the storage servers record the end offsets of the handle's writes.
+    pub fn is_shared_writer(&self) -> bool {
+        self.is_uncached_writer() || self.lease == Lease::Range
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -38,6 +43,10 @@ pub struct Holder {
 }
 
 impl Holder {
+    pub fn has_range_lease(&self) -> bool {
+        self.handles.iter().any(|handle| handle.lease == Lease::Range)
+    }
+
     pub fn find_handle(&self, handle_id: RequestId) -> Option<&Handle> {
         self.handles.iter().find(|handle| handle.id == handle_id)
     }
@@ -76,6 +85,9 @@ impl FileStatus {
 pub struct Summary {
     pub exclusive_session_id: Option<SessionId>,
     pub has_read_lease: bool,
+    pub has_range_lease: bool,
+    /// Whether a handle is for reading or `Uncached`, which rules out `Range` leases.
+    pub has_unclaimed_access: bool,
     pub has_writer: bool,
     pub has_uncached_writer: bool,
     pub has_several_sessions: bool,
@@ -86,6 +98,7 @@ impl Summary {
         match lease {
             Lease::Exclusive => self.exclusive_session_id.is_some() && self.has_several_sessions,
             Lease::Read => self.has_read_lease && self.has_uncached_writer,
+            Lease::Range => self.has_range_lease && self.has_unclaimed_access,
             Lease::Uncached => false,
         }
     }
@@ -127,6 +140,8 @@ impl OpenFile {
         let mut summary = Summary { has_several_sessions: self.holders.len() > 1, ..Summary::default() };
         for (session_id, handle) in self.iter_handles() {
             summary.has_read_lease |= handle.lease == Lease::Read;
+            summary.has_range_lease |= handle.lease == Lease::Range;
+            summary.has_unclaimed_access |= handle.lease == Lease::Uncached || !handle.is_writer;
             summary.has_writer |= handle.is_writer;
             summary.has_uncached_writer |= handle.is_uncached_writer();
             if handle.lease == Lease::Exclusive {
@@ -140,6 +155,8 @@ impl OpenFile {
     pub fn select_lease(&self, session_id: SessionId, is_writer: bool) -> Lease {
         match is_writer {
             true if !self.has_other_session(session_id) => Lease::Exclusive,
+            true if !self.summary.has_unclaimed_access => Lease::Range,
+            false if self.summary.has_range_lease => Lease::Uncached,
             false if !self.summary.has_uncached_writer && !self.summary.is_exclusive_elsewhere(session_id) => {
                 Lease::Read
             }

@@ -15,7 +15,7 @@ pub enum SizeSource {
     Committed,
     /// At this `Exclusive` holder.
     Holder(SessionId),
-    /// On the storage servers.
+    /// On the storage servers, and at the sessions that have claims.
     Storage,
     /// Nowhere, until a repair has finished.
     Repair,
@@ -75,7 +75,7 @@ impl State {
         match file.summary.exclusive_session_id {
             _ if file.status.needs_repair() => SizeSource::Repair,
             Some(holder_id) if Some(holder_id) != session_id => SizeSource::Holder(holder_id),
-            None if file.summary.has_uncached_writer => SizeSource::Storage,
+            None if file.summary.has_uncached_writer || file.summary.has_range_lease => SizeSource::Storage,
             _ => SizeSource::Committed,
         }
     }
@@ -193,8 +193,8 @@ impl State {
     ) -> StateResult<()> {
         let handles = &self.get_holder(inode_id, session_id)?.handles;
         let is_exclusive = handles.iter().any(|handle| handle.lease == Lease::Exclusive);
-        let is_uncached_writer = handles.iter().any(Handle::is_uncached_writer);
-        if !is_exclusive && !is_uncached_writer {
+        let is_shared_writer = handles.iter().any(Handle::is_shared_writer);
+        if !is_exclusive && !is_shared_writer {
             return Ok(());
         }
         record_coverage("metadata_writer_evicted");
@@ -204,7 +204,7 @@ impl State {
         }
         self.update_status(inode_id, |status| {
             status.needs_trim |= is_exclusive;
-            status.size_recovery = status.size_recovery.max(is_uncached_writer.then_some(epoch));
+            status.size_recovery = status.size_recovery.max(is_shared_writer.then_some(epoch));
         });
         self.advance_repairs(inode_id, inode)
     }

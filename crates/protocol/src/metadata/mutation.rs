@@ -64,7 +64,9 @@ pub enum Operation {
         /// Uncommitted writes.
         commit: Option<SizeCommit>,
     },
-    /// Commits, and makes a handle `Uncached`. The client has stopped using the lease, and has saved its writes.
+    /// Commits, and makes a handle `Uncached`, or an `Exclusive` one `Range` if it can be. Returns `Lease`.
+    ///
+    /// The client has stopped using the lease, and has saved its writes.
     ReturnLease {
         /// The file.
         inode_id: InodeId,
@@ -172,6 +174,8 @@ pub enum Outcome {
     Opened(Opened),
     /// The state of a lock request.
     Lock(LockStatus),
+    /// The lease that a handle has now.
+    Lease(Lease),
 }
 
 /// A handle and its lease.
@@ -196,6 +200,8 @@ pub struct Opened {
 pub enum Lease {
     /// Nothing. Each write has `is_shared` set and returns when it is acknowledged.
     Uncached,
+    /// Other sessions only write, and not within this session's claims, so writes within those may be buffered.
+    Range,
     /// No other session writes, so data and size may be cached. The session's own writes are as for `Uncached`.
     Read,
     /// No other session reads or writes, so writes may be buffered too.

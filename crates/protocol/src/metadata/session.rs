@@ -70,7 +70,7 @@ pub enum Notification {
         inode_id: InodeId,
         /// The handle.
         handle_id: RequestId,
-        /// The open or `UpgradeLease` that granted the lease.
+        /// The open, `UpgradeLease` or `ReturnLease` that granted the lease.
         granted_by: RequestId,
     },
     /// The client must send [`ReportSize`], without waiting for its writes, also if it does not know the file.
@@ -78,6 +78,13 @@ pub enum Notification {
         /// The file.
         inode_id: InodeId,
         /// Identifies the query.
+        query_id: u64,
+    },
+    /// The client must save the file's writes, drop its claims on it, and then send [`ReportSize`].
+    RecallRanges {
+        /// The file.
+        inode_id: InodeId,
+        /// Identifies the recall.
         query_id: u64,
     },
     /// A hint that `UpgradeLease` would now succeed. The client may ignore it.
@@ -89,7 +96,7 @@ pub enum Notification {
     },
 }
 
-/// Answers a [`Notification::QuerySize`]. It changes no stored state.
+/// Answers a [`Notification::QuerySize`] or [`Notification::RecallRanges`]. It changes no stored state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportSize {
     /// From the notification.

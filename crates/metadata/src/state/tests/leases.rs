@@ -20,14 +20,14 @@ fn run_step(fixture: &mut Fixture, handles: &mut Vec<ModelHandle>, sessions: &mu
         handles.get(handle_index).copied().filter(|model| fixture.complete_open(model.handle).is_some());
     match (kind, usable_handle) {
         (0..=2, _) => {
-            let (is_writer, access) = if kind == 0 { (true, Access::Write) } else { (false, Access::Read) };
+            let (is_writer, access) = if kind < 2 { (true, Access::Write) } else { (false, Access::Read) };
             let handle = fixture.open_file(sessions[session_index], "file", access);
             handles.push(ModelHandle { handle, is_writer, lease: handle.opened.lease, is_recalled: false });
         }
         (3..=6, Some(_)) => fixture.close_file(handles.remove(handle_index).handle, None),
         (7..=8, Some(model)) if model.is_recalled => {
-            fixture.return_lease(model.handle, None);
-            handles[handle_index] = ModelHandle { lease: Lease::Uncached, is_recalled: false, ..model };
+            let lease = fixture.return_lease(model.handle, None);
+            handles[handle_index] = ModelHandle { lease, is_recalled: false, ..model };
         }
         (9, Some(ModelHandle { handle, .. })) => {
             let operation = Operation::UpgradeLease { inode_id: handle.inode_id, handle_id: handle.opened.handle_id };
@@ -59,7 +59,7 @@ proptest! {
             run_step(&mut fixture, &mut handles, &mut sessions, kind, index);
             for model in &handles {
                 let mut others = handles.iter().filter(|other| other.handle.session_id != model.handle.session_id);
-                let has_conflict = others.any(|other| other.lease == Lease::Exclusive || (other.lease == Lease::Read && model.is_writer));
+                let has_conflict = others.any(|other| other.lease == Lease::Exclusive || (other.lease == Lease::Read && model.is_writer) || (other.lease == Lease::Range && model.lease == Lease::Uncached));
                 let is_usable = fixture.complete_open(model.handle).is_some();
                 prop_assert!(!(is_usable && has_conflict), "{:?} is usable despite a conflict", model);
                 let can_answer_recall = |other: &ModelHandle| other.is_recalled && fixture.complete_open(other.handle).is_some();

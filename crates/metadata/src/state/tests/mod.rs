@@ -151,10 +151,11 @@ impl Fixture {
         self.mutate(handle.session_id, operation).unwrap();
     }
 
-    fn return_lease(&mut self, handle: TestHandle, commit: Option<SizeCommit>) {
+    fn return_lease(&mut self, handle: TestHandle, commit: Option<SizeCommit>) -> Lease {
         let operation =
             Operation::ReturnLease { inode_id: handle.inode_id, handle_id: handle.opened.handle_id, commit };
-        self.mutate(handle.session_id, operation).unwrap();
+        let Ok(Outcome::Lease(lease)) = self.mutate(handle.session_id, operation) else { panic!("no lease") };
+        lease
     }
 
     /// Returns the reply to the handle's open, or `None` while that waits.

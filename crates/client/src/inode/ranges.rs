@@ -1,0 +1,94 @@
+//! Claims under a `Range` lease, and the entry to reads and writes that this lease does not allow.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochfs_protocol::metadata::{ClaimRanges, Lease, RangePattern};
+use epochfs_runtime::record_coverage;
+use futures::future::try_join_all;
+use tokio::sync::{RwLockReadGuard, RwLockWriteGuard};
+
+use super::Inode;
+use crate::Error;
+use crate::session::run_to_completion;
+
+/// The bytes of a file that only this session may write.
+#[derive(Default)]
+pub(super) struct Claims {
+    patterns: Vec<RangePattern>,
+    /// Number of times that the claims were dropped. A grant is void if this changed during its request.
+    drop_count: u64,
+}
+
+impl Claims {
+    pub fn contains_range(&self, range: &Range<u64>) -> bool {
+        self.patterns.iter().rev().any(|pattern| pattern.contains_range(range))
+    }
+
+    /// The gate must be held exclusively, and no write under the claims may be unsaved.
+    pub fn drop_all(&mut self) {
+        self.patterns.clear();
+        self.drop_count += 1;
+    }
+}
+
+impl Inode {
+    /// Claims `pattern` for a write that ends at `required_end_offset`, and returns `false` if the service refuses.
+    ///
+    /// The gate must not be held, because the claim can wait for a client that waits for this one.
+    pub(super) async fn claim_ranges(&self, pattern: RangePattern, required_end_offset: u64) -> Result<bool, Error> {
+        let drop_count = self.state.lock().claims.drop_count;
+        let (session_id, (contents, _)) = (self.session.id, self.get_known_size());
+        let request = ClaimRanges { session_id, inode_id: self.id, contents, pattern, required_end_offset };
+        let Some(grant) = self.session.call_metadata(&request).await? else { return Ok(false) };
+        self.session.resources.storage.get_routing(grant.minimum_epoch).await;
+        let mut state = self.state.lock();
+        if state.claims.drop_count == drop_count && state.lease == Lease::Range && grant.pattern.is_valid() {
+            record_coverage("ranges: claimed");
+            state.claims.patterns.push(grant.pattern);
+        }
+        Ok(true)
+    }
+
+    /// Answers a recall of the claims.
+    pub async fn release_claims(self: &Arc<Self>) {
+        let _gate = self.gate.write().await;
+        self.save_writes().await;
+        self.state.lock().claims.drop_all();
+    }
+
+    /// Returns the `Range` leases, which makes all clients return theirs, and waits until they have.
+    pub(super) async fn end_range_lease(self: &Arc<Self>) -> Result<(), Error> {
+        record_coverage("ranges: lease ended");
+        let inode = self.clone();
+        run_to_completion(async move {
+            let grants = inode.state.lock().list_range_grants();
+            let returns = grants.into_iter().map(|(handle_id, granted_by)| inode.return_lease(handle_id, granted_by));
+            try_join_all(returns).await?;
+            inode.apply_grant().await;
+            inode.session.check_active()
+        })
+        .await
+    }
+
+    /// Holds the gate shared, under a lease other than `Range`.
+    pub(super) async fn enter_shared(self: &Arc<Self>) -> Result<RwLockReadGuard<'_, ()>, Error> {
+        self.enter_gate(|| self.gate.read()).await
+    }
+
+    /// Holds the gate exclusively, under a lease other than `Range`.
+    pub(super) async fn enter_exclusively(self: &Arc<Self>) -> Result<RwLockWriteGuard<'_, ()>, Error> {
+        self.enter_gate(|| self.gate.write()).await
+    }
+
+    async fn enter_gate<F: Future>(self: &Arc<Self>, lock_gate: impl Fn() -> F) -> Result<F::Output, Error> {
+        loop {
+            let gate = lock_gate().await;
+            if self.get_lease() != Lease::Range {
+                return Ok(gate);
+            }
+            drop(gate);
+            self.end_range_lease().await?;
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The prediction of an open file's next writes, for claims under a `Range` lease.
+
+use std::ops::Range;
+
+use epochfs_protocol::metadata::RangePattern;
+use epochfs_types::MAX_FILE_SIZE_BYTES;
+
+/// A sequential writer claims this many times the bytes that it has written.
+const SEQUENTIAL_CLAIM_FACTOR: u64 = 4;
+/// A strided writer claims this many times the records that it has written.
+const STRIDED_CLAIM_FACTOR: u64 = 64;
+/// Claims that a file may need before they must have spared any round trips.
+const FREE_CLAIM_COUNT: u64 = 24;
+/// Number of writes that pays for one further claim.
+const WRITES_PER_CLAIM: u64 = 4;
+
+/// The recent writes of one open file. A *run* is a maximal sequence of adjacent writes.
+#[derive(Debug, Default)]
+pub(crate) struct WritePattern {
+    run: Range<u64>,
+    previous_run: Range<u64>,
+    /// Number of successive runs that started at the same distance from their predecessors.
+    stride_count: u64,
+    write_count: u64,
+    claim_count: u64,
+}
+
+impl WritePattern {
+    /// Records a write of `range`, which is not empty, and returns the pattern to claim if no claim covers it.
+    pub fn record_write(&mut self, range: Range<u64>) -> RangePattern {
+        self.write_count += 1;
+        if self.run.is_empty() {
+            (self.run, self.previous_run) = (range.start..range.start, range.start..range.start);
+        } else if self.run.end != range.start {
+            let has_same_stride = range.start.checked_sub(self.run.start) == self.get_stride_bytes();
+            self.stride_count = if has_same_stride { self.stride_count + 1 } else { 1 };
+            self.previous_run = std::mem::replace(&mut self.run, range.start..range.start);
+        }
+        self.run.end = range.end;
+        self.predict_records().unwrap_or_else(|| {
+            let further_bytes = (range.start - self.run.start).saturating_mul(SEQUENTIAL_CLAIM_FACTOR);
+            RangePattern::from_range(range.start..range.end.saturating_add(further_bytes).min(MAX_FILE_SIZE_BYTES))
+        })
+    }
+
+    /// Records that a write needs a claim, and returns `false` if claims cost more round trips than they spare.
+    pub fn record_claim(&mut self) -> bool {
+        self.claim_count += 1;
+        self.claim_count <= FREE_CLAIM_COUNT + self.write_count / WRITES_PER_CLAIM
+    }
+
+    fn get_stride_bytes(&self) -> Option<u64> {
+        self.run.start.checked_sub(self.previous_run.start)
+    }
+
+    fn predict_records(&self) -> Option<RangePattern> {
+        let stride_bytes = self.get_stride_bytes().filter(|_| self.stride_count >= 2)?;
+        let claimed_bytes = stride_bytes.saturating_mul(self.stride_count).saturating_mul(STRIDED_CLAIM_FACTOR);
+        let end_offset = self.run.start.saturating_add(claimed_bytes).min(MAX_FILE_SIZE_BYTES);
+        let record_bytes = self.previous_run.end - self.previous_run.start;
+        let pattern = RangePattern { offset: self.run.start, end_offset, record_bytes, stride_bytes };
+        (pattern.is_valid() && pattern.contains_range(&self.run)).then_some(pattern)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the claims that `writes` need, or `None` if the file gives up claiming.
+    fn list_claims(writes: impl Iterator<Item = Range<u64>>) -> Option<Vec<RangePattern>> {
+        let (mut history, mut claims) = (WritePattern::default(), Vec::<RangePattern>::new());
+        for range in writes {
+            let prediction = history.record_write(range.clone());
+            assert!(prediction.is_valid() && prediction.contains_range(&range), "{prediction:?} for {range:?}");
+            if !claims.iter().any(|claim| claim.contains_range(&range)) {
+                claims.push(history.record_claim().then_some(prediction)?);
+            }
+        }
+        Some(claims)
+    }
+
+    #[test]
+    fn sequential_writes_need_logarithmically_many_claims() {
+        let claims = list_claims((0..100_000).map(|index| 7 + index * 10..17 + index * 10)).unwrap();
+        assert_eq!(claims.len(), 9);
+    }
+
+    #[test]
+    fn strided_records_of_two_writes_are_claimed_as_one_pattern() {
+        let writes = (0..5000).flat_map(|index| [index * 100..index * 100 + 8, index * 100 + 8..index * 100 + 10]);
+        let claims = list_claims(writes).unwrap();
+        let shapes = Vec::from_iter(claims[4..].iter().map(|claim| (claim.record_bytes, claim.stride_bytes)));
+        assert_eq!(shapes, [(10, 100), (10, 100)]);
+    }
+
+    #[test]
+    fn irregular_writes_stop_claiming() {
+        assert_eq!(list_claims((1..100).rev().map(|index| index * index * 3..index * index * 3 + 1)), None);
+    }
+}
