@@ -33,6 +33,8 @@ pub(super) struct FileWorkload {
     active_file_count: usize,
     /// The probability that a call punches a hole or sets the size. Where it is 0, every zero byte is suspect.
     zeroing_probability: f64,
+    /// The probability that a session never reads and mostly writes sequentially, which keeps `Range` leases in use.
+    write_only_probability: f64,
 }
 
 impl FileWorkload {
@@ -42,6 +44,7 @@ impl FileWorkload {
             files: Mutex::default(),
             active_file_count: cluster.world.draw_option([1, 1, 2, 5]),
             zeroing_probability: cluster.world.draw_option([0.0, 0.05, 0.2]),
+            write_only_probability: cluster.world.draw_option([0.0, 0.0, 0.5, 0.9]),
         }
     }
 
@@ -66,11 +69,17 @@ impl FileWorkload {
     async fn run_session(&self, client: &Client) -> Option<()> {
         let (cluster, world) = (&*self.cluster, &self.cluster.world);
         let tracked_file = self.draw_file();
-        let is_writable = world.draw_bool(0.75);
+        let is_write_only = world.draw_bool(self.write_only_probability);
+        let is_writable = is_write_only || world.draw_bool(0.75);
+        let mut next_cell_index = 0;
         let mut handle = Handle::open(cluster, client, &tracked_file, is_writable, self.zeroing_probability).await?;
         for _ in 0..world.draw_option([1, 3, 8, 20]) {
             wait_between_calls(cluster).await;
-            let cells = handle.draw_cells();
+            let mut cells = handle.draw_cells();
+            if is_write_only && (1..handle.cell_count).contains(&next_cell_index) {
+                cells = next_cell_index..handle.cell_count.min(next_cell_index + world.draw_value(1..=2));
+            }
+            next_cell_index = cells.end;
             match world.draw_value(0..10) {
                 _ if is_writable && world.draw_bool(self.zeroing_probability) => {
                     handle.mutate(world.draw_option([Effect::PunchHole, Effect::SetSize]), cells).await;
@@ -78,6 +87,7 @@ impl FileWorkload {
                 0..4 if is_writable => handle.mutate(Effect::Write, cells).await,
                 4..6 if is_writable => handle.sync().await,
                 6 => handle.query_size(client).await,
+                _ if is_write_only => handle.mutate(Effect::Write, cells).await,
                 _ => handle.read(cells).await,
             }
         }
