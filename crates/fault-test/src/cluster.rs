@@ -137,7 +137,8 @@ impl Cluster {
                 _ => command.args(["serve", role, "--config", &format!("config/{name}.toml")]),
             };
             let log = File::options().create(true).append(true).open(self.directory.join(format!("{name}.log")))?;
-            let child = command.args(["--default-worker-threads", "4"]).current_dir(&self.directory).stderr(log).spawn()?;
+            let child =
+                command.args(["--default-worker-threads", "4"]).current_dir(&self.directory).stderr(log).spawn()?;
             self.nodes.get_mut(name).expect("the node exists").process = Some(Process(child));
         }
         Ok(())

@@ -50,7 +50,7 @@ pub enum MountError {
     #[error("cannot mount {0}: the process of an earlier mount has ended. Run `fusermount3 -uz {0}` first")]
     Disconnected(PathBuf),
     /// The kernel or `fusermount3` refused the mount.
-    #[error("cannot mount {0}: {1}. Mounting needs root, or `fusermount3` from the fuse3 package")]
+    #[error("cannot mount {0}: {1}. Mounting needs root, or access to /dev/fuse and `fusermount3` (package fuse3)")]
     Refused(PathBuf, io::Error),
     /// The connection to the kernel failed, or the kernel refused to unmount.
     #[error("the mount at {0} failed: {1}")]

@@ -151,6 +151,21 @@ impl LocalCluster {
     ///
     /// Returns the names of the storage servers that it left stopped because their directories were deleted.
     pub async fn start_all(&self) -> Result<Vec<String>> {
+        let skipped_names = self.start_all_servers().await?;
+        self.start_mounts(usize::MAX).await?;
+        Ok(skipped_names)
+    }
+
+    /// Starts those of the first `count` mounts that are stopped, and returns the mount points of all `count`.
+    pub async fn start_mounts(&self, count: usize) -> Result<Vec<PathBuf>> {
+        let manifest = Manifest::load(&self.directory)?;
+        let mounts: Vec<_> = manifest.iter_role(LocalRole::Mount).take(count).collect();
+        self.start_nodes(&mounts.iter().map(|node| &node.name).collect::<Vec<_>>()).await?;
+        Ok(mounts.iter().map(|node| self.get_node_directory(node)).collect())
+    }
+
+    /// Like [`Self::start_all`], without the mounts.
+    pub async fn start_all_servers(&self) -> Result<Vec<String>> {
         let (_lock, mut manifest) = self.lock_manifest()?;
         let (mut nodes, mut skipped_names) = (Vec::new(), Vec::new());
         for node in self.list_stopped_nodes(&manifest)? {
@@ -167,7 +182,6 @@ impl LocalCluster {
         self.add_pending_servers(&mut manifest, &admin).await?;
         supervise(&mut servers, "the activation of the placement groups", wait_until_usable(&admin)).await?;
         supervise(&mut servers, "the metadata service's election", admin.list_clients()).await?;
-        self.start_roles(&manifest, &nodes, &[LocalRole::Mount]).await?;
         Ok(skipped_names)
     }
 
@@ -309,6 +323,7 @@ impl LocalCluster {
         }
         let log = File::options().create(true).append(true).open(&log_path);
         let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
+        let log_offset = log.metadata()?.len() as usize;
         command.args(["--default-worker-threads", &compute_worker_threads(manifest, node.role).to_string()]);
         // With its own process group, the node receives no signal from the terminal.
         command.current_dir("/").process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
@@ -317,7 +332,7 @@ impl LocalCluster {
             child.kill()?;
             return Err(error);
         }
-        Ok(StartedNode { node: node.clone(), directory, log_path, child })
+        Ok(StartedNode { node: node.clone(), directory, log_path, log_offset, child })
     }
 
     /// Returns the manifest, and a lock that excludes other commands on the cluster until it is dropped.

@@ -21,6 +21,8 @@ pub(crate) struct StartedNode {
     pub node: LocalNode,
     pub directory: PathBuf,
     pub log_path: PathBuf,
+    /// Length of the log before this start.
+    pub log_offset: usize,
     pub child: Child,
 }
 
@@ -28,7 +30,7 @@ impl StartedNode {
     fn check_running(&mut self) -> Result<()> {
         let Some(exit_status) = self.child.try_wait()? else { return Ok(()) };
         let log = std::fs::read(&self.log_path)?;
-        let log = String::from_utf8_lossy(&log);
+        let log = String::from_utf8_lossy(log.get(self.log_offset..).unwrap_or_default());
         let lines: Vec<&str> = log.lines().collect();
         let last_lines = lines[lines.len().saturating_sub(LOG_LINE_COUNT)..].join("\n");
         bail!("{} ended with {exit_status}. The end of {}:\n{last_lines}", self.node.name, self.log_path.display())

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use epochfs_local::{ClusterSize, LocalCluster, LocalSettings, NodeListing};
 
@@ -109,8 +109,13 @@ async fn start_cluster(global: &GlobalArguments, arguments: UpArguments) -> Resu
     };
     let cluster = LocalCluster::open_or_create(&arguments.directory, &std::env::current_exe()?, size, settings)?;
     let was_stopped = cluster.list_nodes()?.iter().all(|node| node.pid.is_none());
-    let skipped_names = match cluster.start_all().await {
-        Ok(names) => names,
+    let start = async {
+        let skipped_names = cluster.start_all_servers().await?;
+        let mount_points = cluster.start_mounts(arguments.mounts.unwrap_or(usize::MAX)).await;
+        anyhow::Ok((skipped_names, mount_points.context("cannot mount (with --mounts 0, the cluster needs no FUSE)")?))
+    };
+    let (skipped_names, mount_points) = match start.await {
+        Ok(result) => result,
         Err(error) if was_stopped => return cluster.kill_all().and(Err(error)),
         Err(error) => return Err(error),
     };
@@ -121,8 +126,7 @@ async fn start_cluster(global: &GlobalArguments, arguments: UpArguments) -> Resu
         "The cluster is up. Its operator's file is {}",
         cluster.get_admin_config_path().display()
     ));
-    let mount_points: Vec<String> =
-        cluster.list_mount_points()?.iter().map(|path| path.display().to_string()).collect();
+    let mount_points: Vec<String> = mount_points.iter().map(|path| path.display().to_string()).collect();
     global.print_result(&mount_points, |mount_points| mount_points.join("\n"))
 }
 

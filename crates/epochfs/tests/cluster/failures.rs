@@ -65,7 +65,7 @@ fn rolling_restart_gated_on_ok_to_stop_gives_no_error() {
                 cluster.create_command(&["server", "ok-to-stop", &name]).output().unwrap().status.success()
             });
             cluster.kill_node(&name);
-            wait_until("the server is down", || cluster.get_server_status(&name)["is_up"] == false);
+            // The map does not show the server as down yet.
             cluster.run_refused(&["server", "ok-to-stop", &other_name]);
             cluster.run_local("start", &[&name]);
         }
@@ -92,4 +92,12 @@ fn rack_can_fail_without_loss() {
     cluster.run_command(&["server", "remove", "--lost", "storage-0", "storage-1", "storage-2"]);
     cluster.run_command(&["migration", "wait"]);
     assert_eq!(cluster.run_json(&["verify"])["verified_bytes"], 3 * 32 * MIB);
+}
+
+#[test]
+fn ok_to_stop_counts_a_server_that_has_just_stopped() {
+    let cluster = TestCluster::start(4, 0);
+    cluster.run_command(&["server", "ok-to-stop", "storage-1"]);
+    cluster.send_signal("storage-0", Signal::STOP);
+    assert_contains(&cluster.run_refused(&["server", "ok-to-stop", "storage-1"]), "cannot stop storage-1");
 }
