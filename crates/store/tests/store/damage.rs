@@ -1,7 +1,5 @@
 //! Recovery from damaged labels, journals and snapshots.
 
-use std::io::IoSlice;
-
 use epochfs_runtime::{Disk, MemoryDisk};
 use epochfs_store::{NewExtent, Operation, StoreError, StoreOptions};
 use epochfs_types::{DataId, Extent, compute_checksum, compute_checksums};
@@ -31,17 +29,6 @@ async fn create_image() -> (MemoryDisk, Vec<Extent>) {
 }
 
 const METADATA_FILES: [&str; 3] = ["label", "snapshot", "journal-0000000002"];
-
-fn read_file(disk: &MemoryDisk, name: &str) -> Vec<u8> {
-    let file = disk.open_file(name).unwrap();
-    file.read_to_vec(0, file.get_length().unwrap() as usize).unwrap()
-}
-
-fn write_file(disk: &MemoryDisk, name: &str, content: &[u8]) {
-    let file = disk.open_file(name).unwrap();
-    file.set_length(0).unwrap();
-    file.write_at(0, &mut [IoSlice::new(content)]).unwrap();
-}
 
 /// Returns the offsets of the frame copies in `content`.
 fn find_copies(content: &[u8]) -> Vec<usize> {

@@ -5,6 +5,7 @@ mod crashes;
 mod damage;
 mod directories;
 mod extents;
+mod fixtures;
 mod host;
 mod reference;
 mod space;

@@ -1,5 +1,6 @@
 //! Helpers that all tests share.
 
+use std::io::IoSlice;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
@@ -88,6 +89,17 @@ pub fn list_extents(store: &TestStore, group: GroupIndex) -> Vec<Extent> {
 
 pub fn list_files(disk: &MemoryDisk, prefix: &str) -> Vec<String> {
     disk.list_files().unwrap().into_iter().filter(|name| name.starts_with(prefix)).collect()
+}
+
+pub fn read_file(disk: &MemoryDisk, name: &str) -> Vec<u8> {
+    let file = disk.open_file(name).unwrap();
+    file.read_to_vec(0, file.get_length().unwrap() as usize).unwrap()
+}
+
+pub fn write_file(disk: &MemoryDisk, name: &str, content: &[u8]) {
+    let file = disk.open_file(name).unwrap();
+    file.set_length(0).unwrap();
+    file.write_at(0, &mut [IoSlice::new(content)]).unwrap();
 }
 
 /// Reads every payload. Returns the extents that are reported as corrupt, and panics on wrong bytes.
