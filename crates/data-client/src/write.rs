@@ -200,9 +200,9 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
     async fn make_attempt(&mut self, route: Route) -> Result<(), Failure> {
         let client = &self.shared.client;
         let PendingWrite { request_id, target: WriteTarget { layout, generation, is_shared }, offset, .. } = self.write;
-        let (content, payload) = match self.retry_state.needs_payload() {
-            true => (self.write.content.clone(), self.write.payload.clone()),
-            false => (WriteContent::Acknowledged, Payload::default()),
+        let (content, payload) = match self.retry_state.get_query() {
+            Some(content) => (content, Payload::default()),
+            None => (self.write.content.clone(), self.write.payload.clone()),
         };
         let (server_id, payload_bytes) = (route.members[0], payload.len() as u64);
         let load = client.get_load(server_id);

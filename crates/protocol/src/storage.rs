@@ -58,7 +58,7 @@ pub enum Refusal {
         /// The group's generation of the file.
         generation: Generation,
     },
-    /// The reply to [`WriteContent::Acknowledged`] if the group does not have the write.
+    /// The reply to [`WriteContent::Acknowledged`] and [`WriteContent::Resent`] if the group does not have the write.
     #[error("an acknowledged write is not in the group's history")]
     WriteLost,
     /// The request ID is below the session's `lowest_unsaved_request_id`, so the request is a delayed duplicate.
@@ -110,7 +110,13 @@ pub enum WriteContent {
     },
     /// Nothing: the write was acknowledged earlier, and the client only waits until it is saved.
     Acknowledged,
+    /// The payload of an earlier attempt that was never acknowledged. The group may have applied it, or the primary may
+    /// have retained it when it refused that attempt.
+    Resent,
 }
+
+/// A primary retains refused payloads of at least this size. For smaller ones, a further round trip would cost more.
+pub const MIN_RETAINED_BYTES: u64 = 256 * 1024;
 
 /// The progress of a [`Write`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -40,7 +40,8 @@ impl Replica {
         let Write { request_id, lowest_unsaved_request_id, is_shared, .. } = *write;
         let data_id = write.layout.data_id;
         session.raise_bound(lowest_unsaved_request_id);
-        if is_safeguard_enabled(Safeguard::Deduplication) || matches!(write.content, WriteContent::Acknowledged) {
+        let is_query = matches!(write.content, WriteContent::Acknowledged | WriteContent::Resent);
+        if is_safeguard_enabled(Safeguard::Deduplication) || is_query {
             if session.is_finished(request_id) {
                 record_coverage("write: delayed duplicate refused");
                 return Err(Refusal::Duplicate);
@@ -53,6 +54,7 @@ impl Replica {
         let (kind, length) = match write.content {
             WriteContent::Data(_) => (ExtentKind::Data, payload_bytes),
             WriteContent::Zeros { length } => (ExtentKind::Tombstone, length),
+            WriteContent::Resent => return Err(Refusal::WriteLost),
             WriteContent::Acknowledged => {
                 record_coverage("write: acknowledged write lost");
                 return Err(Refusal::WriteLost);

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Process | `startup`, `server`, `group`, `heartbeat`, `metrics` |
 //! | Map | `map_follower`, `fence` |
-//! | Writes | `write`, `append`, `peer`, `space` |
+//! | Writes | `write`, `retention`, `window`, `append`, `peer`, `space` |
 //! | Reads | `read`, `confirmation` |
 //! | Configuration changes | `coordinator`, `staging` |
 //! | Copying between servers | `transfer`, `transfer_source`, `backfill`, `pacer` |
@@ -24,6 +24,7 @@ mod metrics;
 mod pacer;
 mod peer;
 mod read;
+mod retention;
 mod scrub;
 mod server;
 mod space;

@@ -21,6 +21,7 @@ use crate::map_follower::MapFollower;
 use crate::metrics::Metrics;
 use crate::pacer::Pacer;
 use crate::peer::Peer;
+use crate::retention::RetainedPayloads;
 use crate::window::Window;
 
 /// Longest time for which a request waits for a map, a configuration change or an earlier record.
@@ -58,6 +59,7 @@ pub struct Server {
     pub peer_refused: Arc<Notify>,
     /// Extents whose repair is running in the background.
     pub repairs: Mutex<BTreeSet<(GroupIndex, Extent)>>,
+    pub retained_payloads: RetainedPayloads,
     pub pacer: Pacer,
     /// The client writes that this server has ordered as a primary, and that are not saved yet.
     pub write_window: Window,

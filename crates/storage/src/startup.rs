@@ -17,6 +17,7 @@ use crate::group::{Groups, StoredReplica};
 use crate::map_follower::MapFollower;
 use crate::metrics::Metrics;
 use crate::pacer::Pacer;
+use crate::retention::RetainedPayloads;
 use crate::server::{Backoff, CALL_TIMEOUT, Server};
 use crate::window::Window;
 use crate::write::MIN_CONCURRENT_WRITES;
@@ -60,8 +61,9 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     record.save(&store).await?;
     let map = load_map(&map_service, registration.revision).await?;
 
-    // Requests from clients, records from primaries, replies to reads and fetched extents each get a quarter.
-    let budget_bytes = (options.memory_limit_bytes / 4).max(2 * MAX_EXTENT_BYTES) as usize;
+    // Requests from clients, records from primaries, replies to reads, fetched extents and retained payloads each get
+    // a fifth.
+    let budget_bytes = (options.memory_limit_bytes / 5).max(2 * MAX_EXTENT_BYTES) as usize;
     let server = Arc::new(Server {
         identity: registration.member,
         follower: MapFollower::new(store.list_groups()),
@@ -80,6 +82,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         backfill_changed: Default::default(),
         peer_refused: Default::default(),
         repairs: Default::default(),
+        retained_payloads: RetainedPayloads::new(budget_bytes),
         pacer: Pacer::new(budget_bytes / 2),
         write_window: Window::new(MAX_EXTENT_BYTES, MIN_CONCURRENT_WRITES),
         metrics: Metrics::register(&mut registry.lock()),

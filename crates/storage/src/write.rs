@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_protocol::storage::{Fence, GetEndOffset, Refusal, Truncate, Write, WriteContent, WriteStage};
+use epochfs_replication::Replica;
 use epochfs_store::StoreError;
 use epochfs_transport::{Request, Responder};
 use epochfs_types::{Checksums, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, compute_checksums};
@@ -13,6 +14,7 @@ use futures::future::try_join_all;
 use crate::append::Replication;
 use crate::server::Server;
 use crate::space::Reservation;
+use crate::window::WindowPermit;
 
 /// Time for which ordered writes may wait for the members' disks. The rest wait unordered, in the receive buffers.
 ///
@@ -25,20 +27,23 @@ const MAX_UNQUEUED_BYTES: u64 = 16 * 1024;
 
 impl Server {
     pub async fn handle_write(self: Arc<Self>, request: Request<Write>, responder: Responder<Write>) {
-        let Request { message: write, payload, .. } = request;
+        let Request { message: mut write, payload, .. } = request;
+        let payload = self.retained_payloads.restore_write(&mut write).unwrap_or(payload);
         let result = async {
-            let (group, checksums) = self.admit_write(&write, &payload).await?;
-            let bytes = payload.len() as u64;
-            let _client_write = self.pacer.start_client_write(bytes);
-            let permit =
-                if bytes > MAX_UNQUEUED_BYTES { Some(self.write_window.acquire_permit(bytes).await) } else { None };
-            let replication = self.order_write(&write, group, (checksums, payload)).await?;
+            let (group, checksums) = self.validate_write(&write, &payload)?;
+            let _client_write = self.pacer.start_client_write(payload.len() as u64);
+            let result = self.admit_write(&write, group, (checksums, payload.clone())).await;
+            if matches!(result, Err(Refusal::StaleEpoch { .. } | Refusal::Unavailable)) {
+                self.retain_payload(group, &write, &payload);
+            }
+            drop(payload);
+            let (replication, permit) = result?;
             self.finish_replication(replication, || responder.send_progress(&Ok(WriteStage::Acknowledged))).await?;
             permit.into_iter().for_each(|permit| permit.finish(MAX_QUEUE_DELAY));
             Ok(())
         };
-        let result = self.complete_refusal(&write.fence, result.await).await;
-        responder.send(&result.map(|()| WriteStage::Saved));
+        let result = result.await;
+        responder.send(&self.complete_refusal(&write.fence, result).await.map(|()| WriteStage::Saved));
     }
 
     /// Turns the refusal of a sealed group into one that carries the next map, if that arrives in time.
@@ -50,14 +55,21 @@ impl Server {
         }
     }
 
-    /// Checks a write on its arrival, and returns its group and its checksums.
-    async fn admit_write(&self, write: &Write, payload: &Bytes) -> Result<(GroupIndex, Checksums), Refusal> {
-        let (group, checksums) = self.validate_write(write, payload)?;
+    /// Checks a write on its arrival, and orders it when the window has room for it.
+    async fn admit_write(
+        &self,
+        write: &Write,
+        group: GroupIndex,
+        (checksums, payload): (Checksums, Bytes),
+    ) -> Result<(Replication, Option<WindowPermit<'_>>), Refusal> {
         self.admit_request(&write.fence).await?;
-        if checksums != compute_checksums(write.offset, payload) {
+        if checksums != compute_checksums(write.offset, &payload) {
             return Err(Refusal::ChecksumMismatch);
         }
-        Ok((group, checksums))
+        let bytes = payload.len() as u64;
+        let permit =
+            if bytes > MAX_UNQUEUED_BYTES { Some(self.write_window.acquire_permit(bytes).await) } else { None };
+        Ok((self.order_write(write, group, (checksums, payload)).await?, permit))
     }
 
     /// Gives `write` its version, stores it, and starts sending it to the other members.
@@ -73,16 +85,9 @@ impl Server {
 
         let mut locked = self.groups.lock(group);
         self.check_admitted_fence(&write.fence, locked.get_phase().epoch)?;
-        let assign_write = |replica: &_, has_space| {
-            self.sessions.update_session(session_id, |session| {
-                epochfs_replication::Replica::assign_write(
-                    replica,
-                    write,
-                    (session_id, session),
-                    payload_bytes,
-                    has_space,
-                )
-            })
+        let assign_write = |replica: &Replica, has_space| {
+            let assign = |session: &mut _| replica.assign_write(write, (session_id, session), payload_bytes, has_space);
+            self.sessions.update_session(session_id, assign)
         };
         let has_space = reservations.is_some() && payload_bytes <= self.groups.store.get_usage().available_bytes;
         let assignment = assign_write(&locked, has_space)?;
@@ -99,7 +104,7 @@ impl Server {
         let (length, kind, checksums) = match &write.content {
             WriteContent::Data(checksums) => (payload.len() as u64, ExtentKind::Data, checksums.clone()),
             WriteContent::Zeros { length } => (*length, ExtentKind::Tombstone, Checksums::new()),
-            WriteContent::Acknowledged => (1, ExtentKind::Tombstone, Checksums::new()),
+            WriteContent::Acknowledged | WriteContent::Resent => (1, ExtentKind::Tombstone, Checksums::new()),
         };
         Ok((self.locate_range(&write.layout, write.offset, length, kind)?, checksums))
     }

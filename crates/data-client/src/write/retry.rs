@@ -1,13 +1,11 @@
 //! The decision what each attempt of one write carries.
 
-use epochfs_protocol::storage::Refusal;
+use epochfs_protocol::storage::{MIN_RETAINED_BYTES, Refusal, WriteContent};
 use epochfs_runtime::record_coverage;
 
 use crate::DataError;
 use crate::error::Failure;
 
-/// From this payload size on, a retry first asks whether the group is serving and lacks the write.
-const PROBE_THRESHOLD_BYTES: u64 = 256 * 1024;
 /// A payload that fails its checksums this often has changed in the client's memory.
 const MAX_CHECKSUM_MISMATCH_COUNT: u32 = 16;
 
@@ -16,7 +14,7 @@ const MAX_CHECKSUM_MISMATCH_COUNT: u32 = 16;
 enum Knowledge {
     /// The next attempt carries the payload.
     Absent,
-    /// The group may have the write. The next attempt finds out without sending the payload.
+    /// The group or its primary may have the write. The next attempt finds out without sending the payload.
     Uncertain,
     /// The write was visible, so applying it again could overwrite a later write of another client.
     Acknowledged,
@@ -46,20 +44,32 @@ impl RetryState {
         self.knowledge == Knowledge::Absent
     }
 
+    /// Returns the content of the next attempt, if that does not carry the payload.
+    pub fn get_query(&self) -> Option<WriteContent> {
+        match self.knowledge {
+            Knowledge::Absent => None,
+            Knowledge::Uncertain => Some(WriteContent::Resent),
+            Knowledge::Acknowledged => Some(WriteContent::Acknowledged),
+        }
+    }
+
     pub fn record_acknowledgement(&mut self) {
         self.knowledge = Knowledge::Acknowledged;
     }
 
     /// Records that an attempt ended without telling whether it took effect.
     pub fn record_interruption(&mut self) {
-        if self.knowledge == Knowledge::Absent && self.payload_bytes >= PROBE_THRESHOLD_BYTES {
+        if self.knowledge == Knowledge::Absent && self.payload_bytes >= MIN_RETAINED_BYTES {
             self.knowledge = Knowledge::Uncertain;
         }
     }
 
     pub fn apply_failure(&mut self, failure: &Failure) -> Result<Retry, DataError> {
         match (failure, self.knowledge) {
-            (Failure::Refused(Refusal::StaleEpoch { .. }), _) => return Ok(Retry::Immediately),
+            (Failure::Refused(Refusal::StaleEpoch { .. }), _) => {
+                self.record_interruption();
+                return Ok(Retry::Immediately);
+            }
             (Failure::Refused(Refusal::WriteLost), Knowledge::Acknowledged) if self.is_shared => {
                 record_coverage("write: lost shared write reported");
                 return Err(DataError::WriteLost);
@@ -105,7 +115,7 @@ mod tests {
 
     #[test]
     fn large_payload_is_resent_only_when_the_group_lacks_it() {
-        let mut state = RetryState::new(true, PROBE_THRESHOLD_BYTES);
+        let mut state = RetryState::new(true, MIN_RETAINED_BYTES);
         assert_eq!(state.apply_failure(&UNAVAILABLE), Ok(Retry::AfterBackoff));
         assert!(!state.needs_payload());
         assert_eq!(state.apply_failure(&WRITE_LOST), Ok(Retry::Immediately));

@@ -1,0 +1,78 @@
+//! Keeps the payloads of writes that were refused for an old map, so that their retries need not carry them again.
+//!
+//! Every epoch refuses all that clients have in their socket buffers. Most of it still belongs to the same primary.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_protocol::storage::{MIN_RETAINED_BYTES, Write, WriteContent};
+use epochfs_runtime::{Buffer, record_coverage, spawn_owned};
+use epochfs_types::{Checksums, GroupIndex, RequestId, SessionId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
+
+use crate::server::{Server, attach_permit};
+
+/// Longer than a configuration change, and than the queue in front of the retry.
+const RETENTION_TIME: Duration = Duration::from_secs(5);
+
+struct Entry {
+    checksums: Checksums,
+    payload: Bytes,
+    _expiry: epochfs_runtime::Task,
+}
+
+/// The retained payloads. They have their own budget: the retry may be queued behind writes that need receive buffers.
+pub struct RetainedPayloads {
+    entries: Arc<Mutex<FxHashMap<(SessionId, RequestId), Entry>>>,
+    budget: Arc<Semaphore>,
+}
+
+impl RetainedPayloads {
+    pub fn new(budget_bytes: usize) -> Self {
+        Self { entries: Arc::default(), budget: Arc::new(Semaphore::new(budget_bytes)) }
+    }
+
+    /// Turns a [`WriteContent::Resent`] into the write that it repeats, and returns the payload, if it is retained.
+    pub fn restore_write(&self, write: &mut Write) -> Option<Bytes> {
+        let key = (write.fence.session_id.filter(|_| matches!(write.content, WriteContent::Resent))?, write.request_id);
+        let Entry { checksums, payload, .. } = self.entries.lock().remove(&key)?;
+        record_coverage("write: retained payload used");
+        write.content = WriteContent::Data(checksums);
+        Some(payload)
+    }
+
+    fn insert_write(&self, write: &Write, payload: &[u8]) -> Option<()> {
+        let WriteContent::Data(checksums) = &write.content else { return None };
+        let key = (write.fence.session_id?, write.request_id);
+        let permit = self.budget.clone().try_acquire_many_owned(payload.len() as u32).ok()?;
+        let mut copy = Buffer::allocate(payload.len());
+        copy.copy_from_slice(payload);
+        let entries = self.entries.clone();
+        let expiry = spawn_owned(async move {
+            tokio::time::sleep(RETENTION_TIME).await;
+            entries.lock().remove(&key);
+        });
+        let entry =
+            Entry { checksums: checksums.clone(), payload: attach_permit(copy.into_bytes(), permit), _expiry: expiry };
+        self.entries.lock().insert(key, entry).map(drop)
+    }
+}
+
+impl Server {
+    /// Retains the payload of a refused write, if this server is, or is about to be, the primary of `group`.
+    pub fn retain_payload(&self, group: GroupIndex, write: &Write, payload: &[u8]) {
+        let next_primary = {
+            let locked = self.groups.lock(group);
+            match &locked.get_row().proposal {
+                Some(proposal) => proposal.members.map(|members| members[0]),
+                None => locked.get_row().configuration.as_ref().map(|configuration| configuration.members[0]),
+            }
+        };
+        if next_primary == Some(self.identity) && payload.len() as u64 >= MIN_RETAINED_BYTES {
+            self.retained_payloads.insert_write(write, payload);
+        }
+    }
+}
