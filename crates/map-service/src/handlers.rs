@@ -20,6 +20,7 @@ use epochfs_transport::Router;
 use epochfs_types::{Epoch, Revision};
 use tokio::time::timeout;
 
+use crate::detector::SILENT_TIME;
 use crate::replica::View;
 use crate::service::Service;
 use crate::state::{MapState, Operation, Outcome, validate_labels};
@@ -178,6 +179,9 @@ impl Service {
     }
 
     async fn check_stop(self: Arc<Self>, CheckStop { names }: CheckStop) -> LeaderResponse<Result<(), AdminRefusal>> {
+        self.node.confirm_leadership().await?;
+        // In a rolling restart, the previous server has stopped just before this request. The detector must notice.
+        tokio::time::sleep(2 * SILENT_TIME).await;
         self.node.confirm_leadership().await?;
         let view = self.get_view();
         let silent_ids = self.access_observations(|observations| observations.detector.list_silent_servers())?;

@@ -25,6 +25,8 @@ use latency::Latencies;
 /// Longest step of the detector's clock, so that a pause of the leader does not count as the servers' silence.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(100);
 const OVERDUE_TIME: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(50));
+/// Time without a heartbeat after which [`Detector::list_silent_servers`] includes a server.
+pub const SILENT_TIME: Duration = OVERDUE_TIME.saturating_mul(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1600);
 const UNCORROBORATED_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -187,7 +189,7 @@ impl Detector {
 
     /// Returns the servers that have missed two heartbeats, whether or not they are down yet.
     pub fn list_silent_servers(&self) -> Vec<ServerId> {
-        let servers = self.servers.iter().filter(|(_, evidence)| self.now - evidence.heartbeat_time > 2 * OVERDUE_TIME);
+        let servers = self.servers.iter().filter(|(_, evidence)| self.now - evidence.heartbeat_time > SILENT_TIME);
         servers.map(|(server_id, _)| *server_id).collect()
     }
 
