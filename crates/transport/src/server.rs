@@ -24,6 +24,8 @@ use crate::{MAX_BODY_BYTES, Request, Router, TransportError, handshake};
 
 /// Connections beyond this number of unfinished handshakes are closed at once.
 const MAX_HANDSHAKE_COUNT: usize = 8192;
+/// Handshakes that may compute at once. Thousands of them in the run queue would delay heartbeats for seconds.
+const MAX_RUNNABLE_HANDSHAKE_COUNT: usize = 32;
 /// A connection with this number of unanswered requests is not read.
 const MAX_REQUEST_COUNT: usize = 16_384;
 /// A connection whose queued replies exceed this size is not read.
@@ -163,6 +165,7 @@ struct Server {
     options: ServerOptions,
     /// Indexed by role.
     budgets: [RoleBudgets; ROLES.len()],
+    handshake_step_permits: Semaphore,
 }
 
 pub(crate) async fn accept_connections(
@@ -175,7 +178,8 @@ pub(crate) async fn accept_connections(
         bodies: Budget::new(MAX_BODY_BYTES),
         payloads: Budget::new(options.receive_buffer_bytes),
     });
-    let server = Arc::new(Server { settings, router, options, budgets });
+    let handshake_step_permits = Semaphore::new(MAX_RUNNABLE_HANDSHAKE_COUNT);
+    let server = Arc::new(Server { settings, router, options, budgets, handshake_step_permits });
     let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
     let mut connections = FuturesUnordered::new();
     loop {
@@ -204,6 +208,20 @@ pub(crate) async fn accept_connections(
     }
 }
 
+/// Runs `future`, and holds one of `permits` for each poll. No permit is held while it waits for a slow peer.
+async fn poll_with_permits<T>(permits: &Semaphore, mut future: impl Future<Output = T> + Unpin) -> T {
+    loop {
+        let permit = permits.acquire().await;
+        // Without a yield, each worker thread would find a free permit, and no task would ever queue on the semaphore.
+        tokio::task::yield_now().await;
+        if let std::task::Poll::Ready(output) = futures::poll!(&mut future) {
+            return output;
+        }
+        drop(permit);
+        futures::pending!();
+    }
+}
+
 impl Server {
     async fn serve_connection(
         &self,
@@ -211,8 +229,9 @@ impl Server {
         handshake_permit: OwnedSemaphorePermit,
     ) -> Result<Infallible, TransportError> {
         // The handshake's state is large, and an established connection does not need it.
+        let handshake = Box::pin(handshake::accept(stream, &self.settings.credentials, &self.settings.hello));
         let (Wire { mut reader, mut writer }, role) =
-            Box::pin(handshake::accept(stream, &self.settings.credentials, &self.settings.hello)).await?;
+            poll_with_permits(&self.handshake_step_permits, handshake).await?;
         drop(handshake_permit);
         let guard = CloseGuard(Arc::new(IncomingConnection {
             outbox: Outbox::default(),
