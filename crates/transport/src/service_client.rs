@@ -14,6 +14,7 @@ use crate::{Endpoint, TransportError};
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Time after which the search for the leader also tries the next member. A machine that is off never answers.
+/// It is multiplied by the square of the unanswered attempts, so that overloaded members do not all get a handshake.
 const SEARCH_DELAY: Duration = Duration::from_millis(300);
 
 struct Members {
@@ -120,10 +121,11 @@ impl ServiceClient {
                 });
             }
             let is_leader_pending = leader_address.is_some_and(|address| pending_addresses.contains(&address));
+            let search_delay = SEARCH_DELAY * (pending_addresses.len() as u32).pow(2);
             let attempt = tokio::select! {
                 biased;
                 attempt = attempts.next() => attempt,
-                () = tokio::time::sleep(SEARCH_DELAY), if !is_leader_pending && (!is_exhausted || has_redirect) => {
+                () = tokio::time::sleep(search_delay), if !is_leader_pending && (!is_exhausted || has_redirect) => {
                     if is_exhausted { return Ok(None) } else { continue }
                 }
             };
