@@ -3,8 +3,9 @@
 use epochfs_protocol::Method;
 use epochfs_protocol::metadata::{
     self, AttributeChanges, Attributes, DirectoryPage, EntryName, GetAttributes, GetExtendedAttribute, GetStatistics,
-    InodeId, ListExtendedAttributes, Lookup, MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES,
-    MetadataError, MetadataResponse, Name, NewNode, Operation, Permissions, ReadDirectory, ReadLink, RenameMode,
+    InodeId, ListExtendedAttributes, Lookup, LookupPath, MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES,
+    MAX_NAME_BYTES, MetadataError, MetadataResponse, Name, NewNode, Operation, Permissions, ReadDirectory, ReadLink,
+    RenameMode, ResolvePath,
 };
 
 use crate::session::run_to_completion;
@@ -24,6 +25,17 @@ impl Client {
     pub async fn lookup(&self, parent_id: InodeId, name: &[u8]) -> Result<Attributes, Error> {
         let session = self.get_session().await?.session;
         session.query_attributes(&Lookup { session_id: Some(session.id), parent_id, name: check_name(name)? }).await
+    }
+
+    /// Looks up `names` in turn from the directory `start_id`, in one request. `None` is a missing entry.
+    ///
+    /// The results end after an entry that is not a directory, and before a file that another client is writing.
+    pub async fn lookup_path(&self, start_id: InodeId, names: Vec<Name>) -> Result<Vec<Option<Attributes>>, Error> {
+        let session = self.get_session().await?.session;
+        let _request_guard = session.begin_request();
+        let results =
+            session.call_metadata(&LookupPath(ResolvePath { session_id: Some(session.id), start_id, names })).await?;
+        Ok(results.into_iter().map(|result| Some(session.merge_attributes(result?))).collect())
     }
 
     /// Returns an inode's attributes. The size and times include every write that has returned, on any client.

@@ -3,12 +3,16 @@
 //! FUSE requests say neither which system call caused them nor whether a signal is fatal.
 
 use std::fs::File;
+use std::io::IoSliceMut;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nix::sys::uio::{RemoteIoVec, process_vm_readv};
+use nix::unistd::Pid;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
 
 /// Upper limit of the `/proc/TID/syscall` descriptors that stay open.
 const MAX_CACHED_FILE_COUNT: usize = 256;
@@ -29,6 +33,10 @@ pub struct SystemCall {
 }
 
 impl SystemCall {
+    fn is_vectored_write(self) -> bool {
+        matches!(self.number, libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2)
+    }
+
     /// Returns whether the call resolves a path, and does not return attributes.
     pub fn only_checks_permissions(self) -> bool {
         matches!(self.number, libc::SYS_openat | libc::SYS_mkdirat | libc::SYS_unlinkat)
@@ -54,6 +62,24 @@ pub struct WriteCall {
     pub segment_count: u64,
 }
 
+/// A system call that has a path argument.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PathCall {
+    system_call: SystemCall,
+    pub path: Vec<u8>,
+}
+
+#[cfg(test)]
+impl PathCall {
+    pub fn new(path: &str) -> Self {
+        Self { system_call: SystemCall { number: libc::SYS_openat, arguments: [0; 6] }, path: path.into() }
+    }
+}
+
+/// The caller's memory cannot be read now without a risk of blocking the last FUSE thread.
+#[derive(Debug, PartialEq, Eq)]
+pub struct WouldBlock;
+
 #[cfg(test)]
 impl WriteCall {
     pub fn new(byte_count: u64, segment_count: u64) -> Self {
@@ -71,13 +97,37 @@ enum ThreadState {
 }
 
 /// Reads the system calls of other threads.
-#[derive(Default)]
 pub struct CallInspector {
+    /// One fewer than there are FUSE threads. Reading a process's memory waits for its address space lock, whose holder
+    /// can be waiting for a FUSE reply, as `munmap` does.
+    memory_read_permits: Semaphore,
     /// Opening the file costs several times as much as reading it.
     files_by_thread_id: Mutex<FxHashMap<u32, Arc<File>>>,
 }
 
 impl CallInspector {
+    pub fn new(fuse_thread_count: usize) -> Self {
+        Self { memory_read_permits: Semaphore::new(fuse_thread_count - 1), files_by_thread_id: Mutex::default() }
+    }
+
+    /// Like [`Self::find_write_call`], for a FUSE thread.
+    pub fn try_find_write_call(&self, thread_id: u32) -> Result<Option<WriteCall>, WouldBlock> {
+        let Some(system_call) = self.find_system_call(thread_id) else { return Ok(None) };
+        let permit = system_call.is_vectored_write().then(|| self.memory_read_permits.try_acquire());
+        let _permit = permit.transpose().map_err(|_| WouldBlock)?;
+        Ok(decode_write_call(thread_id, system_call))
+    }
+
+    /// Returns the call of `thread_id`, which must be waiting for a lookup, with a guess of its first path argument.
+    pub fn find_path_call(&self, thread_id: u32) -> Option<PathCall> {
+        let system_call = self.find_system_call(thread_id)?;
+        let [first_argument, second_argument, ..] = system_call.arguments;
+        let is_descriptor = first_argument as i32 == libc::AT_FDCWD || first_argument <= u16::MAX.into();
+        let _permit = self.memory_read_permits.try_acquire().ok()?;
+        let path = read_string(thread_id, if is_descriptor { second_argument } else { first_argument })?;
+        Some(PathCall { system_call, path })
+    }
+
     /// Returns the write call of `thread_id`, which must be waiting for a reply from this process.
     ///
     /// Returns `None` if the thread cannot be inspected, or writes with another system call.
@@ -150,7 +200,7 @@ fn decode_write_call(thread_id: u32, system_call: SystemCall) -> Option<WriteCal
     let [_, address, count, ..] = system_call.arguments;
     let (byte_count, segment_count) = match system_call.number {
         libc::SYS_write | libc::SYS_pwrite64 => (count, 1),
-        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
+        _ if system_call.is_vectored_write() => {
             // The kernel reads only the low half of the register.
             let segment_count = u64::from(count as u32).min(MAX_SEGMENT_COUNT);
             (sum_segment_lengths(thread_id, address, segment_count)?, segment_count)
@@ -163,10 +213,32 @@ fn decode_write_call(thread_id: u32, system_call: SystemCall) -> Option<WriteCal
 /// Returns the total length of the `iovec` array at `address` in the memory of `thread_id`.
 fn sum_segment_lengths(thread_id: u32, address: u64, segment_count: u64) -> Option<u64> {
     let mut vector = vec![0; segment_count as usize * size_of::<libc::iovec>()];
-    File::open(format!("/proc/{thread_id}/mem")).ok()?.read_exact_at(&mut vector, address).ok()?;
+    read_memory(thread_id, address, &mut vector)?;
     let (words, _) = vector.as_chunks();
     let lengths = words.iter().skip(1).step_by(2).map(|word| usize::from_ne_bytes(*word) as u64);
     Some(lengths.fold(0, u64::saturating_add))
+}
+
+/// Returns the string at `address` in the memory of `thread_id`. It touches no page beyond the terminator.
+fn read_string(thread_id: u32, address: u64) -> Option<Vec<u8>> {
+    const STEP_BYTES: u64 = 256;
+    let mut string = Vec::new();
+    while string.len() < libc::PATH_MAX as usize {
+        let (start_index, step_address) = (string.len(), address.checked_add(string.len() as u64)?);
+        string.resize(start_index + (STEP_BYTES - step_address % STEP_BYTES) as usize, 0);
+        read_memory(thread_id, step_address, &mut string[start_index..])?;
+        if let Some(length) = string[start_index..].iter().position(|byte| *byte == 0) {
+            string.truncate(start_index + length);
+            return Some(string);
+        }
+    }
+    None
+}
+
+fn read_memory(thread_id: u32, address: u64, buffer: &mut [u8]) -> Option<()> {
+    let source = RemoteIoVec { base: address as usize, len: buffer.len() };
+    let length = process_vm_readv(Pid::from_raw(thread_id as i32), &mut [IoSliceMut::new(buffer)], &[source]).ok()?;
+    (length == source.len).then_some(())
 }
 
 /// Returns whether a signal is terminating `thread_id`.
@@ -205,9 +277,10 @@ mod tests {
         reader.read_exact(&mut thread_id_bytes).unwrap();
         let thread_id = u32::from_ne_bytes(thread_id_bytes);
 
-        let inspector = CallInspector::default();
-        let call = inspector.find_write_call(thread_id).unwrap();
+        let inspector = CallInspector::new(2);
+        let call = inspector.try_find_write_call(thread_id).unwrap().unwrap();
         assert!(inspector.may_be_in_call(thread_id, call.system_call));
+        assert_eq!(CallInspector::new(1).try_find_write_call(thread_id), Err(WouldBlock));
 
         std::io::copy(&mut reader, &mut std::io::sink()).unwrap();
         assert_eq!((call.byte_count, call.segment_count), (writing_thread.join().unwrap() as u64, 3));
@@ -215,7 +288,7 @@ mod tests {
 
     #[test]
     fn thread_in_another_pid_namespace_has_no_write_call() {
-        assert_eq!(CallInspector::default().find_write_call(0), None);
+        assert_eq!(CallInspector::new(2).try_find_write_call(0), Ok(None));
     }
 
     #[test]

@@ -6,7 +6,6 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use epochfs_client::Error;
 use epochfs_client::metadata::{Attributes, InodeId, Lock, LockKind, LockMode, NewNode, Permissions, RenameMode};
 use fuser::*;
@@ -16,7 +15,8 @@ use crate::dispatcher::{Dispatcher, Reply, send_ok};
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::replies::{send_attributes, send_chunks, send_created, send_entry, send_statistics};
-use crate::write_joiner::{JoinedWrite, Piece, RequestLimit};
+use crate::write_joiner::RequestLimit;
+use crate::write_request::WriteRequest;
 use crate::{convert_error, directory, extended_attributes, kernel_settings, locks};
 
 pub struct FileSystem {
@@ -90,7 +90,7 @@ impl FileSystem {
     ) {
         let name = name.as_bytes().to_vec();
         let call = async move |state: Arc<MountState>| {
-            state.client.create_node(InodeId(parent.0), &name, node, permissions).await
+            state.change_entries(&[&name], state.client.create_node(InodeId(parent.0), &name, node, permissions)).await
         };
         self.reply_with_entry(request, reply, call);
     }
@@ -133,8 +133,7 @@ impl Filesystem for FileSystem {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (name, thread_id) = (name.as_bytes().to_vec(), request.pid());
         self.reply_with_entry(request, reply, async move |state| {
-            let result = state.client.lookup(InodeId(parent.0), &name).await;
-            result.inspect(|attributes| state.attribute_cache.record_lookup(attributes, thread_id))
+            state.lookup(InodeId(parent.0), &name, thread_id).await
         });
     }
 
@@ -210,20 +209,25 @@ impl Filesystem for FileSystem {
 
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = name.as_bytes().to_vec();
-        let call =
-            async move |state: Arc<MountState>| state.client.link(InodeId(inode.0), InodeId(parent.0), &name).await;
+        let call = async move |state: Arc<MountState>| {
+            state.change_entries(&[&name], state.client.link(InodeId(inode.0), InodeId(parent.0), &name)).await
+        };
         self.reply_with_entry(request, reply, call);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name.as_bytes().to_vec();
-        let call = async move |state: Arc<MountState>| state.client.unlink(InodeId(parent.0), &name).await;
+        let call = async move |state: Arc<MountState>| {
+            state.change_entries(&[&name], state.client.unlink(InodeId(parent.0), &name)).await
+        };
         self.call_client(request, reply, call, send_ok);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name.as_bytes().to_vec();
-        let call = async move |state: Arc<MountState>| state.client.remove_directory(InodeId(parent.0), &name).await;
+        let call = async move |state: Arc<MountState>| {
+            state.change_entries(&[&name], state.client.remove_directory(InodeId(parent.0), &name)).await
+        };
         self.call_client(request, reply, call, send_ok);
     }
 
@@ -246,7 +250,8 @@ impl Filesystem for FileSystem {
         };
         let (name, new_name) = (name.as_bytes().to_vec(), new_name.as_bytes().to_vec());
         let call = async move |state: Arc<MountState>| {
-            state.client.rename(InodeId(parent.0), &name, InodeId(new_parent.0), &new_name, mode).await
+            let rename = state.client.rename(InodeId(parent.0), &name, InodeId(new_parent.0), &new_name, mode);
+            state.change_entries(&[&name, &new_name], rename).await
         };
         self.call_client(request, reply, call, send_ok);
     }
@@ -328,29 +333,8 @@ impl Filesystem for FileSystem {
             Ok(file) => file,
             Err(errno) => return reply.error(errno),
         };
-        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            let write = JoinedWrite { offset: Some(offset), chunks: vec![Bytes::copy_from_slice(data)] };
-            return self.dispatcher.run(request, reply, async move { file.apply_write(write).await }, send_length);
-        }
-        let thread_id = request.pid();
-        let needs_inspection = self.request_limit.may_split_any_call(length.into());
-        let call = needs_inspection.then(|| self.state.inspector.find_write_call(thread_id)).flatten();
-        let piece = Piece { thread_id, call, offset, is_append: flags.0 & libc::O_APPEND != 0 };
-        let joined = file.get_inode().join_piece(piece, data, self.request_limit);
-        let is_last_piece = joined.unfinished_call.is_none() || call.is_none();
-        let operation = async move |state: Arc<MountState>| {
-            if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
-                state.clear_set_id_bits_of_file(&file).await?;
-            }
-            file.get_inode().apply_piece(&file, piece, joined, &state.inspector).await?;
-            // With direct I/O, the kernel sends no FSYNC for `O_SYNC` and `O_DSYNC`.
-            if flags.0 & libc::O_DSYNC != 0 && is_last_piece {
-                file.get_inode().complete_returned_calls(&state.inspector, thread_id).await;
-                file.sync().await?;
-            }
-            Ok(())
-        };
-        self.run(request, reply, operation, send_length);
+        let write = WriteRequest { file, offset, thread_id: request.pid(), write_flags, open_flags: flags };
+        self.run(request, reply, |state| write.start_write(state, data, self.request_limit), send_length);
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {

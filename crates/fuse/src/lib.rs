@@ -21,8 +21,10 @@ mod mount_state;
 mod open_file;
 mod open_inode;
 mod page_cache;
+mod path_prefetch;
 mod replies;
 mod write_joiner;
+mod write_request;
 
 pub use mount::{Mount, MountError, MountOptions};
 

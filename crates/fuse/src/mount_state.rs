@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_client::metadata::{Attributes, FileType, InodeId, Permissions};
-use epochfs_client::{Client, OpenOptions};
+use epochfs_client::metadata::{Attributes, FileType, InodeId, MetadataError, Permissions};
+use epochfs_client::{Client, Error, OpenOptions};
 use fuser::{Errno, FileHandle, OpenAccMode, OpenFlags, SetAttr};
 use tokio::sync::broadcast::error::RecvError;
 
@@ -16,6 +16,7 @@ use crate::convert_error;
 use crate::file_table::FileTable;
 use crate::open_file::OpenFile;
 use crate::page_cache::PageCache;
+use crate::path_prefetch::PathPrefetcher;
 use crate::replies::KernelAttributes;
 
 pub struct MountState {
@@ -23,7 +24,8 @@ pub struct MountState {
     pub files: FileTable,
     pub inspector: CallInspector,
     pub page_cache: Arc<PageCache>,
-    pub attribute_cache: AttributeCache,
+    attribute_cache: AttributeCache,
+    paths: PathPrefetcher,
 }
 
 /// An open file whose handle the kernel has not received yet. Dropping it closes the file.
@@ -33,11 +35,12 @@ pub struct NewFile {
 }
 
 impl MountState {
-    pub fn new(client: Client) -> Self {
+    pub fn new(client: Client, fuse_thread_count: usize) -> Self {
         Self {
             client,
             files: FileTable::default(),
-            inspector: CallInspector::default(),
+            inspector: CallInspector::new(fuse_thread_count),
+            paths: PathPrefetcher::default(),
             page_cache: Arc::default(),
             attribute_cache: AttributeCache::default(),
         }
@@ -71,6 +74,43 @@ impl MountState {
         if let Some(inode) = self.files.find_inode(inode_id) {
             inode.complete_returned_calls(&self.inspector, thread_id).await;
         }
+    }
+
+    /// It must be polled first on a FUSE thread.
+    pub async fn lookup(&self, parent_id: InodeId, name: &[u8], thread_id: u32) -> Result<Attributes, Error> {
+        let attributes = match self.lookup_with_path(parent_id, name, thread_id).await? {
+            Some(None) => return Err(MetadataError::NotFound.into()),
+            // An older size would make the kernel discard the mapped pages that an open file has gained since.
+            Some(Some(attributes)) if self.files.find_inode(attributes.inode_id).is_none() => attributes,
+            _ => self.client.lookup(parent_id, name).await?,
+        };
+        self.attribute_cache.record_lookup(&attributes, thread_id);
+        Ok(attributes)
+    }
+
+    /// Returns `None` if the name needs a request of its own.
+    async fn lookup_with_path(
+        &self,
+        parent_id: InodeId,
+        name: &[u8],
+        thread_id: u32,
+    ) -> Result<Option<Option<Attributes>>, Error> {
+        let call = self.inspector.find_path_call(thread_id);
+        if let Some(result) = self.paths.take_result(thread_id, call.as_ref(), parent_id, name) {
+            return Ok(Some(result));
+        }
+        let Some(prefetch) = call.and_then(|call| self.paths.plan_prefetch(call, parent_id, name)) else {
+            return Ok(None);
+        };
+        let results = self.client.lookup_path(parent_id, prefetch.list_names()).await?;
+        Ok(self.paths.finish_prefetch(thread_id, prefetch, results))
+    }
+
+    /// Runs `change`, which creates, removes or replaces the entries `names`.
+    pub async fn change_entries<T>(&self, names: &[&[u8]], change: impl Future<Output = T>) -> T {
+        let result = change.await;
+        names.iter().for_each(|name| self.paths.record_change(name));
+        result
     }
 
     pub async fn get_attributes(&self, inode_id: InodeId, thread_id: u32) -> Result<KernelAttributes, Errno> {
@@ -146,7 +186,7 @@ impl MountState {
     ) -> Result<(NewFile, Attributes), Errno> {
         let options = OpenOptions { create: true, exclusive: true, ..convert_open_flags(flags) };
         loop {
-            match self.client.create_file(parent_id, name, permissions, options).await {
+            match self.change_entries(&[name], self.client.create_file(parent_id, name, permissions, options)).await {
                 Ok((file, attributes)) => return Ok((NewFile { file, is_writable: options.write }, attributes)),
                 Err(error) if error.get_errno() == libc::EEXIST && flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(convert_error(error)),

@@ -67,6 +67,9 @@ impl Routes<'_> {
             "resolve_path",
             |leader, request: ResolvePath| async move { leader.resolve_path(request).await },
         );
+        self.add_method("lookup_path", |leader, request: LookupPath| async move {
+            leader.query_state(|state| state.lookup_path(&request.0)).await
+        });
         self.add_method("get_attributes", |leader, request: GetAttributes| async move {
             leader.get_attributes(request).await
         });

@@ -98,6 +98,7 @@ crate::define_methods! {
     525, Client: GetExtendedAttribute => MetadataResponse<Vec<u8>>;
     526, Client: ListExtendedAttributes => MetadataResponse<Vec<Name>>;
     527, Client: GetStatistics => MetadataResponse<Statistics>;
+    528, Client: LookupPath => MetadataResponse<Vec<Option<Attributes>>>;
     530, Client: FindConflictingLock => MetadataResponse<Option<HeldLock>>;
     531, Client: WaitForLock => MetadataResponse<LockStatus>;
     550, Administrator: ListClients => MetadataResponse<Vec<ClientStatus>>;

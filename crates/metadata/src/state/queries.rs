@@ -4,12 +4,12 @@ use epochfs_protocol::map::Capacity;
 use epochfs_protocol::metadata::FileType;
 use epochfs_protocol::metadata::{
     Attributes, DirectoryEntry, DirectoryPage, FileCursor, FilePage, InodeId, ListedFile, MAX_PAGE_ENTRY_COUNT,
-    MetadataError, Name, ReadDirectory, ResolvedPath, Statistics,
+    MetadataError, Name, ReadDirectory, ResolvePath, ResolvedPath, Statistics,
 };
 use epochfs_types::Epoch;
 
 use super::inode::Body;
-use super::{State, StateResult};
+use super::{Failure, State, StateResult};
 
 /// A page of files ends once its paths have this many bytes.
 const MAX_PAGE_PATH_BYTES: usize = 1 << 20;
@@ -74,6 +74,24 @@ impl State {
             },
         };
         self.get_committed_attributes(inode_id)
+    }
+
+    /// Returns the reply to a `LookupPath`.
+    pub fn lookup_path(&self, request: &ResolvePath) -> StateResult<Vec<Option<Attributes>>> {
+        let (mut parent_id, mut results) = (request.start_id, Vec::new());
+        for name in request.names.iter().take(MAX_PAGE_ENTRY_COUNT as usize) {
+            let attributes = match self.lookup(parent_id, name) {
+                Ok(attributes) if !self.is_size_committed(attributes.inode_id, request.session_id) => break,
+                Err(Failure::Refused(MetadataError::NotFound)) => None,
+                result => Some(result?),
+            };
+            results.push(attributes);
+            match attributes {
+                Some(directory) if directory.file_type == FileType::Directory => parent_id = directory.inode_id,
+                _ => break,
+            }
+        }
+        Ok(results)
     }
 
     /// Looks up `names` from `start_id`, up to the first symbolic link.

@@ -28,6 +28,12 @@ pub struct ResolvePath {
     pub names: Vec<Name>,
 }
 
+/// Like [`ResolvePath`], but returns the result of each [`Lookup`], with `None` for a missing entry.
+///
+/// The results end after an entry that is not a directory, and before a file whose size would need a query.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookupPath(pub ResolvePath);
+
 /// The reply to a [`ResolvePath`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResolvedPath {

@@ -1,0 +1,183 @@
+//! Resolves the rest of a system call's path in the round trip of its first lookup.
+//!
+//! The kernel looks up one name at a time. A prefetched result was read after the system call started, so it is as
+//! current as a lookup would be. The path is only a hint: results are matched by directory and name.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use epochfs_client::metadata::{Attributes, InodeId, MAX_NAME_BYTES, Name};
+use parking_lot::Mutex;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use crate::caller::PathCall;
+
+/// Results that their call has not used, because it failed earlier, are dropped after this time.
+const RESULT_LIFETIME: Duration = Duration::from_secs(1);
+const CLEANUP_THREAD_COUNT: usize = 1024;
+const NAME_VERSION_COUNT: usize = 1024;
+
+/// The lookups that one system call is expected to make.
+pub struct Prefetch {
+    call: PathCall,
+    start_time: Instant,
+    /// The directory of the first name.
+    parent_id: InodeId,
+    /// Each name with its version at `start_time`.
+    names: VecDeque<(Name, u64)>,
+    /// The results of the first names; `None` for a missing entry.
+    results: VecDeque<Option<Attributes>>,
+}
+
+impl Prefetch {
+    pub fn list_names(&self) -> Vec<Name> {
+        self.names.iter().map(|(name, _)| name.clone()).collect()
+    }
+
+    fn pop_result(&mut self) -> Option<Option<Attributes>> {
+        let result = self.results.pop_front()?;
+        self.names.pop_front();
+        self.parent_id = result.map_or(self.parent_id, |attributes| attributes.inode_id);
+        Some(result)
+    }
+}
+
+pub struct PathPrefetcher {
+    prefetches_by_thread_id: Mutex<FxHashMap<u32, Prefetch>>,
+    /// Counts this mount's changes of entries, by a hash of the name. A result from before such a change would make the
+    /// kernel undo the change in its own tree.
+    name_versions: [AtomicU64; NAME_VERSION_COUNT],
+}
+
+impl Default for PathPrefetcher {
+    fn default() -> Self {
+        Self { prefetches_by_thread_id: Mutex::default(), name_versions: std::array::from_fn(|_| AtomicU64::new(0)) }
+    }
+}
+
+impl PathPrefetcher {
+    /// Call it when a change of the entry `name` has taken effect, before the kernel learns of that.
+    pub fn record_change(&self, name: &[u8]) {
+        self.get_version(name).fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// Returns the lookups to send, if the path of `call` continues after `name`.
+    pub fn plan_prefetch(&self, call: PathCall, parent_id: InodeId, name: &[u8]) -> Option<Prefetch> {
+        let components: Vec<_> =
+            call.path.split(|byte| *byte == b'/').filter(|name| !matches!(*name, b"" | b".")).collect();
+        let names: VecDeque<_> = components[components.iter().rposition(|component| *component == name)?..]
+            .iter()
+            .take_while(|name| **name != b".." && name.len() <= MAX_NAME_BYTES)
+            .map(|name| (name.to_vec(), self.get_version(name).load(Ordering::SeqCst)))
+            .collect();
+        (names.len() > 1).then(|| Prefetch {
+            call,
+            start_time: Instant::now(),
+            parent_id,
+            names,
+            results: VecDeque::new(),
+        })
+    }
+
+    /// Returns the result of the first name, if `results` has one, and stores the others.
+    pub fn finish_prefetch(
+        &self,
+        thread_id: u32,
+        prefetch: Prefetch,
+        results: Vec<Option<Attributes>>,
+    ) -> Option<Option<Attributes>> {
+        self.advance_prefetch(thread_id, Prefetch { results: results.into(), ..prefetch })
+    }
+
+    /// Returns the prefetched result of a lookup by `thread_id`, which is in `call`.
+    ///
+    /// Every lookup must call it: one that does not match discards the results, so the next system call cannot get them.
+    pub fn take_result(
+        &self,
+        thread_id: u32,
+        call: Option<&PathCall>,
+        parent_id: InodeId,
+        name: &[u8],
+    ) -> Option<Option<Attributes>> {
+        let prefetch = self.prefetches_by_thread_id.lock().remove(&thread_id)?;
+        let (next_name, version) = prefetch.names.front()?;
+        let is_usable = (Some(&prefetch.call), prefetch.parent_id, next_name.as_slice()) == (call, parent_id, name)
+            && *version == self.get_version(name).load(Ordering::SeqCst)
+            && prefetch.start_time.elapsed() < RESULT_LIFETIME;
+        if is_usable { self.advance_prefetch(thread_id, prefetch) } else { None }
+    }
+
+    fn advance_prefetch(&self, thread_id: u32, mut prefetch: Prefetch) -> Option<Option<Attributes>> {
+        let result = prefetch.pop_result()?;
+        if !prefetch.results.is_empty() {
+            let mut prefetches = self.prefetches_by_thread_id.lock();
+            if prefetches.len() >= CLEANUP_THREAD_COUNT {
+                prefetches.retain(|_, prefetch| prefetch.start_time.elapsed() < RESULT_LIFETIME);
+            }
+            prefetches.insert(thread_id, prefetch);
+        }
+        Some(result)
+    }
+
+    fn get_version(&self, name: &[u8]) -> &AtomicU64 {
+        &self.name_versions[FxBuildHasher.hash_one(name) as usize % NAME_VERSION_COUNT]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochfs_client::metadata::{FileType, Timestamp};
+
+    use super::*;
+
+    const THREAD_ID: u32 = 7;
+    const DIRECTORY: Attributes = Attributes {
+        inode_id: InodeId(2),
+        file_type: FileType::Directory,
+        mode: 0o755,
+        user_id: 0,
+        group_id: 0,
+        link_count: 2,
+        device: 0,
+        size: 0,
+        allocated_bytes: 0,
+        access_time: Timestamp(0),
+        modification_time: Timestamp(0),
+        change_time: Timestamp(0),
+        contents: None,
+        has_writers: false,
+    };
+
+    /// Returns a prefetcher that has answered the lookup of `job`, and knows that `file` is missing.
+    fn prefetch_path() -> (PathPrefetcher, PathCall) {
+        let (prefetcher, call) = (PathPrefetcher::default(), PathCall::new("/mnt/job//./file/../other"));
+        let prefetch = prefetcher.plan_prefetch(call.clone(), InodeId::ROOT, b"job").unwrap();
+        assert_eq!(prefetch.list_names(), [b"job".as_slice(), b"file"]);
+        assert_eq!(prefetcher.finish_prefetch(THREAD_ID, prefetch, vec![Some(DIRECTORY), None]), Some(Some(DIRECTORY)));
+        (prefetcher, call)
+    }
+
+    #[test]
+    fn result_is_used_once_and_only_by_its_thread() {
+        let (prefetcher, call) = prefetch_path();
+        let results =
+            [8, THREAD_ID, THREAD_ID].map(|id| prefetcher.take_result(id, Some(&call), DIRECTORY.inode_id, b"file"));
+        assert_eq!(results, [None, Some(None), None]);
+    }
+
+    #[test]
+    fn result_is_not_used_for_another_call_or_directory_or_after_a_local_change() {
+        let (prefetcher, _) = prefetch_path();
+        assert_eq!(prefetcher.take_result(THREAD_ID, Some(&PathCall::new("file")), DIRECTORY.inode_id, b"file"), None);
+        let (prefetcher, call) = prefetch_path();
+        assert_eq!(prefetcher.take_result(THREAD_ID, Some(&call), InodeId(3), b"file"), None);
+        let (prefetcher, call) = prefetch_path();
+        assert_eq!(prefetcher.take_result(THREAD_ID, None, DIRECTORY.inode_id, b"file"), None);
+        assert_eq!(prefetcher.take_result(THREAD_ID, Some(&call), DIRECTORY.inode_id, b"file"), None);
+        let (prefetcher, call) = prefetch_path();
+        prefetcher.record_change(b"file");
+        assert_eq!(prefetcher.take_result(THREAD_ID, Some(&call), DIRECTORY.inode_id, b"file"), None);
+    }
+}
