@@ -1,4 +1,4 @@
-//! Backup files of the namespace.
+//! Backup files of the namespace and of the map.
 //!
 //! A file has a header (the magic bytes and the cluster ID) and then the service's parts, each after its length and its
 //! checksum. A part of length 0 ends the file. Integers are little-endian.
@@ -8,12 +8,16 @@ use std::io::{BufReader, BufWriter, Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use epochfs_protocol::admin::{ReadMapBackup, RestoreMap};
 use epochfs_protocol::metadata::{MAX_BACKUP_PART_BYTES, ReadBackup, RestoreBackup};
-use epochfs_types::{ClusterId, compute_checksum};
+use epochfs_types::{ClusterId, Epoch, compute_checksum};
 
-use crate::AdminClient;
+use crate::{AdminClient, Service};
 
-const MAGIC: &[u8; 20] = b"epochfs-namespace-1\n";
+type Magic = [u8; 20];
+
+const NAMESPACE_MAGIC: Magic = *b"epochfs-namespace-1\n";
+const MAP_MAGIC: Magic = *b"epochfs-map-state-1\n";
 
 fn write_part(writer: &mut impl Write, bytes: &[u8]) -> std::io::Result<()> {
     writer.write_all(&(bytes.len() as u32).to_le_bytes())?;
@@ -24,9 +28,12 @@ fn write_part(writer: &mut impl Write, bytes: &[u8]) -> std::io::Result<()> {
 struct PartReader(BufReader<File>);
 
 impl PartReader {
-    fn open(path: &Path, expected_cluster_id: ClusterId) -> Result<Self> {
+    fn open(path: &Path, expected_magic: Magic, expected_cluster_id: ClusterId) -> Result<Self> {
         let mut reader = Self(BufReader::new(File::open(path)?));
-        ensure!(reader.read_array().is_ok_and(|magic| magic == *MAGIC), "it is not a namespace backup of this version");
+        ensure!(
+            reader.read_array().is_ok_and(|magic| magic == expected_magic),
+            "it is not a backup of this kind and version"
+        );
         let cluster_id = ClusterId(u64::from_le_bytes(reader.read_array()?));
         ensure!(
             cluster_id == expected_cluster_id,
@@ -55,16 +62,47 @@ impl PartReader {
 impl AdminClient {
     /// Writes a consistent backup of the namespace, and returns its bytes. `path` changes only on success.
     pub async fn back_up_namespace(&self, path: &Path) -> Result<u64> {
+        let backup_id = epochfs_runtime::get_random_u64();
+        self.write_backup(path, NAMESPACE_MAGIC, async |part_index| {
+            let part = self.call_metadata(&ReadBackup { backup_id, part_index }).await?;
+            Ok((part.bytes, part.is_last))
+        })
+        .await
+    }
+
+    /// Writes a backup of the map service, and returns its bytes. `path` changes only on success.
+    pub async fn back_up_map(&self, path: &Path) -> Result<u64> {
+        let backup = self.call_service(Service::Map, &ReadMapBackup).await?;
+        let parts: Vec<_> = backup.chunks(MAX_BACKUP_PART_BYTES).collect();
+        self.write_backup(path, MAP_MAGIC, async |index| {
+            Ok((parts[index as usize].to_vec(), index as usize + 1 == parts.len()))
+        })
+        .await
+    }
+
+    /// Rebuilds an empty map service, and returns its epoch.
+    pub async fn restore_map(&self, path: &Path) -> Result<Epoch> {
+        let mut reader = PartReader::open(path, MAP_MAGIC, self.endpoint.get_credentials().get_cluster_id())?;
+        let parts = std::iter::from_fn(|| reader.read_part().transpose()).collect::<Result<Vec<_>>>()?;
+        Ok(self.call_service(Service::Map, &RestoreMap { backup: parts.concat() }).await??)
+    }
+
+    /// `read_part` returns the part with an index, and whether it is the last.
+    async fn write_backup(
+        &self,
+        path: &Path,
+        magic: Magic,
+        read_part: impl AsyncFn(u64) -> Result<(Vec<u8>, bool)>,
+    ) -> Result<u64> {
         let directory = std::path::absolute(path)?.parent().context("the path is not a file name")?.to_owned();
         let temporary_file = tempfile::NamedTempFile::new_in(&directory)?;
         let mut writer = BufWriter::new(temporary_file.as_file());
-        writer.write_all(MAGIC)?;
+        writer.write_all(&magic)?;
         writer.write_all(&self.endpoint.get_credentials().get_cluster_id().0.to_le_bytes())?;
-        let backup_id = epochfs_runtime::get_random_u64();
         for part_index in 0.. {
-            let part = self.call_metadata(&ReadBackup { backup_id, part_index }).await?;
-            write_part(&mut writer, &part.bytes)?;
-            if part.is_last {
+            let (bytes, is_last) = read_part(part_index).await?;
+            write_part(&mut writer, &bytes)?;
+            if is_last {
                 break;
             }
         }
@@ -78,11 +116,11 @@ impl AdminClient {
     /// Checks the whole file, and then restores it. `show_progress` gets the restored and the total number of parts.
     pub async fn restore_namespace(&self, path: &Path, show_progress: impl Fn(u64, u64)) -> Result<()> {
         let cluster_id = self.endpoint.get_credentials().get_cluster_id();
-        let (mut reader, mut part_count) = (PartReader::open(path, cluster_id)?, 0);
+        let (mut reader, mut part_count) = (PartReader::open(path, NAMESPACE_MAGIC, cluster_id)?, 0);
         while reader.read_part()?.is_some() {
             part_count += 1;
         }
-        let (mut reader, mut restored_count) = (PartReader::open(path, cluster_id)?, 0);
+        let (mut reader, mut restored_count) = (PartReader::open(path, NAMESPACE_MAGIC, cluster_id)?, 0);
         while let Some(bytes) = reader.read_part()? {
             self.call_metadata(&RestoreBackup { bytes }).await?;
             restored_count += 1;

@@ -14,7 +14,6 @@ use epochfs_protocol::map::{
 };
 use epochfs_protocol::storage::GetRouting;
 use epochfs_protocol::{LeaderResponse, Method};
-use epochfs_raft::MAX_COMMAND_BYTES;
 use epochfs_runtime::run_blocking;
 use epochfs_transport::Router;
 use epochfs_types::{Epoch, Revision};
@@ -48,6 +47,8 @@ impl Service {
         self.add_method(router, Self::check_stop);
         self.add_method(router, Self::set_migration);
         self.add_method(router, Self::list_damaged_groups);
+        self.add_method(router, Self::read_backup);
+        self.add_method(router, Self::restore_backup);
     }
 
     fn add_method<M: Method, F: Future<Output = M::Response> + Send + 'static>(
@@ -109,6 +110,10 @@ impl Service {
         self: Arc<Self>,
         EndSessions { mut closed, mut evicted }: EndSessions,
     ) -> LeaderResponse<Epoch> {
+        if self.get_view().state.map.servers.is_empty() {
+            // The service may be waiting for a restore. No running server would follow its epochs, so the caller retries.
+            return Err(self.node.get_not_leader());
+        }
         let take_part = |ids: &mut Vec<_>| ids.split_off(ids.len().saturating_sub(MAX_SESSIONS_PER_COMMAND));
         loop {
             let part = EndSessions { closed: take_part(&mut closed), evicted: take_part(&mut evicted) };
@@ -160,17 +165,19 @@ impl Service {
         self: Arc<Self>,
         request: ChangeServers,
     ) -> LeaderResponse<Result<ChangeReport, AdminRefusal>> {
-        let change_count = request.changes.len();
         let command = self.create_informed_command(Operation::ChangeServers(request.changes))?;
-        if !postcard::to_vec(&command).is_ok_and(|bytes| bytes.len() <= MAX_COMMAND_BYTES) {
-            let reason = format!("the change of {change_count} servers exceeds {MAX_COMMAND_BYTES} bytes. Split it.");
-            return Ok(Err(AdminRefusal(reason)));
+        if let Err(refusal) = command.check_size() {
+            return Ok(Err(refusal));
         }
         let (outcome, current_epoch) = if request.is_dry_run {
             self.node.confirm_leadership().await?;
-            let view = self.get_view();
-            let epoch = view.state.map.epoch;
-            (run_blocking(move || view.state.clone().apply_command(command)).await, Some(epoch))
+            let mut state = self.get_view().state.clone();
+            let server_count = state.map.servers.values().filter(|server| server.is_in_service()).count();
+            let write_rate =
+                self.access_observations(|observations| observations.traffic.estimate_server_rate(server_count))?;
+            state.migration_rate_per_server = state.migration_rate_per_server.or(write_rate);
+            let epoch = state.map.epoch;
+            (run_blocking(move || state.apply_command(command)).await, Some(epoch))
         } else {
             (self.node.write(&command).await?, None)
         };

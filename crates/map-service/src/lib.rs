@@ -7,8 +7,9 @@
 //! | `traffic` | The leader's bandwidth samples and migration rate | No |
 //! | `status` | Health, diagnoses and `ok-to-stop` | No |
 //! | `replica` | The state's tables, and its published views | Disk |
-//! | `service`, `handlers`, `leader`, `progress` | Requests, timers and Raft commands | Yes |
+//! | `service`, `handlers`, `leader`, `progress`, `backup` | Requests, timers and Raft commands | Yes |
 
+mod backup;
 mod detector;
 mod handlers;
 mod leader;

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use epochfs_map::Member;
 use epochfs_protocol::admin::BandwidthSample;
 use epochfs_protocol::map::ServerStatistics;
-use epochfs_types::ServerId;
+use epochfs_types::{REPLICA_COUNT, ServerId};
 
 use crate::state::MapState;
 
@@ -88,6 +88,15 @@ impl Traffic {
         let sampled_bytes = moved_bytes.saturating_sub(self.moved_bytes);
         let bytes_per_second = compute_rate(sampled_bytes, self.migration.active_time);
         MigrationRate { bytes_per_second, idle_time: self.migration.idle_time }
+    }
+
+    /// Returns the highest rate at which each of `server_count` servers has stored copies of clients' writes.
+    pub fn estimate_server_rate(&self, server_count: usize) -> Option<u64> {
+        let peak_rate = self.samples.iter().map(|sample| sample.client_write_bytes_per_second).max()?;
+        peak_rate
+            .saturating_mul(REPLICA_COUNT as u64)
+            .checked_div(server_count as u64)
+            .filter(|_| peak_rate >= MIN_MEASURED_BYTES)
     }
 
     pub fn list_samples(&self) -> Vec<BandwidthSample> {

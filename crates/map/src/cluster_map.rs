@@ -27,6 +27,8 @@ pub enum ServerState {
 /// One row of the server table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Server {
+    /// Random number that its store got when it was formatted.
+    pub store_id: u64,
     /// Name that operators use.
     pub name: String,
     /// `host:port` at which clients and servers reach it.
@@ -156,7 +158,7 @@ impl ClusterMap {
 
     /// Applies `delta`, and returns `false` without a change if it is not newer or does not start early enough.
     pub fn apply_delta(&mut self, delta: MapDelta) -> bool {
-        if delta.revision <= self.revision || delta.base_revision > self.revision {
+        if delta.revision <= self.revision || delta.epoch < self.epoch || delta.base_revision > self.revision {
             return false;
         }
         (self.revision, self.epoch, self.migration) = (delta.revision, delta.epoch, delta.migration);

@@ -72,3 +72,12 @@ pub struct Group {
     /// Servers that hold older data and are not in `configuration`.
     pub former_members: Vec<FormerMember>,
 }
+
+impl Group {
+    /// Returns the members and former members, each with whether it is known to be complete.
+    pub fn iter_holders(&self) -> impl Iterator<Item = (ServerId, bool)> {
+        let members = self.configuration.iter().flat_map(|active| active.members.iter().zip(active.is_complete));
+        let former_members = self.former_members.iter().map(|former| (former.server_id, former.was_complete));
+        members.map(|(member, is_complete)| (member.server_id, is_complete)).chain(former_members)
+    }
+}

@@ -20,6 +20,8 @@ crate::define_methods! {
     404, Administrator: CheckStop => LeaderResponse<Result<(), AdminRefusal>>;
     405, Administrator: SetMigration => LeaderResponse<Result<MigrationSettings, AdminRefusal>>;
     406, Administrator: ListDamagedGroups => LeaderResponse<Vec<DamagedGroup>>;
+    407, Administrator: ReadMapBackup => LeaderResponse<Vec<u8>>;
+    408, Administrator: RestoreMap => LeaderResponse<Result<Epoch, AdminRefusal>>;
 }
 
 /// The reason for a refusal. The text names the values and the remedy.
@@ -323,4 +325,15 @@ pub struct DamagedGroup {
     pub group: GroupIndex,
     /// Names of the servers that are down and may have the data. If it is empty, the data is permanently lost.
     pub down_server_names: Vec<String>,
+}
+
+/// Returns the map service's state, in a versioned encoding.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadMapBackup;
+
+/// Rebuilds an empty map service from a backup and the running storage servers' maps. Returns the new epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoreMap {
+    /// The reply to a [`ReadMapBackup`].
+    pub backup: Vec<u8>,
 }

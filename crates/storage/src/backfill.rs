@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use crate::map_follower::View;
 use crate::pacer::{Fetch, Priority};
 use crate::server::{CALL_TIMEOUT, Server};
-use crate::transfer::{Source, list_holders, split_into_fetches};
+use crate::transfer::{Source, split_into_fetches};
 
 /// Limit on the groups that are listed at the same time.
 const MAX_CONCURRENT_LISTS: usize = 64;
@@ -27,7 +27,7 @@ const MAX_CONCURRENT_JOBS: usize = 32;
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Shortest time between two completeness reports, each of which is a map revision.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
-/// Time after which a round ends if the map has changed, so that new repairs go first and deleted files drop out.
+/// Longest time after which a round ends if the map has changed, so that new repairs go first and deleted files drop out.
 const ROUND_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The oldest missing extents of one group.
@@ -46,7 +46,8 @@ struct Job {
 
 /// Returns the priority of a group's backfill, or `None` while a failed server may still return with its copy.
 fn get_priority(row: &Group, view: &View) -> Option<Priority> {
-    let (up_copies, down_copies): (Vec<_>, Vec<_>) = list_holders(row)
+    let (up_copies, down_copies): (Vec<_>, Vec<_>) = row
+        .iter_holders()
         .filter(|(_, is_complete)| *is_complete)
         .filter_map(|(server_id, _)| view.servers.get(&server_id).filter(|server| server.state != ServerState::Lost))
         .partition(|server| server.down_since.is_none());
@@ -70,7 +71,9 @@ fn sum_payload_bytes(extents: &[Extent]) -> u64 {
 #[derive(Clone, Copy)]
 struct Round {
     epoch: Epoch,
-    earliest_end: Instant,
+    start_time: Instant,
+    /// Listing groups must remain a small part of the time.
+    min_duration: Duration,
     /// Whether a repair is waiting for its delay, which a later round must notice the end of.
     has_delayed_repair: bool,
 }
@@ -78,25 +81,27 @@ struct Round {
 impl Round {
     fn is_over(&self, view: &View, priority: Priority) -> bool {
         let is_paused = view.migration.is_paused && priority == Priority::Migration;
-        Instant::now() > self.earliest_end && (view.epoch > self.epoch || self.has_delayed_repair || is_paused)
+        let duration = self.start_time.elapsed();
+        (view.epoch > self.epoch && duration > self.min_duration)
+            || ((self.has_delayed_repair || is_paused) && duration > ROUND_INTERVAL)
     }
 }
 
 impl Server {
     pub async fn run_backfill(self: Arc<Self>) {
         loop {
+            let epoch = self.follower.get_view().epoch;
             let groups = self.follower.list_groups(|sets| &sets.incomplete);
             let (jobs, listing_time) = (self.create_jobs(&groups), Instant::now());
-            let (jobs, listing_duration) = (jobs.await, listing_time.elapsed());
+            let (jobs, min_duration) = (jobs.await, RETRY_INTERVAL.max(4 * listing_time.elapsed()).min(ROUND_INTERVAL));
             let remaining_bytes: u64 =
                 jobs.iter().map(|job| sum_payload_bytes(&job.extents) + job.unlisted_bytes).sum();
             self.metrics.backfill_remaining_bytes.set(remaining_bytes as i64);
             self.pacer.update_schedule(!groups.is_empty() && !self.follower.get_view().migration.is_paused);
             if groups.is_empty() {
                 self.backfill_changed.notified().await;
-            } else if !self.run_round(jobs).await {
-                // Listing groups that cannot be copied yet must remain a small part of the time.
-                sleep(RETRY_INTERVAL.max(4 * listing_duration).min(ROUND_INTERVAL)).await;
+            } else if !self.run_round(jobs, epoch, min_duration).await {
+                sleep(min_duration).await;
             }
         }
     }
@@ -125,13 +130,13 @@ impl Server {
     }
 
     /// Returns whether a gap has shrunk.
-    async fn run_round(self: &Arc<Self>, mut jobs: Vec<Job>) -> bool {
+    async fn run_round(self: &Arc<Self>, mut jobs: Vec<Job>, epoch: Epoch, min_duration: Duration) -> bool {
         let job_count = jobs.len();
         // Groups with nothing to copy finish at once, whatever their priority. Data IDs increase with a file's age.
         jobs.retain(|job| job.priority.is_some() || job.extents.is_empty());
         jobs.sort_by_key(|job| job.extents.first().map(|extent| (job.priority, extent.data_id)));
-        let (epoch, earliest_end) = (self.follower.get_view().epoch, Instant::now() + ROUND_INTERVAL);
-        let round = Round { epoch, earliest_end, has_delayed_repair: jobs.len() < job_count };
+        let round =
+            Round { epoch, start_time: Instant::now(), min_duration, has_delayed_repair: jobs.len() < job_count };
         let tasks = stream::iter(jobs).map(|job| spawn_owned(self.clone().run_job(job, round)));
         tasks.buffer_unordered(MAX_CONCURRENT_JOBS).collect::<Vec<_>>().await.contains(&true)
     }

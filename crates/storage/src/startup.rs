@@ -87,12 +87,12 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         write_window: Window::new(MAX_EXTENT_BYTES, MIN_CONCURRENT_WRITES),
         metrics: Metrics::register(&mut registry.lock()),
     });
-    let _heartbeats = spawn_isolated("heartbeat", server.clone().send_heartbeats());
     server.apply_map_delta(map)?;
     tracing::info!(server_id = %server.identity.server_id, incarnation = %record.incarnation, "storage server started");
 
     let server_options = ServerOptions { receive_buffer_bytes: budget_bytes, ..Default::default() };
     let _listener = endpoint.serve(listener, create_router(&server), server_options);
+    let _heartbeats = spawn_isolated("heartbeat", server.clone().send_heartbeats());
     let _backfill = spawn_owned(server.clone().run_backfill());
     let _scrub = spawn_owned(server.clone().run_scrub(options.scrub_interval));
     tokio::select! {

@@ -3,13 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochfs_map::Group;
 use epochfs_protocol::peer::{ExtentList, FetchExtents, GroupFence, ListExtents, PeerRefusal};
 use epochfs_replication::{Phase, VersionSet};
 use epochfs_runtime::{get_random_u64, record_coverage};
 use epochfs_store::{LogPosition, NewExtent, Operation};
 use epochfs_transport::{Payload, Reply};
-use epochfs_types::{DataId, Epoch, Extent, GroupIndex, MAX_EXTENT_BYTES, ServerId, compute_checksums};
+use epochfs_types::{DataId, Epoch, Extent, GroupIndex, MAX_EXTENT_BYTES, compute_checksums};
 
 use crate::group::LockedGroup;
 use crate::peer::Peer;
@@ -61,13 +60,6 @@ pub fn split_into_fetches(extents: Vec<Extent>) -> Vec<Vec<Extent>> {
     batches
 }
 
-/// Returns the servers that may hold copies of a group, with whether each is known to be complete.
-pub fn list_holders(row: &Group) -> impl Iterator<Item = (ServerId, bool)> + '_ {
-    let members = row.configuration.iter().flat_map(|active| active.members.iter().zip(active.is_complete));
-    let former_members = row.former_members.iter().map(|former| (former.server_id, former.was_complete));
-    members.map(|(member, is_complete)| (member.server_id, is_complete)).chain(former_members)
-}
-
 impl Server {
     /// Locks `group` if it is still in `phase`.
     pub fn lock_in_phase(&self, group: GroupIndex, phase: Phase) -> Option<LockedGroup<'_>> {
@@ -76,7 +68,7 @@ impl Server {
 
     /// Returns the other copies of `group` that are up: complete ones first, and otherwise in random order.
     pub fn list_sources(&self, group: GroupIndex, phase: Phase) -> Vec<Source> {
-        let mut holders: Vec<_> = list_holders(self.groups.lock(group).get_row()).collect();
+        let mut holders: Vec<_> = self.groups.lock(group).get_row().iter_holders().collect();
         holders.retain(|(server_id, _)| self.follower.get_view().is_server_up(*server_id));
         holders.sort_by_cached_key(|(_, is_complete)| (!is_complete, get_random_u64()));
         let peers = holders.into_iter().filter_map(|(server_id, _)| self.get_peer(server_id));

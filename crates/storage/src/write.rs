@@ -19,7 +19,7 @@ use crate::window::WindowPermit;
 /// Time for which ordered writes may wait for the members' disks. The rest wait unordered, in the receive buffers.
 ///
 /// A configuration change must transfer and sync what is ordered, so this bounds the time for which it stalls writes.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(60);
 /// Writes in flight that a slow disk still gets.
 pub const MIN_CONCURRENT_WRITES: usize = 4;
 /// Writes up to this size do not wait behind a checkpoint's.

@@ -72,6 +72,8 @@ pub async fn run_cycle(
     workers.call_workers(|_| Request::Connect { always_asks_map_service: settings.always_asks_map_service }).await?;
     let connect_seconds = start_time.elapsed().as_secs_f64();
     report_progress(format!("{client_count} clients connected in {connect_seconds:.2} s"));
+    workers.call_workers(|_| Request::ContactServers).await?;
+    report_progress(format!("they contacted all servers after {:.2?}", start_time.elapsed()));
     let mut driver = Driver {
         settings,
         environment,

@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use epochfs_config::Config;
 use epochfs_runtime::spawn_owned;
+use epochfs_types::DataId;
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -77,6 +79,8 @@ pub(super) enum Request {
     Connect {
         always_asks_map_service: bool,
     },
+    /// Each library client connects to every server, as it would during its first full-size checkpoint.
+    ContactServers,
     /// Each client takes one of `ranks`, modulo the rank count. Only multiples of `rank_step` run.
     Run {
         checkpoint: Checkpoint,
@@ -159,6 +163,12 @@ async fn handle_request(
             for client in iter_library_clients(file_systems).filter(|_| always_asks_map_service) {
                 client.get_storage_client().always_ask_map_service();
             }
+            Ok(Vec::new())
+        }
+        Request::ContactServers => {
+            let queries =
+                iter_library_clients(file_systems).map(|client| client.get_storage_client().get_end_offset(DataId(0)));
+            stream::iter(queries).buffer_unordered(2).try_for_each(async |_| Ok(())).await?;
             Ok(Vec::new())
         }
         Request::Run { checkpoint, operation, ref ranks, rank_step } => {

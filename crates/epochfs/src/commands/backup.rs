@@ -17,6 +17,11 @@ pub enum BackupCommand {
         /// The file to create or replace
         file: PathBuf,
     },
+    /// Write the map service's state to a file
+    Map {
+        /// The file to create or replace
+        file: PathBuf,
+    },
 }
 
 #[derive(clap::Subcommand)]
@@ -26,14 +31,22 @@ pub enum RestoreCommand {
         /// A file from `epochfs backup namespace`
         file: PathBuf,
     },
+    /// Rebuild an empty map service from a backup and the running storage servers. Do not restart them first
+    Map {
+        /// A file from `epochfs backup map`
+        file: PathBuf,
+    },
     /// Let the storage servers delete, irreversibly, the contents of the files that a restore did not bring back
     ReleaseData,
 }
 
 impl BackupCommand {
     pub async fn run(self, global: &GlobalArguments) -> Result<()> {
-        let Self::Namespace { file } = self;
-        let result = global.create_admin_client()?.back_up_namespace(&file).await;
+        let client = global.create_admin_client()?;
+        let (result, file) = match self {
+            Self::Namespace { file } => (client.back_up_namespace(&file).await, file),
+            Self::Map { file } => (client.back_up_map(&file).await, file),
+        };
         let bytes = result.with_context(|| format!("cannot back up to {}", file.display()))?;
         global.print_result(&json!({ "bytes": bytes }), |_| {
             format!("Wrote {} to {}.", format_bytes(bytes), file.display())
@@ -56,6 +69,13 @@ impl RestoreCommand {
                 let inode_count = client.call_metadata(&GetStatistics).await?.inode_count;
                 global.print_result(&json!({ "inode_count": inode_count }), |_| {
                     format!("The namespace has {inode_count} inodes. The contents of newer files stay on the servers until `epochfs restore release-data`.")
+                })
+            }
+            Self::Map { file } => {
+                let epoch =
+                    client.restore_map(&file).await.with_context(|| format!("cannot restore {}", file.display()))?;
+                global.print_result(&json!({ "epoch": epoch }), |_| {
+                    format!("The map service continues at epoch {epoch}.")
                 })
             }
             Self::ReleaseData => {

@@ -37,7 +37,7 @@ pub struct CycleArguments {
     #[arg(long, default_value_t = 8, value_name = "COUNT")]
     fill: usize,
     /// Time from one checkpoint's start to the next. With 0, the clients never rest
-    #[arg(long, default_value = "20s", value_parser = parse_duration)]
+    #[arg(long, default_value = "40s", value_parser = parse_duration)]
     interval: Duration,
     /// Run only the analysis reads
     #[arg(long)]
@@ -46,7 +46,7 @@ pub struct CycleArguments {
     #[arg(long, default_value_t = 15, value_name = "COUNT")]
     readers: u32,
     /// Bytes per second that all analysis reads request together
-    #[arg(long, default_value = "30MB", value_name = "SIZE")]
+    #[arg(long, default_value = "15MB", value_name = "SIZE")]
     read_rate: ByteSize,
     /// What happens a quarter of the way into a checkpoint
     #[arg(long, value_enum, ignore_case = true, default_value = "add-drain")]
@@ -86,7 +86,7 @@ struct ClusterArguments {
     #[arg(long, default_value_t = 15, value_name = "COUNT")]
     servers: usize,
     /// Bytes per second that each server's disk reads and writes together; 0 is unlimited
-    #[arg(long, default_value = "40MB", value_name = "SIZE")]
+    #[arg(long, default_value = "20MB", value_name = "SIZE")]
     server_bandwidth: ByteSize,
     /// Limit on each server's buffers
     #[arg(long, default_value = "256MiB", value_name = "SIZE")]
@@ -95,7 +95,7 @@ struct ClusterArguments {
     #[arg(long, default_value = "64KiB", value_name = "SIZE")]
     stripe_size: ByteSize,
     /// Deadline of the migration
-    #[arg(long, default_value = "240s", value_parser = parse_duration)]
+    #[arg(long, default_value = "480s", value_parser = parse_duration)]
     deadline: Duration,
     /// For comparison: the migration does not yield to clients
     #[arg(long)]

@@ -5,6 +5,7 @@ mod diagnosis;
 mod drain;
 mod failures;
 mod main_job;
+mod map_restore;
 mod metadata;
 mod monitoring;
 mod roles;

@@ -126,14 +126,9 @@ impl MapState {
 
     /// Returns the mean size of one copy of a group. Partial copies make it an overestimate during a migration.
     pub(crate) fn estimate_group_bytes(&self) -> u64 {
-        let mut copy_count = 0;
-        for group in &self.map.groups {
-            let members = group.configuration.iter().flat_map(|active| active.members.iter().zip(active.is_complete));
-            let former_members = group.former_members.iter().map(|former| (former.server_id, former.was_complete));
-            let copies = members.map(|(member, is_complete)| (member.server_id, is_complete)).chain(former_members);
-            copy_count +=
-                copies.filter(|(id, is_complete)| *is_complete && self.get_live_member(*id).is_some()).count();
-        }
+        let holders = self.map.groups.iter().flat_map(|group| group.iter_holders());
+        let copy_count =
+            holders.filter(|(id, is_complete)| *is_complete && self.get_live_member(*id).is_some()).count();
         let live_servers = self.iter_servers().filter(|(_, server, _)| server.down_since.is_none());
         let stored_bytes: u128 = live_servers.map(|(.., record)| u128::from(record.statistics.stored_bytes)).sum();
         stored_bytes.checked_div(copy_count as u128).unwrap_or(0) as u64
@@ -151,9 +146,12 @@ impl MapState {
             }
             self.map.servers.insert(server_id, server.clone());
             self.mark_servers_changed(change);
-            let event =
-                if server.state == old_server.state { "reconfigured".into() } else { format!("{:?}", server.state) };
-            change.start_epoch(format!("{} is {}", server.name, event.to_lowercase()));
+            let event = if server.state == old_server.state {
+                format!("in {} with weight {}", server.failure_domain, server.weight)
+            } else {
+                format!("{:?}", server.state).to_lowercase()
+            };
+            change.start_epoch(format!("{} is {event}", server.name));
             match (old_server.state, server.state) {
                 (ServerState::Draining, ServerState::Active) => self.restore_targets(server_id),
                 (_, ServerState::Lost) => self.forget_copies(server_id, change),
@@ -168,11 +166,8 @@ impl MapState {
     /// Returns to a server the groups whose data it still has, in place of servers that have not yet copied them.
     fn restore_targets(&mut self, server_id: ServerId) {
         for (group, record) in self.map.groups.iter().zip(&mut self.group_records) {
-            let (Some(configuration), Some(target)) = (&group.configuration, &mut record.target) else { continue };
-            let has_copy = |server_id: ServerId| {
-                configuration.find_member(server_id).is_some_and(|position| configuration.is_complete[position])
-                    || group.former_members.iter().any(|former| former.server_id == server_id && former.was_complete)
-            };
+            let Some(target) = &mut record.target else { continue };
+            let has_copy = |server_id: ServerId| group.iter_holders().any(|holder| holder == (server_id, true));
             if has_copy(server_id) && !target.contains(&server_id) {
                 target.iter_mut().filter(|other| !has_copy(**other)).take(1).for_each(|other| *other = server_id);
             }

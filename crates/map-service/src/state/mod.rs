@@ -11,6 +11,7 @@ mod members;
 mod reconciliation;
 mod redundancy;
 mod registration;
+mod restore;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -22,12 +23,14 @@ use epochfs_protocol::admin::{AdminRefusal, ChangeReport, EpochRecord, ServerCha
 use epochfs_protocol::map::{
     ActivateProposals, EndSessions, RegisterServer, Registration, ReportComplete, ServerStatistics,
 };
-use epochfs_types::{Incarnation, Revision, ServerId};
+use epochfs_raft::MAX_COMMAND_BYTES;
+use epochfs_types::{Epoch, Incarnation, Revision, ServerId};
 use serde::{Deserialize, Serialize};
 
 use change::Change;
 use redundancy::CopyHistory;
 pub use registration::validate_labels;
+pub use restore::Restoration;
 
 /// Number of epochs whose causes are kept.
 const MAX_EPOCH_RECORDS: usize = 256;
@@ -40,6 +43,15 @@ pub struct Command {
     /// Storage servers' latest heartbeats, which are recorded before the operation.
     pub reports: Vec<ServerReport>,
     pub operation: Operation,
+}
+
+impl Command {
+    pub fn check_size(&self) -> Result<(), AdminRefusal> {
+        match postcard::to_vec(self).map_or(usize::MAX, |bytes| bytes.len()) {
+            ..=MAX_COMMAND_BYTES => Ok(()),
+            bytes => Err(AdminRefusal(format!("the request has {bytes} bytes, and the limit is {MAX_COMMAND_BYTES}."))),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,6 +75,7 @@ pub enum Operation {
     },
     /// Does nothing but record the command's reports.
     RecordReports,
+    Restore(Box<Restoration>),
 }
 
 /// The result of a [`Command`].
@@ -71,6 +84,7 @@ pub enum Outcome {
     Applied,
     Registered(Result<Registration, String>),
     ServersChanged(Result<ChangeReport, AdminRefusal>),
+    Restored(Result<Epoch, AdminRefusal>),
     MigrationSet(Result<MigrationSettings, AdminRefusal>),
 }
 
@@ -83,8 +97,9 @@ pub struct ServerReport {
 }
 
 /// The failure detector's verdict about one incarnation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Liveness {
+    #[default]
     Healthy,
     /// Is running, and is a member only where no healthy server can be.
     Slow,
@@ -94,9 +109,8 @@ pub enum Liveness {
 }
 
 /// What the map service knows about a server, beyond its row of the map.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerRecord {
-    pub store_id: u64,
     pub start_id: u64,
     /// `Down` exactly when the row's `down_since` is set.
     pub liveness: Liveness,
@@ -149,6 +163,8 @@ pub struct MapState {
     pub epoch_records: VecDeque<EpochRecord>,
     /// See [`Operation::RecordMigrationRate`].
     pub migration_rate_per_server: Option<u64>,
+    /// The revision of the backup from which this state was restored.
+    pub restored_revision: Option<Revision>,
 }
 
 impl MapState {
@@ -178,6 +194,7 @@ impl MapState {
                 return Outcome::MigrationSet(result);
             }
             Operation::RecordReports => {}
+            Operation::Restore(restoration) => return Outcome::Restored(self.restore_backup(*restoration, change)),
             Operation::RecordMigrationRate { bytes_per_second } => {
                 self.migration_rate_per_server = Some(bytes_per_second).filter(|rate| *rate > 0);
             }

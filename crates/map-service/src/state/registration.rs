@@ -13,7 +13,7 @@ const MAX_SERVER_COUNT: usize = 8192;
 
 impl MapState {
     pub(super) fn register_server(&mut self, request: RegisterServer, change: &mut Change) -> Result<Member, String> {
-        let known_id = self.iter_servers().find(|(_, _, record)| record.store_id == request.store_id).map(|row| row.0);
+        let known_id = self.iter_servers().find(|(_, server, _)| server.store_id == request.store_id).map(|row| row.0);
         let namesake_id = self.find_server(&request.name).filter(|server_id| Some(*server_id) != known_id);
         self.validate_registration(&request, known_id, namesake_id)?;
         if let Some(server_id) = known_id.filter(|id| self.server_records[id].start_id == request.start_id) {
@@ -50,7 +50,8 @@ impl MapState {
         if is_removed {
             return Err(format!(
                 "the store of {name} (incarnation {stored_incarnation}) is not in the map: it was removed or declared \
-                 lost. To join as a new server, start with empty data directories."
+                 lost. To join as a new server, start with empty data directories. If instead the map service has lost its \
+                 state, keep them, and run `epochfs restore map` first."
             ));
         }
         if known_id.is_none() && self.map.servers.len() >= MAX_SERVER_COUNT {
@@ -72,6 +73,7 @@ impl MapState {
         self.next_server_id.0 += 1;
         let namesake = namesake_id.map(|server_id| &self.map.servers[&server_id]);
         let server = Server {
+            store_id: request.store_id,
             name: request.name.clone(),
             address: request.address.clone(),
             failure_domain: namesake.map_or(&request.name, |server| &server.failure_domain).clone(),
@@ -81,18 +83,9 @@ impl MapState {
             incarnation: Incarnation(0),
             down_since: None,
         };
-        let record = ServerRecord {
-            store_id: request.store_id,
-            start_id: request.start_id,
-            liveness: Liveness::Healthy,
-            configured_failure_domain: namesake_id
-                .and_then(|id| self.server_records[&id].configured_failure_domain.clone()),
-            stored_incarnation: Incarnation(0),
-            log_position: 0,
-            old_disk_incarnation: Incarnation(0),
-            is_superseded: false,
-            statistics: ServerStatistics::default(),
-        };
+        let configured_failure_domain =
+            namesake_id.and_then(|id| self.server_records[&id].configured_failure_domain.clone());
+        let record = ServerRecord { configured_failure_domain, ..ServerRecord::default() };
         self.map.servers.insert(server_id, server);
         self.server_records.insert(server_id, record);
         server_id
@@ -119,9 +112,13 @@ impl MapState {
             record.configured_failure_domain = request.failure_domain;
         }
         (server.name, server.address) = (request.name, request.address);
-        (server.capacity_bytes, server.down_since) = (request.capacity_bytes, None);
+        server.capacity_bytes = request.capacity_bytes;
         (record.stored_incarnation, record.log_position) = (request.stored_incarnation, request.log_position);
-        (record.start_id, record.liveness, record.is_superseded) = (request.start_id, Liveness::Healthy, false);
+        (record.start_id, record.is_superseded) = (request.start_id, false);
+        // A server that is down stays so until its first heartbeat. Its groups would otherwise be sealed while it starts.
+        if record.liveness != Liveness::Down {
+            record.liveness = Liveness::Healthy;
+        }
         self.retired_totals.add_statistics(&record.statistics);
         let stored_bytes = record.statistics.stored_bytes;
         let available_bytes = request.capacity_bytes.saturating_sub(stored_bytes);

@@ -1,6 +1,7 @@
 //! Tests of the state machine, driven as storage servers and operators would drive it.
 
 mod administration;
+mod formats;
 mod random;
 mod recovery;
 
@@ -16,9 +17,12 @@ use crate::status::{LiveFigures, create_status};
 
 const CAPACITY_BYTES: u64 = 1000 << 20;
 
+#[derive(Default)]
 pub(crate) struct Cluster {
     pub state: MapState,
     next_start_id: u64,
+    /// The first commands.
+    commands: Vec<Command>,
 }
 
 pub(crate) fn get_name(index: u32) -> String {
@@ -28,7 +32,7 @@ pub(crate) fn get_name(index: u32) -> String {
 impl Cluster {
     /// Returns a cluster whose groups all have three complete members. Server `i` has ID `i`.
     pub fn new(server_count: u32, group_count: u32) -> Self {
-        let mut cluster = Self { state: MapState::default(), next_start_id: 0 };
+        let mut cluster = Self::default();
         cluster.apply(Operation::Format { group_count });
         cluster.add_servers(0..server_count, 0..0).unwrap();
         cluster.finish_migration();
@@ -36,13 +40,15 @@ impl Cluster {
     }
 
     pub fn apply(&mut self, operation: Operation) -> Outcome {
-        self.state.apply_command(Command { time: SystemTime::UNIX_EPOCH, reports: Vec::new(), operation })
+        let command = Command { time: SystemTime::UNIX_EPOCH, reports: Vec::new(), operation };
+        self.commands.extend((self.commands.len() < 100).then(|| command.clone()));
+        self.state.apply_command(command)
     }
 
     /// Returns the request of a new process on the server's original, intact store.
     fn create_registration(&mut self, index: u32) -> RegisterServer {
         self.next_start_id += 1;
-        let known = self.state.iter_servers().find(|(.., record)| record.store_id == u64::from(index));
+        let known = self.state.iter_servers().find(|(_, server, _)| server.store_id == u64::from(index));
         RegisterServer {
             store_id: index.into(),
             start_id: self.next_start_id,
@@ -57,7 +63,9 @@ impl Cluster {
 
     fn register(&mut self, request: RegisterServer) -> Result<Member, String> {
         let Outcome::Registered(result) = self.apply(Operation::Register(request)) else { panic!("wrong outcome") };
-        result.map(|registration| registration.member)
+        let member = result?.member;
+        self.apply(Operation::SetLiveness(vec![(member, Liveness::Healthy)]));
+        Ok(member)
     }
 
     fn start_server(&mut self, index: u32) -> Member {
