@@ -112,11 +112,7 @@ impl Server {
             let (peer, reservation) = (peers[index].clone(), reservations[index].take());
             let fence = GroupFence { server_id: peer.server_id, group, epoch: version.epoch };
             let request = Append { fence, sequence: version.sequence, record: record.clone() };
-            // The second member gets the record from the first, and from the primary only in a retry.
-            let call = match index {
-                0 => peer.replication.start_call(&request, payload.clone().into()),
-                _ => peer.replication.start_call(&Append { record: None, ..request.clone() }, Default::default()),
-            };
+            let call = peer.replication.start_call(&request, payload.clone().into());
             let (payload, start_time) = (payload.clone(), Instant::now());
             Delivery { peer, request, payload, reservation, call, start_time, is_synced: false }
         });
@@ -193,20 +189,6 @@ impl Server {
         responder.send(&result.map(|()| create_response(true)));
     }
 
-    /// Sends a record on to the last member, if this server is the second.
-    fn forward_record(&self, locked: &LockedGroup, fence: GroupFence, record: (Record, Checksums), payload: Bytes) {
-        if let Some(configuration) = locked.get_serving_configuration()
-            && configuration.members[1] == self.identity
-            && let Some(peer) = self.get_peer(configuration.members[2].server_id)
-        {
-            let (fence, sequence) =
-                (GroupFence { server_id: peer.server_id, ..fence }, record.0.extent.version.sequence);
-            let mut call =
-                peer.replication.start_call(&Append { fence, sequence, record: Some(record) }, payload.into());
-            epochfs_runtime::spawn(async move { timeout(CALL_TIMEOUT, call.receive_reply()).await.is_ok() });
-        }
-    }
-
     /// Stores the record once its predecessor is stored, and returns the log position that makes it durable.
     async fn accept_record(&self, append: Append, payload: Bytes) -> Result<LogPosition, PeerRefusal> {
         let Append { fence, sequence, mut record } = append;
@@ -227,7 +209,6 @@ impl Server {
             pin!(self.groups.wait_for_progress(fence.group, |mut locked| match locked.check_append(version) {
                 Ok(Acceptance::Present) => Some(Ok(locked.extents.get_last_position())),
                 Ok(Acceptance::Next) => record.take().map(|(record, checksums)| {
-                    self.forward_record(&locked, fence, (record.clone(), checksums.clone()), payload.clone());
                     commit_record(&mut locked, record, checksums, payload.clone())
                         .map_err(|_| PeerRefusal::StoreUnavailable)
                 }),
