@@ -10,6 +10,9 @@ use crate::leader::Notifier;
 use crate::rows::{Rows, SWEEP_THRESHOLD_BYTES};
 use crate::state::{ChangeResult, Command, State};
 
+/// Fewer swept rows take less time than starting a thread.
+const MIN_PARALLEL_ROW_COUNT: usize = 128;
+
 /// One member's state. Readers can see a command before its transaction commits, because Raft has already committed it.
 #[derive(Default)]
 pub struct Replica {
@@ -57,13 +60,21 @@ impl StateMachine for Replica {
     }
 
     fn apply(&self, transaction: &WriteTransaction, commands: Vec<Command>) -> Result<Vec<Self::Response>, StateError> {
-        let responses = commands.into_iter().map(|command| self.apply_command(command)).collect::<Result<_, _>>()?;
-        let flush = self.state.write().rows.start_flush(SWEEP_THRESHOLD_BYTES);
-        flush.write(transaction)?;
-        Ok(responses)
+        let sweep_step = self.state.write().rows.start_transaction(SWEEP_THRESHOLD_BYTES);
+        let apply_commands =
+            || commands.into_iter().map(|command| self.apply_command(command)).collect::<Result<_, _>>();
+        let write_rows = || sweep_step.write(transaction);
+        let (responses, sweep_result) = match sweep_step.get_row_count() {
+            ..MIN_PARALLEL_ROW_COUNT => (apply_commands(), write_rows()),
+            _ => epochfs_runtime::run_in_parallel(apply_commands, write_rows),
+        };
+        sweep_result?;
+        let record = self.state.write().rows.take_record();
+        record.write(transaction)?;
+        responses
     }
 
     fn publish(&self, transaction: &ReadTransaction) -> Result<(), StateError> {
-        self.state.write().rows.finish_flush(transaction)
+        self.state.write().rows.finish_transaction(transaction)
     }
 }

@@ -23,8 +23,8 @@ const JOURNAL_TABLE: Table = Table::new("journal");
 /// Journal bytes after which the next sweep starts. The cache's memory is a small multiple of this.
 pub const SWEEP_THRESHOLD_BYTES: usize = 64 << 20;
 
-/// Rows that a transaction sweeps in addition to the number that it changed, so that every sweep ends.
-const EXTRA_SWEPT_ROW_COUNT: usize = 16;
+/// A sweep writes at least one row for this many new journal bytes.
+const JOURNAL_BYTES_PER_SWEPT_ROW: usize = 256;
 
 /// The key of a row: its kind and two integers. The stored encoding has the same order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,12 +44,14 @@ impl Key {
     }
 }
 
-#[derive(Clone)]
+#[derive(Default)]
 struct CachedRow {
     /// `None` if the row was removed.
     value: Option<Box<[u8]>>,
     /// Whether the B-tree is known not to have the row, so that its removal need not be cached.
     is_new: bool,
+    /// Whether the running transaction writes this value to the B-tree.
+    is_swept: bool,
 }
 
 /// A change in a journal record: the key, and the new value unless the row is removed.
@@ -62,42 +64,61 @@ struct Sweep {
     first_sequence: u64,
 }
 
-/// What one transaction writes to redb.
-pub struct Flush {
-    sequence: u64,
-    record: Vec<u8>,
-    swept_rows: Vec<(Key, CachedRow)>,
+/// The part of a sweep that one transaction writes.
+#[derive(Default)]
+pub struct SweepStep {
+    rows: Vec<(Key, Option<Box<[u8]>>)>,
     obsolete_sequence_end: Option<u64>,
 }
 
-impl Flush {
-    /// Writes the journal record and the swept rows.
+impl SweepStep {
+    /// Returns the number of rows.
+    pub fn get_row_count(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Writes the rows, and removes the journal records that they make obsolete.
     pub fn write(&self, transaction: &WriteTransaction) -> Result<(), StateError> {
         let mut row_table = transaction.open_table(ROW_TABLE)?;
-        for (key, row) in &self.swept_rows {
-            match &row.value {
+        for (key, value) in &self.rows {
+            match value {
                 Some(value) => row_table.insert(key.encode().as_slice(), &**value)?,
                 None => row_table.remove(key.encode().as_slice())?,
             };
         }
-        let mut journal_table = transaction.open_table(JOURNAL_TABLE)?;
-        journal_table.insert(self.sequence.to_be_bytes().as_slice(), self.record.as_slice())?;
         if let Some(end) = self.obsolete_sequence_end {
-            journal_table.retain_in(..end.to_be_bytes().as_slice(), |_, _| false)?;
+            transaction.open_table(JOURNAL_TABLE)?.retain_in(..end.to_be_bytes().as_slice(), |_, _| false)?;
         }
         Ok(())
     }
 }
 
-/// The rows as of the last change, also if that has not been flushed yet.
+/// The changes of one transaction.
+pub struct JournalRecord {
+    sequence: u64,
+    bytes: Vec<u8>,
+}
+
+impl JournalRecord {
+    /// Appends the record to the journal.
+    pub fn write(&self, transaction: &WriteTransaction) -> Result<(), StateError> {
+        transaction.open_table(JOURNAL_TABLE)?.insert(self.sequence.to_be_bytes().as_slice(), self.bytes.as_slice())?;
+        Ok(())
+    }
+}
+
+/// The rows as of the last change, also if that is not in the journal yet.
 #[derive(Default)]
 pub struct Rows {
     /// `None` until the first transaction has created the table.
     stored_rows: Option<ReadOnlyTable<&'static [u8], &'static [u8]>>,
     cached_rows: BTreeMap<Key, CachedRow>,
-    /// The encoded changes since the last flush.
+    /// The encoded changes since the last record.
     record: Vec<u8>,
-    change_count: usize,
+    /// Number of cached rows at the start of the transaction.
+    initial_row_count: usize,
+    /// Number of rows that the next step of a sweep writes.
+    swept_row_count: usize,
     /// Keys of the cached rows that the running transaction writes to the B-tree.
     swept_keys: Vec<Key>,
     value_buffer: Vec<u8>,
@@ -123,7 +144,7 @@ impl Rows {
             let mut remaining_bytes = record.value();
             while !remaining_bytes.is_empty() {
                 let ((key, value), rest): (JournalChange, _) = postcard::take_from_bytes(remaining_bytes)?;
-                rows.cached_rows.insert(key, CachedRow { value: value.map(Box::from), is_new: false });
+                rows.cached_rows.insert(key, CachedRow { value: value.map(Box::from), ..CachedRow::default() });
                 remaining_bytes = rest;
             }
         }
@@ -183,56 +204,60 @@ impl Rows {
         self.value_buffer.clear();
         append_encoded(&mut self.value_buffer, value);
         append_encoded(&mut self.record, &(key, Some(ByteString(&self.value_buffer))));
-        self.change_count += 1;
-        self.cached_rows.entry(key).or_insert(CachedRow { value: None, is_new }).value =
-            Some(self.value_buffer[..].into());
+        let row = self.cached_rows.entry(key).or_insert(CachedRow { is_new, ..CachedRow::default() });
+        (row.value, row.is_swept) = (Some(self.value_buffer[..].into()), false);
     }
 
     /// Removes the row `key`.
     pub fn remove(&mut self, key: Key) {
         append_encoded(&mut self.record, &(key, None::<ByteString>));
-        self.change_count += 1;
         match self.cached_rows.entry(key) {
             Entry::Occupied(entry) if entry.get().is_new => drop(entry.remove()),
-            entry => drop(entry.insert_entry(CachedRow { value: None, is_new: false })),
+            entry => drop(entry.insert_entry(CachedRow::default())),
         }
     }
 
-    /// Returns what the current transaction must write. No row may change before [`Rows::finish_flush`].
-    pub fn start_flush(&mut self, sweep_threshold_bytes: usize) -> Flush {
-        let record = std::mem::take(&mut self.record);
-        let swept_row_count = std::mem::take(&mut self.change_count) + EXTRA_SWEPT_ROW_COUNT;
-        let sequence = self.next_sequence;
-        self.next_sequence += 1;
-        self.unswept_bytes += record.len();
+    /// Starts a transaction, and returns the rows that it must write. Rows may change while it writes them.
+    pub fn start_transaction(&mut self, sweep_threshold_bytes: usize) -> SweepStep {
         if self.sweep.is_none() && self.unswept_bytes > sweep_threshold_bytes {
-            self.sweep = Some(Sweep { next_key: Key::default(), first_sequence: sequence });
+            self.sweep = Some(Sweep { next_key: Key::default(), first_sequence: self.next_sequence });
             self.unswept_bytes = 0;
         }
-        let mut flush = Flush { sequence, record, swept_rows: Vec::new(), obsolete_sequence_end: None };
-        self.advance_sweep(swept_row_count, &mut flush);
-        flush
-    }
-
-    fn advance_sweep(&mut self, row_count: usize, flush: &mut Flush) {
-        let Some(sweep) = &mut self.sweep else { return };
-        let mut remaining_rows = self.cached_rows.range(sweep.next_key..);
-        flush.swept_rows.extend(remaining_rows.by_ref().take(row_count).map(|(key, row)| (*key, row.clone())));
-        self.swept_keys.extend(flush.swept_rows.iter().map(|(key, _)| *key));
+        self.initial_row_count = self.cached_rows.len();
+        let mut step = SweepStep::default();
+        let Some(sweep) = &mut self.sweep else { return step };
+        let mut remaining_rows = self.cached_rows.range_mut(sweep.next_key..);
+        for (key, row) in remaining_rows.by_ref().take(self.swept_row_count) {
+            (row.is_new, row.is_swept) = (false, true);
+            step.rows.push((*key, row.value.clone()));
+            self.swept_keys.push(*key);
+        }
         match remaining_rows.next() {
             Some((key, _)) => sweep.next_key = *key,
-            None => flush.obsolete_sequence_end = self.sweep.take().map(|sweep| sweep.first_sequence),
+            None => step.obsolete_sequence_end = self.sweep.take().map(|sweep| sweep.first_sequence),
         }
+        step
     }
 
-    /// Switches to `transaction`, which contains the last flush, and drops the swept rows from memory.
-    pub fn finish_flush(&mut self, transaction: &ReadTransaction) -> Result<(), StateError> {
-        // The table is absent only if no flush has been written.
-        if self.next_sequence > 0 {
-            self.stored_rows = Some(transaction.open_table(ROW_TABLE)?);
-        }
+    /// Returns the changes that the transaction must write. No row may change before [`Rows::finish_transaction`].
+    pub fn take_record(&mut self) -> JournalRecord {
+        // A sweep outpaces the growth of the cache, and also advances while only the journal grows.
+        let added_row_count = self.cached_rows.len().saturating_sub(self.initial_row_count);
+        self.swept_row_count = 1 + (added_row_count * 3 / 2).max(self.record.len() / JOURNAL_BYTES_PER_SWEPT_ROW);
+        self.unswept_bytes += self.record.len();
+        self.next_sequence += 1;
+        JournalRecord { sequence: self.next_sequence - 1, bytes: std::mem::take(&mut self.record) }
+    }
+
+    /// Switches to `transaction`, which shows the last one, and drops the swept rows from memory.
+    pub fn finish_transaction(&mut self, transaction: &ReadTransaction) -> Result<(), StateError> {
+        self.stored_rows = Some(transaction.open_table(ROW_TABLE)?);
         for key in self.swept_keys.drain(..) {
-            self.cached_rows.remove(&key);
+            if let Entry::Occupied(entry) = self.cached_rows.entry(key)
+                && entry.get().is_swept
+            {
+                entry.remove();
+            }
         }
         Ok(())
     }

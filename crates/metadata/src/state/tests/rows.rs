@@ -31,6 +31,7 @@ proptest! {
     fn rows_match_a_map_across_sweeps_and_restarts(steps in prop::collection::vec(generate_step(), 0..600)) {
         let (database, mut rows) = (create_database(), Rows::default());
         let (mut expected, mut flushed) = (BTreeMap::new(), BTreeMap::new());
+        let mut sweep_step = SweepStep::default();
         for step in steps {
             match step {
                 Step::Put(key, value) => {
@@ -42,10 +43,11 @@ proptest! {
                     expected.remove(&key);
                 }
                 Step::Flush => {
-                    flush_rows(&mut rows, &database);
+                    commit_rows(&mut rows, sweep_step, &database);
+                    sweep_step = rows.start_transaction(SWEEP_THRESHOLD_BYTES);
                     flushed = expected.clone();
                 }
-                Step::Restart => (rows, expected) = (load_rows(&database), flushed.clone()),
+                Step::Restart => (rows, expected, sweep_step) = (load_rows(&database), flushed.clone(), SweepStep::default()),
             }
             let scanned = rows.scan::<Vec<u8>>(Key::default()..=Key(9, 0, 0), usize::MAX).unwrap();
             prop_assert_eq!(scanned, Vec::from_iter(expected.clone()));
@@ -58,10 +60,12 @@ proptest! {
 #[test]
 fn cache_and_journal_do_not_grow_with_the_row_count() {
     let (database, mut rows) = (create_database(), Rows::default());
+    let mut sweep_step = SweepStep::default();
     for index in 0..20_000u64 {
         rows.put(Key(0, index.reverse_bits(), 0), &index);
         if index % 10 == 0 {
-            flush_rows(&mut rows, &database);
+            commit_rows(&mut rows, sweep_step, &database);
+            sweep_step = rows.start_transaction(SWEEP_THRESHOLD_BYTES);
         }
         assert!(rows.get_cached_row_count() < 500, "{} rows are cached at index {index}", rows.get_cached_row_count());
     }
