@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use epochfs_admin::AdminClient;
 use epochfs_config::{ADMIN_CONFIG_NAME, CLIENT_CONFIG_NAME, Config};
+use epochfs_map::ServerState;
 use epochfs_protocol::admin::{ServerChange, Status};
 use rustix::process::Signal;
 use serde::Serialize;
@@ -149,7 +150,7 @@ impl LocalCluster {
 
     /// Starts the stopped nodes, and returns when the cluster is usable.
     ///
-    /// Returns the names of the storage servers that it left stopped because their directories were deleted.
+    /// Returns the names of the storage servers that it left stopped because they have left the cluster.
     pub async fn start_all(&self) -> Result<Vec<String>> {
         let skipped_names = self.start_all_servers().await?;
         self.start_mounts(usize::MAX).await?;
@@ -167,16 +168,12 @@ impl LocalCluster {
     /// Like [`Self::start_all`], without the mounts.
     pub async fn start_all_servers(&self) -> Result<Vec<String>> {
         let (_lock, mut manifest) = self.lock_manifest()?;
-        let (mut nodes, mut skipped_names) = (Vec::new(), Vec::new());
-        for node in self.list_stopped_nodes(&manifest)? {
-            match node.role == LocalRole::Storage && !self.get_node_directory(&node).exists() {
-                true => skipped_names.push(node.name),
-                false => nodes.push(node),
-            }
-        }
+        let mut nodes = self.list_stopped_nodes(&manifest)?;
         let admin = self.create_admin_client()?;
         let mut services = self.start_roles(&manifest, &nodes, &[LocalRole::Map, LocalRole::Metadata]).await?;
         let status = supervise(&mut services, "the map service's election", admin.get_status()).await?;
+        let retired_nodes = nodes.extract_if(.., |node| self.is_retired(node, &status));
+        let skipped_names = retired_nodes.map(|node| node.name).collect();
         let mut servers = self.start_servers(&manifest, &nodes, Some(&status)).await?;
         servers.append(&mut services);
         self.add_pending_servers(&mut manifest, &admin).await?;
@@ -253,6 +250,17 @@ impl LocalCluster {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether `node` is a storage server that was removed, or whose directory was deleted after its drain.
+    fn is_retired(&self, node: &LocalNode, status: &Status) -> bool {
+        let state = status.servers.iter().find(|row| row.server.name == node.name).map(|row| row.server.state);
+        match state {
+            _ if node.role != LocalRole::Storage || node.is_pending_add => false,
+            None | Some(ServerState::Lost) => true,
+            Some(ServerState::Drained) => !self.get_node_directory(node).exists(),
+            Some(_) => false,
+        }
     }
 
     fn list_stopped_nodes(&self, manifest: &Manifest) -> Result<Vec<LocalNode>> {

@@ -107,8 +107,8 @@ async fn start_cluster(global: &GlobalArguments, arguments: UpArguments) -> Resu
         session_timeout: arguments.session_timeout,
         encrypt_file_data: arguments.encrypt_file_data,
     };
+    let is_new = !epochfs_config::ClusterDirectory::exists(&arguments.directory);
     let cluster = LocalCluster::open_or_create(&arguments.directory, &std::env::current_exe()?, size, settings)?;
-    let was_stopped = cluster.list_nodes()?.iter().all(|node| node.pid.is_none());
     let start = async {
         let skipped_names = cluster.start_all_servers().await?;
         let mount_points = cluster.start_mounts(arguments.mounts.unwrap_or(usize::MAX)).await;
@@ -116,11 +116,12 @@ async fn start_cluster(global: &GlobalArguments, arguments: UpArguments) -> Resu
     };
     let (skipped_names, mount_points) = match start.await {
         Ok(result) => result,
-        Err(error) if was_stopped => return cluster.kill_all().and(Err(error)),
+        // The nodes of an existing cluster keep running, so that `epochfs status` can explain the failure.
+        Err(error) if is_new => return cluster.kill_all().and(Err(error)),
         Err(error) => return Err(error),
     };
     for name in skipped_names {
-        print_message(format_args!("{name} has no directory and stays stopped; `epochfs local start` starts it empty"));
+        print_message(format_args!("{name} has left the cluster, and stays stopped"));
     }
     print_message(format_args!(
         "The cluster is up. Its operator's file is {}",

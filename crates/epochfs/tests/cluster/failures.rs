@@ -40,16 +40,23 @@ fn saved_data_survives_a_crash_of_every_process() {
 
 #[test]
 fn down_stops_everything_and_keeps_the_data() {
-    let cluster = TestCluster::start(3, 1);
+    let cluster = TestCluster::start(5, 1);
     let (path, data) = (cluster.get_mount_point(0).join("file"), generate_random_bytes(5 * MIB + 1));
     std::fs::write(&path, &data).unwrap();
+    cluster.run_command(&["server", "drain", "storage-0", "storage-1", "--wait"]);
+    cluster.run_command(&["server", "remove", "storage-0"]);
+    cluster.destroy_node("storage-1");
     for _ in 0..2 {
         cluster.run_local("down", &[]);
     }
     assert!(cluster.list_nodes().iter().all(|node| node.pid.is_none()));
     assert_eq!(std::fs::read_dir(cluster.get_mount_point(0)).unwrap().count(), 0);
+    // A server in service starts even without its directory; those that have left do not.
+    std::fs::remove_dir_all(cluster.get_node("storage-2").directory).unwrap();
     cluster.run_local("up", &[]);
     assert_file_equals(&path, &data);
+    let stopped_nodes = cluster.list_nodes().into_iter().filter(|node| node.pid.is_none());
+    assert_eq!(stopped_nodes.map(|node| node.name).collect::<Vec<_>>(), ["storage-0", "storage-1"]);
 }
 
 #[test]
