@@ -22,6 +22,7 @@ mod options;
 mod pipeline;
 mod record;
 mod recovery;
+mod replay;
 mod segment;
 mod snapshot;
 mod store;

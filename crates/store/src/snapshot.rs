@@ -9,18 +9,23 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use epochfs_runtime::{Disk, record_coverage, run_blocking};
+use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::error::{FilePath, remove_file};
 use crate::frame::{FrameFile, FrameReader, TARGET_BODY_BYTES};
 use crate::journal::{Journal, JournalStart, remove_older_files};
-use crate::record::{SnapshotRecord, decode_value, encode_value};
+use crate::record::{SnapshotRecord, encode_value};
+use crate::replay::Replay;
 use crate::store::Shared;
 use crate::{GroupMetadata, StoreError};
 
 pub(crate) const SNAPSHOT_NAME: &str = "snapshot";
 pub(crate) const TEMPORARY_SNAPSHOT_NAME: &str = "snapshot.new";
+const LOADER_COUNT: usize = 16;
+/// A snapshot is due when the journal reaches this fraction of the last one, because only snapshots load in parallel.
+const JOURNAL_DIVISOR: u64 = 4;
 const FULL_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Wakes the snapshot task as the journal grows.
@@ -42,19 +47,29 @@ impl SnapshotTrigger {
 pub(crate) struct SnapshotWriter {
     file: FrameFile,
     body: Vec<u8>,
+    /// The last group record. Each frame starts with it, so that frames can be loaded in any order.
+    group_record: Vec<u8>,
 }
 
 impl SnapshotWriter {
     pub fn create(disk: &Arc<dyn Disk>, store_id: u64) -> Result<Self, StoreError> {
-        Ok(Self { file: FrameFile::create(disk, TEMPORARY_SNAPSHOT_NAME, store_id)?, body: Vec::new() })
+        Ok(Self {
+            file: FrameFile::create(disk, TEMPORARY_SNAPSHOT_NAME, store_id)?,
+            body: Vec::new(),
+            group_record: Vec::new(),
+        })
     }
 
     fn append_record(&mut self, record: &SnapshotRecord) -> Result<(), StoreError> {
-        if self.body.len() >= TARGET_BODY_BYTES {
+        if self.body.len() >= TARGET_BODY_BYTES + 2 * self.group_record.len() {
             self.file.append_frame(&self.body)?;
-            self.body.clear();
+            self.body.clone_from(&self.group_record);
         }
-        self.body.extend_from_slice(&encode_value(record));
+        let encoded_record = encode_value(record);
+        self.body.extend_from_slice(&encoded_record);
+        if let SnapshotRecord::Group { .. } = record {
+            self.group_record = encoded_record;
+        }
         Ok(())
     }
 
@@ -71,25 +86,29 @@ impl SnapshotWriter {
     }
 }
 
-/// Calls `apply_record` for each record of the snapshot. Returns the file's length.
-pub(crate) fn read_snapshot(
-    disk: &Arc<dyn Disk>,
+/// Applies the snapshot's frames on several threads. Returns where the journal starts, and the snapshot's length.
+pub(crate) async fn load_snapshot<M: GroupMetadata>(
+    replay: &Arc<Replay<M>>,
     store_id: u64,
-    mut apply_record: impl FnMut(SnapshotRecord) -> Result<(), String>,
-) -> Result<u64, StoreError> {
-    let mut reader = FrameReader::open(disk, SNAPSHOT_NAME, store_id)?;
-    let mut body_bytes = 0;
-    while let Some(mut body) = reader.read_frame()? {
-        body_bytes += body.len() as u64;
-        while !body.is_empty() {
-            let result = decode_value(&mut body).and_then(&mut apply_record);
-            result.map_err(|reason| FilePath(&**disk, SNAPSHOT_NAME).report_damage(reason))?;
-        }
-    }
-    Ok(2 * body_bytes)
+) -> Result<(JournalStart, u64), StoreError> {
+    let path = FilePath(&*replay.files.disks[0], SNAPSHOT_NAME);
+    let disk = replay.files.disks[0].clone();
+    let reader = run_blocking(move || FrameReader::open(&disk, SNAPSHOT_NAME, store_id)).await?;
+    let bodies = stream::try_unfold(reader, |mut reader| {
+        run_blocking(move || Ok(reader.read_frame()?.map(<[u8]>::to_vec).map(|body| (body, reader))))
+    });
+    let apply_frame = |body: Vec<u8>| {
+        let (replay, frame_bytes) = (replay.clone(), 2 * body.len() as u64);
+        let result = run_blocking(move || replay.apply_snapshot_frame(&body));
+        async move { Ok((result.await.map_err(|reason| path.report_damage(reason))?, frame_bytes)) }
+    };
+    let results: Vec<_> = bodies.map_ok(apply_frame).try_buffered(LOADER_COUNT).try_collect().await?;
+    let start = results.last().and_then(|(start, _)| *start);
+    let start = start.ok_or_else(|| path.report_damage("its last frame is missing or invalid"))?;
+    Ok((start, results.iter().map(|(_, frame_bytes)| frame_bytes).sum()))
 }
 
-/// Takes a snapshot whenever the journal has outgrown the last one, or most of the last one is obsolete.
+/// Takes a snapshot whenever the journal is long compared with the last one, or most of the last one is obsolete.
 pub(crate) async fn take_snapshots<M: GroupMetadata>(
     shared: Arc<Shared<M>>,
     journal: Arc<Mutex<Journal>>,
@@ -102,7 +121,7 @@ pub(crate) async fn take_snapshots<M: GroupMetadata>(
         let payload_count = log.files.get_payload_count();
         let replay_cost = trigger.replay_cost.load(Ordering::Relaxed);
         let is_obsolete = snapshot_bytes > log.geometry.journal_bytes && payload_count < snapshot_payload_count / 2;
-        if !is_obsolete && replay_cost < snapshot_bytes.max(log.geometry.journal_bytes) {
+        if !is_obsolete && replay_cost < (snapshot_bytes / JOURNAL_DIVISOR).max(log.geometry.journal_bytes) {
             continue;
         }
         match take_snapshot(&shared, journal.clone()).await {

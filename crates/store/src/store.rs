@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochfs_runtime::{Disk, Task, get_random_u64, run_blocking, spawn_owned};
+use epochfs_runtime::{Disk, Task, run_blocking, spawn_owned};
 use epochfs_types::{DataId, GroupIndex};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -57,9 +57,7 @@ impl<M: GroupMetadata> Store<M> {
             let message = format!("there are {} data directories, and must be 1 to {MAX_DIRECTORY_COUNT}", disks.len());
             return Err(StoreError::InvalidArgument(message));
         }
-        let new_store_id = get_random_u64();
-        let RecoveredStore { shared, journal, snapshot_bytes } =
-            run_blocking(move || recover_store(disks, &options, new_store_id)).await?;
+        let RecoveredStore { shared, journal, snapshot_bytes } = recover_store(disks, options).await?;
         let (shared, journal) = (Arc::new(shared), Arc::new(Mutex::new(journal)));
         let (log, trigger) = (&shared.log, shared.snapshot_trigger.clone());
         let payload_position = watch::Sender::new(log.get_synced_position());

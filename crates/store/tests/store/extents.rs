@@ -110,6 +110,8 @@ fn many_tiny_extents_overwrites_and_groups_survive_a_restart() {
             store.lock_group(group).commit(vec![Operation::Put(extent)], None).unwrap();
         }
         store.delete_data((101..101 + 65_536).map(DataId).collect()).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        assert!(read_file(&disk, "snapshot").len() as u64 > 4 * MIB, "the snapshot must have several frames");
         let store = open_disk(&disk.copy_after_power_loss(0)).await.unwrap();
         assert_eq!(store.list_data_ids(), [1, 2, 100].map(DataId));
         assert_eq!(list_extents(&store, GROUP).len() as u64, COUNT + 2);
