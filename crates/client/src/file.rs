@@ -88,12 +88,19 @@ impl File {
 
     /// Returns `length` bytes from `offset`, or fewer at the end of the file. Holes are zeros.
     pub async fn read(&self, offset: u64, length: u64) -> Result<Vec<Bytes>, Error> {
+        self.read_part(offset, length, length).await
+    }
+
+    /// Like [`Self::read`], for one of the consecutive parts of an application's call of `call_bytes`.
+    ///
+    /// The first part prefetches the others, and they do not count as a sequential stream.
+    pub async fn read_part(&self, offset: u64, length: u64, call_bytes: u64) -> Result<Vec<Bytes>, Error> {
         let range = offset..offset.saturating_add(length).min(MAX_FILE_SIZE_BYTES);
         if range.is_empty() {
             return Ok(Vec::new());
         }
         let cache = &self.session_handle.session.resources.read_cache;
-        let plan = self.read_ahead.lock().plan_read(range.clone(), cache.get_max_window_bytes());
+        let plan = self.read_ahead.lock().plan_read(range.clone(), call_bytes, cache.get_max_window_bytes());
         if plan.prefetch_end > range.end {
             self.prefetch_token.get_or_init(|| cache.get_prefetch_token());
         }

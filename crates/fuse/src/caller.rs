@@ -42,6 +42,11 @@ impl SystemCall {
         matches!(self.number, libc::SYS_openat | libc::SYS_mkdirat | libc::SYS_unlinkat)
     }
 
+    /// Returns the length of a `read` or `pread` call.
+    pub fn get_read_bytes(self) -> Option<u64> {
+        matches!(self.number, libc::SYS_read | libc::SYS_pread64).then_some(self.arguments[2])
+    }
+
     /// Returns whether the call returns the attributes of a path, and not those of a descriptor.
     pub fn is_stat_by_path(self) -> bool {
         let flags = match self.number {

@@ -11,6 +11,7 @@ use epochfs_client::metadata::{Attributes, InodeId, Lock, LockKind, LockMode, Ne
 use fuser::*;
 
 use crate::attributes::{build_node, build_permissions};
+use crate::caller::SystemCall;
 use crate::dispatcher::{Dispatcher, Reply, send_ok};
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
@@ -310,8 +311,12 @@ impl Filesystem for FileSystem {
     ) {
         // Only direct I/O names its lock owner.
         let (state, is_for_page_cache) = (self.state.clone(), owner.is_none());
-        let operation =
-            async move |file: Arc<OpenFile>| state.read_file(&file, offset, length, is_for_page_cache).await;
+        let may_continue = !is_for_page_cache && self.request_limit.may_split(length.into(), 1);
+        let call = may_continue.then(|| state.inspector.find_system_call(request.pid())).flatten();
+        let call_bytes = call.and_then(SystemCall::get_read_bytes).unwrap_or(length.into());
+        let operation = async move |file: Arc<OpenFile>| {
+            state.read_file(&file, offset, length, call_bytes, is_for_page_cache).await
+        };
         self.run_on_file(request, reply, handle, operation, send_chunks);
     }
 

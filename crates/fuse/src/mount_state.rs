@@ -211,17 +211,18 @@ impl MountState {
         self.files.insert_file(new_file.file, new_file.is_writable)
     }
 
-    /// Reads for a system call or, if `is_for_page_cache`, for the page cache.
+    /// Reads for a system call of `call_bytes` or, if `is_for_page_cache`, for the page cache.
     pub async fn read_file(
         &self,
         file: &OpenFile,
         offset: u64,
         length: u32,
+        call_bytes: u64,
         is_for_page_cache: bool,
     ) -> Result<Vec<Bytes>, Errno> {
         let file = file.get_file();
         let was_cacheable = is_for_page_cache && file.is_cacheable();
-        let chunks = file.read(offset, length.into()).await.map_err(convert_error)?;
+        let chunks = file.read_part(offset, length.into(), call_bytes).await.map_err(convert_error)?;
         if is_for_page_cache && !was_cacheable {
             self.page_cache.schedule_invalidation(file.get_inode());
         }

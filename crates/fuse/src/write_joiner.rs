@@ -32,7 +32,7 @@ impl RequestLimit {
     }
 
     /// Returns whether `length` bytes in `segment_count` segments of user memory can touch `page_count` pages.
-    fn may_split(self, length: u64, segment_count: u64) -> bool {
+    pub fn may_split(self, length: u64, segment_count: u64) -> bool {
         length.min(length / self.page_size_bytes + 2 * segment_count) >= self.page_count
     }
 }

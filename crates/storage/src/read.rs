@@ -9,7 +9,9 @@ use epochfs_replication::Phase;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_store::StoredExtent;
 use epochfs_transport::{Payload, Request, Responder};
-use epochfs_types::{DataId, ExtentKind, Generation, GroupIndex, Version, compute_checksums};
+use epochfs_types::{
+    Checksums, DataId, ExtentKind, Generation, GroupIndex, Version, compute_checksum, split_into_blocks,
+};
 use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -47,6 +49,17 @@ impl Selection {
         self.pieces.iter().filter(|(_, stored)| stored.get_extent().kind == ExtentKind::Data)
     }
 
+    /// Returns the checksums of the selected `data` at `offset`. It computes only those that are not stored.
+    fn collect_checksums(&self, offset: u64, data: &[u8]) -> Checksums {
+        let get_checksum = |block: Range<u64>| {
+            let covering_piece = self.pieces.get(self.pieces.partition_point(|(piece, _)| piece.end < block.end));
+            let stored = covering_piece.filter(|(piece, _)| piece.start <= block.start);
+            let block_data = &data[(block.start - offset) as usize..(block.end - offset) as usize];
+            stored.and_then(|(_, stored)| stored.find_checksum(&block)).unwrap_or_else(|| compute_checksum(block_data))
+        };
+        split_into_blocks(offset..offset + data.len() as u64).map(get_checksum).collect()
+    }
+
     /// Returns the version below which no missing extent can change the result.
     fn get_lowest_version(&self, range: &Range<u64>) -> Version {
         let selected_bytes: u64 = self.pieces.iter().map(|(piece, _)| piece.end - piece.start).sum();
@@ -79,7 +92,7 @@ impl Server {
         let (selection, data) = result.ok_or(Refusal::Unavailable)??;
         self.metrics.client_read_bytes.inc_by(data.len() as u64);
         let response = ReadResponse {
-            checksums: compute_checksums(read.offset, &data),
+            checksums: selection.collect_checksums(read.offset, &data),
             data_end_offset: selection.iter_data().last().map_or(read.offset, |(piece, _)| piece.end),
             generation: selection.generation,
         };

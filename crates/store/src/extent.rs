@@ -146,6 +146,14 @@ impl StoredExtent {
         self.0.extent
     }
 
+    /// Returns the stored checksum that covers exactly the file offsets `range`, if there is one.
+    pub fn find_checksum(&self, range: &Range<u64>) -> Option<u32> {
+        let is_within_extent = !range.is_empty() && intersect_ranges(range, &self.0.extent.get_range()) == *range;
+        let location = is_within_extent.then(|| self.select_blocks(range)).flatten()?;
+        let is_exact = location.checksums.len() == 1 && u64::from(location.length) == range.end - range.start;
+        is_exact.then(|| location.checksums[0])
+    }
+
     pub(crate) fn new(extent: Extent, location: Option<Location>) -> Self {
         if let Some(location) = &location {
             location.segment.add_payload(location.length);

@@ -8,12 +8,13 @@ use epochfs_data_client::{ReadResult, split_into_requests};
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::Lease;
 use epochfs_runtime::{record_coverage, spawn_owned};
+use epochfs_types::BLOCK_SIZE_BYTES;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use super::Inode;
 use crate::Error;
 use crate::extent_map::{ExtentMap, slice_chunks};
-use crate::read_ahead::ReadPlan;
+use crate::read_ahead::{PREFETCH_UNIT_BYTES, ReadPlan};
 use crate::read_cache::Fetch;
 
 /// Cached ranges are aligned to this, so that tiny reads do not each need a request.
@@ -87,7 +88,7 @@ impl Inode {
         let mut entries = self.session.resources.read_cache.lock_entries();
         // A scan has evicted the bytes before the read, and must not fetch them again.
         let gaps = entries.list_gaps(self.id, start..end).into_iter().filter(|gap| gap.end > range.start);
-        for piece in gaps.flat_map(|gap| split_into_requests(layout, gap)) {
+        for piece in gaps.flat_map(|gap| split_into_requests(layout, gap)).flat_map(split_into_fetches) {
             let (session, request_range) = (self.session.clone(), piece.clone());
             let fetch = spawn_owned(async move {
                 let result = session.resources.storage.read(layout, request_range, Some(session.id)).await;
@@ -138,6 +139,13 @@ impl Inode {
         let reads = stream::iter(split_into_requests(layout, range)).map(read_piece);
         self.session.observe_result(reads.buffered(MAX_CONCURRENT_REQUEST_COUNT).try_collect().await)
     }
+}
+
+/// Splits a long request, so that the members of its group send the parts in parallel.
+fn split_into_fetches(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let first_start = range.start - range.start % BLOCK_SIZE_BYTES;
+    let starts = (first_start..range.end).step_by(PREFETCH_UNIT_BYTES as usize);
+    starts.map(move |start| start.max(range.start)..range.end.min(start + PREFETCH_UNIT_BYTES))
 }
 
 /// Returns the offset up to which `results`, which start at `offset`, hold file data or holes inside the file.

@@ -41,7 +41,7 @@ pub struct MountArguments {
     /// Limit on the memory of unsaved writes, such as 1GiB
     #[arg(long, value_name = "SIZE")]
     write_buffer: Option<ByteSize>,
-    /// Limit on the memory of cached and prefetched data
+    /// Limit on the memory of cached and prefetched data [default: 1/32 of the memory, at most 4GiB]
     #[arg(long, value_name = "SIZE")]
     read_cache: Option<ByteSize>,
     /// Buffer writes to a file that other clients have open until fsync, close or unlock. Small writes get faster, and
@@ -174,6 +174,15 @@ async fn serve_mount(
     }
 }
 
+/// The mount bypasses the page cache, so its own cache must hold the fields that analysis jobs read repeatedly.
+fn compute_default_read_cache_bytes() -> u64 {
+    let memory_bytes = sysinfo::System::new().map_or(0, |mut system| {
+        system.refresh_memory();
+        system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
+    });
+    (memory_bytes / 32).clamp(128 << 20, 4 << 30)
+}
+
 impl MountArguments {
     fn create_client_options(&self, config: &Config, mount_point: &Path) -> ClientOptions {
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
@@ -181,7 +190,7 @@ impl MountArguments {
         let mut options = config.create_client_options(name);
         options.buffer_shared_writes = self.buffer_shared_writes;
         options.write_buffer_bytes = self.write_buffer.map_or(options.write_buffer_bytes, |size| size.0);
-        options.read_cache_bytes = self.read_cache.map_or(options.read_cache_bytes, |size| size.0);
+        options.read_cache_bytes = self.read_cache.map_or_else(compute_default_read_cache_bytes, |size| size.0);
         options
     }
 }
