@@ -13,6 +13,7 @@ mod memory_disk;
 mod network;
 mod task;
 mod throttled_disk;
+mod zero_copy;
 
 pub use buffer::Buffer;
 pub use disk::{DIRECT_ALIGNMENT_BYTES, DirectoryDisk, Disk, DiskFile, DiskSpace};

@@ -1,14 +1,18 @@
 //! Byte streams: TCP in production, and the host's network in a simulation.
 
-use std::io;
+use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Interest};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::host::get_host;
+use crate::zero_copy::send_by_reference;
 
 /// The kernel reduces it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
@@ -17,9 +21,39 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(120);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A reliable, ordered, bidirectional byte stream.
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
+    /// Like `poll_write_vectored`, but may send the memory without copying it.
+    ///
+    /// The caller must keep the written bytes unchanged until the peer has read them, or until it has dropped the
+    /// stream. A peer on the same machine can still read them after that, so it must verify their checksums.
+    fn poll_write_by_reference(
+        &mut self,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(self).poll_write_vectored(context, slices)
+    }
+}
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+impl Stream for DuplexStream {}
+
+impl Stream for TcpStream {
+    fn poll_write_by_reference(
+        &mut self,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        // Closing the socket then discards its queue, instead of sending memory that may have been reused.
+        SockRef::from(&*self).set_linger(Some(Duration::ZERO))?;
+        loop {
+            ready!(self.poll_write_ready(context))?;
+            match self.try_io(Interest::WRITABLE, || send_by_reference(self.as_fd(), slices)) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+        }
+    }
+}
 
 /// Accepts incoming streams.
 pub trait Listener: Send + Sync {

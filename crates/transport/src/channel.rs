@@ -131,7 +131,10 @@ impl ConnectionState {
             match header.kind {
                 FrameKind::Request => return Err(header.create_unexpected_kind_error()),
                 FrameKind::KeepAlive => {}
-                kind => self.deliver_reply(header.call_id.get(), ReceivedFrame { kind, body, payload }),
+                kind => {
+                    reader.get_socket().release_lent_parts(header.call_id.get());
+                    self.deliver_reply(header.call_id.get(), ReceivedFrame { kind, body, payload });
+                }
             }
             yield_after_large_frame(&header).await;
         }
@@ -157,6 +160,7 @@ impl ConnectionState {
         // The handshake's state is large, and an established connection does not need it.
         let Wire { mut reader, mut writer } =
             Box::pin(handshake::connect(address, &settings.credentials, &settings.hello)).await?;
+        writer.lends_payloads = true;
         let input = reader.activity.clone();
         tokio::select! {
             biased;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use epochfs_protocol::Role;
 use epochfs_runtime::Stream;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use zerocopy::little_endian::{U16, U64};
@@ -48,23 +48,23 @@ impl Hello {
         }
     }
 
-    async fn send(&self, stream: &mut impl Stream) -> io::Result<()> {
+    async fn send(&self, stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<()> {
         stream.write_all(self.as_bytes()).await?;
         stream.flush().await
     }
 
-    async fn receive(stream: &mut impl Stream) -> io::Result<Self> {
+    async fn receive(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<Self> {
         let mut hello = Self::new_zeroed();
         stream.read_exact(hello.as_mut_bytes()).await?;
         Ok(hello)
     }
 
-    async fn send_then_receive(&self, stream: &mut impl Stream) -> io::Result<Self> {
+    async fn send_then_receive(&self, stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<Self> {
         self.send(stream).await?;
         Self::receive(stream).await
     }
 
-    async fn receive_then_send(&self, stream: &mut impl Stream) -> io::Result<Self> {
+    async fn receive_then_send(&self, stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<Self> {
         let peer = Self::receive(stream).await?;
         self.send(stream).await?;
         Ok(peer)

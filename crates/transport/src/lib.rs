@@ -7,7 +7,8 @@
 //! - The requests of one connection reach their handlers in call order. The transport never sends a request twice.
 //! - A failed call may or may not have reached its handler, and may still reach it after a later call that used a new
 //!   connection.
-//! - Headers and bodies are always encrypted. A payload may not be, so the body must hold its checksums.
+//! - Headers and bodies are always encrypted. A payload may not be, so the body must hold its checksums,
+//!   and the receiver must verify them.
 
 mod channel;
 mod credentials;
@@ -20,6 +21,7 @@ mod outbox;
 mod router;
 mod server;
 mod service_client;
+mod socket;
 #[cfg(test)]
 mod tests;
 mod wire;

@@ -5,19 +5,19 @@
 //! which its body ends, so that both sides transfer it between the socket and its buffer without a copy.
 
 use std::collections::VecDeque;
-use std::io::{self, BufRead, IoSlice, Write};
+use std::io::{self, BufRead, Write};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use epochfs_runtime::{Buffer, Stream};
 use parking_lot::Mutex;
-use smallvec::SmallVec;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use zerocopy::IntoBytes;
 
 use crate::TransportError;
 use crate::frame::{Frame, HEADER_BYTES, Header};
 use crate::liveness::Activity;
+use crate::socket::{Part, Socket};
 
 const LENGTH_PREFIX_BYTES: usize = 4;
 const MAX_SEGMENT_PLAINTEXT_BYTES: usize = 64 << 10;
@@ -28,7 +28,8 @@ const MAX_SEGMENT_BYTES: usize = MAX_SEGMENT_PLAINTEXT_BYTES + MAX_SEGMENT_OVERH
 const READ_BUFFER_BYTES: usize = 4096;
 /// The writer collects frames up to this size for one system call.
 const FLUSH_THRESHOLD_BYTES: usize = 256 << 10;
-const MAX_WRITE_SLICE_COUNT: usize = 256;
+/// Smaller payloads are cheaper to copy than to send by reference.
+const MIN_LENT_PAYLOAD_BYTES: usize = 128 << 10;
 
 /// The TLS state of a connection; `None` in a simulation. One task uses both directions, so the lock is uncontended.
 #[derive(Clone)]
@@ -76,16 +77,19 @@ impl Wire {
             tls.set_buffer_limit(None);
         }
         let cipher = Cipher(tls.map(|tls| Arc::new(Mutex::new(tls))));
-        let (input, output) = tokio::io::split(stream);
+        let socket = Socket::new(stream);
         let reader = FrameReader {
-            stream: BufReader::with_capacity(READ_BUFFER_BYTES, input),
+            stream: BufReader::with_capacity(READ_BUFFER_BYTES, socket.clone()),
             cipher: cipher.clone(),
             encrypts_payloads,
             plaintext: Bytes::new(),
             activity: Arc::default(),
         };
         let writer = FrameWriter {
-            stream: output,
+            socket,
+            lends_payloads: false,
+            has_lent_payload: false,
+            last_call_id: 0,
             cipher,
             encrypts_payloads,
             plaintext: Vec::new(),
@@ -99,7 +103,7 @@ impl Wire {
 
 /// Decodes frames. For each one, call `wait_for_frame`, `read_header`, `read_body` and `read_payload`, in this order.
 pub(crate) struct FrameReader {
-    stream: BufReader<ReadHalf<Box<dyn Stream>>>,
+    stream: BufReader<Socket>,
     cipher: Cipher,
     encrypts_payloads: bool,
     /// The unread part of the last segment.
@@ -108,6 +112,10 @@ pub(crate) struct FrameReader {
 }
 
 impl FrameReader {
+    pub fn get_socket(&self) -> &Socket {
+        self.stream.get_ref()
+    }
+
     /// Waits for the first byte of the next frame.
     pub async fn wait_for_frame(&mut self) -> Result<(), TransportError> {
         if self.plaintext.is_empty() {
@@ -186,12 +194,17 @@ impl FrameReader {
 
 /// Encodes frames, and sends many of them in one system call.
 pub(crate) struct FrameWriter {
-    stream: WriteHalf<Box<dyn Stream>>,
+    socket: Socket,
+    /// Whether large payloads are sent by reference. Only a caller can, because replies show what the peer has read.
+    pub lends_payloads: bool,
+    /// Whether `unsent_parts` includes such a payload.
+    has_lent_payload: bool,
+    last_call_id: u64,
     cipher: Cipher,
     encrypts_payloads: bool,
     /// The content of the next segment.
     plaintext: Vec<u8>,
-    unsent_parts: VecDeque<Bytes>,
+    unsent_parts: VecDeque<Part>,
     unsent_bytes: usize,
     pub activity: Arc<Activity>,
 }
@@ -199,6 +212,7 @@ pub(crate) struct FrameWriter {
 impl FrameWriter {
     /// Encodes `frame`. Its last bytes may remain buffered until `flush`.
     pub async fn write_frame(&mut self, frame: Frame) -> io::Result<()> {
+        self.last_call_id = frame.header.call_id.get();
         self.plaintext.reserve((HEADER_BYTES + frame.body.len()).min(MAX_SEGMENT_PLAINTEXT_BYTES));
         self.write_plaintext(frame.header.as_bytes()).await?;
         self.write_plaintext(&frame.body).await?;
@@ -207,6 +221,7 @@ impl FrameWriter {
                 self.write_plaintext(&part).await?;
             } else {
                 self.finish_segment()?;
+                self.has_lent_payload |= self.lends_payloads && part.len() >= MIN_LENT_PAYLOAD_BYTES;
                 self.push_part(part);
             }
         }
@@ -215,8 +230,7 @@ impl FrameWriter {
 
     pub async fn flush(&mut self) -> io::Result<()> {
         self.finish_segment()?;
-        self.send_parts().await?;
-        self.stream.flush().await
+        self.send_parts().await
     }
 
     async fn write_plaintext(&mut self, mut bytes: &[u8]) -> io::Result<()> {
@@ -248,7 +262,7 @@ impl FrameWriter {
 
     fn push_part(&mut self, part: Bytes) {
         self.unsent_bytes += part.len();
-        self.unsent_parts.push_back(part);
+        self.unsent_parts.push_back(Part { call_id: self.last_call_id, bytes: part });
     }
 
     async fn send_above_threshold(&mut self) -> io::Result<()> {
@@ -260,29 +274,14 @@ impl FrameWriter {
 
     async fn send_parts(&mut self) -> io::Result<()> {
         self.activity.start_transfer();
+        let is_by_reference = std::mem::take(&mut self.has_lent_payload);
         while !self.unsent_parts.is_empty() {
-            let slices: SmallVec<[IoSlice<'_>; 8]> =
-                self.unsent_parts.iter().take(MAX_WRITE_SLICE_COUNT).map(|part| IoSlice::new(part)).collect();
-            let length = self.stream.write_vectored(&slices).await?;
-            drop(slices);
-            if length == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
-            }
-            self.remove_sent_bytes(length);
+            let length = self.socket.send_parts(&mut self.unsent_parts, is_by_reference).await?;
+            self.activity.add_bytes(length);
+            self.unsent_bytes -= length;
         }
         self.activity.end_transfer();
         Ok(())
-    }
-
-    fn remove_sent_bytes(&mut self, mut length: usize) {
-        self.activity.add_bytes(length);
-        self.unsent_bytes -= length;
-        while let Some(part) = self.unsent_parts.pop_front_if(|part| part.len() <= length) {
-            length -= part.len();
-        }
-        if let Some(part) = self.unsent_parts.front_mut() {
-            part.advance(length);
-        }
     }
 }
 

@@ -292,6 +292,8 @@ impl AsyncRead for SimulatedStream {
     }
 }
 
+impl Stream for SimulatedStream {}
+
 impl AsyncWrite for SimulatedStream {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(context, &[IoSlice::new(buffer)])

@@ -80,6 +80,20 @@ async fn dropped_call_is_not_sent_if_it_is_still_queued() {
 }
 
 #[tokio::test]
+async fn payload_of_an_abandoned_call_is_not_freed_until_the_server_has_read_it() {
+    let cluster = Cluster::new(1);
+    let mut server = cluster.start_server().await;
+    let channel = cluster.create_endpoint(Role::Client).get_channel(&server.address, 0);
+    let data = create_data(1 << 20);
+    let call = channel.start_call(&Hold(1), data.clone().into());
+    let (request, _responder) = server.held_requests.recv().await.unwrap();
+    drop(call);
+    assert!(request.payload == data && !data.is_unique());
+    channel.call(&Echo("a".into()), TIMEOUT).await.unwrap();
+    assert!(data.is_unique());
+}
+
+#[tokio::test]
 async fn channel_reconnects_after_a_server_restart() {
     let cluster = Cluster::new(1);
     let mut server = cluster.start_server().await;
