@@ -52,9 +52,11 @@ class Row:
 ROWS = (
     Row("File per process, write (MiB/s)", "checkpoint-write", is_charted=True),
     Row("File per process, write (CPU s/GiB)", "checkpoint-write", "cpu_s_per_gib", is_charted=True),
+    Row("File per process, Rust library (MiB/s)", "library-write"),
     Row("Shared file, segments (MiB/s)", "segments-write", is_charted=True),
     Row("Shared file, 47,008 B records (MiB/s)", "interleaved-write", is_charted=True),
     Row("Restart read (MiB/s)", "checkpoint-read", is_charted=True),
+    Row("Restart read, 47,008 B records (MiB/s)", "interleaved-read"),
     Row("Zipf reads (MiB/s)", "zipf-read", is_charted=True),
     Row("Zipf reads, p99 (ms)", "zipf-read", "p99_ms"),
     Row("Zipf reads during a checkpoint (MiB/s)", "zipf-read-during-checkpoint"),

@@ -270,12 +270,18 @@ static void allocate_memory(void) {
     pthread_barrier_init(&shared->barrier, &attributes, rank_count);
 }
 
-static void transfer_record_counts(void) {
-    FILE *file = fopen(count_path, is_read ? "r" : "w");
+static void load_record_counts(void) {
+    FILE *file = fopen(count_path, "r");
     if (!file) err(1, "open %s", count_path);
     for (int rank = 0; rank < rank_count; rank++)
-        if ((is_read ? fscanf(file, "%ld", record_counts + rank) : fprintf(file, "%ld\n", shared->results[rank].operation_count)) < 1)
-            errx(1, "cannot transfer the record count of rank %d in %s", rank, count_path);
+        if (fscanf(file, "%ld", record_counts + rank) != 1) errx(1, "%s has no record count for rank %d", count_path, rank);
+    fclose(file);
+}
+
+static void store_record_counts(void) {
+    FILE *file = fopen(count_path, "w");
+    if (!file) err(1, "open %s", count_path);
+    for (int rank = 0; rank < rank_count; rank++) fprintf(file, "%ld\n", shared->results[rank].operation_count);
     if (fclose(file)) err(1, "close %s", count_path);
 }
 
@@ -303,7 +309,7 @@ int main(int argc, char **argv) {
     parse_arguments(argc, argv);
     allocate_memory();
     if (pattern == ZIPF) create_fields();
-    if (count_path && is_read) transfer_record_counts();
+    if (count_path && is_read) load_record_counts();
     if (prefault_gib > 0) prefault_memory();
     double start_cpu_seconds = get_busy_cpu_seconds();
     for (int rank = 0; rank < rank_count; rank++) {
@@ -316,6 +322,6 @@ int main(int argc, char **argv) {
     }
     wait_for_ranks();
     print_results(get_busy_cpu_seconds() - start_cpu_seconds);
-    if (count_path && !is_read) transfer_record_counts();
+    if (count_path && !is_read) store_record_counts();
     return 0;
 }
