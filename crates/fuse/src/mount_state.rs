@@ -1,6 +1,7 @@
 //! The state that all requests share, and the operations that involve several parts of it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -50,14 +51,18 @@ impl MountState {
     pub async fn forward_invalidations(self: Arc<Self>) {
         let mut lease_losses = self.client.subscribe_lease_losses();
         loop {
-            match lease_losses.recv().await {
-                Ok(inode_id) => self.page_cache.schedule_invalidation(inode_id),
+            let inode_ids = match lease_losses.recv().await {
+                Ok(inode_id) => vec![inode_id],
                 Err(RecvError::Lagged(_)) => {
-                    for file in self.files.list_files() {
-                        self.page_cache.schedule_invalidation(file.get_file().get_inode());
-                    }
+                    self.files.list_files().iter().map(|file| file.get_file().get_inode()).collect()
                 }
                 Err(RecvError::Closed) => return,
+            };
+            // An invalidation makes the kernel ignore the size in a concurrent reply, so none is sent without need.
+            for inode_id in inode_ids {
+                if self.files.find_inode(inode_id).is_some_and(|inode| inode.has_cached_pages.load(Ordering::SeqCst)) {
+                    self.page_cache.schedule_invalidation(inode_id);
+                }
             }
         }
     }
@@ -220,6 +225,9 @@ impl MountState {
         call_bytes: u64,
         is_for_page_cache: bool,
     ) -> Result<Vec<Bytes>, Errno> {
+        if is_for_page_cache {
+            file.get_inode().has_cached_pages.store(true, Ordering::SeqCst);
+        }
         let file = file.get_file();
         let was_cacheable = is_for_page_cache && file.is_cacheable();
         let chunks = file.read_part(offset, length.into(), call_bytes).await.map_err(convert_error)?;

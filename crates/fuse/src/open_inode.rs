@@ -19,6 +19,8 @@ pub struct OpenInode {
     completion_mutex: tokio::sync::Mutex<()>,
     /// Whether the file is known to have no setuid or setgid bit that a write must clear.
     has_no_set_id_bits: AtomicBool,
+    /// Whether the kernel has read any of the file into its page cache.
+    pub has_cached_pages: AtomicBool,
     /// The owners that may hold `fcntl` locks, each with the descriptor of its last request.
     pub range_lock_owners: Mutex<FxHashMap<u64, FileHandle>>,
 }

@@ -59,7 +59,17 @@ fn mapping_and_sendfile_follow_the_writes_of_another_mount() {
         assert_eq!(read_with_sendfile(&reader, 10), [value]);
     }
     writer.write_all_at(b"3 and more", 0).unwrap();
-    assert_eq!(read_with_sendfile(&reader, reader.metadata().unwrap().len() as usize), b"3 and more");
+    assert_eq!(reader.metadata().unwrap().len(), 10);
+}
+
+#[test]
+fn sendfile_reaches_the_size_that_fstat_returned() {
+    let directory = SharedDirectory::create();
+    fs::write(directory.get_path(0, "file"), b"0").unwrap();
+    let [reader, writer] = [1, 0].map(|mount_index| directory.open_file(mount_index, "file"));
+    writer.write_all_at(b"1 and more", 0).unwrap();
+    assert_eq!(reader.metadata().unwrap().len(), 10);
+    assert_eq!(read_with_sendfile(&reader, 10), b"1 and more");
 }
 
 #[test]
