@@ -73,7 +73,9 @@ impl Error {
 
 fn get_metadata_errno(error: &MetadataError) -> i32 {
     match error {
-        MetadataError::Pending | MetadataError::SessionEnded | MetadataError::Duplicate => libc::EIO,
+        MetadataError::Pending | MetadataError::SessionEnded | MetadataError::Duplicate | MetadataError::LeaseHeld => {
+            libc::EIO
+        }
         MetadataError::NotFound => libc::ENOENT,
         MetadataError::StaleInode => libc::ESTALE,
         MetadataError::AlreadyExists => libc::EEXIST,

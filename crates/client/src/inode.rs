@@ -1,5 +1,6 @@
 //! The state of an open regular file, which all of a session's handles of it share.
 
+mod attributes;
 mod buffer;
 mod lease;
 mod locks;
@@ -110,11 +111,6 @@ impl Inode {
 
     pub fn merge_attributes(&self, attributes: Attributes) -> Attributes {
         self.state.lock().size.merge_attributes(attributes)
-    }
-
-    /// Records that the application has set the modification time.
-    pub fn override_modification_time(&self) {
-        self.state.lock().size.override_modification_time();
     }
 
     pub fn discard_cached_data(&self) {

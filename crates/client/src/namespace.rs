@@ -45,13 +45,22 @@ impl Client {
     }
 
     /// Changes an inode's owner, mode or times.
+    ///
+    /// If only this client has the file open and has unsaved writes to it, the change is saved together with those.
     pub async fn set_attributes(&self, inode_id: InodeId, changes: AttributeChanges) -> Result<Attributes, Error> {
-        if changes.modification_time.is_some()
-            && let Some(inode) = self.get_session().await?.session.find_inode(inode_id)
+        if let Some(inode) = self.get_session().await?.session.find_inode(inode_id)
+            && let Some(attributes) = inode.defer_changes(changes).await?
         {
-            inode.override_modification_time();
+            return Ok(attributes);
         }
-        self.mutate_attributes(Operation::SetAttributes { inode_id, changes }).await
+        let operation = Operation::SetAttributes { inode_id, changes };
+        match self.mutate_attributes(operation.clone()).await {
+            Err(Error::Metadata(MetadataError::LeaseHeld)) => {
+                let _file = self.open_inode(inode_id, OpenOptions::READ).await?;
+                self.mutate_attributes(operation).await
+            }
+            result => result,
+        }
     }
 
     /// Creates a directory, a symbolic link, a special file or an empty regular file.

@@ -1,7 +1,9 @@
 //! What a client knows about a file's size, and which of its changes the metadata service has yet to learn.
 
-use epochfs_protocol::metadata::{Attributes, Contents, SizeCommit, Timestamp};
+use epochfs_protocol::metadata::{AttributeChanges, Attributes, Contents, DeferredChanges, SizeCommit, Timestamp};
 use epochfs_types::Epoch;
+
+use super::attributes::apply_changes;
 
 /// A point in the sequence of a client's changes to a file.
 #[derive(Clone, Copy, Debug, Default)]
@@ -23,12 +25,26 @@ pub(super) struct SizeState {
     is_time_overridden: bool,
     changed: ChangeCursor,
     committed: ChangeCursor,
+    /// The newest attributes that the client has seen, with its own changes.
+    attributes: Option<Attributes>,
+    /// The latest changes of owner, mode and times, and the point from which a commit includes them.
+    deferred: Option<(DeferredChanges, ChangeCursor)>,
 }
 
 impl SizeState {
     pub fn new(contents: Contents) -> Self {
-        let (last_change_time, changed, committed) = Default::default();
-        Self { contents, size: 0, end_offset: 0, last_change_time, is_time_overridden: false, changed, committed }
+        let (last_change_time, changed, committed, attributes, deferred) = Default::default();
+        Self {
+            contents,
+            size: 0,
+            end_offset: 0,
+            last_change_time,
+            is_time_overridden: false,
+            changed,
+            committed,
+            attributes,
+            deferred,
+        }
     }
 
     /// Records a change to `contents` that extends them to at least `end_offset`.
@@ -36,6 +52,9 @@ impl SizeState {
         self.record_end_offset(contents, end_offset);
         self.last_change_time = self.last_change_time.max(time);
         self.is_time_overridden = false;
+        if let Some((changes, _)) = &mut self.deferred {
+            changes.modification_time = None;
+        }
         self.changed.change_count += 1;
         self.changed.written_bytes += written_bytes;
     }
@@ -51,6 +70,20 @@ impl SizeState {
 
     pub fn override_modification_time(&mut self) {
         self.is_time_overridden = true;
+    }
+
+    /// Adds `changes` to the next commit, and returns the resulting attributes.
+    pub fn defer_changes(&mut self, changes: AttributeChanges, time: Timestamp) -> Option<Attributes> {
+        let attributes = self.merge_attributes(self.attributes?);
+        let change_time = time.max(Timestamp(attributes.change_time.0.saturating_add(1)));
+        let combined = self.get_uncommitted_changes().unwrap_or_default().add_changes(changes, change_time);
+        self.changed.change_count += 1;
+        self.deferred = Some((combined, self.changed));
+        Some(self.merge_attributes(attributes))
+    }
+
+    fn get_uncommitted_changes(&self) -> Option<DeferredChanges> {
+        self.deferred.filter(|(_, cursor)| !self.is_committed(*cursor)).map(|(changes, _)| changes)
     }
 
     pub fn get_cursor(&self) -> ChangeCursor {
@@ -69,6 +102,7 @@ impl SizeState {
             written_bytes: self.changed.written_bytes - self.committed.written_bytes,
             modification_time: self.last_change_time,
             epoch,
+            deferred_changes: self.get_uncommitted_changes(),
         })
     }
 
@@ -88,7 +122,8 @@ impl SizeState {
             self.size = self.size.max(attributes.size);
         }
         let uncommitted_bytes = self.changed.written_bytes - self.committed.written_bytes;
-        let predates_last_change = attributes.change_time < self.last_change_time;
+        let reply_time = attributes.change_time;
+        let predates_last_change = reply_time < self.last_change_time;
         // A reply that predates the last change may also predate commits that have been confirmed since.
         let missing_bytes = if predates_last_change { self.changed.written_bytes } else { uncommitted_bytes };
         if predates_last_change || (!self.is_committed(self.changed) && !self.is_time_overridden) {
@@ -96,14 +131,23 @@ impl SizeState {
             attributes.change_time = attributes.change_time.max(self.last_change_time);
         }
         let allocated_bytes = attributes.allocated_bytes.saturating_add(missing_bytes).min(self.size);
-        Attributes { contents: Some(self.contents), size: self.size, allocated_bytes, ..attributes }
+        attributes = Attributes { contents: Some(self.contents), size: self.size, allocated_bytes, ..attributes };
+        if let Some((changes, cursor)) = &self.deferred
+            && (!self.is_committed(*cursor) || reply_time < changes.change_time)
+        {
+            attributes = apply_changes(attributes, changes);
+        }
+        if self.attributes.is_none_or(|known| known.change_time <= attributes.change_time) {
+            self.attributes = Some(attributes);
+        }
+        attributes
     }
 }
 
 #[cfg(test)]
 mod tests {
     use epochfs_map::Layout;
-    use epochfs_protocol::metadata::{FileType, InodeId};
+    use epochfs_protocol::metadata::{FileType, InodeId, NewTime};
     use epochfs_types::{DataId, Generation};
 
     use super::*;
@@ -152,6 +196,25 @@ mod tests {
         state.record_change(build_contents(0), 200, 100, Timestamp(55));
         assert_eq!(state.merge_attributes(build_attributes(0, 300, 60)).size, 7);
         assert_eq!(state.build_commit(Epoch(1)).map(|commit| commit.end_offset), Some(0));
+    }
+
+    #[test]
+    fn deferred_changes_accumulate_and_apply_until_a_reply_includes_their_commit() {
+        let mut state = SizeState::new(build_contents(0));
+        state.merge_attributes(build_attributes(0, 0, 10));
+        state.record_change(build_contents(0), 1, 1, Timestamp(50));
+        let time_change = AttributeChanges { modification_time: Some(NewTime::At(Timestamp(7))), ..Default::default() };
+        state.defer_changes(time_change, Timestamp(60));
+        let result = state.defer_changes(AttributeChanges { mode: Some(0o600), ..Default::default() }, Timestamp(60));
+        let summarize = |result: Attributes| (result.mode, result.modification_time.0, result.change_time.0);
+        assert_eq!(result.map(summarize), Some((0o600, 7, 61)));
+
+        state.record_change(build_contents(0), 2, 1, Timestamp(70));
+        let changes = state.build_commit(Epoch(1)).unwrap().deferred_changes.unwrap();
+        assert_eq!((changes.mode, changes.modification_time), (Some(0o600), None));
+        state.record_commit(state.get_cursor());
+        assert_eq!(summarize(state.merge_attributes(build_attributes(0, 0, 10))), (0o600, 70, 70));
+        assert_eq!(summarize(state.merge_attributes(build_attributes(0, 2, 80))), (0o644, 1, 80));
     }
 
     #[test]

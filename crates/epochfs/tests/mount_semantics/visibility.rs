@@ -1,8 +1,9 @@
 //! What one mount's returned calls show on another mount.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{Read, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::time::{Duration, UNIX_EPOCH};
 
 use crate::directory::{SharedDirectory, read_range};
 use crate::support::generate_random_bytes;
@@ -100,6 +101,23 @@ fn modification_time_is_the_same_before_and_after_close_and_on_every_mount() {
     for mount_index in 0..2 {
         assert_eq!(fs::metadata(directory.get_path(mount_index, "file")).unwrap().modified().unwrap(), expected_time);
     }
+}
+
+#[test]
+fn attribute_changes_after_a_buffered_write_are_visible_and_ordered_across_mounts() {
+    let directory = SharedDirectory::create();
+    let (file, other_path) = (directory.open_file(0, "file"), directory.get_path(1, "file"));
+    let summarize = |metadata: fs::Metadata| (metadata.mode() & 0o7777, metadata.mtime(), metadata.len());
+    file.write_all_at(b"data", 0).unwrap();
+    file.set_modified(UNIX_EPOCH + Duration::from_secs(5)).unwrap();
+    file.set_permissions(Permissions::from_mode(0o600)).unwrap();
+    assert_eq!(summarize(file.metadata().unwrap()), (0o600, 5, 4));
+    assert_eq!(summarize(fs::metadata(&other_path).unwrap()), (0o600, 5, 4));
+
+    fs::set_permissions(&other_path, Permissions::from_mode(0o640)).unwrap();
+    assert_eq!(summarize(file.metadata().unwrap()), (0o640, 5, 4));
+    drop(file);
+    assert_eq!(summarize(fs::metadata(&other_path).unwrap()), (0o640, 5, 4));
 }
 
 #[test]

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use epochfs_protocol::metadata::{AttributeChanges, Attributes, InodeId, MetadataError, Name, NewTime};
+use epochfs_protocol::metadata::{AttributeChanges, Attributes, DeferredChanges, InodeId, MetadataError, Name};
+use epochfs_types::SessionId;
 
 use super::inode::Inode;
 use super::keys::get_extended_attributes_key;
@@ -17,24 +18,30 @@ const MAX_TOTAL_VALUE_BYTES: usize = 256 * 1024;
 
 pub type ExtendedAttributes = BTreeMap<Name, Vec<u8>>;
 
+pub(super) fn apply_changes(inode: &mut Inode, changes: &DeferredChanges) {
+    let permissions = &mut inode.permissions;
+    permissions.mode = changes.mode.unwrap_or(permissions.mode) & MODE_MASK;
+    permissions.user_id = changes.user_id.unwrap_or(permissions.user_id);
+    permissions.group_id = changes.group_id.unwrap_or(permissions.group_id);
+    inode.access_time = changes.access_time.unwrap_or(inode.access_time);
+    inode.modification_time = changes.modification_time.unwrap_or(inode.modification_time);
+    inode.change_time = inode.change_time.max(changes.change_time);
+}
+
 impl State {
-    pub(super) fn set_attributes(&mut self, inode_id: InodeId, changes: AttributeChanges) -> StateResult<Attributes> {
+    pub(super) fn set_attributes(
+        &mut self,
+        inode_id: InodeId,
+        session_id: SessionId,
+        changes: AttributeChanges,
+    ) -> StateResult<Attributes> {
         let mut inode = self.get_inode(inode_id)?;
-        let permissions = &mut inode.permissions;
-        permissions.mode = changes.mode.unwrap_or(permissions.mode) & MODE_MASK;
-        permissions.user_id = changes.user_id.unwrap_or(permissions.user_id);
-        permissions.group_id = changes.group_id.unwrap_or(permissions.group_id);
-        let now = self.now;
-        let resolve_time = |time| match time {
-            NewTime::Now => now,
-            NewTime::At(timestamp) => timestamp,
-        };
-        inode.access_time = changes.access_time.map_or(inode.access_time, resolve_time);
-        if let Some(time) = changes.modification_time {
-            inode.modification_time = resolve_time(time);
+        let holder_id = self.open_files.get(&inode_id).and_then(|file| file.summary.exclusive_session_id);
+        require(holder_id.is_none_or(|holder_id| holder_id == session_id), MetadataError::LeaseHeld)?;
+        apply_changes(&mut inode, &DeferredChanges::default().add_changes(changes, self.now));
+        if changes.modification_time.is_some() {
             self.supersede_write_stamps(inode_id);
         }
-        inode.change_time = now;
         self.put_inode(inode_id, &inode);
         Ok(self.build_attributes(inode_id, &inode))
     }

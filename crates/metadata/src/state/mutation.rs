@@ -103,7 +103,7 @@ impl State {
                 self.resize(inode_id, session_id, size, is_grow_only, commit, end_offset).map(Outcome::Attributes)
             }
             Operation::SetAttributes { inode_id, changes } => {
-                self.set_attributes(inode_id, changes).map(Outcome::Attributes)
+                self.set_attributes(inode_id, session_id, changes).map(Outcome::Attributes)
             }
             Operation::Link { inode_id, entry } => self.link(inode_id, &entry).map(Outcome::Attributes),
             Operation::Unlink(entry) => finish(self.remove_entry(&entry, false)),

@@ -4,6 +4,7 @@ use epochfs_protocol::metadata::{Attributes, Contents, InodeId, Lease, MetadataE
 use epochfs_runtime::record_coverage;
 use epochfs_types::{Epoch, MAX_FILE_SIZE_BYTES, SessionId};
 
+use super::attributes::apply_changes;
 use super::inode::{Body, Inode};
 use super::open_file::{FileStatus, Handle, Truncation};
 use super::{EndOffset, State, StateResult, require};
@@ -49,6 +50,9 @@ fn merge_commit(inode: &mut Inode, status: &FileStatus, commit: &SizeCommit) -> 
     if is_latest {
         inode.modification_time = commit.modification_time;
         inode.change_time = inode.change_time.max(commit.modification_time);
+    }
+    if let Some(changes) = &commit.deferred_changes {
+        apply_changes(inode, changes);
     }
     is_latest
 }

@@ -6,6 +6,8 @@ use epochfs_map::Layout;
 use epochfs_types::{DataId, Epoch, Generation};
 use serde::{Deserialize, Serialize};
 
+use super::{AttributeChanges, NewTime};
+
 /// The name of a directory entry or an extended attribute. It need not be UTF-8.
 pub type Name = Vec<u8>;
 
@@ -132,4 +134,41 @@ pub struct SizeCommit {
     pub modification_time: Timestamp,
     /// The writer's epoch, which becomes the `minimum_epoch` of later grants.
     pub epoch: Epoch,
+    /// Applied after the writes. Only an `Exclusive` holder defers changes.
+    pub deferred_changes: Option<DeferredChanges>,
+}
+
+/// Changes of owner, mode and times whose calls have returned. Each field that is present replaces the inode's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeferredChanges {
+    /// The low 12 bits of `st_mode`.
+    pub mode: Option<u16>,
+    /// Owner.
+    pub user_id: Option<u32>,
+    /// Group.
+    pub group_id: Option<u32>,
+    /// `st_atime`.
+    pub access_time: Option<Timestamp>,
+    /// `st_mtime`. It is absent if a write followed the change.
+    pub modification_time: Option<Timestamp>,
+    /// Stamp of the last change.
+    pub change_time: Timestamp,
+}
+
+impl DeferredChanges {
+    /// Returns the effect of these changes followed by `changes` at `change_time`.
+    pub fn add_changes(self, changes: AttributeChanges, change_time: Timestamp) -> Self {
+        let resolve_time = |time| match time {
+            NewTime::Now => change_time,
+            NewTime::At(timestamp) => timestamp,
+        };
+        Self {
+            mode: changes.mode.map(|mode| mode & 0o7777).or(self.mode),
+            user_id: changes.user_id.or(self.user_id),
+            group_id: changes.group_id.or(self.group_id),
+            access_time: changes.access_time.map(resolve_time).or(self.access_time),
+            modification_time: changes.modification_time.map(resolve_time).or(self.modification_time),
+            change_time,
+        }
+    }
 }

@@ -101,6 +101,8 @@ pub enum Operation {
         commit: Option<SizeCommit>,
     },
     /// Changes owner, mode or times. Uncommitted earlier writes never override the new times. Returns `Attributes`.
+    ///
+    /// It fails with `LeaseHeld` while another session is `Exclusive`, because that one may have deferred changes.
     SetAttributes {
         /// The inode.
         inode_id: InodeId,

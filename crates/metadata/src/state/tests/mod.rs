@@ -181,7 +181,14 @@ impl Fixture {
     fn build_commit(&self, handle: TestHandle, end_offset: u64) -> SizeCommit {
         let contents = self.get_attributes(handle.inode_id).contents.unwrap();
         let modification_time = Timestamp(self.time.0 + 1);
-        SizeCommit { contents, end_offset, written_bytes: end_offset, modification_time, epoch: Epoch(1) }
+        SizeCommit {
+            contents,
+            end_offset,
+            written_bytes: end_offset,
+            modification_time,
+            epoch: Epoch(1),
+            deferred_changes: None,
+        }
     }
 
     fn list_notifications(&self) -> Vec<(SessionId, Notification)> {

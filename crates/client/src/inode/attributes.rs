@@ -1,0 +1,40 @@
+//! Changes of owner, mode and times that an exclusive holder sends with its next commit.
+//!
+//! `tar`, `cp -p` and `rsync` make up to three such changes between a file's last write and its close. Other clients see
+//! them at once, because `stat` asks the holder, and their own changes first recall the lease.
+
+use epochfs_protocol::metadata::{AttributeChanges, Attributes, DeferredChanges, Lease};
+
+use super::Inode;
+use crate::Error;
+
+impl Inode {
+    /// Records `changes` and returns the new attributes, if a commit under an exclusive lease is due anyway.
+    /// Otherwise the caller must send them.
+    pub async fn defer_changes(&self, changes: AttributeChanges) -> Result<Option<Attributes>, Error> {
+        // A returned lease holds the gate until its commit is applied, so the caller's request cannot overtake that.
+        let _gate = self.gate.read().await;
+        self.session.wait_valid().await?;
+        let time = self.session.estimate_service_time();
+        let mut state = self.state.lock();
+        if state.lease == Lease::Exclusive && !state.size.is_committed(state.size.get_cursor()) {
+            return Ok(state.size.defer_changes(changes, time));
+        }
+        if changes.modification_time.is_some() {
+            state.size.override_modification_time();
+        }
+        Ok(None)
+    }
+}
+
+pub(super) fn apply_changes(attributes: Attributes, changes: &DeferredChanges) -> Attributes {
+    Attributes {
+        mode: changes.mode.unwrap_or(attributes.mode),
+        user_id: changes.user_id.unwrap_or(attributes.user_id),
+        group_id: changes.group_id.unwrap_or(attributes.group_id),
+        access_time: changes.access_time.unwrap_or(attributes.access_time),
+        modification_time: changes.modification_time.unwrap_or(attributes.modification_time),
+        change_time: attributes.change_time.max(changes.change_time),
+        ..attributes
+    }
+}
