@@ -53,7 +53,9 @@ replace_oldest_server() {
     "$epochfs" server remove "$name"
 }
 
+# Replaces one server after another, and waits for the given number of seconds in between.
 start_membership_changes() {
+    local interval_seconds=$1
     # Job control gives the loop its own process group, which stop_cluster can signal.
     set -m
     (
@@ -61,6 +63,7 @@ start_membership_changes() {
             replace_oldest_server "storage-$server_index"
             echo "$((server_index + 1))" >"$work_directory/replaced_server_count"
             [[ ! -e $work_directory/stop_changes ]] || break
+            sleep "$interval_seconds"
         done
     ) </dev/null >"$work_directory/membership.log" 2>&1 &
     changer_pid=$!
