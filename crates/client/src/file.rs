@@ -101,7 +101,7 @@ impl File {
         }
         let cache = &self.session_handle.session.resources.read_cache;
         let plan = self.read_ahead.lock().plan_read(range.clone(), call_bytes, cache.get_max_window_bytes());
-        if plan.prefetch_end > range.end {
+        if plan.prefetch_end > range.end || !plan.records.is_empty() {
             self.prefetch_token.get_or_init(|| cache.get_prefetch_token());
         }
         self.inode.read(range, plan).await

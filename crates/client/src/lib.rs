@@ -33,6 +33,7 @@ mod read_ahead;
 mod read_cache;
 mod resources;
 mod session;
+mod stride;
 mod write_pattern;
 
 pub use client::Client;

@@ -1,9 +1,11 @@
-//! The detection of sequential reads.
+//! The detection of sequential and strided reads.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use epochfs_types::BLOCK_SIZE_BYTES;
+
+use crate::stride::StrideDetector;
 
 /// Number of interleaved sequential streams that one open file can have.
 const MAX_STREAM_COUNT: usize = 8;
@@ -12,11 +14,16 @@ pub(crate) const PREFETCH_UNIT_BYTES: u64 = 1 << 20;
 /// A stream of this length is taken for a scan, whose data is not read again.
 const SCAN_THRESHOLD_BYTES: u64 = 16 << 20;
 
+/// Upper limit of the requests that a strided stream has ahead of its reads.
+const MAX_PREFETCHED_RECORD_COUNT: u64 = 32;
+
 /// What to do in addition to one read.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ReadPlan {
     /// File offset up to which to prefetch. It is not above the read's end if the read is not sequential.
     pub prefetch_end: u64,
+    /// Later records of a strided stream to prefetch.
+    pub records: Vec<Range<u64>>,
     /// Whether to evict the data that the read has consumed.
     pub is_scan: bool,
 }
@@ -33,6 +40,9 @@ struct Stream {
 #[derive(Debug, Default)]
 pub(crate) struct ReadAhead {
     streams: VecDeque<Stream>,
+    strides: StrideDetector,
+    /// File offset up to which the strided stream has been prefetched.
+    strided_prefetch_end: u64,
 }
 
 impl ReadAhead {
@@ -47,14 +57,50 @@ impl ReadAhead {
         let call = unfinished_call.unwrap_or(range.start..range.start.saturating_add(call_bytes).max(range.end));
         let window_bytes = (call.start - stream_start).min(max_window_bytes);
         let window_end = call.end.saturating_add(window_bytes).min(range.end + max_window_bytes);
-        // The alignment makes a stream of small reads prefetch in few, large requests.
-        let prefetch_end = match window_bytes.checked_ilog2() {
-            Some(exponent) => window_end.next_multiple_of((1 << exponent).clamp(BLOCK_SIZE_BYTES, PREFETCH_UNIT_BYTES)),
-            None => window_end,
-        };
+        let prefetch_end = align_window_end(window_end, window_bytes);
         self.streams.push_front(Stream { range: stream_start..range.end, call });
         self.streams.truncate(MAX_STREAM_COUNT);
-        ReadPlan { prefetch_end, is_scan: range.start - stream_start >= SCAN_THRESHOLD_BYTES }
+        let is_scan = range.start - stream_start >= SCAN_THRESHOLD_BYTES;
+        self.strides.record_access(range);
+        self.plan_strided_read(max_window_bytes).unwrap_or(ReadPlan { prefetch_end, records: Vec::new(), is_scan })
+    }
+
+    /// Returns a plan if the last read belongs to a strided stream. The window grows with the stream.
+    fn plan_strided_read(&mut self, max_window_bytes: u64) -> Option<ReadPlan> {
+        let stride_count = self.strides.stride_count;
+        let pattern = self.strides.predict_records(1 + stride_count);
+        let Some(pattern) = pattern.filter(|pattern| pattern.record_bytes <= max_window_bytes / 2) else {
+            self.strided_prefetch_end = 0;
+            return None;
+        };
+        // Servers read whole blocks, so a request per record would only read the same ones repeatedly.
+        if pattern.stride_bytes <= BLOCK_SIZE_BYTES {
+            let window_end = pattern.end_offset.min(pattern.offset + max_window_bytes);
+            return Some(ReadPlan {
+                prefetch_end: align_window_end(window_end, window_end - pattern.offset),
+                ..Default::default()
+            });
+        }
+        let record_count = stride_count.min(MAX_PREFETCHED_RECORD_COUNT).min(max_window_bytes / pattern.record_bytes);
+        let starts =
+            (pattern.offset..pattern.end_offset).step_by(pattern.stride_bytes as usize).take(1 + record_count as usize);
+        let new_starts = starts.filter(|start| *start >= self.strided_prefetch_end);
+        let mut records = Vec::from_iter(new_starts.map(|start| start..start + pattern.record_bytes));
+        // Requests that start together share system calls and confirmations.
+        if records.len() as u64 <= record_count / 2 {
+            records.clear();
+        }
+        self.strided_prefetch_end = records.last().map_or(self.strided_prefetch_end, |record| record.end);
+        let is_scan = stride_count.saturating_mul(pattern.record_bytes) >= SCAN_THRESHOLD_BYTES;
+        Some(ReadPlan { prefetch_end: 0, records, is_scan })
+    }
+}
+
+/// Rounds `window_end` up, so that a stream of small reads prefetches in few, large requests.
+fn align_window_end(window_end: u64, window_bytes: u64) -> u64 {
+    match window_bytes.checked_ilog2() {
+        Some(exponent) => window_end.next_multiple_of((1 << exponent).clamp(BLOCK_SIZE_BYTES, PREFETCH_UNIT_BYTES)),
+        None => window_end,
     }
 }
 
@@ -70,6 +116,26 @@ mod tests {
         for offset in [0, 9 * MIB, 3 * MIB, 9 * MIB] {
             assert_eq!(read_ahead.plan_read(offset..offset + 4096, 4096, 8 * MIB).prefetch_end, offset + 4096);
         }
+    }
+
+    #[test]
+    fn strided_reads_prefetch_each_later_record_once() {
+        let mut read_ahead = ReadAhead::default();
+        let build_record = |index| 5 + index * MIB..1005 + index * MIB;
+        let mut prefetched_records = Vec::new();
+        for index in 0..100 {
+            prefetched_records.extend(read_ahead.plan_read(build_record(index), 1000, 8 * MIB).records);
+            assert!(index < 2 || prefetched_records.contains(&build_record(index + 1)), "record {index}");
+        }
+        assert!(prefetched_records.len() as u64 <= 98 + MAX_PREFETCHED_RECORD_COUNT);
+        assert_eq!(prefetched_records, Vec::from_iter((2..).map(build_record).take(prefetched_records.len())));
+    }
+
+    #[test]
+    fn dense_strided_reads_prefetch_the_whole_span() {
+        let mut read_ahead = ReadAhead::default();
+        let plan = (0..=4096).map(|index| read_ahead.plan_read(index * 4096..index * 4096 + 8, 8, 8 * MIB)).last();
+        assert_eq!(plan, Some(ReadPlan { prefetch_end: 24 * MIB, ..Default::default() }));
     }
 
     #[test]

@@ -5,6 +5,8 @@ use std::ops::Range;
 use epochfs_protocol::metadata::RangePattern;
 use epochfs_types::MAX_FILE_SIZE_BYTES;
 
+use crate::stride::StrideDetector;
+
 /// A sequential writer claims this many times the bytes that it has written.
 const SEQUENTIAL_CLAIM_FACTOR: u64 = 4;
 /// A strided writer claims this many times the records that it has written.
@@ -14,13 +16,10 @@ const FREE_CLAIM_COUNT: u64 = 24;
 /// Number of writes that pays for one further claim.
 const WRITES_PER_CLAIM: u64 = 4;
 
-/// The recent writes of one open file. A *run* is a maximal sequence of adjacent writes.
+/// The recent writes of one open file.
 #[derive(Debug, Default)]
 pub(crate) struct WritePattern {
-    run: Range<u64>,
-    previous_run: Range<u64>,
-    /// Number of successive runs that started at the same distance from their predecessors.
-    stride_count: u64,
+    strides: StrideDetector,
     write_count: u64,
     claim_count: u64,
 }
@@ -29,16 +28,9 @@ impl WritePattern {
     /// Records a write of `range`, which is not empty, and returns the pattern to claim if no claim covers it.
     pub fn record_write(&mut self, range: Range<u64>) -> RangePattern {
         self.write_count += 1;
-        if self.run.is_empty() {
-            (self.run, self.previous_run) = (range.start..range.start, range.start..range.start);
-        } else if self.run.end != range.start {
-            let has_same_stride = range.start.checked_sub(self.run.start) == self.get_stride_bytes();
-            self.stride_count = if has_same_stride { self.stride_count + 1 } else { 1 };
-            self.previous_run = std::mem::replace(&mut self.run, range.start..range.start);
-        }
-        self.run.end = range.end;
-        self.predict_records().unwrap_or_else(|| {
-            let further_bytes = (range.start - self.run.start).saturating_mul(SEQUENTIAL_CLAIM_FACTOR);
+        self.strides.record_access(range.clone());
+        self.strides.predict_records(self.strides.stride_count * STRIDED_CLAIM_FACTOR).unwrap_or_else(|| {
+            let further_bytes = (range.start - self.strides.run.start).saturating_mul(SEQUENTIAL_CLAIM_FACTOR);
             RangePattern::from_range(range.start..range.end.saturating_add(further_bytes).min(MAX_FILE_SIZE_BYTES))
         })
     }
@@ -47,19 +39,6 @@ impl WritePattern {
     pub fn record_claim(&mut self) -> bool {
         self.claim_count += 1;
         self.claim_count <= FREE_CLAIM_COUNT + self.write_count / WRITES_PER_CLAIM
-    }
-
-    fn get_stride_bytes(&self) -> Option<u64> {
-        self.run.start.checked_sub(self.previous_run.start)
-    }
-
-    fn predict_records(&self) -> Option<RangePattern> {
-        let stride_bytes = self.get_stride_bytes().filter(|_| self.stride_count >= 2)?;
-        let claimed_bytes = stride_bytes.saturating_mul(self.stride_count).saturating_mul(STRIDED_CLAIM_FACTOR);
-        let end_offset = self.run.start.saturating_add(claimed_bytes).min(MAX_FILE_SIZE_BYTES);
-        let record_bytes = self.previous_run.end - self.previous_run.start;
-        let pattern = RangePattern { offset: self.run.start, end_offset, record_bytes, stride_bytes };
-        (pattern.is_valid() && pattern.contains_range(&self.run)).then_some(pattern)
     }
 }
 

@@ -15,7 +15,7 @@ use super::Inode;
 use crate::Error;
 use crate::extent_map::{ExtentMap, slice_chunks};
 use crate::read_ahead::{PREFETCH_UNIT_BYTES, ReadPlan};
-use crate::read_cache::Fetch;
+use crate::read_cache::{Entries, Fetch};
 
 /// Cached ranges are aligned to this, so that tiny reads do not each need a request.
 const CACHE_ALIGNMENT_BYTES: u64 = 4096;
@@ -83,18 +83,17 @@ impl Inode {
 
     /// Requests what the cache lacks of `range` and of the read-ahead window, and returns the entries of `range`.
     fn start_fetches(&self, layout: Layout, size: u64, range: &Range<u64>, plan: &ReadPlan) -> Vec<(u64, Fetch)> {
-        let start = range.start - range.start % CACHE_ALIGNMENT_BYTES;
-        let end = range.end.next_multiple_of(CACHE_ALIGNMENT_BYTES).max(plan.prefetch_end).min(size);
+        let window = range.start..range.end.max(plan.prefetch_end);
+        let aligned_window =
+            window.start - window.start % CACHE_ALIGNMENT_BYTES..window.end.next_multiple_of(CACHE_ALIGNMENT_BYTES);
         let mut entries = self.session.resources.read_cache.lock_entries();
-        // A scan has evicted the bytes before the read, and must not fetch them again.
-        let gaps = entries.list_gaps(self.id, start..end).into_iter().filter(|gap| gap.end > range.start);
-        for piece in gaps.flat_map(|gap| split_into_requests(layout, gap)).flat_map(split_into_fetches) {
-            let (session, request_range) = (self.session.clone(), piece.clone());
-            let fetch = spawn_owned(async move {
-                let result = session.resources.storage.read(layout, request_range, Some(session.id)).await;
-                Ok(session.observe_result(result)?.data)
-            });
-            entries.insert_entry(self.id, piece, fetch.shared());
+        let mut gaps = entries.list_gaps(self.id, aligned_window.start..aligned_window.end.min(size));
+        // The alignment only widens a request that is needed anyway.
+        gaps.retain(|gap| gap.start < window.end && gap.end > window.start);
+        self.fill_gaps(&mut entries, layout, gaps);
+        for record in plan.records.iter().filter(|record| record.start < size) {
+            let gaps = entries.list_gaps(self.id, record.start..record.end.min(size));
+            self.fill_gaps(&mut entries, layout, gaps);
         }
         let fetches = entries.use_range(self.id, range.clone());
         if plan.is_scan {
@@ -102,6 +101,17 @@ impl Inode {
         }
         entries.evict_excess();
         fetches
+    }
+
+    fn fill_gaps(&self, entries: &mut Entries<Fetch>, layout: Layout, gaps: Vec<Range<u64>>) {
+        for piece in gaps.into_iter().flat_map(|gap| split_into_requests(layout, gap)).flat_map(split_into_fetches) {
+            let (session, request_range) = (self.session.clone(), piece.clone());
+            let fetch = spawn_owned(async move {
+                let result = session.resources.storage.read(layout, request_range, Some(session.id)).await;
+                Ok(session.observe_result(result)?.data)
+            });
+            entries.insert_entry(self.id, piece, fetch.shared());
+        }
     }
 
     /// Reads while other clients may write, extend or shrink the file.

@@ -143,3 +143,24 @@ fn write_that_does_not_fit_fails_every_later_sync() {
         assert_eq!(file.close().await, Err(error));
     });
 }
+
+#[test]
+fn strided_reads_fetch_only_their_records_and_see_later_writes() {
+    run_with_cluster(async |cluster| {
+        const RECORD_BYTES: u64 = 4700;
+        const STRIDE_BYTES: u64 = 20 * RECORD_BYTES;
+        let client = cluster.connect_client().await;
+        let file = client.open_path(PATH, OpenOptions::CREATE).await.unwrap();
+        let mut model = generate_data(0, 60 * STRIDE_BYTES).to_vec();
+        file.write(0, model.clone().into()).await.unwrap();
+        file.sync().await.unwrap();
+        for offset in (0..model.len()).step_by(STRIDE_BYTES as usize) {
+            // Most of these writes change a record that has been prefetched.
+            model[offset] = 0;
+            file.write(offset as u64, vec![0].into()).await.unwrap();
+            let data = file.read(offset as u64, RECORD_BYTES).await.unwrap().concat();
+            assert!(data == model[offset..][..RECORD_BYTES as usize], "offset {offset}");
+        }
+        assert!(client.get_statistics().read_bytes < model.len() as u64 / 4);
+    });
+}
