@@ -78,6 +78,20 @@ cause was the buffers: a virtio request has at most 254 segments, and 1 MiB in s
 
 The buffer pool therefore uses huge pages, and the store writes large payloads directly.
 
+## Threads against io_uring
+
+I measured the disk side with fio before building anything: direct 2 MiB writes from huge pages to 16 new files, loaded
+machine, three alternating runs.
+
+| | MiB/s | CPU s/GiB |
+|---|---|---|
+| 16 threads, `pwrite` | 2,549, 3,247, 2,765 | 0.09, 0.11, 0.11 |
+| 1 thread, io_uring, depth 16 | 2,558, 2,957, 2,685 | 0.05, 0.05, 0.05 |
+| 16 threads, io_uring, depth 4 | 2,601, 3,075, 3,177 | 0.07, 0.07, 0.07 |
+
+The rates are equal, and io_uring would save 0.06 CPU s/GiB per copy. That does not pay for a second disk interface that the
+simulator would have to imitate, so it was not built into the store.
+
 ## Left undone
 
 - fuser lends its request buffer only during the callback, so the mount copies each byte once more than necessary: 1 to 3%
