@@ -1,69 +1,105 @@
 // Strings from the cluster enter the document only as text nodes, never as markup.
 
+/**
+ * The parts of overview.json that the page shows.
+ * @typedef {"write" | "read" | "migration"} SeriesKey
+ * @typedef {{time: number} & Record<SeriesKey, number>} Sample
+ * @typedef {{epoch: number, time: number, description: string}} EpochRecord
+ * @typedef {{message: string, remedy: string}} Diagnosis
+ * @typedef {{is_complete: boolean, is_paused: boolean, remaining_bytes: number, eta_seconds: number?}} Migration
+ * @typedef {{name: string, state: string, is_up: boolean, exclusion_reason: string?, failure_domain: string,
+ *   member_group_count: number, target_group_count: number, stored_bytes: number, capacity_bytes: number}} Server
+ * @typedef {{health: keyof typeof HEALTH_LABELS, epoch: number, capacity: {available_bytes: number, total_bytes: number},
+ *   client_count: number?, migration: Migration, diagnoses: Diagnosis[], servers: Server[]}} Status
+ * @typedef {Node | string} Content
+ */
+
 const REFRESH_MILLISECONDS = 1000;
 const SERIES = { write: "Client writes", read: "Client reads", migration: "Migration" };
+const SERIES_KEYS = /** @type {SeriesKey[]} */ (Object.keys(SERIES));
 const HEALTH_LABELS = { ok: "ok: all data has three copies", degraded: "degraded", unavailable: "unavailable" };
 const MARGIN = { left: 84, right: 8, top: 12, bottom: 24 };
 const GRID_STEP_COUNT = 4;
 
+/** @param {string} id */
+function getElement(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/** @param {string} tag @param {Record<string, string | number>} attributes @param {Content[]} children */
 function createElement(tag, attributes, ...children) {
   const isSvg = ["line", "polyline", "text"].includes(tag);
   const element = isSvg ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
-  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, String(value)));
   element.append(...children);
   return element;
 }
 
+/** @param {(Content | Content[])[]} cells */
 function createRow(...cells) {
   return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, ...[cell].flat())));
 }
 
-// Leaves unchanged contents in place, so that a selection in them survives the refresh.
+/**
+ * Leaves unchanged contents in place, so that a selection in them survives the refresh.
+ * @param {string} id @param {Content[]} children
+ */
 function setChildren(id, ...children) {
-  const element = document.getElementById(id);
-  const updated = element.cloneNode();
+  const element = getElement(id);
+  const updated = /** @type {Element} */ (element.cloneNode());
   updated.append(...children);
   if (!updated.isEqualNode(element)) element.replaceChildren(...updated.childNodes);
 }
 
+/** @param {number} bytes */
 function formatBytes(bytes) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
   const exponent = Math.floor(Math.log2(Math.max(bytes, 1)) / 10);
   return `${Number((bytes / 1024 ** exponent).toFixed(1))} ${units[exponent]}`;
 }
 
+/** @param {number} seconds */
 function formatDuration(seconds) {
   if (seconds < 120) return `${seconds} s`;
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
+/** @param {number} unixSeconds */
 function formatTime(unixSeconds) {
   const date = new Date(unixSeconds * 1000);
   const isToday = date.toDateString() === new Date().toDateString();
   return isToday ? date.toLocaleTimeString([], { hourCycle: "h23" }) : date.toLocaleString([], { hourCycle: "h23" });
 }
 
+/** @param {Migration} migration */
 function describeMigration(migration) {
   if (migration.is_complete) return migration.is_paused ? "none (paused)" : "none";
   const eta = migration.eta_seconds === null ? "unknown" : formatDuration(migration.eta_seconds);
   return `${formatBytes(migration.remaining_bytes)} left, ${migration.is_paused ? "paused" : `ETA ${eta}`}`;
 }
 
+/** @param {string} className @param {string} label */
 function renderHealth(className, label) {
-  document.getElementById("health").className = `badge ${className}`;
+  getElement("health").className = `badge ${className}`;
   setChildren("health", label);
 }
 
+/** @param {Diagnosis} diagnosis */
+function createNotice({ message, remedy }) {
+  return createElement("p", { class: "notice" }, createElement("strong", {}, message), remedy);
+}
+
+/** @param {Status} status */
 function renderSummary(status) {
   renderHealth(status.health, HEALTH_LABELS[status.health]);
-  setChildren("epoch", status.epoch);
+  setChildren("epoch", String(status.epoch));
   setChildren("capacity", `${formatBytes(status.capacity.available_bytes)} of ${formatBytes(status.capacity.total_bytes)}`);
-  setChildren("clients", status.client_count ?? "unknown");
+  setChildren("clients", String(status.client_count ?? "unknown"));
   setChildren("migration", describeMigration(status.migration));
-  const createNotice = ({ message, remedy }) => createElement("p", { class: "notice" }, createElement("strong", {}, message), remedy);
   setChildren("diagnoses", ...status.diagnoses.map(createNotice));
 }
 
+/** @param {Server} server */
 function createServerRow(server) {
   const condition = !server.is_up ? "down" : server.exclusion_reason ? "excluded" : null;
   const state = createElement("span", { class: condition ?? server.state }, [server.state, condition].filter(Boolean).join(", "));
@@ -74,15 +110,18 @@ function createServerRow(server) {
   return createRow(server.name, state, server.failure_domain, groups, formatBytes(server.stored_bytes), fillCell);
 }
 
+/** @param {Sample[]} samples */
 function renderChart(samples) {
-  const latest = samples.at(-1);
-  const createLegendItem = ([key, label]) => createElement("li", { class: key }, `${label}: ${formatBytes(latest?.[key] ?? 0)}/s`);
-  setChildren("legend", ...Object.entries(SERIES).map(createLegendItem));
+  const latest = samples[samples.length - 1];
+  const labels = SERIES_KEYS.map((key) => `${SERIES[key]}: ${formatBytes(latest?.[key] ?? 0)}/s`);
+  setChildren("legend", ...SERIES_KEYS.map((key, index) => createElement("li", { class: key }, labels[index])));
   if (samples.length < 2) return setChildren("chart");
-  const { width, height } = document.getElementById("chart").getBoundingClientRect();
-  const peak = Math.max(2 ** 20, ...samples.flatMap((sample) => Object.keys(SERIES).map((key) => sample[key])));
+  const { width, height } = getElement("chart").getBoundingClientRect();
+  const peak = Math.max(2 ** 20, ...samples.flatMap((sample) => SERIES_KEYS.map((key) => sample[key])));
   const [maximum, duration] = [2 ** Math.ceil(Math.log2(peak)), latest.time - samples[0].time];
+  /** @param {number} time */
   const getX = (time) => MARGIN.left + ((time - samples[0].time) / duration) * (width - MARGIN.left - MARGIN.right);
+  /** @param {number} rate */
   const getY = (rate) => height - MARGIN.bottom - (rate / maximum) * (height - MARGIN.top - MARGIN.bottom);
   const elements = [];
   for (let step = 0; step <= GRID_STEP_COUNT; step++) {
@@ -95,7 +134,7 @@ function renderChart(samples) {
       elements.push(createElement("text", { x: getX(time), y: height - 4, "text-anchor": anchor }, formatTime(time)));
     }
   }
-  for (const key of Object.keys(SERIES)) {
+  for (const key of SERIES_KEYS) {
     const points = samples.map((sample) => `${getX(sample.time).toFixed(1)},${getY(sample[key]).toFixed(1)}`);
     elements.push(createElement("polyline", { class: key, points: points.join(" ") }));
   }
@@ -107,18 +146,20 @@ async function refreshPage() {
   try {
     const response = await fetch("overview.json");
     if (!response.ok) throw new Error(await response.text());
+    /** @type {{status: Status, epochs: EpochRecord[], samples: Sample[]}} */
     const { status, epochs, samples } = await response.json();
     renderSummary(status);
     setChildren("servers", ...status.servers.map(createServerRow));
-    setChildren("epochs", ...epochs.reverse().map((record) => createRow(record.epoch, formatTime(record.time), record.description)));
+    const epochRows = epochs.map(({ epoch, time, description }) => createRow(String(epoch), formatTime(time), description));
+    setChildren("epochs", ...epochRows.reverse());
     renderChart(samples);
   } catch (error) {
-    errorMessage = `The figures below are out of date: ${error.message}`;
+    errorMessage = `The figures below are out of date: ${error instanceof Error ? error.message : error}`;
     renderHealth("unavailable", "unknown");
   }
   setChildren("error", errorMessage);
-  document.getElementById("error").hidden = !errorMessage;
-  document.querySelector("main").classList.toggle("stale", Boolean(errorMessage));
+  getElement("error").hidden = !errorMessage;
+  getElement("main").classList.toggle("stale", Boolean(errorMessage));
   setTimeout(refreshPage, REFRESH_MILLISECONDS);
 }
 
