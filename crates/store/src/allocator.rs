@@ -101,6 +101,8 @@ pub(crate) struct Allocator {
     /// Sum of `used_bytes` in `segments`.
     used_bytes: u64,
     next_segment_number: u64,
+    /// Number of payloads that were allocated since the start.
+    pub allocation_count: u64,
     /// Number of writes that wait because their file system is full.
     pub stalled_write_count: usize,
 }
@@ -123,6 +125,7 @@ impl Allocator {
             segments: segments.iter().map(create_state).collect(),
             used_bytes: segments.iter().map(|(_, length)| length).sum(),
             next_segment_number: segments.iter().map(|(segment, _)| segment.id.number + 1).max().unwrap_or(0),
+            allocation_count: 0,
             stalled_write_count: 0,
         }
     }
@@ -181,6 +184,7 @@ impl Allocator {
         let segment = self.lanes[lane_index].open_segment.take().unwrap_or_else(|| self.open_segment(directory_index));
         let state = self.segments.get_mut(&segment.id).expect("an open segment has a state");
         let segment_offset = state.used_bytes as u32;
+        self.allocation_count += 1;
         state.used_bytes += length;
         self.used_bytes += length;
         self.directories[directory_index].file_system_bytes -= length as i64;
@@ -256,8 +260,8 @@ impl Allocator {
         }
     }
 
-    /// Takes a segment out of the pool if the pool exceeds its limit. The caller removes the file.
-    pub fn take_excess_segment(&mut self) -> Option<SegmentId> {
+    /// Takes a segment out of the pool if the pool exceeds its limit, which is 0 if `is_idle`. The caller removes the file.
+    pub fn take_excess_segment(&mut self, is_idle: bool) -> Option<SegmentId> {
         let is_stalled = self.stalled_write_count > 0;
         let limit_bytes =
             self.geometry.pool_bytes.min(self.get_usage().available_bytes) / self.directories.len() as u64;
@@ -265,7 +269,7 @@ impl Allocator {
         let get_limit = |directory: &Directory| limit_bytes.min(directory.file_system_bytes.max(0) as u64);
         let directory = (self.directories.iter_mut())
             .filter(|directory| !directory.pool.is_empty())
-            .find(|directory| is_stalled || directory.pool_bytes > get_limit(directory))?;
+            .find(|directory| is_idle || is_stalled || directory.pool_bytes > get_limit(directory))?;
         let (segment_id, file_bytes) = directory.pool.pop()?;
         directory.pool_bytes -= file_bytes;
         directory.file_system_bytes += file_bytes as i64;

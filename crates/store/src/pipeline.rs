@@ -15,6 +15,7 @@ use epochfs_runtime::{DIRECT_ALIGNMENT_BYTES, record_coverage, run_blocking};
 use futures::future::{Either, join_all};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::StoreError;
 use crate::error::sync_directory;
@@ -26,6 +27,8 @@ use crate::store::Shared;
 
 /// Stays below Linux's limit of 1024 buffers in one `pwritev`.
 const MAX_BUFFER_COUNT: usize = 1000;
+/// Reuse pays off only while writes follow deletions closely. After this time without a write, the pool is released.
+const POOL_IDLE_TIME: Duration = Duration::from_secs(15);
 /// A writer stops gathering payloads at this length, so that they are released and synced soon.
 const TARGET_WRITE_BYTES: usize = 2 << 20;
 const MAX_INLINE_BYTES: u64 = 128 << 10;
@@ -204,13 +207,18 @@ pub(crate) async fn free_segments<M>(shared: Arc<Shared<M>>) -> Result<Infallibl
     }
 }
 
-/// Removes the free segments that exceed the pool's limit.
+/// Removes the free segments that exceed the pool's limit, and all of them once the store is idle.
 pub(crate) async fn trim_pool(log: Arc<Log>) -> Result<Infallible, StoreError> {
+    let (mut allocation_count, mut allocation_time) = (0, Instant::now());
     loop {
         // Other programs change the free space without a signal.
         tokio::time::timeout(SPACE_REFRESH_INTERVAL, log.pool_signal.notified()).await.ok();
-        let log = log.clone();
-        let take_excess_segment = |log: &Log| log.state.lock().allocator.take_excess_segment();
+        let current_count = log.state.lock().allocator.allocation_count;
+        if current_count != allocation_count {
+            (allocation_count, allocation_time) = (current_count, Instant::now());
+        }
+        let (log, is_idle) = (log.clone(), allocation_time.elapsed() >= POOL_IDLE_TIME);
+        let take_excess_segment = move |log: &Log| log.state.lock().allocator.take_excess_segment(is_idle);
         run_blocking(move || {
             log.refresh_free_space()?;
             std::iter::from_fn(|| take_excess_segment(&log)).try_for_each(|id| log.files.remove_file(id))
