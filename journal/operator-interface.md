@@ -53,3 +53,10 @@ arrived counts as down. A 300-server restart takes 6 minutes longer.
 one run. `--dry-run` predicted 37 s, and the migration took 41 s. At 10 s, a quarter of the way, the ETA was 33 s with
 30.4 s left, and it stayed within 2.7 s of the truth from there on. In the first 6 s the remaining bytes read 1.0 GiB
 instead of 1.7 GiB.
+
+## Disk use in a loop of writes and deletions
+
+The test passed on 32 cores at first, and failed when pinned to 2. With 64 MiB live and 64 MiB per cycle, one server's
+directory grew steadily from 131 to 402 MiB over 18 cycles. Nothing leaked: the store's pool of free segments was creeping
+towards its limit of 1 GiB, as each reused file grew to a full segment. The store now removes the pool after 15 s without
+a write, and the unchanged test passes. An uninterrupted loop can still fill the pool to its limit.
