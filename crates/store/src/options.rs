@@ -92,6 +92,8 @@ impl Geometry {
         let usable_bytes = capacity_bytes.min(reachable_bytes).max(MIN_CAPACITY_BYTES);
         let default_segment_bytes = (usable_bytes / 4096).clamp((usable_bytes / 128).min(16 * MIB), 512 * MIB);
         let segment_bytes = options.segment_bytes.unwrap_or(default_segment_bytes);
+        // Each primary may have one record in flight beyond the available bytes, however small the store is.
+        let overrun_bytes = (usable_bytes / 32).clamp((usable_bytes / 8).min(16 * MAX_EXTENT_BYTES), 16 * GIB);
         let compaction_reserve_bytes = (2 * segment_bytes + MAX_EXTENT_BYTES).min(usable_bytes / 8);
         Self {
             capacity_bytes,
@@ -99,7 +101,7 @@ impl Geometry {
             journal_bytes: options.journal_bytes.unwrap_or((usable_bytes / 256).clamp(16 * KIB, 32 * MIB)),
             pool_bytes: options.pool_bytes.unwrap_or((usable_bytes / 32).min(GIB)),
             compaction_reserve_bytes,
-            reserve_bytes: compaction_reserve_bytes + (usable_bytes / 32).min(16 * GIB),
+            reserve_bytes: compaction_reserve_bytes + overrun_bytes,
             writer_count: options.writer_count,
             use_direct_io: options.use_direct_io && !is_in_memory,
             is_in_memory,

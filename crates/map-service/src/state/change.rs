@@ -7,7 +7,7 @@ use epochfs_types::{Epoch, GroupIndex, Revision};
 use super::MapState;
 use crate::text::join_names;
 
-/// One command increments the revision at most once, and the epoch at most once.
+/// One change increments the revision at most once, and the epoch at most once.
 pub(super) struct Change {
     pub time: SystemTime,
     /// The revision after the command, if it changes the map.

@@ -7,7 +7,7 @@ use epochfs_runtime::record_coverage;
 use epochfs_types::{REPLICA_COUNT, ServerId};
 use rustc_hash::FxHashMap;
 
-use super::{Liveness, MapState};
+use super::{Liveness, MapState, is_full};
 
 /// A server that can be a member.
 struct UsableServer {
@@ -16,14 +16,24 @@ struct UsableServer {
     weight: u64,
     is_slow: bool,
     is_draining: bool,
+    is_full: bool,
     /// Groups that target the server, plus those for which this pool has chosen it as a substitute.
     load: u64,
+}
+
+impl UsableServer {
+    /// Such a server may be unable to stage the group's tail, which would leave the group sealed.
+    fn is_full_newcomer(&self, group: &Group) -> bool {
+        self.is_full
+            && group.configuration.as_ref().is_some_and(|active| active.find_member(self.member.server_id).is_none())
+    }
 }
 
 /// Orders the substitutes for one member. Lower is better.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Drawbacks {
     shares_domain: bool,
+    is_full_newcomer: bool,
     is_slow: bool,
     is_draining: bool,
 }
@@ -48,6 +58,7 @@ impl ServerPool {
                     weight: server.weight.into(),
                     is_slow: record.liveness == Liveness::Slow,
                     is_draining: server.state == ServerState::Draining,
+                    is_full: is_full(server, &record.statistics),
                     load: 0,
                 });
             }
@@ -63,7 +74,11 @@ impl ServerPool {
         if self.servers.len() < REPLICA_COUNT {
             return None;
         }
-        let is_preferred = |index: &usize| !self.servers[*index].is_slow && !self.servers[*index].is_draining;
+        let is_preferred = |index: &usize| {
+            !self.servers[*index].is_slow
+                && !self.servers[*index].is_draining
+                && !self.servers[*index].is_full_newcomer(group)
+        };
         let mut chosen = target.map(|server_id| self.indexes.get(&server_id).copied().filter(is_preferred));
         for position in 0..REPLICA_COUNT {
             if chosen[position].is_none() {
@@ -84,7 +99,12 @@ impl ServerPool {
         let get_drawbacks = |index: usize| {
             let UsableServer { domain_index, is_slow, is_draining, .. } = self.servers[index];
             let shares_domain = chosen.iter().flatten().any(|other| self.servers[*other].domain_index == domain_index);
-            Drawbacks { shares_domain, is_slow, is_draining }
+            Drawbacks {
+                shares_domain,
+                is_full_newcomer: self.servers[index].is_full_newcomer(group),
+                is_slow,
+                is_draining,
+            }
         };
         let is_free = |index: &usize| !chosen.contains(&Some(*index));
         let active_members = group.configuration.iter().flat_map(|configuration| configuration.members);

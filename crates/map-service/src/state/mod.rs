@@ -35,6 +35,13 @@ pub use restore::Restoration;
 /// Number of epochs whose causes are kept.
 const MAX_EPOCH_RECORDS: usize = 256;
 
+/// A server is full when less than this part of its capacity is available.
+pub const FULL_DIVISOR: u64 = 20;
+
+pub fn is_full(server: &Server, statistics: &ServerStatistics) -> bool {
+    statistics.stored_bytes > 0 && statistics.available_bytes < server.capacity_bytes / FULL_DIVISOR
+}
+
 /// One entry of the Raft log. It is part of the stored format: variants may only be appended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Command {
@@ -169,7 +176,12 @@ pub struct MapState {
 
 impl MapState {
     pub fn apply_command(&mut self, Command { time, reports, operation }: Command) -> Outcome {
-        self.record_reports(&reports);
+        if self.record_reports(&reports) {
+            // This is a change of its own, because `operation` may be refused.
+            let mut change = Change::new(self, time);
+            change.has_server_change = true;
+            self.commit_change(change);
+        }
         let mut change = Change::new(self, time);
         match operation {
             Operation::Format { group_count } => self.format_groups(group_count, &mut change),

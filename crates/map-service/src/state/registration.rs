@@ -5,7 +5,7 @@ use epochfs_protocol::map::{RegisterServer, ServerStatistics};
 use epochfs_runtime::record_coverage;
 use epochfs_types::{Incarnation, ServerId};
 
-use super::{Change, Liveness, MapState, ServerRecord, ServerReport};
+use super::{Change, Liveness, MapState, ServerRecord, ServerReport, is_full};
 use crate::text::validate_label;
 
 const DEFAULT_WEIGHT: u32 = 100;
@@ -176,15 +176,21 @@ impl MapState {
     }
 
     /// A server sends heartbeats only after its store has recorded the incarnation.
-    pub(crate) fn record_reports(&mut self, reports: &[ServerReport]) {
+    ///
+    /// Returns whether a server has become full, or has ceased to be.
+    pub(crate) fn record_reports(&mut self, reports: &[ServerReport]) -> bool {
+        let mut has_fullness_changed = false;
         for report in reports {
             let is_current = self.is_current(report.member);
             if let Some(record) = self.server_records.get_mut(&report.member.server_id).filter(|_| is_current) {
                 record.stored_incarnation = report.member.incarnation;
                 record.log_position = record.log_position.max(report.log_position);
+                let server = &self.map.servers[&report.member.server_id];
+                has_fullness_changed |= is_full(server, &record.statistics) != is_full(server, &report.statistics);
                 record.statistics = report.statistics;
             }
         }
+        has_fullness_changed
     }
 }
 

@@ -7,11 +7,9 @@ use epochfs_map::ServerState;
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, ServerStatus, Status};
 
 use super::{LiveFigures, list_damaged_groups};
-use crate::state::MapState;
+use crate::state::{FULL_DIVISOR, MapState, is_full};
 use crate::text::{format_bytes, join_names};
 
-/// A server is full when less than this part of its capacity is available.
-const FULL_DIVISOR: u64 = 20;
 const STALL_TIME: Duration = Duration::from_secs(180);
 
 pub fn list_diagnoses(state: &MapState, status: &Status, live_figures: &LiveFigures) -> Vec<Diagnosis> {
@@ -60,10 +58,7 @@ fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
         DiagnosisKind::ServerFull,
         &format!("Less than {}% of capacity is available", 100 / FULL_DIVISOR),
         "Delete files, add servers, or lower these servers' weights.",
-        &|entry| {
-            entry.server.is_in_service()
-                && entry.statistics.available_bytes < entry.server.capacity_bytes / FULL_DIVISOR
-        },
+        &|entry| entry.server.is_in_service() && is_full(&entry.server, &entry.statistics),
     );
     check(
         DiagnosisKind::ServerExcluded,
