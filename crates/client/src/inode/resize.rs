@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use epochfs_data_client::WriteData;
 use epochfs_protocol::metadata::{Lease, Operation};
-use futures::future::try_join_all;
+use futures::future::join_all;
 
 use super::Inode;
+use super::write::remove_written_pieces;
 use crate::Error;
 
 impl Inode {
@@ -45,8 +46,9 @@ impl Inode {
     pub async fn punch_hole(self: &Arc<Self>, range: Range<u64>) -> Result<(), Error> {
         let _gate = self.enter_exclusively().await?;
         self.save_writes().await;
+        let mut pieces = self.session.writer.split_hole(self.get_layout(), range);
         let result = loop {
-            let result = self.write_zeros(range.clone()).await;
+            let result = self.write_zeros(&mut pieces).await;
             if !self.prepare_retry(&result).await? {
                 break result;
             }
@@ -56,16 +58,15 @@ impl Inode {
         result
     }
 
-    async fn write_zeros(self: &Arc<Self>, range: Range<u64>) -> Result<(), Error> {
+    /// Writes zeros in the parts of `pieces` that lie within the file, and removes the pieces that succeed.
+    async fn write_zeros(self: &Arc<Self>, pieces: &mut Vec<Range<u64>>) -> Result<(), Error> {
         let (contents, size) = self.resolve_size().await?;
-        let range = range.start..range.end.min(size);
-        if range.is_empty() {
-            return Ok(());
-        }
-        let pieces = self.session.writer.split_hole(contents.layout, range).into_iter();
-        let start_piece = |piece: Range<u64>| {
+        pieces.retain(|piece| piece.start < piece.end.min(size));
+        pieces.iter_mut().for_each(|piece| piece.end = piece.end.min(size));
+        let start_piece = |piece: &Range<u64>| {
             self.write_through(contents, piece.start, WriteData::Zeros { length: piece.end - piece.start }, None)
         };
-        try_join_all(Vec::from_iter(pieces.map(start_piece))).await.map(drop)
+        let results = join_all(Vec::from_iter(pieces.iter().map(start_piece))).await;
+        remove_written_pieces(pieces, results)
     }
 }

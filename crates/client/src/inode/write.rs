@@ -9,7 +9,7 @@ use epochfs_data_client::{DataError, WriteData, WriteEvent, WriteTarget, split_i
 use epochfs_protocol::metadata::{Contents, Lease, MetadataError};
 use epochfs_runtime::{record_coverage, spawn};
 use epochfs_types::{BLOCK_SIZE_BYTES, Generation, MAX_FILE_SIZE_BYTES};
-use futures::future::try_join_all;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -32,6 +32,16 @@ fn get_write_range(offset: u64, chunks: &[Bytes]) -> Result<Range<u64>, Error> {
 
 fn build_target(Contents { layout, generation }: Contents, lease: Lease) -> WriteTarget {
     WriteTarget { layout, generation, is_shared: lease != Lease::Exclusive }
+}
+
+/// Removes those of the first `pieces` whose `results` are successes, and returns the first error.
+pub(super) fn remove_written_pieces(
+    pieces: &mut Vec<Range<u64>>,
+    results: Vec<Result<(), Error>>,
+) -> Result<(), Error> {
+    let mut remaining_results = results.iter();
+    pieces.retain(|_| remaining_results.next().is_none_or(Result::is_err));
+    results.into_iter().collect()
 }
 
 impl Inode {
@@ -64,8 +74,9 @@ impl Inode {
     }
 
     async fn write_unbuffered(self: &Arc<Self>, offset: u64, chunks: &[Bytes]) -> Result<(), Error> {
+        let mut pieces = self.split_into_pieces(offset, chunks)?;
         loop {
-            let result = self.write_shared(self.get_known_size(), offset, chunks).await;
+            let result = self.write_shared(self.get_known_size(), &mut pieces, offset, chunks).await;
             if !self.prepare_retry(&result).await? {
                 return result;
             }
@@ -100,7 +111,9 @@ impl Inode {
             let (contents, size) = self.resolve_size().await?;
             let result = match self.get_lease() {
                 Lease::Exclusive => self.write_buffered(size, chunks).await,
-                _ => self.write_shared((contents, size), size, chunks).await,
+                _ => {
+                    self.write_shared((contents, size), &mut self.split_into_pieces(size, chunks)?, size, chunks).await
+                }
             };
             if !self.prepare_retry(&result).await? {
                 return result.map(|()| size);
@@ -208,26 +221,34 @@ impl Inode {
         }
     }
 
-    /// Writes without a lease. `known_size` is a lower bound of the size of `contents`.
+    /// Returns the ranges of the requests that write `chunks` at `offset`.
+    fn split_into_pieces(&self, offset: u64, chunks: &[Bytes]) -> Result<Vec<Range<u64>>, Error> {
+        let (segments, layout) = (self.split_into_segments(get_write_range(offset, chunks)?), self.get_layout());
+        Ok(segments.flat_map(|segment| split_into_requests(layout, segment)).collect())
+    }
+
+    /// Writes `pieces` without a lease, and removes those that succeed, so that a retry does not apply them twice.
+    ///
+    /// `known_size` is a lower bound of the size of `contents`. `chunks` starts at `offset`.
     async fn write_shared(
         self: &Arc<Self>,
         (contents, known_size): (Contents, u64),
+        pieces: &mut Vec<Range<u64>>,
         offset: u64,
         chunks: &[Bytes],
     ) -> Result<(), Error> {
-        let mut acknowledgements = Vec::new();
-        for segment in self.split_into_segments(get_write_range(offset, chunks)?) {
-            for piece in split_into_requests(contents.layout, segment) {
-                // A piece that extends the file must not overtake an earlier one, or a reader could see zeros there.
-                if piece.end > known_size {
-                    try_join_all(acknowledgements.drain(..)).await?;
-                }
-                let permit = self.reserve_buffer(&piece).await;
-                let data = WriteData::Chunks(slice_chunks(offset, chunks, &piece));
+        while let Some((_, later_pieces)) = pieces.split_first() {
+            // A piece that extends the file must not overtake an earlier one, or a reader could see zeros there.
+            let piece_count = 1 + later_pieces.iter().take_while(|piece| piece.end <= known_size).count();
+            let mut acknowledgements = Vec::new();
+            for piece in &pieces[..piece_count] {
+                let permit = self.reserve_buffer(piece).await;
+                let data = WriteData::Chunks(slice_chunks(offset, chunks, piece));
                 acknowledgements.push(self.write_through(contents, piece.start, data, Some(permit)));
             }
+            remove_written_pieces(pieces, join_all(acknowledgements).await)?;
         }
-        try_join_all(acknowledgements).await.map(drop)
+        Ok(())
     }
 
     /// Starts one request now, and returns a future of its acknowledgement. `permit` is held until it has finished.
@@ -248,7 +269,7 @@ impl Inode {
         let write_index = state.buffer.begin_write(range.clone(), Vec::new());
         self.session.writer.start_write(build_target(contents, state.lease), offset, data, move |event| {
             let result = match event {
-                // The caller retries all pieces of its call.
+                // The caller retries, with a new size.
                 WriteEvent::GenerationRequired(_) => return,
                 WriteEvent::Acknowledged(_) => {
                     inode.state.lock().size.record_change(contents, range.end, written_bytes, time);
