@@ -61,7 +61,7 @@ pub(crate) fn open_database(disk: &dyn Disk, name: &str, cache_size_bytes: usize
     }
     // After a crash of the process alone, what is about to be recovered may be only in the page cache.
     let file = disk.open_file(name)?;
-    file.sync_data()?;
+    file.reload_from_disk()?;
     disk.sync_directory()?;
     let mut builder = Database::builder();
     let result =

@@ -78,6 +78,8 @@ pub trait DiskFile: Send + Sync + std::fmt::Debug {
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes earlier writes durable. After an error, their state is unknown.
     fn sync_data(&self) -> io::Result<()>;
+    /// Syncs the file and drops its cached pages. After a failed sync, these can hold writes that the disk lacks.
+    fn reload_from_disk(&self) -> io::Result<()>;
 }
 
 /// A [`Disk`] in a directory of the local file system.
@@ -199,6 +201,11 @@ impl DiskFile for LocalFile {
             IoSlice::advance_slices(&mut buffers, written_bytes);
         }
         Ok(())
+    }
+
+    fn reload_from_disk(&self) -> io::Result<()> {
+        self.file.sync_data()?;
+        Ok(rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)?)
     }
 
     fn get_length(&self) -> io::Result<u64> {

@@ -282,6 +282,13 @@ impl DiskFile for MemoryFile {
         self.apply_change(FileChange::Write { offset: offset as usize, bytes }, end_offset)
     }
 
+    fn reload_from_disk(&self) -> io::Result<()> {
+        self.sync_data()?;
+        let Inode { content, durable_content, .. } = &mut *self.inode.lock();
+        content.clone_from(durable_content);
+        Ok(())
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         let _state = self.lock_disk()?;
         Ok(self.inode.lock().content.len() as u64)

@@ -104,6 +104,10 @@ impl DiskFile for ThrottledFile {
         self.throttle.run_transfer(length, || self.file.write_at(offset, buffers))
     }
 
+    fn reload_from_disk(&self) -> io::Result<()> {
+        self.file.reload_from_disk()
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         self.file.get_length()
     }

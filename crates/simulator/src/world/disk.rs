@@ -69,6 +69,11 @@ impl DiskFile for ProcessFile {
         self.process.observe_disk_result(self.file.write_at(offset, buffers))
     }
 
+    fn reload_from_disk(&self) -> io::Result<()> {
+        self.process.pass_trigger(CrashTrigger::DiskOperation)?;
+        self.process.observe_disk_result(self.file.reload_from_disk())
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         self.file.get_length()
     }

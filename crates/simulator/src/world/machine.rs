@@ -95,6 +95,7 @@ impl Machine {
     /// Powers the machine off, and replaces its disks.
     pub fn replace_disks(&self, disks: Vec<Arc<MemoryDisk>>) {
         self.lose_power();
+        disks.iter().for_each(|disk| disk.set_capacity(DISK_CAPACITY_BYTES));
         *self.disks.lock() = disks;
     }
 

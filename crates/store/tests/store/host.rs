@@ -125,6 +125,10 @@ impl DiskFile for Observed<Arc<dyn DiskFile>> {
         self.observe_change().write_at(offset, buffers)
     }
 
+    fn reload_from_disk(&self) -> io::Result<()> {
+        self.inner.reload_from_disk()
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         self.inner.get_length()
     }
