@@ -21,6 +21,8 @@ const FILE_BYTES: u64 = 6 * BLOCK_SIZE_BYTES;
 #[derive(Clone, Default)]
 pub struct ReferenceGroup {
     retained_ranges: BTreeMap<(DataId, Version), RangeSet<u64>>,
+    /// Extents that were put and not discarded. The store may keep any of them, and reclaim what they supersede.
+    put_extents: Vec<Extent>,
     staged_extents: Vec<Extent>,
     durable_version: Version,
     /// Extents up to this version have superseded others for good, so they cannot be discarded separately.
@@ -79,7 +81,10 @@ impl ReferenceGroup {
             Operation::InstallStaged => {
                 std::mem::take(&mut self.staged_extents).into_iter().for_each(|extent| self.put_extent(extent))
             }
-            Operation::DiscardAbove(limit) => self.retained_ranges.retain(|(_, version), _| version <= limit),
+            Operation::DiscardAbove(limit) => {
+                self.retained_ranges.retain(|(_, version), _| version <= limit);
+                self.put_extents.retain(|extent| extent.version <= *limit);
+            }
             Operation::SetDurableVersion(version) => self.durable_version = *version,
         }
         self.highest_durable_version = self.highest_durable_version.max(self.durable_version);
@@ -88,22 +93,20 @@ impl ReferenceGroup {
 
     fn put_extent(&mut self, extent: Extent) {
         self.retained_ranges.entry((extent.data_id, extent.version)).or_default().insert(extent.get_range());
+        self.put_extents.push(extent);
     }
 
     fn reclaim_superseded_bytes(&mut self) {
-        let mut superseded_ranges = BTreeMap::<DataId, RangeSet<u64>>::new();
-        for ((data_id, version), ranges) in self.retained_ranges.iter_mut().rev() {
-            let superseded_ranges = superseded_ranges.entry(*data_id).or_default();
-            superseded_ranges.iter().for_each(|range| ranges.remove(range.clone()));
-            if *version <= self.durable_version {
-                superseded_ranges.extend(ranges.iter().cloned());
-            }
+        for successor in self.put_extents.iter().filter(|extent| extent.version <= self.durable_version) {
+            let lower_versions = (successor.data_id, Version::ZERO)..(successor.data_id, successor.version);
+            self.retained_ranges.range_mut(lower_versions).for_each(|(_, ranges)| ranges.remove(successor.get_range()));
         }
         self.retained_ranges.retain(|_, ranges| !ranges.is_empty());
     }
 
     pub fn delete_data(&mut self, deleted_id: DataId) {
         self.retained_ranges.retain(|(data_id, _), _| *data_id != deleted_id);
+        self.put_extents.retain(|extent| extent.data_id != deleted_id);
         self.staged_extents.retain(|extent| extent.data_id != deleted_id);
     }
 
@@ -150,10 +153,7 @@ impl ReferenceGroup {
 
     fn check_retention(&self, extents: &[Extent], data_id: DataId, bounds: &Range<u64>) {
         for (range, version) in self.list_ranges(data_id, bounds) {
-            // The store keeps more than the model, and whatever it keeps supersedes lower versions once durable.
-            let is_durable_successor = |other: Version| version < other && other <= self.durable_version;
-            let fragments =
-                extents.iter().filter(|extent| extent.version == version || is_durable_successor(extent.version));
+            let fragments = extents.iter().filter(|extent| extent.version == version);
             let stored_ranges: RangeSet<_> = fragments.map(Extent::get_range).collect();
             assert_eq!(stored_ranges.gaps(&range).next(), None, "version {version} of data_id {data_id} lacks bytes");
         }
