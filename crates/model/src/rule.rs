@@ -3,7 +3,7 @@
 /// A rule of the protocol. Without any one of them, some walk reaches a violation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Rule {
-    /// A primary refuses a request whose epoch is below its own.
+    /// A primary refuses a request whose epoch is below that of the group's configuration.
     EpochCheck,
     /// A primary refuses the writes of an evicted session.
     EvictionCheck,

@@ -1,7 +1,7 @@
 //! Writes: the clients' attempts, ordering by the primary, replication, and the two watermarks.
 
 use crate::checks::Violation;
-use crate::map::Configuration;
+use crate::map::Row;
 use crate::rule::{Rule, require_condition};
 use crate::state::{BYTE_COUNT, EVICTABLE_SESSION, REPLICA_COUNT, State};
 use crate::version::{SEQUENCE_COUNT, Version};
@@ -70,7 +70,7 @@ impl State {
         let active = self.get_serving_configuration(primary_index)?;
         let view = self.get_view(primary_index);
         require_condition(active.members[0].server_index == primary_index)?;
-        self.rules.enforce_rule(Rule::EpochCheck, request.epoch == view.epoch)?;
+        self.rules.enforce_rule(Rule::EpochCheck, request.epoch >= self.find_activation(active.number).epoch)?;
         self.rules.enforce_rule(Rule::EvictionCheck, !(view.has_eviction && self.is_evictable(request)))?;
         let version = match self.find_existing_version(request)? {
             // A record of an earlier configuration is saved once all members have installed this one.
@@ -155,20 +155,21 @@ impl State {
         Some(())
     }
 
-    fn find_configuration(&self, number: u8) -> &Configuration {
-        &self.rows[self.rows.partition_point(|row| row.configuration.number < number)].configuration
+    /// Returns the row that activated a configuration.
+    fn find_activation(&self, number: u8) -> &Row {
+        &self.rows[self.rows.partition_point(|row| row.configuration.number < number)]
     }
 
     /// Returns the highest version that all members of a configuration have received.
     pub fn get_replicated_version(&self, number: u8) -> Version {
-        let members = self.find_configuration(number).members.iter();
+        let members = self.find_activation(number).configuration.members.iter();
         members.map(|member| self.received_versions[usize::from(number)][member.server_index]).min().unwrap_or_default()
     }
 
     /// Returns the highest version that all members of a configuration have synced.
     fn get_durable_version(&self, number: u8) -> Version {
         let member_count = if self.rules.contains(Rule::ThirdSync) { REPLICA_COUNT } else { REPLICA_COUNT - 1 };
-        let members = self.find_configuration(number).members[..member_count].iter();
+        let members = self.find_activation(number).configuration.members[..member_count].iter();
         let versions = members.map(|member| self.synced_versions[usize::from(number)][member.server_index]);
         versions.min().unwrap_or_default().min(self.get_replicated_version(number))
     }
