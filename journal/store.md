@@ -1,0 +1,90 @@
+# The store's layout and I/O
+
+Figures are from `crates/store/examples/benchmark` on a quiet 32-core virtual machine, three runs each, unless a load
+average is given.
+
+## Layout
+
+The problem: one server must take 20 GB/s, a commit must be atomic, and a reused segment must never replay old records.
+
+| Option | Why not, or why |
+|---|---|
+| One log with headers and payloads together (not built) | One sync per commit. But one file's inode lock limits it to one writer (2 GiB/s on tmpfs, see below), recovery must tell records from file data and from a segment's earlier use, and headers break the alignment that direct I/O needs |
+| One journal per directory (not built) | Independent syncs. But a group is tied to a directory, and deletions and log positions need coordination |
+| **Raw segments, one journal** | Payloads are written in parallel and never parsed. It costs two syncs in sequence: one 8 KiB commit takes 0.8 to 0.9 ms on the disk |
+
+A checksum cannot tell a torn last frame from one with a flipped bit, and dropping the latter loses saved data. Each
+frame is therefore written twice in one system call. With 1 MiB extents all metadata together adds 0.05 to 0.07%.
+
+Writers per directory, on tmpfs:
+
+| Writers | 1 | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|---|
+| GiB/s | 0.3, 2.0, 2.0 | 3.8 to 4.1 | 7.5 to 7.6 | 12.1 to 12.8 | 19.0 to 19.9 |
+
+The last column is from the next commit, which turns direct I/O off on tmpfs. On the disk, 4 writers reach 2.3 to 4.3
+GiB/s, no less than 16, at 0.09 instead of 0.14 CPU s/GiB. 16 remains the default, for faster devices. Four directories on
+one file system gain nothing (disk 2.2 to 3.4 GiB/s, tmpfs 13.1 to 14.6); separate devices were not available.
+
+## Direct against buffered I/O
+
+The guess was that buffered I/O wins, because a plain `O_DIRECT` test on this disk was slow. The cause was the test's 4 KiB
+pages, which split each request. Received payloads are now in huge pages, and direct I/O wins:
+
+| Disk | Direct | Buffered |
+|---|---|---|
+| Write, GiB/s | 2.4 to 2.8 | 1.8 to 2.3 |
+| Write, CPU s/GiB | 0.13 to 0.14 | 0.58 to 1.00, without the kernel's writeback threads |
+| Write at a load average of 68 (one run) | 4.3 GiB/s, 0.16 CPU s/GiB | 1.8 GiB/s, 4.4 CPU s/GiB |
+| First read, GiB/s | 3.8 to 4.0 | 3.4 to 3.8 |
+| First read, CPU s/GiB | 0.30 to 0.33 | 0.96 to 1.05 |
+| Second read, GiB/s | 3.2 to 3.3 | 13.7 to 17.2 |
+
+Purely direct reads would never cache the fields that analysis jobs read again and again. Each extent therefore has a bit
+per block, and only a repeated read fills the page cache. The price is the last row: hot data comes from the disk twice.
+`storage.direct_io = false` keeps the other design.
+
+The first read that hits the page cache costs 1.6 to 2.1 CPU s/GiB, and later ones 0.5 to 0.6, on the disk and on tmpfs.
+The kernel's promotion of each page to the active list would explain that; it was not profiled.
+
+## Threads against io_uring
+
+Measured with fio and not built into the store: 2 GiB in 1 MiB writes to 16 files, then `fsync`, at a load average of 114.
+
+| | 16 threads | One io_uring, depth 16 |
+|---|---|---|
+| Disk, direct: GiB/s | 2.8 to 3.4 | 2.5 to 2.6 |
+| Disk, direct: system CPU s/GiB | 0.07 to 0.12 | 0.04 to 0.09 |
+| tmpfs: GiB/s | 4.3 to 5.4 | 1.1 to 1.4 |
+
+io_uring could save about 0.03 CPU s/GiB, and was slower. It would also need a second `Disk` implementation. Threads stay.
+
+## Thread changes
+
+Waking a thread costs about 50 µs on these machines, and a commit passed through three blocking threads. On tmpfs no
+operation waits for a device, so short ones now run on the calling thread. By itself, that cut one 8 KiB commit from 246
+to 79-95 µs, and its CPU time from 335 to 88-105 µs. Reads that the page cache can serve (`RWF_NOWAIT`) also stay on
+the calling thread; that change was not measured by itself.
+
+## Restart
+
+Restart reads the index and no payload: 0.01 s for 2 GiB, and 0.04 to 0.07 s for 20 GiB. It is linear in the extents, at
+0.8 to 0.9 µs each, and a full-size server has millions. Snapshot frames now load in parallel, and the journal, whose replay
+is serial, is limited to a quarter of the snapshot. Together that took 6,000,000 extents from 7.3 to 5.0 s (one run each,
+at a load average of 105, so the gain on a quiet machine is unknown).
+
+The index takes 241 to 258 bytes per extent: a shared entry, and its slots in two B-trees. A server with 19 TB in 1 MiB
+extents needs about 6 GB. Checksums stay in the index although they are a fifth of that, because a checksum beside its
+payload cannot detect a lost write to a reused segment.
+
+## What the tests found
+
+- A snapshot on a full file system started an empty journal file, which left no room to log the deletion that would have
+  freed space. A journal file is now preallocated before it replaces the previous one.
+- After a deletion from a full store, compaction stopped as soon as the available space reached half of the garbage, so
+  the next writer got `ENOSPC` although its data would fit. It now continues until space is plentiful.
+
+## Open
+
+A single 20 GiB write to the disk ran at 0.8 to 1.1 GiB/s, at an unchanged 0.14 CPU s/GiB, while the 24 GiB cycle, which
+reuses 8 GiB, kept 2.1 to 3.1 GiB/s. The host's allocation of new disk blocks is the suspect; no control run confirms it.
