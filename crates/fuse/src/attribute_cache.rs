@@ -32,7 +32,9 @@ pub struct AttributeCache {
     /// holds the directory's lock, for which all other creates on the mount wait.
     directories: Table<InodeId>,
     /// The regular file that each thread looked up last.
-    files_by_thread_id: Table<u32>,
+    looked_up_files: Table<u32>,
+    /// The file that each thread created last. The kernel asks for its attributes before the open returns.
+    created_files: Table<u32>,
 }
 
 impl AttributeCache {
@@ -46,17 +48,32 @@ impl AttributeCache {
 
     pub fn record_lookup(&self, attributes: &Attributes, thread_id: u32) {
         if attributes.file_type == FileType::Regular {
-            insert_entry(&self.files_by_thread_id, thread_id, attributes, |_| true);
+            insert_entry(&self.looked_up_files, thread_id, attributes, |_| true);
         }
     }
 
-    /// Returns the attributes of a file that the current call of `thread_id` has looked up, or those of a directory if
-    /// the call only checks its permissions.
-    pub fn find_attributes(&self, inode_id: InodeId, thread_id: u32, inspector: &CallInspector) -> Option<Attributes> {
+    pub fn record_creation(&self, attributes: &Attributes, thread_id: u32) {
+        insert_entry(&self.created_files, thread_id, attributes, |_| true);
+    }
+
+    /// Returns the attributes of a file that the current call of `thread_id` has looked up or created, or those of a
+    /// directory if the call only checks its permissions.
+    ///
+    /// `open_count` is the number of the inode's open files on this mount. If the call has not opened them all, the file
+    /// may have grown, and an older size would make the kernel discard mapped pages.
+    pub fn find_attributes(
+        &self,
+        inode_id: InodeId,
+        open_count: usize,
+        thread_id: u32,
+        inspector: &CallInspector,
+    ) -> Option<Attributes> {
         let is_usable = |entry: &(Attributes, Instant)| entry.0.inode_id == inode_id && is_valid(entry);
-        let file = self.files_by_thread_id.lock().remove(&thread_id).filter(is_usable);
+        let [looked_up_file, created_file] =
+            [&self.looked_up_files, &self.created_files].map(|table| table.lock().remove(&thread_id).filter(is_usable));
+        let file = looked_up_file.filter(|_| open_count == 0);
         let directory = || self.directories.lock().get(&inode_id).copied().filter(is_usable);
-        let (attributes, _) = file.or_else(directory)?;
+        let (attributes, _) = file.or(created_file.filter(|_| open_count == 1)).or_else(directory)?;
         let call = inspector.find_system_call(thread_id)?;
         (call.only_checks_permissions() || (file.is_some() && call.is_stat_by_path())).then_some(attributes)
     }

@@ -288,12 +288,14 @@ impl Filesystem for FileSystem {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let (name, open_flags) = (name.as_bytes().to_vec(), self.choose_open_flags(request, flags));
+        let (name, thread_id, open_flags) =
+            (name.as_bytes().to_vec(), request.pid(), self.choose_open_flags(request, flags));
         let operation = async move |state: Arc<MountState>| {
             Ok((state.create_file(InodeId(parent.0), &name, build_permissions(mode, owner), flags).await?, state))
         };
         self.run(request, reply, operation, move |reply, ((file, attributes), state)| {
             let handle = state.register_file(file);
+            state.attribute_cache.record_creation(&attributes, thread_id);
             send_created(reply, handle, open_flags, state.publish_attributes(&attributes));
         });
     }

@@ -54,6 +54,10 @@ impl FileTable {
         self.0.read().inodes.get(&inode_id).map(|(inode, _)| inode.clone())
     }
 
+    pub fn count_files(&self, inode_id: InodeId) -> usize {
+        self.0.read().inodes.get(&inode_id).map_or(0, |(_, file_count)| *file_count)
+    }
+
     pub fn list_files(&self) -> Vec<Arc<OpenFile>> {
         self.0.read().files.values().cloned().collect()
     }

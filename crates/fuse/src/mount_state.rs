@@ -25,7 +25,7 @@ pub struct MountState {
     pub files: FileTable,
     pub inspector: CallInspector,
     pub page_cache: Arc<PageCache>,
-    attribute_cache: AttributeCache,
+    pub attribute_cache: AttributeCache,
     paths: PathPrefetcher,
 }
 
@@ -119,9 +119,8 @@ impl MountState {
     }
 
     pub async fn get_attributes(&self, inode_id: InodeId, thread_id: u32) -> Result<KernelAttributes, Errno> {
-        // An older size would make the kernel discard the mapped pages that an open file has gained since.
-        if self.files.find_inode(inode_id).is_none()
-            && let Some(attributes) = self.attribute_cache.find_attributes(inode_id, thread_id, &self.inspector)
+        let open_count = self.files.count_files(inode_id);
+        if let Some(attributes) = self.attribute_cache.find_attributes(inode_id, open_count, thread_id, &self.inspector)
         {
             return Ok(KernelAttributes { attributes: convert_attributes(&attributes), lifetime: Duration::ZERO });
         }
