@@ -206,15 +206,19 @@ impl Server {
             }
         }
         let accept =
-            pin!(self.groups.wait_for_progress(fence.group, |mut locked| match locked.check_append(version) {
-                Ok(Acceptance::Present) => Some(Ok(locked.extents.get_last_position())),
-                Ok(Acceptance::Next) => record.take().map(|(record, checksums)| {
-                    commit_record(&mut locked, record, checksums, payload.clone())
-                        .map_err(|_| PeerRefusal::StoreUnavailable)
-                }),
-                Err(PeerRefusal::OutOfSequence) => None,
-                Err(refusal) => Some(Err(refusal)),
-            }));
+            pin!(self.groups.wait_for_predecessor(
+                fence.group,
+                sequence,
+                |mut locked| match locked.check_append(version) {
+                    Ok(Acceptance::Present) => Some(Ok(locked.extents.get_last_position())),
+                    Ok(Acceptance::Next) => record.take().map(|(record, checksums)| {
+                        commit_record(&mut locked, record, checksums, payload.clone())
+                            .map_err(|_| PeerRefusal::StoreUnavailable)
+                    }),
+                    Err(PeerRefusal::OutOfSequence) => None,
+                    Err(refusal) => Some(Err(refusal)),
+                }
+            ));
         timeout(HOLD_TIMEOUT, accept).await.unwrap_or(Err(PeerRefusal::OutOfSequence))
     }
 }

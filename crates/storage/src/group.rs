@@ -3,11 +3,16 @@
 use std::ops::{Deref, DerefMut};
 use std::pin::pin;
 
+use epochfs_protocol::peer::Record;
 use epochfs_replication::{Phase, Replica, Update};
 use epochfs_store::{GroupGuard, GroupMetadata, LogPosition, Operation, Store, StoreError};
 use epochfs_types::{DataId, GroupIndex, Version, VersionRange};
+use futures::future::select;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+
+/// Number of signals that the records of all groups share while they wait for their predecessors.
+const SEQUENCE_SIGNAL_COUNT: usize = 4096;
 
 /// A replica as the store's per-group metadata.
 #[derive(Default, Serialize, Deserialize)]
@@ -36,17 +41,22 @@ struct Signals {
 pub struct Groups {
     pub store: Store<StoredReplica>,
     signals: Vec<Signals>,
+    /// See [`Groups::get_sequence_signal`].
+    sequence_signals: Vec<Notify>,
 }
 
 /// A locked group. It dereferences to the replica.
 pub struct LockedGroup<'a> {
     pub extents: GroupGuard<'a, StoredReplica>,
     signals: &'a Signals,
+    groups: &'a Groups,
+    group: GroupIndex,
 }
 
 impl Groups {
     pub fn new(store: Store<StoredReplica>, group_count: u32) -> Self {
-        Self { store, signals: (0..group_count).map(|_| Signals::default()).collect() }
+        let signals = (0..group_count).map(|_| Signals::default()).collect();
+        Self { store, signals, sequence_signals: (0..SEQUENCE_SIGNAL_COUNT).map(|_| Notify::new()).collect() }
     }
 
     pub fn get_group_count(&self) -> u32 {
@@ -59,18 +69,47 @@ impl Groups {
     }
 
     pub fn lock(&self, group: GroupIndex) -> LockedGroup<'_> {
-        LockedGroup { extents: self.store.lock_group(group), signals: &self.signals[group.to_usize()] }
+        LockedGroup {
+            extents: self.store.lock_group(group),
+            signals: &self.signals[group.to_usize()],
+            groups: self,
+            group,
+        }
     }
 
     /// Calls `check` after each advance of `group` until it returns a value.
     pub async fn wait_for_progress<T>(&self, group: GroupIndex, check: impl FnMut(LockedGroup) -> Option<T>) -> T {
-        self.wait_until(group, &self.signals[group.to_usize()].progress_made, check).await
+        self.wait_until(group, || self.signals[group.to_usize()].progress_made.notified(), check).await
+    }
+
+    /// Calls `check` after a new phase of `group`, and after the record before `sequence`, until it returns a value.
+    ///
+    /// With [`Self::wait_for_progress`], each record of a burst would wake all later ones, which takes quadratic time.
+    pub async fn wait_for_predecessor<T>(
+        &self,
+        group: GroupIndex,
+        sequence: u64,
+        check: impl FnMut(LockedGroup) -> Option<T>,
+    ) -> T {
+        let subscribe = || {
+            let phase_changed = self.signals[group.to_usize()].phase_changed.notified();
+            let predecessor_appended = self.get_sequence_signal(group, sequence).notified();
+            async {
+                select(pin!(phase_changed), pin!(predecessor_appended)).await;
+            }
+        };
+        self.wait_until(group, subscribe, check).await
+    }
+
+    /// Returns the signal that `group` has appended the record before `sequence`. Other records share it.
+    fn get_sequence_signal(&self, group: GroupIndex, sequence: u64) -> &Notify {
+        &self.sequence_signals[(sequence as usize).wrapping_add(group.to_usize()) % SEQUENCE_SIGNAL_COUNT]
     }
 
     /// Waits until `group` is no longer in `phase`.
     pub async fn wait_for_phase_end(&self, group: GroupIndex, phase: Phase) {
         let signal = &self.signals[group.to_usize()].phase_changed;
-        self.wait_until(group, signal, |locked| (locked.get_phase() != phase).then_some(())).await;
+        self.wait_until(group, || signal.notified(), |locked| (locked.get_phase() != phase).then_some(())).await;
     }
 
     /// Runs `operation`, and abandons it with `None` when `group` leaves `phase`.
@@ -87,15 +126,15 @@ impl Groups {
         }
     }
 
-    async fn wait_until<T>(
+    async fn wait_until<T, F: Future<Output = ()>>(
         &self,
         group: GroupIndex,
-        signal: &Notify,
+        subscribe: impl Fn() -> F,
         mut check: impl FnMut(LockedGroup) -> Option<T>,
     ) -> T {
         loop {
             // Created before the check, so that it sees every later signal.
-            let notified = pin!(signal.notified());
+            let notified = subscribe();
             if let Some(result) = check(self.lock(group)) {
                 return result;
             }
@@ -108,7 +147,10 @@ impl LockedGroup<'_> {
     /// Logs `update` atomically with `operations` and with the store operations that it implies, and applies it.
     pub fn commit_update(&mut self, update: Update, mut operations: Vec<Operation>) -> Result<LogPosition, StoreError> {
         match update {
-            Update::Append(_) => self.signal_progress(),
+            Update::Append(Record { extent, .. }) => {
+                self.signal_progress();
+                self.groups.get_sequence_signal(self.group, extent.version.get_successor().sequence).notify_waiters();
+            }
             Update::Cover(_) | Update::StageExtents(_) | Update::StageTail { .. } => {}
             Update::AdvanceDurable(version) => operations.push(Operation::SetDurableVersion(version)),
             Update::DiscardStaged => operations.push(Operation::DiscardStaged),
