@@ -35,7 +35,7 @@ pub enum FileSystem {
 
 pub(crate) enum OpenFile {
     Mount(std::fs::File),
-    Library(epochfs_client::File),
+    Library(Box<epochfs_client::File>),
 }
 
 impl FileSystem {
@@ -92,7 +92,7 @@ impl FileSystem {
             Self::Library(client) => {
                 let file =
                     client.open_path(path, if is_writable { OpenOptions::CREATE } else { OpenOptions::READ }).await;
-                Ok(OpenFile::Library(file.with_context(|| format!("cannot open {path}"))?))
+                Ok(OpenFile::Library(Box::new(file.with_context(|| format!("cannot open {path}"))?)))
             }
         }
     }

@@ -98,7 +98,7 @@ impl Directory {
                 let (kind, mode, process_id) = (LockKind::WholeFile, LockMode::Shared, std::process::id());
                 let lock = Lock { kind, owner: rank, process_id, mode, first_offset: 0, last_offset: u64::MAX };
                 file.set_lock(lock, true).await?;
-                Ok(OpenFile::Library(file))
+                Ok(OpenFile::Library(Box::new(file)))
             }
         }
     }
