@@ -21,7 +21,8 @@ const POLL_WAIT: Duration = Duration::from_millis(500);
 /// Timeout of a poll after an answered one. It doubles with each failure, for slow links and large deltas.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A source that is cut off from the map service answers without news, so it is replaced after this many such polls.
-const MAX_EMPTY_POLL_COUNT: u32 = 3;
+/// Each replacement costs a TLS handshake, and during a checkpoint every client polls.
+const MAX_EMPTY_POLL_COUNT: u32 = 10;
 /// Number of storage servers that must fail in a row before the map service is asked.
 const STORAGE_ATTEMPT_COUNT: u32 = 3;
 

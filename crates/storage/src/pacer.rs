@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::window::{Window, WindowPermit};
+use crate::window::{Epochs, Window, WindowPermit};
 
 /// Unsynced bytes of client writes that make the server busy. A log file does not.
 const BUSY_WRITE_BYTES: u64 = 256 * 1024;
@@ -252,7 +252,7 @@ impl Pacer {
 
     /// Returns `None` if clients have started to write meanwhile.
     async fn enter_window<'a>(&'a self, window: &'a Window, bytes: u64) -> Option<DiskTurn<'a>> {
-        let permit = window.acquire_permit(bytes).await;
+        let permit = window.acquire_permit(bytes, Epochs::default()).await;
         (!self.state.lock().is_busy(Instant::now())).then_some(DiskTurn { pacer: self, permit: Some(permit) })
     }
 }

@@ -4,21 +4,45 @@
 //! bytes can be in flight within the target latency. The window follows that estimate, so it needs no tuning for the
 //! speed of the disk. `journal/migration-pacing.md` has the measurements.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use epochfs_runtime::get_random_u64;
+use epochfs_types::Epoch;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+#[derive(Default)]
 struct State {
     size_bytes: f64,
     used_bytes: u64,
     operation_count: usize,
     /// The latency without a queue.
     min_latency: Duration,
+    /// The waiting operations, by their position and then their arrival number.
+    queue: BTreeMap<(u64, u64), (Epoch, Arc<Notify>)>,
+    arrival_count: u64,
 }
 
 impl State {
+    fn wake_first_waiter(&self) {
+        self.queue.first_key_value().inspect(|(_, (_, signal))| signal.notify_one());
+    }
+
+    fn enqueue_waiter(&mut self, epochs: Epochs, signal: Arc<Notify>) -> (u64, u64) {
+        self.arrival_count += 1;
+        let position = match self.queue.first_key_value() {
+            Some(((first, _), (first_epoch, _))) if *first_epoch < epochs.configuration => {
+                first + get_random_u64() % (self.arrival_count - first)
+            }
+            _ => self.arrival_count,
+        };
+        self.queue.insert((position, self.arrival_count), (epochs.request, signal));
+        (position, self.arrival_count)
+    }
+
     fn record_latency(&mut self, bytes: u64, queued_bytes: u64, latency: Duration, max_queue_delay: Duration) {
         self.min_latency = self.min_latency.min(latency);
         let target = self.min_latency + max_queue_delay;
@@ -33,13 +57,34 @@ impl State {
     }
 }
 
-/// Admits operations in the order of their arrival.
+/// The epoch of a client's request, and that of its group's configuration.
+#[derive(Clone, Copy, Default)]
+pub struct Epochs {
+    pub request: Epoch,
+    pub configuration: Epoch,
+}
+
+/// Admits operations in the order of their arrival, except those whose group has changed since the first waiter's.
+///
+/// Such writes are being resent, and take random positions. At the end of every primary's queue, they would leave a
+/// new member idle at first, and then make it the only busy server.
 pub struct Window {
     /// This many operations may be in flight whatever their size.
     min_operation_count: usize,
     state: Mutex<State>,
-    queue: tokio::sync::Mutex<()>,
-    released: Notify,
+}
+
+struct Waiter<'a> {
+    window: &'a Window,
+    key: (u64, u64),
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        let state = &mut *self.window.state.lock();
+        state.queue.remove(&self.key);
+        state.wake_first_waiter();
+    }
 }
 
 /// One operation in flight. Dropping it without [`WindowPermit::finish`] leaves the window's size unchanged.
@@ -53,24 +98,28 @@ pub struct WindowPermit<'a> {
 
 impl Window {
     pub fn new(initial_bytes: u64, min_operation_count: usize) -> Self {
-        let state =
-            State { size_bytes: initial_bytes as f64, used_bytes: 0, operation_count: 0, min_latency: Duration::MAX };
-        Self { min_operation_count, state: Mutex::new(state), queue: Default::default(), released: Notify::new() }
+        let state = State { size_bytes: initial_bytes as f64, min_latency: Duration::MAX, ..State::default() };
+        Self { min_operation_count, state: Mutex::new(state) }
     }
 
-    pub async fn acquire_permit(&self, bytes: u64) -> WindowPermit<'_> {
-        let _turn = self.queue.lock().await;
+    pub async fn acquire_permit(&self, bytes: u64, epochs: Epochs) -> WindowPermit<'_> {
+        if let Some(permit) = self.try_acquire_permit(bytes, None) {
+            return permit;
+        }
+        let signal = Arc::new(Notify::new());
+        let waiter = Waiter { window: self, key: self.state.lock().enqueue_waiter(epochs, signal.clone()) };
         loop {
-            if let Some(permit) = self.try_acquire_permit(bytes) {
+            if let Some(permit) = self.try_acquire_permit(bytes, Some(&waiter)) {
                 return permit;
             }
-            self.released.notified().await;
+            signal.notified().await;
         }
     }
 
-    fn try_acquire_permit(&self, bytes: u64) -> Option<WindowPermit<'_>> {
+    fn try_acquire_permit(&self, bytes: u64, waiter: Option<&Waiter>) -> Option<WindowPermit<'_>> {
         let state = &mut *self.state.lock();
-        if state.operation_count >= self.min_operation_count && state.used_bytes as f64 >= state.size_bytes {
+        let is_full = state.operation_count >= self.min_operation_count && state.used_bytes as f64 >= state.size_bytes;
+        if is_full || state.queue.keys().next() != waiter.map(|waiter| &waiter.key) {
             return None;
         }
         (state.used_bytes, state.operation_count) = (state.used_bytes + bytes, state.operation_count + 1);
@@ -90,7 +139,7 @@ impl Drop for WindowPermit<'_> {
     fn drop(&mut self) {
         let state = &mut *self.window.state.lock();
         (state.used_bytes, state.operation_count) = (state.used_bytes - self.bytes, state.operation_count - 1);
-        self.window.released.notify_one();
+        state.wake_first_waiter();
     }
 }
 
@@ -107,7 +156,7 @@ mod tests {
         let (window, start_time) = (Window::new(initial_bytes, 1), Instant::now());
         let queue_end_time = Mutex::new(start_time);
         let run_operation = async |_| {
-            let permit = window.acquire_permit(OPERATION_BYTES).await;
+            let permit = window.acquire_permit(OPERATION_BYTES, Epochs::default()).await;
             let end_time = (*queue_end_time.lock()).max(Instant::now()) + transfer_time;
             *queue_end_time.lock() = end_time;
             tokio::time::sleep_until(end_time + sync_time).await;
@@ -117,6 +166,20 @@ mod tests {
         };
         let latencies: Vec<_> = stream::iter(0..4000).map(&run_operation).buffered(1000).collect().await;
         (start_time.elapsed(), latencies[3999])
+    }
+
+    #[test]
+    fn only_writes_to_changed_groups_are_spread_over_the_queue() {
+        let mut state = State::default();
+        let mut enqueue = |request, configuration| {
+            state
+                .enqueue_waiter(Epochs { request: Epoch(request), configuration: Epoch(configuration) }, Arc::default())
+                .0
+        };
+        assert!((1..=1000).all(|expected_position| enqueue(5, 4) == expected_position));
+        assert_eq!(enqueue(6, 5), 1001);
+        let early_count = (0..200).filter(|_| enqueue(6, 6) < 550).count();
+        assert!((40..160).contains(&early_count), "{early_count} of 200 are in the first half");
     }
 
     #[tokio::test(start_paused = true)]

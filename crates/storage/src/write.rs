@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use crate::append::Replication;
 use crate::server::Server;
 use crate::space::Reservation;
-use crate::window::WindowPermit;
+use crate::window::{Epochs, WindowPermit};
 
 /// Time for which ordered writes may wait for the members' disks. The rest wait unordered, in the receive buffers.
 ///
@@ -67,8 +67,12 @@ impl Server {
             return Err(Refusal::ChecksumMismatch);
         }
         let bytes = payload.len() as u64;
-        let permit =
-            if bytes > MAX_UNQUEUED_BYTES { Some(self.write_window.acquire_permit(bytes).await) } else { None };
+        let mut permit = None;
+        if bytes > MAX_UNQUEUED_BYTES {
+            let epochs =
+                Epochs { request: write.fence.epoch, configuration: self.groups.lock(group).get_phase().epoch };
+            permit = Some(self.write_window.acquire_permit(bytes, epochs).await);
+        }
         Ok((self.order_write(write, group, (checksums, payload)).await?, permit))
     }
 

@@ -29,6 +29,7 @@ fn list_names(status: &Status, is_included: impl Fn(&ServerStatus) -> bool) -> V
 
 fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
     let mut diagnoses = Vec::new();
+    let is_down = |entry: &ServerStatus| entry.server.is_in_service() && entry.server.down_since.is_some();
     let mut check = |kind, label: &str, remedy: &str, is_affected: &dyn Fn(&ServerStatus) -> bool| {
         let server_names = list_names(status, is_affected);
         let message = format!("{label}: {}.", join_names(&server_names));
@@ -43,7 +44,13 @@ fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
         DiagnosisKind::ServerDown,
         "Down",
         "Restart them. Their data is copied to other servers meanwhile. If their disks are gone, run `epochfs server remove --lost`.",
-        &|entry| entry.server.is_in_service() && entry.server.down_since.is_some(),
+        &|entry| is_down(entry) && !state.server_records[&entry.server_id].is_superseded,
+    );
+    check(
+        DiagnosisKind::ServerDown,
+        "Replaced by another disk under the same name",
+        "No action is needed: they are forgotten when their data has three copies again. `epochfs migration wait` returns then.",
+        &|entry| is_down(entry) && state.server_records[&entry.server_id].is_superseded,
     );
     check(
         DiagnosisKind::OldDisk,
