@@ -12,10 +12,12 @@ use crate::service::Service;
 use crate::state::Operation;
 
 pub const MAX_QUEUED_REPORTS: usize = 4096;
-/// Longest wait for other coordinators. Writes to a sealed group wait this much longer.
-const ACTIVATION_DELAY: Duration = Duration::from_millis(25);
-/// Longest wait for other completeness reports. Each commit sends a delta to every server.
-const COMPLETION_DELAY: Duration = Duration::from_millis(100);
+/// Longest wait for other coordinators, by which writes to a sealed group are delayed. It grows with the number of
+/// servers, as the cost of an epoch does.
+const ACTIVATION_DELAY_PER_SERVER: Duration = Duration::from_micros(600);
+const MIN_ACTIVATION_DELAY: Duration = Duration::from_millis(25);
+/// Longest wait for any other report. Each commit sends a delta to every server.
+const MAX_DELAY: Duration = Duration::from_millis(200);
 /// With [`MAX_BATCH_ENTRIES`], keeps a command below the size limit of a Raft entry.
 const MAX_REPORT_ENTRIES: usize = 16_384;
 const MAX_BATCH_ENTRIES: usize = 32_768;
@@ -75,8 +77,10 @@ impl Service {
         let view = self.get_view();
         let proposals = view.state.map.groups.iter().filter_map(|group| group.proposal.as_ref());
         let mut unreported_count = proposals.filter(|proposal| proposal.members.is_some()).count();
+        let activation_delay =
+            MIN_ACTIVATION_DELAY.max(ACTIVATION_DELAY_PER_SERVER * view.state.map.servers.len() as u32);
         let (mut activations, mut completions, mut waiters) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut deadline, mut entry_count) = (Instant::now() + COMPLETION_DELAY, 0);
+        let (mut deadline, mut entry_count) = (Instant::now() + MAX_DELAY, 0);
         let mut next = Some(first);
         while let Some(QueuedProgress { progress, committed }) = next {
             waiters.push(committed);
@@ -84,7 +88,7 @@ impl Service {
                 Progress::Activations(request) => {
                     entry_count += request.activations.len();
                     unreported_count = unreported_count.saturating_sub(request.activations.len());
-                    let delay = if unreported_count == 0 { Duration::ZERO } else { ACTIVATION_DELAY };
+                    let delay = if unreported_count == 0 { Duration::ZERO } else { activation_delay };
                     deadline = deadline.min(Instant::now() + delay);
                     activations.push(request);
                 }

@@ -17,7 +17,10 @@ use crate::zero_copy::send_by_reference;
 /// The kernel reduces it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
 /// Time after which the kernel probes an idle connection, to free it if the peer's machine is gone.
-const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(120);
+///
+/// It is random for each connection. Connections fall idle together after a checkpoint, and the simultaneous probes
+/// of millions of them delay heartbeats.
+const KEEPALIVE_IDLE_SECONDS: std::ops::Range<u64> = 300..1000;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A reliable, ordered, bidirectional byte stream.
@@ -75,7 +78,8 @@ impl Listener for TcpListener {
 
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
-    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL);
+    let idle_time = Duration::from_secs(rand::random_range(KEEPALIVE_IDLE_SECONDS));
+    let keepalive = TcpKeepalive::new().with_time(idle_time).with_interval(KEEPALIVE_INTERVAL);
     SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
     Ok(Box::new(stream))
 }

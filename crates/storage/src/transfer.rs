@@ -16,7 +16,7 @@ use crate::server::{DISK_CALL_TIMEOUT, Server, attach_permit};
 use crate::transfer_source::MAX_LISTED_EXTENTS;
 
 /// Payload size from which a fetch takes no further extent. It bounds the delay that a fetch can cause a client.
-const FETCH_TARGET_BYTES: u64 = 128 * 1024;
+const FETCH_TARGET_BYTES: u64 = 64 * 1024;
 
 /// Another server's copy of a group, in the configuration of `epoch`.
 pub struct Source {

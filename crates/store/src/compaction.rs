@@ -29,6 +29,11 @@ const MAX_VICTIM_COUNT: usize = 64;
 const MAX_BATCH_EXTENT_COUNT: usize = 4096;
 /// While space is plentiful, compaction pauses for this multiple of the time that it has worked.
 const PAUSE_FACTOR: u32 = 3;
+/// While space is plentiful, a batch reads for at most this long, because later commits are synced after it.
+const MAX_BATCH_TIME: Duration = Duration::from_millis(10);
+/// It then waits for this long without another commit, at most [`MAX_YIELD_COUNT`] times.
+const YIELD_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_YIELD_COUNT: usize = 25;
 
 /// An extent whose payload is in a segment that is being compacted.
 struct Resident {
@@ -157,19 +162,31 @@ async fn compact_segment<M: GroupMetadata>(
             run_blocking(move || (move_batch(&batch_shared, segment_id, &mut residents), residents)).await;
         is_complete &= is_batch_complete;
         shared.log.sync_all().await?;
-        if get_pressure(&shared.log) == Pressure::Plentiful {
-            // A shortage of space ends the pause.
-            timeout(start_time.elapsed() * PAUSE_FACTOR, shared.log.compaction_signal.notified()).await.ok();
-        }
+        yield_to_commits(&shared.log, start_time.elapsed() * PAUSE_FACTOR).await;
     }
     record_coverage("store_compaction");
     Ok(is_complete)
+}
+
+/// Pauses for `min_pause`, and then while others commit. A shortage of space ends the pause.
+async fn yield_to_commits(log: &Log, min_pause: Duration) {
+    for pause in [min_pause].into_iter().chain([YIELD_INTERVAL; MAX_YIELD_COUNT]) {
+        if get_pressure(log) != Pressure::Plentiful {
+            return;
+        }
+        let position = log.get_synced_position();
+        timeout(pause, log.compaction_signal.notified()).await.ok();
+        if log.get_synced_position() == position {
+            return;
+        }
+    }
 }
 
 /// Removes some of `residents` and moves their payloads. Returns whether all of those were moved.
 fn move_batch<M: GroupMetadata>(shared: &Shared<M>, segment_id: SegmentId, residents: &mut Vec<Resident>) -> bool {
     let mut is_complete = true;
     let mut moved_bytes = 0;
+    let end_time = (get_pressure(&shared.log) == Pressure::Plentiful).then(|| Instant::now() + MAX_BATCH_TIME);
     for resident in std::iter::from_fn(|| residents.pop()).take(MAX_BATCH_EXTENT_COUNT) {
         if let Err(error) = move_payload(shared, segment_id, &resident) {
             record_coverage("store_compaction_skipped_extent");
@@ -177,7 +194,7 @@ fn move_batch<M: GroupMetadata>(shared: &Shared<M>, segment_id: SegmentId, resid
             is_complete = false;
         }
         moved_bytes += resident.extent.get_extent().length;
-        if moved_bytes >= 4 * MAX_EXTENT_BYTES {
+        if moved_bytes >= 4 * MAX_EXTENT_BYTES || end_time.is_some_and(|time| Instant::now() >= time) {
             break;
         }
     }
