@@ -8,6 +8,7 @@ mod main_job;
 mod map_restore;
 mod metadata;
 mod monitoring;
+mod recovery;
 mod roles;
 mod space;
 #[path = "../support/mod.rs"]

@@ -1,0 +1,93 @@
+//! Repair, catch-up after a restart, corrupt copies, and pools with fewer than three servers.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use crate::support::*;
+
+/// Saves a new file of random bytes through the first mount, and returns its contents.
+fn save_file(cluster: &TestCluster, name: &str, length: u64) -> Vec<u8> {
+    let (path, data) = (cluster.get_mount_point(0).join(name), generate_random_bytes(length));
+    let file = File::create_new(path).unwrap();
+    file.write_all_at(&data, 0).unwrap();
+    file.sync_all().unwrap();
+    data
+}
+
+/// Inverts the stored copy of `data[offset]` in a server's data directory.
+fn corrupt_stored_byte(directory: &Path, data: &[u8], offset: usize) {
+    let pattern = &data[offset..offset + 16];
+    let find_pattern = |entry: std::io::Result<fs::DirEntry>| {
+        let path = entry.unwrap().path();
+        let position = fs::read(&path).ok()?.windows(pattern.len()).position(|window| window == pattern)?;
+        Some((path, position))
+    };
+    let (path, position) = fs::read_dir(directory).unwrap().find_map(find_pattern).expect("the byte is not stored");
+    File::options().write(true).open(path).unwrap().write_all_at(&[!pattern[0]], position as u64).unwrap();
+}
+
+#[test]
+fn write_that_was_saved_while_one_server_was_down_survives_two_more_losses() {
+    let cluster = TestCluster::start(4, 2);
+    cluster.destroy_node("storage-0");
+    let data = save_file(&cluster, "file", 32 * MIB);
+    cluster.destroy_node("storage-1");
+    cluster.destroy_node("storage-2");
+    assert_file_equals(&cluster.get_mount_point(1).join("file"), &data);
+}
+
+#[test]
+fn two_servers_serve_reads_and_hold_writes_until_a_third_returns() {
+    let cluster = TestCluster::start(3, 2);
+    let old_data = save_file(&cluster, "old", 8 * MIB);
+    cluster.kill_node("storage-0");
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| save_file(&cluster, "new", 8 * MIB));
+        assert_file_equals(&cluster.get_mount_point(1).join("old"), &old_data);
+        wait_until("the status is unavailable", || cluster.get_status()["health"] == "unavailable");
+        assert!(!writer.is_finished(), "a write was saved with two copies");
+        cluster.run_local("start", &["storage-0"]);
+        assert_file_equals(&cluster.get_mount_point(1).join("new"), &writer.join().unwrap());
+    });
+}
+
+#[test]
+fn restarted_server_fetches_only_what_it_missed() {
+    let cluster = TestCluster::start(4, 1);
+    cluster.run_command(&["migration", "set", "--repair-delay", "1h"]);
+    save_file(&cluster, "old", 128 * MIB);
+    cluster.kill_node("storage-0");
+    save_file(&cluster, "new", 16 * MIB);
+    cluster.run_local("start", &["storage-0"]);
+    cluster.run_command(&["migration", "wait"]);
+    cluster.run_command(&["verify"]);
+    let moved_bytes = cluster.get_status()["migration"]["moved_bytes"].as_u64().unwrap();
+    assert!((1..=16 * MIB).contains(&moved_bytes), "moved_bytes is {moved_bytes}");
+}
+
+#[test]
+fn extent_with_a_corrupt_block_in_every_copy_is_read_and_repaired() {
+    let cluster = TestCluster::start(3, 2);
+    let data = save_file(&cluster, "file", MIB / 2);
+    for index in 0..3 {
+        corrupt_stored_byte(&cluster.get_node(&format!("storage-{index}")).directory, &data, 100 + index * 65_536);
+    }
+    assert_file_equals(&cluster.get_mount_point(1).join("file"), &data);
+    cluster.run_command(&["verify"]);
+    let count_repairs =
+        |index| cluster.get_server_status(&format!("storage-{index}"))["repaired_extent_count"].as_u64();
+    wait_until("every server has reported a repair", || (0..3).all(|index| count_repairs(index) >= Some(1)));
+}
+
+#[test]
+fn block_that_is_corrupt_in_every_copy_gives_an_error_and_fails_verify() {
+    let cluster = TestCluster::start(3, 2);
+    let data = save_file(&cluster, "file", MIB / 2);
+    for index in 0..3 {
+        corrupt_stored_byte(&cluster.get_node(&format!("storage-{index}")).directory, &data, 100);
+    }
+    let error = fs::read(cluster.get_mount_point(1).join("file")).map(|data| data.len()).unwrap_err();
+    assert_eq!(error.raw_os_error(), Some(libc::EIO));
+    cluster.run_refused(&["verify"]);
+}
