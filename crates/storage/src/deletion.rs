@@ -100,6 +100,7 @@ impl Server {
         if !data_ids.is_empty() {
             self.follower.wait_for_view(|view| view.epoch >= minimum_epoch).await;
             self.recent_deletions.lock().insert_all(&data_ids);
+            self.shared_files.remove_files(&data_ids);
             self.groups.store.delete_data(data_ids).await?;
         }
         Ok(())

@@ -5,7 +5,7 @@
 //! | Process | `startup`, `server`, `group`, `heartbeat`, `metrics` |
 //! | Map | `map_follower`, `fence` |
 //! | Writes | `write`, `retention`, `window`, `append`, `peer`, `space` |
-//! | Reads | `read`, `confirmation` |
+//! | Reads | `read`, `confirmation`, `end_offset` |
 //! | Configuration changes | `coordinator`, `staging` |
 //! | Copying between servers | `transfer`, `transfer_source`, `backfill`, `pacer` |
 //! | Maintenance | `deletion`, `scrub` |
@@ -16,6 +16,7 @@ mod batcher;
 mod confirmation;
 mod coordinator;
 mod deletion;
+mod end_offset;
 mod fence;
 mod group;
 mod heartbeat;

@@ -30,8 +30,6 @@ pub struct View {
     pub servers: Arc<BTreeMap<ServerId, epochfs_map::Server>>,
     pub migration: MigrationSettings,
     ended_sessions: Arc<RangeSet<u64>>,
-    /// Whether this server is a member of a configuration that it does not serve.
-    pub has_sealed_group: bool,
 }
 
 impl View {
@@ -49,8 +47,6 @@ impl View {
 pub struct GroupSets {
     /// Groups whose row names this server, or of which it stores a copy.
     pub local: BTreeSet<GroupIndex>,
-    /// Groups in which it assigns versions.
-    pub primary: BTreeSet<GroupIndex>,
     /// Groups of which it is a member, and which it does not serve.
     sealed: BTreeSet<GroupIndex>,
     /// Groups that it serves, and in which the map does not show it as complete.
@@ -87,6 +83,12 @@ impl MapFollower {
     /// Returns the groups of the set that `select_set` chooses.
     pub fn list_groups(&self, select_set: impl FnOnce(&GroupSets) -> &BTreeSet<GroupIndex>) -> Vec<GroupIndex> {
         select_set(&self.state.lock().sets).iter().copied().collect()
+    }
+
+    /// Returns whether this server is a member of a configuration that it does not serve. A map change that has
+    /// reached any group is published when this returns.
+    pub fn has_sealed_group(&self) -> bool {
+        !self.state.lock().sets.sealed.is_empty()
     }
 
     /// Returns what a client at `base_epoch` needs to reach this server's epoch.
@@ -193,7 +195,6 @@ impl Server {
             routing_deltas.clear();
         }
         (view.epoch, view.revision, view.migration) = (map.epoch, map.revision, map.migration.clone());
-        view.has_sealed_group = !sets.sealed.is_empty();
         self.follower.view.send_replace(view);
         self.metrics.epoch.set(map.epoch.0 as i64);
         self.metrics.sealed_groups.set(sets.sealed.len() as i64);
@@ -240,7 +241,6 @@ impl Server {
         let is_incomplete = serving.zip(member_index).is_some_and(|(active, index)| !active.is_complete[index]);
         for (set, is_element) in [
             (&mut sets.local, is_named),
-            (&mut sets.primary, is_primary),
             (&mut sets.sealed, member_index.is_some() && serving.is_none()),
             (&mut sets.incomplete, is_incomplete),
         ] {
@@ -252,8 +252,9 @@ impl Server {
                 && proposal.coordinator_candidates.contains(&self.identity)
             {
                 effects.proposals.push((group, proposal.revision));
-            } else if is_primary && locked.has_tail_extents() {
-                effects.installed_tails.push(group);
+            } else if is_primary {
+                self.shared_files.add_group(locked.list_files(), group);
+                effects.installed_tails.extend(locked.has_tail_extents().then_some(group));
             }
         }
         Ok(())

@@ -16,6 +16,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::batcher::Batcher;
 use crate::deletion::RecentDeletions;
+use crate::end_offset::SharedFiles;
 use crate::group::Groups;
 use crate::map_follower::MapFollower;
 use crate::metrics::Metrics;
@@ -60,6 +61,7 @@ pub struct Server {
     /// Extents whose repair is running in the background.
     pub repairs: Mutex<BTreeSet<(GroupIndex, Extent)>>,
     pub retained_payloads: RetainedPayloads,
+    pub shared_files: SharedFiles,
     pub pacer: Pacer,
     /// The client writes that this server has ordered as a primary, and that are not saved yet.
     pub write_window: Window,

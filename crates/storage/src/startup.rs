@@ -83,6 +83,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         peer_refused: Default::default(),
         repairs: Default::default(),
         retained_payloads: RetainedPayloads::new(budget_bytes),
+        shared_files: Default::default(),
         pacer: Pacer::new(budget_bytes / 2),
         write_window: Window::new(MAX_EXTENT_BYTES, MIN_CONCURRENT_WRITES),
         metrics: Metrics::register(&mut registry.lock()),

@@ -1,15 +1,14 @@
-//! The primary's side of the requests that change a file, and the query of the end offset that they imply.
+//! The primary's side of the requests that change a file.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_protocol::storage::{Fence, GetEndOffset, Refusal, Truncate, Write, WriteContent, WriteStage};
+use epochfs_protocol::storage::{Fence, Refusal, Truncate, Write, WriteContent, WriteStage};
 use epochfs_replication::Replica;
 use epochfs_store::StoreError;
 use epochfs_transport::{Request, Responder};
 use epochfs_types::{Checksums, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, compute_checksums};
-use futures::future::try_join_all;
 
 use crate::append::Replication;
 use crate::server::Server;
@@ -47,7 +46,7 @@ impl Server {
     }
 
     /// Turns the refusal of a sealed group into one that carries the next map, if that arrives in time.
-    async fn complete_refusal<T>(&self, fence: &Fence, result: Result<T, Refusal>) -> Result<T, Refusal> {
+    pub async fn complete_refusal<T>(&self, fence: &Fence, result: Result<T, Refusal>) -> Result<T, Refusal> {
         match result {
             Ok(value) => Ok(value),
             Err(Refusal::Unavailable) => Err(self.attach_delta(fence, self.wait_for_next_epoch(fence).await)),
@@ -95,6 +94,9 @@ impl Server {
         };
         let has_space = reservations.is_some() && payload_bytes <= self.groups.store.get_usage().available_bytes;
         let assignment = assign_write(&locked, has_space)?;
+        if write.is_shared && locked.get_file_state(write.layout.data_id).end_offset == 0 {
+            self.shared_files.add_group([write.layout.data_id], group);
+        }
         let reservations = reservations.unwrap_or_default();
         match self.start_replication(group, &mut locked, assignment, (checksums, payload), reservations) {
             Ok(Some(replication)) => Ok(replication),
@@ -166,36 +168,5 @@ impl Server {
         let assignment = locked.assign_truncate(truncate)?;
         let replication = self.start_replication(group, &mut locked, assignment, Default::default(), [None, None]);
         replication.ok().flatten().ok_or(Refusal::Unavailable)
-    }
-
-    pub async fn handle_get_end_offset(self: Arc<Self>, request: GetEndOffset) -> Result<u64, Refusal> {
-        let result = self.find_end_offset(&request).await;
-        self.complete_refusal(&request.fence, result).await
-    }
-
-    async fn find_end_offset(&self, request: &GetEndOffset) -> Result<u64, Refusal> {
-        self.admit_request(&request.fence).await?;
-        let (mut end_offset, mut replications) = (0, Vec::new());
-        for group in self.follower.list_groups(|sets| &sets.primary) {
-            let locked = self.groups.lock(group);
-            let (phase, file) = (locked.get_phase(), locked.get_file_state(request.data_id));
-            locked.get_primary_configuration().ok_or(Refusal::Unavailable)?;
-            end_offset = end_offset.max(file.end_offset);
-            if !locked.is_replicated(file.version) {
-                let replication = self
-                    .groups
-                    .wait_for_progress(group, move |locked| locked.is_replicated(file.version).then_some(()));
-                replications.push(async move {
-                    self.groups.run_in_phase(group, phase, replication).await.ok_or(Refusal::Unavailable)
-                });
-            }
-        }
-        try_join_all(replications).await?;
-        // A coordinator publishes its seal before it transfers a tail, and keeps it until it publishes a newer epoch.
-        if self.follower.get_view().has_sealed_group {
-            return Err(Refusal::Unavailable);
-        }
-        self.check_fence(&request.fence)?;
-        Ok(end_offset)
     }
 }

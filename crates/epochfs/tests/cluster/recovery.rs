@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::Command;
 
 use crate::support::*;
 
@@ -42,14 +43,17 @@ fn two_servers_serve_reads_and_hold_writes_until_a_third_returns() {
     let cluster = TestCluster::start(3, 2);
     let old_data = save_file(&cluster, "old", 8 * MIB);
     cluster.kill_node("storage-0");
-    std::thread::scope(|scope| {
-        let writer = scope.spawn(|| save_file(&cluster, "new", 8 * MIB));
-        assert_file_equals(&cluster.get_mount_point(1).join("old"), &old_data);
-        wait_until("the status is unavailable", || cluster.get_status()["health"] == "unavailable");
-        assert!(!writer.is_finished(), "a write was saved with two copies");
-        cluster.run_local("start", &["storage-0"]);
-        assert_file_equals(&cluster.get_mount_point(1).join("new"), &writer.join().unwrap());
-    });
+    // The writer is a process: every child of this one would inherit its descriptor, and wait when it closes that.
+    let (source_path, new_data) = (cluster.get_directory().join("source"), generate_random_bytes(8 * MIB));
+    fs::write(&source_path, &new_data).unwrap();
+    let mut writer =
+        ChildGuard(Command::new("cp").arg(source_path).arg(cluster.get_mount_point(0).join("new")).spawn().unwrap());
+    assert_file_equals(&cluster.get_mount_point(1).join("old"), &old_data);
+    wait_until("the status is unavailable", || cluster.get_status()["health"] == "unavailable");
+    assert_eq!(writer.0.try_wait().unwrap(), None, "a write was saved with two copies");
+    cluster.run_local("start", &["storage-0"]);
+    assert!(writer.0.wait().unwrap().success());
+    assert_file_equals(&cluster.get_mount_point(1).join("new"), &new_data);
 }
 
 #[test]

@@ -1,0 +1,74 @@
+//! The highest end offset of a file's shared writes, over the groups whose primary is this server.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use epochfs_protocol::storage::{GetEndOffset, Refusal};
+use epochfs_types::{DataId, GroupIndex};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::server::Server;
+
+/// For each file, a superset of the groups in which this server is the primary and the file has an end offset.
+///
+/// A group is added under its lock, before its end offset can be read.
+#[derive(Default)]
+pub struct SharedFiles(Mutex<FxHashMap<DataId, BTreeSet<GroupIndex>>>);
+
+impl SharedFiles {
+    pub fn add_group(&self, data_ids: impl IntoIterator<Item = DataId>, group: GroupIndex) {
+        let mut files = self.0.lock();
+        for data_id in data_ids {
+            files.entry(data_id).or_default().insert(group);
+        }
+    }
+
+    pub fn remove_files(&self, data_ids: &[DataId]) {
+        let mut files = self.0.lock();
+        for data_id in data_ids {
+            files.remove(data_id);
+        }
+    }
+
+    fn list_groups(&self, data_id: DataId) -> Vec<GroupIndex> {
+        self.0.lock().get(&data_id).into_iter().flatten().copied().collect()
+    }
+}
+
+impl Server {
+    pub async fn handle_get_end_offset(self: Arc<Self>, request: GetEndOffset) -> Result<u64, Refusal> {
+        let result = self.find_end_offset(&request).await;
+        self.complete_refusal(&request.fence, result).await
+    }
+
+    async fn find_end_offset(&self, request: &GetEndOffset) -> Result<u64, Refusal> {
+        self.admit_request(&request.fence).await?;
+        let (mut end_offset, mut replications) = (0, Vec::new());
+        for group in self.shared_files.list_groups(request.data_id) {
+            let locked = self.groups.lock(group);
+            if locked.get_primary_configuration().is_none() {
+                continue;
+            }
+            let (phase, file) = (locked.get_phase(), locked.get_file_state(request.data_id));
+            end_offset = end_offset.max(file.end_offset);
+            if !locked.is_replicated(file.version) {
+                let replication = self
+                    .groups
+                    .wait_for_progress(group, move |locked| locked.is_replicated(file.version).then_some(()));
+                replications.push(async move {
+                    self.groups.run_in_phase(group, phase, replication).await.ok_or(Refusal::Unavailable)
+                });
+            }
+        }
+        try_join_all(replications).await?;
+        // A group that has changed since the request's epoch is either sealed, or has raised this server's epoch. That
+        // covers the groups skipped above, and the configurations that this server has sealed as their coordinator.
+        if self.follower.has_sealed_group() {
+            return Err(Refusal::Unavailable);
+        }
+        self.check_fence(&request.fence)?;
+        Ok(end_offset)
+    }
+}
