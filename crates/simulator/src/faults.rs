@@ -51,6 +51,8 @@ pub enum Fault {
     PacketDelay,
     /// Holds back one direction of a node's connections and then resets them, which duplicates requests.
     BrokenConnections,
+    /// Changes a bit of file data between a client and the storage servers.
+    CorruptPayloads,
     /// Slows a node's disks.
     SlowDisk,
     /// Makes reads, writes or syncs fail, or fills the file system.
@@ -73,7 +75,7 @@ impl Fault {
         [Self::AddServers, Self::DrainServers, Self::CancelDrain, Self::ChangeWeight, Self::PauseMigration];
 
     /// Everything but [`Fault::CHANGES`].
-    pub const FAILURES: [Self; 17] = [
+    pub const FAILURES: [Self; 18] = [
         Self::ReplaceMember,
         Self::Crash,
         Self::TriggeredCrash,
@@ -84,6 +86,7 @@ impl Fault {
         Self::Partition,
         Self::PacketDelay,
         Self::BrokenConnections,
+        Self::CorruptPayloads,
         Self::SlowDisk,
         Self::DiskErrors,
         Self::FullPool,
@@ -156,6 +159,7 @@ impl Injector {
             Fault::Partition => self.partition_randomly(&node).await,
             Fault::PacketDelay => self.delay_packets().await,
             Fault::BrokenConnections => self.break_connections().await,
+            Fault::CorruptPayloads => self.corrupt_payloads(),
             Fault::SlowDisk => self.slow_disks(&node).await,
             Fault::DiskErrors => self.fail_disk(&node).await,
             Fault::FullPool => self.fill_pool().await,

@@ -133,6 +133,10 @@ impl Service {
         self.client.call_leader(&ListMembers, ATTEMPT_TIMEOUT).await.unwrap()
     }
 
+    async fn count_voters(&self) -> usize {
+        self.list_members().await.iter().filter(|member| member.role != MemberRole::Learner).count()
+    }
+
     /// Returns the indexes of the machines of the members, with the leader first.
     async fn list_leader_first(&self) -> Vec<usize> {
         let mut members = self.list_members().await;
@@ -305,6 +309,28 @@ fn leader_is_replaced_online_and_unsafe_changes_are_refused() {
         sleep(Duration::from_secs(5)).await;
         let result = service.change_members(None, Some(members[1])).await;
         assert_eq!(result, Err(MemberChangeError::NoMajority { reachable_count: 1, voter_count: 2 }));
+        assert!(service.check_numbers().await);
+    });
+}
+
+#[test]
+fn next_leader_finishes_an_interrupted_replacement() {
+    run_seeds(&["raft: interrupted change finished"], |world| async move {
+        let mut service = Service::start(world, 3).await;
+        service.start_member(3);
+        let [leader, follower, _] = service.list_leader_first().await[..] else { panic!("it has three members") };
+        let process = service.machines[leader].get_process().unwrap();
+        // The slow disks widen the time between the joint configuration and the final one.
+        service.machines.iter().for_each(|machine| machine.set_extra_disk_delay(Duration::from_millis(30)));
+        tokio::select! {
+            _ = service.change_members(Some(3), Some(follower)) => {}
+            () = async { while service.count_voters().await < 4 {} } => {}
+        }
+        process.crash(CrashKind::Kill);
+        service.start_member(leader);
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(service.count_voters().await, 3);
+        service.insert_numbers(1).await;
         assert!(service.check_numbers().await);
     });
 }

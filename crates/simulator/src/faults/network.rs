@@ -69,6 +69,16 @@ impl Injector {
         world.network.set_extra_delay(0);
     }
 
+    /// TLS protects everything but file data, which is the only large buffer between a client and a storage server.
+    pub(super) fn corrupt_payloads(&self) {
+        const MIN_PAYLOAD_BYTES: usize = 16 << 10;
+        let client = self.cluster.draw_node(&[NodeKind::Client]);
+        self.cluster.permit_error(libc::EIO);
+        for server in self.cluster.list_nodes(&[NodeKind::Storage]) {
+            self.cluster.world.network.corrupt_buffers(&client.machine.name, &server.machine.name, MIN_PAYLOAD_BYTES);
+        }
+    }
+
     pub(super) async fn break_connections(&self) {
         let world = &self.cluster.world;
         world.record_coverage("fault: broken connections");

@@ -94,10 +94,10 @@ impl<'a> BlockOrder<'a> {
         // After a truncation, the cell is a hole only if the file has grown past it without a write to it.
         let creates_hole = |truncation: &Mutation, extension: &Mutation| {
             let fills_cell = extension.effect == Effect::Write && extension.cells.contains(&cell);
-            extension.get_resulting_size() > cell
-                && !precedes(&extension.ticks, &truncation.ticks)
-                && !precedes(&read.ticks, &extension.ticks)
-                && !(fills_cell && extension.is_saved && precedes(&truncation.ticks, &extension.ticks))
+            let can_be_between =
+                !precedes(&extension.ticks, &truncation.ticks) && !precedes(&read.ticks, &extension.ticks);
+            let leaves_data = fills_cell && extension.is_saved && precedes(&truncation.ticks, &extension.ticks);
+            extension.get_resulting_size() > cell && can_be_between && !leaves_data
         };
         if sources.any(|source| {
             source.effect == Effect::PunchHole || mutations.iter().any(|other| creates_hole(source, other))

@@ -45,6 +45,8 @@ struct Socket {
     /// The machine has lost power, so the peer gets no end of stream.
     is_lost: bool,
     is_reset: bool,
+    /// The next buffer of at least this length that is sent to the socket gets a wrong bit.
+    min_corrupted_bytes: Option<usize>,
     /// Nothing that is sent to the socket arrives earlier.
     stall_end_time: Option<Instant>,
 }
@@ -137,6 +139,15 @@ impl Network {
     pub fn stall_connection(&self, connection_id: u64, affects_requests: bool, duration: Duration) {
         if let Some(connection) = self.0.lock().connections.get_mut(&connection_id) {
             connection[usize::from(affects_requests)].stall_end_time = Some(Instant::now() + duration);
+        }
+    }
+
+    /// Changes one bit in the next buffer of at least `min_bytes` in each direction, between `caller` and `server`.
+    pub fn corrupt_buffers(&self, caller: &str, server: &str, min_bytes: usize) {
+        for connection in self.0.lock().connections.values_mut() {
+            if *connection[0].machine == *caller && *connection[1].machine == *server {
+                connection.iter_mut().for_each(|socket| socket.min_corrupted_bytes = Some(min_bytes));
+            }
         }
     }
 
@@ -318,7 +329,14 @@ impl AsyncWrite for SimulatedStream {
         }
         let length = buffers.iter().map(|buffer| buffer.len()).sum::<usize>().min(free_bytes);
         let mut data = Vec::with_capacity(length);
-        buffers.iter().for_each(|buffer| data.extend_from_slice(&buffer[..buffer.len().min(length - data.len())]));
+        for buffer in buffers {
+            let (start, part) = (data.len(), &buffer[..buffer.len().min(length - data.len())]);
+            data.extend_from_slice(part);
+            if peer.min_corrupted_bytes.take_if(|min_bytes| part.len() >= *min_bytes).is_some() {
+                world.record_coverage("fault: corrupt payload");
+                data[start + world.draw_value(0..part.len())] ^= 1;
+            }
+        }
         world.record_trace((self.connection_id, length));
         if length > 0 {
             send_packet(world, links, socket, peer, data.into());

@@ -1,0 +1,59 @@
+# The Raft crate
+
+One crate on openraft and redb serves the map service and the metadata service.
+
+## Where the state lives
+
+The map is a few megabytes; the namespace must reach 10 million files in bounded memory.
+
+| Option | Outcome |
+|---|---|
+| State in memory, serialized into snapshot files | Not built. Memory grows with the file count, and a snapshot rewrites everything. |
+| State in redb, in tables of any key and value type | Not built. Each service would need its own snapshot code. |
+| State in redb, all tables from bytes to bytes | Chosen. One implementation copies any state in 1 MiB chunks. |
+
+The state is committed with the applied index but without a sync, since the log has the entries. A "snapshot" is a
+durable commit, after which the log is purged. A follower receives a snapshot into an unlinked file and then copies it
+into its database in one transaction. That writes it twice; renaming the file would write it once, but every holder of
+the database would have to follow the swap. Snapshots are rare, so the simple way won. Its time at 10 million files was
+not measured.
+
+Commands are encoded before they reach openraft, so openraft is compiled once and not once per service.
+
+## Empty and old disks
+
+Raft assumes that a member never forgets. A member must catch up before it votes, and yet a service must restart after
+a total power loss, also with a bare majority.
+
+**Empty disk.** A member ID is a random number in the directory, and every request names the ID. An emptied node is
+therefore a stranger whose votes nobody counts. The leader notices the new ID at the address, adds it as a learner, and
+swaps it for the old one. This needs no argument beyond Raft's own.
+
+**Old disk.** The member cannot see that it is old. Options:
+
+| Option | Why not |
+|---|---|
+| No vote until a leader has been heard | After a total restart there is no leader, and never will be. |
+| No vote until the own log equals the longest | The members with short logs cannot elect the one with the longest. |
+| Peers remember each member's start count | It misses a copy that was taken during the last run, which is the usual one. |
+| Survey the peers after each restart | Chosen. |
+
+The survey adopts the highest vote, and refuses candidates whose log is shorter than the longest one seen. It is
+conclusive when all voters answer, or enough recovered ones to intersect every earlier majority. After 5.4 s a bare
+majority suffices: two members are then missing, so an old disk would be a third failure. The cost is that delay when a
+member restarts while two others are down.
+
+## Bugs that the simulator found here
+
+| Bug | Cause |
+|---|---|
+| A one-member service lost its leader after 1.8 s of idleness | Leadership required a recent quorum acknowledgement, and a sole voter sends no heartbeats. The crate's own test never idled. |
+| A member replacement was refused forever as "not empty" | The node had received entries as a learner, and the entry that added it was lost in a leader change. I had assumed that a node with a log is either a member or foreign. Now it is accepted if its membership shares an ID with the leader's. |
+| Two healthy members of three never elected a leader | One had been down during a replacement, and surveyed only the members that it knew, which were gone. It now also asks whoever last sent it a request. |
+| The log was corrupt after a failed `fsync`, a restart and a later power loss | The page cache kept pages that the disk lacked, and redb's recovery trusted them. The file's cached pages are now dropped before it is opened. |
+
+## Failover time
+
+Heartbeats are 150 ms apart. A follower waits for the leader's lease of 900 ms and then 450 to 900 ms more. openraft's
+defaults (50 ms, and 150 to 300 ms) were not tried, because one slow `fsync` exceeds them. Heartbeats, log entries and
+snapshots use separate connections.
