@@ -5,10 +5,13 @@ use std::collections::BTreeMap;
 use epochfs_protocol::metadata::{AttributeChanges, Attributes, DeferredChanges, InodeId, MetadataError, Name};
 use epochfs_types::SessionId;
 
+use epochfs_raft::StateError;
+
 use super::inode::Inode;
 use super::keys::get_extended_attributes_key;
 use super::namespace::MODE_MASK;
 use super::{State, StateResult, require};
+use crate::rows::Rows;
 
 /// Upper limit of an inode's names with their terminators, which is the most that `listxattr` can return.
 const MAX_NAME_LIST_BYTES: usize = 64 * 1024;
@@ -26,6 +29,16 @@ pub(super) fn apply_changes(inode: &mut Inode, changes: &DeferredChanges) {
     inode.access_time = changes.access_time.unwrap_or(inode.access_time);
     inode.modification_time = changes.modification_time.unwrap_or(inode.modification_time);
     inode.change_time = inode.change_time.max(changes.change_time);
+}
+
+pub fn load_extended_attributes(
+    rows: &Rows,
+    inode_id: InodeId,
+    inode: &Inode,
+) -> Result<ExtendedAttributes, StateError> {
+    let attributes =
+        if inode.has_extended_attributes { rows.get(get_extended_attributes_key(inode_id))? } else { None };
+    Ok(attributes.unwrap_or_default())
 }
 
 impl State {
@@ -83,9 +96,8 @@ impl State {
 
     fn read_extended_attributes(&self, inode_id: InodeId) -> StateResult<(Inode, ExtendedAttributes)> {
         let inode = self.get_inode(inode_id)?;
-        let key = get_extended_attributes_key(inode_id);
-        let attributes = if inode.has_extended_attributes { self.rows.get(key)? } else { None };
-        Ok((inode, attributes.unwrap_or_default()))
+        let attributes = load_extended_attributes(&self.rows, inode_id, &inode)?;
+        Ok((inode, attributes))
     }
 
     fn write_extended_attributes(&mut self, inode_id: InodeId, mut inode: Inode, attributes: &ExtendedAttributes) {

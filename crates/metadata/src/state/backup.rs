@@ -9,7 +9,7 @@ use epochfs_raft::StateError;
 use epochfs_types::Generation;
 use serde::{Deserialize, Serialize};
 
-use super::attributes::ExtendedAttributes;
+use super::attributes::{ExtendedAttributes, load_extended_attributes};
 use super::directory::Entry;
 use super::inode::{Body, Inode};
 use super::keys::{HEADER_KEY, RowKind, get_extended_attributes_key, get_replacement_data_key};
@@ -127,7 +127,7 @@ impl BackupReader {
             }));
         }
         let Some(inode) = self.rows.get::<Inode>(key)?.filter(|inode| inode.link_count > 0) else { return Ok(None) };
-        let extended_attributes = self.rows.get(get_extended_attributes_key(inode_id))?.unwrap_or_default();
+        let extended_attributes = load_extended_attributes(&self.rows, inode_id, &inode)?;
         Ok(Some(Record::Inode { inode_id, inode, extended_attributes }))
     }
 }
