@@ -16,11 +16,6 @@ pub const QUEUE_CAPACITY: usize = 32_768;
 /// Entries in flight. More than one lets replication overlap with applying; each further one makes the batches smaller.
 const MAX_IN_FLIGHT_COUNT: usize = 4;
 
-/// Entries in flight while [`LARGE_BATCH_CHANGE_COUNT`] changes wait. One transaction can apply all entries in flight,
-/// and the next ones must be committed by then.
-const MAX_LARGE_IN_FLIGHT_COUNT: usize = 32;
-const LARGE_BATCH_CHANGE_COUNT: usize = 256;
-
 /// A batch ends once its changes have this many bytes. That also bounds the time for which it locks the state.
 const MAX_BATCH_BYTES: usize = 256 << 10;
 
@@ -62,19 +57,12 @@ impl Leader {
     /// Returns when a write has failed.
     pub(super) async fn run_proposer(self: Arc<Self>, mut receiver: mpsc::Receiver<Proposal>) {
         let mut writes = FuturesUnordered::new();
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         loop {
-            let is_large = batch.len() >= LARGE_BATCH_CHANGE_COUNT || batch_bytes >= MAX_BATCH_BYTES;
-            let max_count = if is_large { MAX_LARGE_IN_FLIGHT_COUNT } else { MAX_IN_FLIGHT_COUNT };
-            if !batch.is_empty() && writes.len() < max_count {
-                writes.push(spawn_owned(self.clone().write_batch(std::mem::take(&mut batch))));
-                batch_bytes = 0;
-            }
             tokio::select! {
                 biased;
                 Some(result) = writes.next() => if result == Err(RequestError::NotLeader) { return },
-                Some(proposal) = receiver.recv(), if batch_bytes < MAX_BATCH_BYTES => {
-                    batch_bytes = fill_batch(&mut batch, batch_bytes, proposal, &mut receiver);
+                Some(proposal) = receiver.recv(), if writes.len() < MAX_IN_FLIGHT_COUNT => {
+                    writes.push(spawn_owned(self.clone().write_batch(collect_batch(proposal, &mut receiver))));
                 }
             }
         }
@@ -92,20 +80,14 @@ impl Leader {
     }
 }
 
-/// Adds `first_proposal` and the waiting ones to `batch` until it is full, and returns its new bytes.
-fn fill_batch(
-    batch: &mut Vec<Proposal>,
-    mut batch_bytes: usize,
-    first_proposal: Proposal,
-    receiver: &mut mpsc::Receiver<Proposal>,
-) -> usize {
-    batch_bytes += first_proposal.size_bytes;
-    batch.push(first_proposal);
+fn collect_batch(first_proposal: Proposal, receiver: &mut mpsc::Receiver<Proposal>) -> Vec<Proposal> {
+    let mut batch_bytes = first_proposal.size_bytes;
+    let mut batch = vec![first_proposal];
     while batch_bytes < MAX_BATCH_BYTES
         && let Ok(proposal) = receiver.try_recv()
     {
         batch_bytes += proposal.size_bytes;
         batch.push(proposal);
     }
-    batch_bytes
+    batch
 }
