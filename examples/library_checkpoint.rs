@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use epochfs_client::{Client, ClientOptions, OpenOptions};
+use epochfs_client::{Client, OpenOptions};
 use epochfs_config::Config;
 use futures::future::try_join_all;
 
@@ -19,17 +19,6 @@ const FINAL_PATH: &str = "/example/checkpoint";
 
 fn build_rank_state(rank: u64) -> Bytes {
     (0..RANK_BYTES / 8).flat_map(|index| (rank << 32 | index).to_le_bytes()).collect()
-}
-
-async fn connect_client(config: &Config) -> Result<Client> {
-    let options = ClientOptions {
-        map_addresses: config.cluster.get_map_addresses(),
-        metadata_addresses: config.cluster.get_metadata_addresses(),
-        name: "library_checkpoint example".to_owned(),
-        ..Default::default()
-    };
-    let client = tokio::time::timeout(CONNECT_TIMEOUT, Client::connect(config.create_endpoint()?, options)).await;
-    Ok(client.context("the cluster did not answer")??)
 }
 
 async fn write_checkpoint(client: &Client) -> Result<()> {
@@ -54,7 +43,9 @@ async fn verify_checkpoint(client: &Client) -> Result<()> {
 async fn main() -> Result<()> {
     let config_path =
         PathBuf::from(std::env::args_os().nth(1).context("usage: library_checkpoint CLIENT_CONFIG_FILE")?);
-    let client = connect_client(&Config::load(&config_path)?).await?;
+    let config = Config::load(&config_path)?;
+    let options = config.create_client_options("library_checkpoint example".to_owned());
+    let client = config.connect_client(options, CONNECT_TIMEOUT).await?;
     write_checkpoint(&client).await?;
     verify_checkpoint(&client).await?;
     println!(

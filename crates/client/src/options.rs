@@ -19,11 +19,12 @@ pub struct ClientOptions {
     pub write_buffer_bytes: u64,
     /// Upper limit of the cached and prefetched file data.
     pub read_cache_bytes: u64,
-    /// Buffers the writes to a file that other clients have open, instead of waiting for a round trip in each.
+    /// Buffers the writes to a shared file even if it has readers, or the writes follow no pattern.
     ///
-    /// It makes small writes to a shared file much faster (`journal/shared-writes.md`). It is off because other clients
-    /// then see a write only after `sync`, `close` or an unlock, which corrupts the files of programs that order their
-    /// writes with barriers alone. Turn it on for jobs whose ranks write disjoint ranges and then close.
+    /// Each such write otherwise waits for a round trip; with 47,008-byte records the option gains a factor of 4.6
+    /// (`journal/shared-writes.md`). It is off because other clients then see a write only after `sync`, `close` or an
+    /// unlock, which corrupts the files of programs that order their writes with barriers alone. Turn it on for jobs
+    /// whose ranks write disjoint ranges of a file that is being read.
     pub buffer_shared_writes: bool,
     /// Owner of the files and directories that the calls by path create. The default is that of the process.
     pub user_id: u32,
