@@ -47,6 +47,6 @@ fn closed_client_refuses_calls() {
         let client = cluster.connect_client().await;
         client.close().await.unwrap();
         assert_eq!(client.resolve_path("/").await, Err(Error::SessionEnded));
-        assert_eq!(cluster.list_open_file_counts().await, []);
+        assert_eq!(cluster.list_open_file_counts().await, [0u64; 0]);
     });
 }

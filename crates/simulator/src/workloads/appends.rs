@@ -90,8 +90,8 @@ impl Workload for AppendWorkload {
             }
             // An append that was lost leaves a hole, or an offset that a later append uses again.
             if records.unsaved_count == 0 {
-                assert_eq!(data.len(), records.saved.values().map(Vec::len).sum(), "wrong size after appends");
-                assert_eq!(records.zero_offsets, [], "zeros were read from a file that only has appends");
+                assert_eq!(data.len(), records.saved.values().map(Vec::len).sum::<usize>(), "wrong size after appends");
+                assert_eq!(records.zero_offsets, [0u64; 0], "zeros were read from a file that only has appends");
             }
         })
     }
