@@ -83,6 +83,10 @@ impl Traffic {
         Some(compute_rate(max_bytes, finished.active_time))
     }
 
+    pub fn get_write_rate(&self) -> u64 {
+        self.samples.back().map_or(0, |sample| sample.client_write_bytes_per_second)
+    }
+
     pub fn get_migration_rate(&self) -> MigrationRate {
         let moved_bytes = self.migration.moved_bytes.values().copied().fold(0, u64::saturating_add);
         let sampled_bytes = moved_bytes.saturating_sub(self.moved_bytes);

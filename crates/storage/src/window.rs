@@ -14,11 +14,16 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+/// An operation is overdue after this multiple of the target latency.
+const OVERDUE_FACTOR: u32 = 3;
+
 #[derive(Default)]
 struct State {
     size_bytes: f64,
     used_bytes: u64,
-    operation_count: usize,
+    /// The start time of each operation in flight, by its number.
+    start_times: BTreeMap<u64, Instant>,
+    start_count: u64,
     /// The latency without a queue.
     min_latency: Duration,
     /// The waiting operations, by their position and then their arrival number.
@@ -47,10 +52,13 @@ impl State {
         self.min_latency = self.min_latency.min(latency);
         let target = self.min_latency + max_queue_delay;
         let estimate = queued_bytes as f64 * target.div_duration_f64(latency.max(Duration::from_micros(1)));
-        if latency <= target {
+        // Writes that are stuck on one slow member must not let the quick ones enlarge the window.
+        let has_overdue_operation =
+            self.start_times.values().next().is_some_and(|time| time.elapsed() > OVERDUE_FACTOR * target);
+        if latency <= target && !has_overdue_operation {
             // At most doubles in one round trip.
             self.size_bytes = self.size_bytes.max(estimate.min(self.size_bytes + bytes as f64));
-        } else if estimate < self.size_bytes {
+        } else if estimate < self.size_bytes && latency > target {
             // The operations of one round trip share one step.
             self.size_bytes -= (self.size_bytes - estimate) * bytes as f64 / queued_bytes.max(1) as f64;
         }
@@ -90,6 +98,7 @@ impl Drop for Waiter<'_> {
 /// One operation in flight. Dropping it without [`WindowPermit::finish`] leaves the window's size unchanged.
 pub struct WindowPermit<'a> {
     window: &'a Window,
+    number: u64,
     bytes: u64,
     /// The bytes in flight at its start, including its own.
     queued_bytes: u64,
@@ -118,12 +127,15 @@ impl Window {
 
     fn try_acquire_permit(&self, bytes: u64, waiter: Option<&Waiter>) -> Option<WindowPermit<'_>> {
         let state = &mut *self.state.lock();
-        let is_full = state.operation_count >= self.min_operation_count && state.used_bytes as f64 >= state.size_bytes;
+        let is_full =
+            state.start_times.len() >= self.min_operation_count && state.used_bytes as f64 >= state.size_bytes;
         if is_full || state.queue.keys().next() != waiter.map(|waiter| &waiter.key) {
             return None;
         }
-        (state.used_bytes, state.operation_count) = (state.used_bytes + bytes, state.operation_count + 1);
-        Some(WindowPermit { window: self, bytes, queued_bytes: state.used_bytes, start_time: Instant::now() })
+        let (number, start_time) = (state.start_count, Instant::now());
+        (state.used_bytes, state.start_count) = (state.used_bytes + bytes, number + 1);
+        state.start_times.insert(number, start_time);
+        Some(WindowPermit { window: self, number, bytes, queued_bytes: state.used_bytes, start_time })
     }
 }
 
@@ -138,7 +150,8 @@ impl WindowPermit<'_> {
 impl Drop for WindowPermit<'_> {
     fn drop(&mut self) {
         let state = &mut *self.window.state.lock();
-        (state.used_bytes, state.operation_count) = (state.used_bytes - self.bytes, state.operation_count - 1);
+        state.used_bytes -= self.bytes;
+        state.start_times.remove(&self.number);
         state.wake_first_waiter();
     }
 }
@@ -180,6 +193,17 @@ mod tests {
         assert_eq!(enqueue(6, 5), 1001);
         let early_count = (0..200).filter(|_| enqueue(6, 6) < 550).count();
         assert!((40..160).contains(&early_count), "{early_count} of 200 are in the first half");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn quick_operations_do_not_enlarge_the_window_while_another_is_stuck() {
+        let window = Window::new(OPERATION_BYTES, 2);
+        let _stuck_permit = window.acquire_permit(OPERATION_BYTES, Epochs::default()).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        for _ in 0..100 {
+            window.acquire_permit(OPERATION_BYTES, Epochs::default()).await.finish(Duration::from_millis(20));
+        }
+        assert_eq!(window.state.lock().size_bytes, OPERATION_BYTES as f64);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,4 +1,7 @@
 //! Finds servers that persistently take much longer than the others to sync records.
+//!
+//! Latency alone misleads: the busiest server holds all queued writes, even if it is only a little slower than the
+//! rest. So an outlier is replaced quickly only while the pool writes at less than half of its peak rate.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,8 +12,10 @@ use crate::state::{Liveness, MapState};
 
 /// Latencies are compared in windows of this length.
 const WINDOW: Duration = Duration::from_millis(500);
-/// A server is slow after this many more windows as an outlier than as a normal server.
-const OUTLIER_WINDOW_COUNT: u32 = 6;
+/// A server is slow at this score. Each window as an outlier adds 1, unless it is receiving backfill.
+const SLOW_SCORE: u32 = 120;
+/// Is added instead while the pool's rate is low, and is subtracted for a window as a normal server.
+const SCORE_STEP: u32 = 24;
 /// An outlier's latency is at least this multiple of the pool's median, and at least [`MIN_OUTLIER_LATENCY`].
 const OUTLIER_FACTOR: u32 = 5;
 const MIN_OUTLIER_LATENCY: Duration = Duration::from_millis(100);
@@ -22,10 +27,17 @@ pub struct Latencies {
     window_start: Duration,
     /// For each server, each peer's last report in this window.
     reports: BTreeMap<ServerId, BTreeMap<ServerId, Duration>>,
-    outlier_counts: BTreeMap<ServerId, u32>,
+    scores: BTreeMap<ServerId, u32>,
+    pool_latency: Option<Duration>,
+    write_rate: u64,
+    peak_write_rate: u64,
 }
 
 impl Latencies {
+    pub fn record_write_rate(&mut self, bytes_per_second: u64) {
+        (self.write_rate, self.peak_write_rate) = (bytes_per_second, self.peak_write_rate.max(bytes_per_second));
+    }
+
     pub fn record_latencies(&mut self, reporter_id: ServerId, latencies: impl Iterator<Item = (ServerId, Duration)>) {
         latencies.for_each(|(server_id, latency)| {
             _ = self.reports.entry(server_id).or_default().insert(reporter_id, latency)
@@ -38,9 +50,9 @@ impl Latencies {
             return BTreeSet::new();
         }
         self.window_start = now;
-        self.count_outliers();
+        self.score_outliers(state);
         let get_liveness = |server_id: &ServerId| state.server_records.get(server_id).map(|record| record.liveness);
-        self.outlier_counts.retain(|server_id, count| *count > 0 && get_liveness(server_id) == Some(Liveness::Healthy));
+        self.scores.retain(|server_id, score| *score > 0 && get_liveness(server_id) == Some(Liveness::Healthy));
 
         let count_servers = |liveness| {
             state
@@ -51,22 +63,30 @@ impl Latencies {
         let (healthy_count, slow_count) = (count_servers(Liveness::Healthy), count_servers(Liveness::Slow));
         let max_slow_count = ((healthy_count + slow_count) / SERVERS_PER_SLOW_SERVER).max(1);
         let max_new_count = max_slow_count.saturating_sub(slow_count).min(healthy_count.saturating_sub(REPLICA_COUNT));
-        let slow_servers = self.outlier_counts.iter().filter(|(_, count)| **count >= OUTLIER_WINDOW_COUNT);
+        let slow_servers = self.scores.iter().filter(|(_, score)| **score >= SLOW_SCORE);
         slow_servers.map(|(server_id, _)| *server_id).take(max_new_count).collect()
     }
 
     /// Uses the lower median of at least two peers' reports, so that one slow reporter accuses nobody.
-    fn count_outliers(&mut self) {
+    fn score_outliers(&mut self, state: &MapState) {
         let reports = std::mem::take(&mut self.reports).into_iter().filter(|(_, reports)| reports.len() >= 2);
         let latencies: Vec<_> = reports.map(|(id, reports)| (id, compute_median(reports.into_values()))).collect();
-        if latencies.len() < REPLICA_COUNT {
-            return;
+        // At the end of a checkpoint, only the slow server may have writes left.
+        if latencies.len() >= REPLICA_COUNT {
+            self.pool_latency = Some(compute_median(latencies.iter().map(|(_, latency)| *latency)));
         }
-        let threshold = compute_median(latencies.iter().map(|(_, latency)| *latency)).saturating_mul(OUTLIER_FACTOR);
+        let Some(threshold) = self.pool_latency.map(|latency| latency.saturating_mul(OUTLIER_FACTOR)) else { return };
         for (server_id, latency) in latencies {
-            let count = self.outlier_counts.entry(server_id).or_default();
-            let is_outlier = latency >= threshold.max(MIN_OUTLIER_LATENCY);
-            *count = if is_outlier { (*count + 1).min(OUTLIER_WINDOW_COUNT) } else { count.saturating_sub(1) };
+            let score = self.scores.entry(server_id).or_default();
+            let record = state.server_records.get(&server_id);
+            *score = if latency < threshold.max(MIN_OUTLIER_LATENCY) {
+                score.saturating_sub(SCORE_STEP)
+            } else if self.write_rate < self.peak_write_rate / 2 {
+                (*score + SCORE_STEP).min(SLOW_SCORE)
+            } else {
+                let has_backfill = record.is_some_and(|record| record.statistics.backfill_remaining_bytes > 0);
+                (*score + u32::from(!has_backfill)).min(SLOW_SCORE)
+            };
         }
     }
 }

@@ -123,7 +123,7 @@ impl Evidence {
 pub struct Detector {
     now: Duration,
     servers: BTreeMap<ServerId, Evidence>,
-    latencies: Latencies,
+    pub latencies: Latencies,
 }
 
 impl Detector {

@@ -132,7 +132,12 @@ fn flapping_server_returns_later_each_time() {
 }
 
 #[test]
-fn slow_server_is_excluded_and_its_own_reports_accuse_nobody() {
-    let verdicts = Leader::new().run(20_000, &Faults { slow: vec![5], ..Faults::default() });
-    assert_eq!(verdicts, [(5, Liveness::Slow, 3000)]);
+fn slow_server_is_excluded_quickly_only_if_it_slows_the_pool() {
+    for (write_rate, expected_time) in [(10, 2500), (70, 60_000)] {
+        let mut leader = Leader::new();
+        [100, write_rate].into_iter().for_each(|rate| leader.detector.latencies.record_write_rate(rate));
+        let verdicts = leader.run(70_000, &Faults { slow: vec![5], ..Faults::default() });
+        assert_eq!(verdicts[0], (5, Liveness::Slow, expected_time));
+        assert!(verdicts.iter().all(|(index, ..)| *index == 5), "the slow server's own reports accused another");
+    }
 }
