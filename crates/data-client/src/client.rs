@@ -7,7 +7,7 @@ use std::time::Duration;
 use epochfs_map::{Route, RoutingMap};
 use epochfs_protocol::Method;
 use epochfs_protocol::storage::{Fence, Refusal};
-use epochfs_runtime::{Task, spawn_owned};
+use epochfs_runtime::{Backoff, Task, spawn_owned};
 use epochfs_transport::{Call, Endpoint, Payload, Reply, TransportError};
 use epochfs_types::{Epoch, GroupIndex, ServerId, SessionId};
 use parking_lot::Mutex;
@@ -15,13 +15,14 @@ use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
 use crate::Statistics;
-use crate::backoff::Backoff;
 use crate::error::Failure;
 use crate::load::ServerLoad;
 use crate::routing::{Routing, get_route};
 
 /// A request without a reply for this long starts polls for a newer map, because its server may have been replaced.
 pub(crate) const OVERDUE_DELAY: Duration = Duration::from_millis(250);
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(4);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The last resort against a lost reply. It is long, because resending to a loaded server only adds to its load.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -111,7 +112,7 @@ impl StorageClient {
     pub(crate) async fn wait_before_retry(&self, attempt_epoch: Epoch, backoff: &mut Backoff) {
         let newer_map = self.shared.routing.wait_until(Duration::ZERO, |map| map.epoch > attempt_epoch);
         // The timeout is the regular end of the delay.
-        let _ = timeout(backoff.take_delay(), newer_map).await;
+        let _ = timeout(backoff.take_jittered_delay(), newer_map).await;
     }
 
     pub(crate) fn start_call<M: Method>(
@@ -168,4 +169,9 @@ impl StorageClient {
             _ = self.shared.routing.wait_until(OVERDUE_DELAY, is_down) => Err(Failure::Transport(TransportError::TimedOut)),
         }
     }
+}
+
+/// Returns the delays between the attempts of one operation.
+pub(crate) fn create_backoff() -> Backoff {
+    Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY)
 }

@@ -9,8 +9,7 @@ use epochfs_protocol::storage::{GetEndOffset, Truncate};
 use epochfs_types::{DataId, Epoch, Generation, GroupIndex, ServerId};
 use futures::future::{join_all, try_join_all};
 
-use crate::backoff::Backoff;
-use crate::client::Destination;
+use crate::client::{Destination, create_backoff};
 use crate::routing::get_route;
 use crate::{DataError, StorageClient};
 
@@ -31,7 +30,7 @@ impl StorageClient {
         let group_count = self.get_routing(Epoch(0)).await.routes.len() as u32;
         let stripe_offsets = (0..used_size).step_by(layout.stripe_size_bytes as usize).take(group_count as usize);
         let mut remaining_groups: Vec<_> = stripe_offsets.map(|offset| layout.get_group(offset, group_count)).collect();
-        let mut backoff = Backoff::default();
+        let mut backoff = create_backoff();
         loop {
             let map = self.shared.routing.get_map();
             let mut groups_by_primary = BTreeMap::<ServerId, Vec<GroupIndex>>::new();
@@ -60,7 +59,7 @@ impl StorageClient {
 
     /// Returns an offset at least as high as the end of every shared write that was acknowledged before the call.
     pub async fn get_end_offset(&self, data_id: DataId) -> Result<u64, DataError> {
-        let mut backoff = Backoff::default();
+        let mut backoff = create_backoff();
         loop {
             let map = self.get_routing(Epoch(0)).await;
             let member_ids = self.get_member_ids(&map);

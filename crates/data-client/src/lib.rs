@@ -6,7 +6,6 @@
 //!
 //! Invariant: the epoch of the cached map never decreases.
 
-mod backoff;
 mod client;
 mod error;
 mod file_size;

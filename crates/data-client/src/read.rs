@@ -14,8 +14,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
-use crate::backoff::Backoff;
-use crate::client::{Destination, REPLY_TIMEOUT};
+use crate::client::{Destination, REPLY_TIMEOUT, create_backoff};
 use crate::error::Failure;
 use crate::{DataError, StorageClient};
 
@@ -93,7 +92,7 @@ impl StorageClient {
 
     async fn read_target(&self, target: ReadTarget) -> Result<ReadResult, DataError> {
         let group = target.layout.get_group(target.offset, self.get_routing(Epoch(0)).await.routes.len() as u32);
-        let mut backoff = Backoff::default();
+        let mut backoff = create_backoff();
         let mut unreadable_round_count = 0;
         while unreadable_round_count < MAX_UNREADABLE_ROUND_COUNT {
             let (map, route) = self.wait_for_route(group).await;

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::Statistics;
-use crate::backoff::Backoff;
+use crate::client::create_backoff;
 
 /// Time for which a source holds a poll when it has no newer epoch.
 const POLL_WAIT: Duration = Duration::from_millis(500);
@@ -101,7 +101,7 @@ impl Routing {
         let mut waiter_count = self.waiter_count.subscribe();
         let mut selector = SourceSelector::new(get_random_u64());
         let mut connection: Option<(String, Endpoint, Channel)> = None;
-        let mut backoff = Backoff::default();
+        let mut backoff = create_backoff();
         loop {
             waiter_count.wait_for(|count| *count > 0).await.map(drop).expect("self is the sender");
             let map = self.get_map();
@@ -126,9 +126,9 @@ impl Routing {
                 connection = None;
             }
             match outcome {
-                PollOutcome::NewEpoch => backoff = Backoff::default(),
-                PollOutcome::Empty => sleep(Backoff::default().take_delay()).await,
-                PollOutcome::Failed => sleep(backoff.take_delay()).await,
+                PollOutcome::NewEpoch => backoff = create_backoff(),
+                PollOutcome::Empty => sleep(create_backoff().take_jittered_delay()).await,
+                PollOutcome::Failed => sleep(backoff.take_jittered_delay()).await,
             }
         }
     }

@@ -18,8 +18,7 @@ use tokio::sync::{oneshot, watch};
 pub use self::data::WriteData;
 use self::ordering::{Footprint, WriteOrder};
 use self::retry::{Retry, RetryState};
-use crate::backoff::Backoff;
-use crate::client::{Destination, REPLY_TIMEOUT};
+use crate::client::{Destination, REPLY_TIMEOUT, create_backoff};
 use crate::error::Failure;
 use crate::routing::get_route;
 use crate::{DataError, StorageClient};
@@ -158,7 +157,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
     async fn run_attempts(&mut self, may_start: oneshot::Receiver<()>) -> Result<(), DataError> {
         may_start.await.expect("the order keeps the signal until it is sent");
         let (client, group) = (&self.shared.client, self.write.group);
-        let mut backoff = Backoff::default();
+        let mut backoff = create_backoff();
         loop {
             let (map, route) = client.wait_for_route(group).await;
             let attempt_epoch = map.epoch;

@@ -1,8 +1,10 @@
-//! Seams for tasks, clocks, randomness, sockets and disks.
+//! Seams for tasks, clocks, randomness, sockets and disks, and the buffers and retry delays that all nodes use.
 //!
 //! Invariant: node code uses only this crate, `tokio::time` and `tokio::sync` for these things. The simulator can
 //! then run the production code on one thread, deterministically, by providing a [`Host`] and a [`Disk`].
 
+mod backoff;
+mod budgeted_bytes;
 mod buffer;
 mod disk;
 mod host;
@@ -15,6 +17,8 @@ mod task;
 mod throttled_disk;
 mod zero_copy;
 
+pub use backoff::Backoff;
+pub use budgeted_bytes::attach_permit;
 pub use buffer::Buffer;
 pub use disk::{DIRECT_ALIGNMENT_BYTES, DirectoryDisk, Disk, DiskFile, DiskSpace};
 pub use host::{Host, get_boot_time, get_random_u64, get_wall_time};

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::group::LockedGroup;
 use crate::peer::{OVERDUE_INTERVAL, Peer};
-use crate::server::{Backoff, CALL_TIMEOUT, HOLD_TIMEOUT, Server};
+use crate::server::{CALL_TIMEOUT, HOLD_TIMEOUT, Server, create_backoff};
 use crate::space::Reservation;
 
 /// Time for which durable versions are collected for one message to a member.
@@ -49,7 +49,7 @@ impl Delivery {
     ///
     /// The caller abandons this when the configuration is sealed, which is how a failed member ends it.
     async fn receive_reply(&mut self) {
-        let mut backoff = Backoff::default();
+        let mut backoff = create_backoff();
         loop {
             match timeout(OVERDUE_INTERVAL, self.call.receive_reply())
                 .await

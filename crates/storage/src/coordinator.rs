@@ -7,13 +7,13 @@ use epochfs_map::Member;
 use epochfs_protocol::map::{ActivateProposals, Activation};
 use epochfs_protocol::peer::{GetLogEnds, PeerRefusal, StageTails, StagedCopy, Tail};
 use epochfs_replication::select_coordinator;
-use epochfs_runtime::record_coverage;
+use epochfs_runtime::{Backoff, record_coverage};
 use epochfs_types::{Epoch, GroupIndex, REPLICA_COUNT, Revision, Version};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
-use crate::server::{Backoff, CALL_TIMEOUT, DISK_CALL_TIMEOUT, Server};
+use crate::server::{CALL_TIMEOUT, DISK_CALL_TIMEOUT, Server, create_backoff};
 
 /// Limit on the table entries in one request, which keeps it below the transport's message limit.
 const MAX_BATCH_TABLE_ENTRIES: usize = 65_536;
@@ -66,7 +66,7 @@ impl Server {
 
     /// Asks `member` until it answers, or until all `proposals` are replaced.
     async fn query_log_ends(self: &Arc<Self>, member: Member, proposals: &[ProposalKey]) -> Vec<Option<Version>> {
-        let mut backoff = Backoff::default();
+        let mut backoff = create_backoff();
         while proposals.iter().any(|proposal| self.is_proposal_current(*proposal)) {
             let request = GetLogEnds { member, proposals: proposals.to_vec() };
             let reply = match self.get_peer(member.server_id) {
@@ -133,7 +133,7 @@ impl Server {
             }
             if !failed_tails.is_empty() {
                 record_coverage("coordinator: tail sent again");
-                requests.push(self.send_tails(member, failed_tails, Some(backoff.unwrap_or_default())));
+                requests.push(self.send_tails(member, failed_tails, Some(backoff.unwrap_or_else(create_backoff))));
             }
         }
     }

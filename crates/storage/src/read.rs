@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochfs_protocol::storage::{Read, ReadResponse, Refusal};
 use epochfs_replication::Phase;
-use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
+use epochfs_runtime::{Backoff, Safeguard, attach_permit, is_safeguard_enabled, record_coverage};
 use epochfs_store::StoredExtent;
 use epochfs_transport::{Payload, Request, Responder};
 use epochfs_types::{
@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::group::LockedGroup;
 use crate::peer::Peer;
-use crate::server::{Backoff, Server, attach_permit};
+use crate::server::{Server, create_backoff};
 
 /// Limit on the extents of one read that are read from the store at the same time.
 const MAX_CONCURRENT_PIECES: usize = 16;
@@ -190,7 +190,7 @@ impl Server {
             record_coverage("read: waited for replication");
             match &mut backoff {
                 Some(backoff) => backoff.wait_for_retry().await,
-                None => backoff = Some(Backoff::default()),
+                None => backoff = Some(create_backoff()),
             }
             log_ends = self.confirm_with_members(peers, group, phase.epoch).await?;
         }

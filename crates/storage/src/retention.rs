@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_protocol::storage::{MIN_RETAINED_BYTES, Write, WriteContent};
-use epochfs_runtime::{Buffer, record_coverage, spawn_owned};
+use epochfs_runtime::{Buffer, attach_permit, record_coverage, spawn_owned};
 use epochfs_types::{Checksums, GroupIndex, RequestId, SessionId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 
-use crate::server::{Server, attach_permit};
+use crate::server::Server;
 
 /// Longer than a configuration change, and than the queue in front of the retry.
 const RETENTION_TIME: Duration = Duration::from_secs(5);

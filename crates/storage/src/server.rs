@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use epochfs_map::Member;
 use epochfs_protocol::map::Activation;
 use epochfs_replication::SessionState;
+use epochfs_runtime::Backoff;
 use epochfs_transport::{Endpoint, ServiceClient};
 use epochfs_types::{Epoch, Extent, GroupIndex, Revision, ServerId, SessionId};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, Semaphore};
 
 use crate::batcher::Batcher;
 use crate::deletion::RecentDeletions;
@@ -32,6 +32,8 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Timeout of one attempt to call another node, for requests that wait for a disk.
 pub const DISK_CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 const SESSION_SHARD_COUNT: usize = 64;
 
 /// One storage server.
@@ -89,35 +91,7 @@ impl SessionTable {
     }
 }
 
-/// Delays between the attempts of one operation, doubling from 2 ms to 500 ms.
-pub struct Backoff(Duration);
-
-impl Default for Backoff {
-    fn default() -> Self {
-        Self(Duration::from_millis(2))
-    }
-}
-
-impl Backoff {
-    /// Sleeps until the next attempt is due.
-    pub async fn wait_for_retry(&mut self) {
-        tokio::time::sleep(self.0).await;
-        self.0 = (self.0 * 2).min(Duration::from_millis(500));
-    }
-}
-
-/// Returns `data` as bytes that hold `permit`, their share of a memory budget, until their last clone is dropped.
-pub fn attach_permit(data: Bytes, permit: OwnedSemaphorePermit) -> Bytes {
-    struct BudgetedBytes {
-        data: Bytes,
-        _permit: OwnedSemaphorePermit,
-    }
-
-    impl AsRef<[u8]> for BudgetedBytes {
-        fn as_ref(&self) -> &[u8] {
-            &self.data
-        }
-    }
-
-    Bytes::from_owner(BudgetedBytes { data, _permit: permit })
+/// Returns the delays between the attempts of one operation.
+pub fn create_backoff() -> Backoff {
+    Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY)
 }

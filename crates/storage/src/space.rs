@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::peer::Peer;
-use crate::server::Backoff;
+use crate::server::create_backoff;
 
 /// Age up to which a report allows more than one record in flight.
 const REPORT_LIFETIME: Duration = Duration::from_secs(1);
@@ -81,7 +81,7 @@ impl Drop for Reservation {
 impl Peer {
     /// Returns `None` if `bytes` do not fit. `primary_count` is the number of servers that may write to the peer.
     pub async fn reserve_space(self: &Arc<Self>, bytes: u64, primary_count: u64) -> Option<Reservation> {
-        let mut backoff = Backoff::default();
+        let mut backoff = create_backoff();
         loop {
             let reservation_ended = pin!(self.space.reservation_ended.notified());
             let decision = self.space.account.lock().try_reserve(bytes, primary_count, Instant::now());

@@ -18,7 +18,7 @@ use crate::map_follower::MapFollower;
 use crate::metrics::Metrics;
 use crate::pacer::Pacer;
 use crate::retention::RetainedPayloads;
-use crate::server::{Backoff, CALL_TIMEOUT, Server};
+use crate::server::{CALL_TIMEOUT, Server, create_backoff};
 use crate::window::Window;
 use crate::write::MIN_CONCURRENT_WRITES;
 use crate::{Error, Options};
@@ -126,7 +126,7 @@ async fn register_server(
 
 /// Returns the whole map, at `minimum_revision` or later.
 async fn load_map(map_service: &ServiceClient, minimum_revision: Revision) -> Result<MapDelta, Error> {
-    let mut backoff = Backoff::default();
+    let mut backoff = create_backoff();
     loop {
         let map = map_service.call_leader(&WatchMap { known_revision: Revision(0) }, CALL_TIMEOUT).await?;
         if map.revision >= minimum_revision {

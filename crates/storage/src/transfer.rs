@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use epochfs_protocol::peer::{ExtentList, FetchExtents, GroupFence, ListExtents, PeerRefusal};
 use epochfs_replication::{Phase, VersionSet};
-use epochfs_runtime::{get_random_u64, record_coverage};
+use epochfs_runtime::{attach_permit, get_random_u64, record_coverage};
 use epochfs_store::{LogPosition, NewExtent, Operation};
 use epochfs_transport::{Payload, Reply};
 use epochfs_types::{DataId, Epoch, Extent, GroupIndex, MAX_EXTENT_BYTES, compute_checksums};
 
 use crate::group::LockedGroup;
 use crate::peer::Peer;
-use crate::server::{DISK_CALL_TIMEOUT, Server, attach_permit};
+use crate::server::{DISK_CALL_TIMEOUT, Server};
 use crate::transfer_source::MAX_LISTED_EXTENTS;
 
 /// Payload size from which a fetch takes no further extent. It bounds the delay that a fetch can cause a client.

@@ -2,17 +2,18 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_protocol::Role;
-use epochfs_runtime::{Buffer, Listener, Stream, record_coverage, spawn_owned};
+use epochfs_runtime::{Listener, Stream, attach_permit, record_coverage, spawn_owned};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
+use crate::budget::Budget;
 use crate::credentials::ROLES;
 use crate::endpoint::Settings;
 use crate::frame::{Frame, FrameKind, Header};
@@ -51,62 +52,10 @@ impl Default for ServerOptions {
     }
 }
 
-/// Memory that connections acquire in first-in, first-out order.
-struct Budget {
-    permits: Arc<Semaphore>,
-    capacity_bytes: usize,
-    waiter_count: AtomicUsize,
-}
-
-struct WaiterGuard<'a>(&'a AtomicUsize);
-
-impl Drop for WaiterGuard<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
-    }
-}
-
-impl Budget {
-    fn new(capacity_bytes: usize) -> Self {
-        let capacity_bytes = capacity_bytes.clamp(1, Semaphore::MAX_PERMITS);
-        Self { permits: Arc::new(Semaphore::new(capacity_bytes)), capacity_bytes, waiter_count: AtomicUsize::new(0) }
-    }
-
-    /// Acquires `length` bytes, or the whole budget if it is smaller. The wait does not count as a stall of `input`.
-    async fn acquire(&self, length: usize, input: &Activity) -> OwnedSemaphorePermit {
-        let permit_count = length.min(self.capacity_bytes) as u32;
-        if let Ok(permit) = self.permits.clone().try_acquire_many_owned(permit_count) {
-            return permit;
-        }
-        self.waiter_count.fetch_add(1, Relaxed);
-        let _guard = WaiterGuard(&self.waiter_count);
-        input.end_transfer();
-        let permit =
-            self.permits.clone().acquire_many_owned(permit_count).await.expect("the semaphore is never closed");
-        input.start_transfer();
-        permit
-    }
-
-    fn has_waiters(&self) -> bool {
-        self.waiter_count.load(Relaxed) > 0
-    }
-}
-
 /// Bodies have their own budget, so that control traffic does not wait for file data to reach the disk.
 struct RoleBudgets {
     bodies: Budget,
     payloads: Budget,
-}
-
-struct BudgetedPayload {
-    buffer: Buffer,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for BudgetedPayload {
-    fn as_ref(&self) -> &[u8] {
-        &self.buffer
-    }
 }
 
 /// The state that a connection's task shares with the responders.
@@ -292,9 +241,7 @@ impl Server {
         };
         let message = reader.read_body(&header).await?;
         let payload = match payload_permit {
-            Some(permit) => {
-                Bytes::from_owner(BudgetedPayload { buffer: reader.read_payload(&header).await?, _permit: permit })
-            }
+            Some(permit) => attach_permit(reader.read_payload(&header).await?, permit),
             None => Bytes::new(),
         };
         reader.activity.end_transfer();

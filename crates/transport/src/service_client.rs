@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::{LeaderResponse, Method, NotLeader};
-use epochfs_runtime::get_random_u64;
+use epochfs_runtime::Backoff;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -84,14 +84,12 @@ impl ServiceClient {
         request: &M,
         attempt_timeout: Duration,
     ) -> Result<T, TransportError> {
-        let mut backoff = MIN_BACKOFF;
+        let mut backoff = Backoff::new(MIN_BACKOFF, MAX_BACKOFF);
         loop {
             if let Some(response) = self.try_each_member(request, attempt_timeout).await? {
                 return Ok(response);
             }
-            let jitter = Duration::from_micros(get_random_u64() % backoff.as_micros() as u64);
-            tokio::time::sleep((backoff + jitter) / 2).await;
-            backoff = (backoff * 2).min(MAX_BACKOFF);
+            tokio::time::sleep(backoff.take_jittered_delay()).await;
         }
     }
 
