@@ -16,7 +16,9 @@ use epochfs_types::{
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
+use crate::group::LockedGroup;
 use crate::server::{HOLD_TIMEOUT, Server};
+use crate::transfer::Source;
 
 /// Limit on the groups of one request that are verified at the same time.
 const MAX_CONCURRENT_GROUPS: usize = 8;
@@ -44,7 +46,7 @@ impl Server {
         PeerRefusal::Corrupt
     }
 
-    /// Replaces `stored`, and returns its bytes in `range`.
+    /// Replaces the unreadable blocks of `stored`, and returns its bytes in `range`.
     async fn repair_extent(
         &self,
         group: GroupIndex,
@@ -57,34 +59,50 @@ impl Server {
         self.metrics.corrupt_extents.inc();
         let phase = self.groups.lock(group).get_phase();
         let sources = self.list_sources(group, phase);
-        // Each block comes from any valid copy, so the extent survives even if every copy has a corrupt block.
-        let mut data = Vec::with_capacity(extent.length as usize);
+        // Each block is repaired by itself. The extent then survives even if every copy has a corrupt block, or if the
+        // other copies have reclaimed a superseded one.
+        let (mut data, mut replacements) = (Some(Vec::new()), Vec::new());
         for block in split_into_blocks(extent.get_range()) {
-            let fragment = Extent { offset: block.start, length: block.end - block.start, ..extent };
-            let mut block_data = self.groups.store.read_extent(stored, block).await.ok();
-            for source in &sources {
-                if block_data.is_none() {
-                    let fetched = self.fetch_extents(source, vec![fragment], true).await.unwrap_or_default();
-                    let payloads: Vec<_> = fetched.into_iter().map(|new| new.payload).collect();
-                    block_data =
-                        Some(Bytes::from(payloads.concat())).filter(|data| data.len() as u64 == fragment.length);
-                }
+            let mut payload = self.groups.store.read_extent(stored, block.clone()).await.ok();
+            if payload.is_none() {
+                let fragment = Extent { offset: block.start, length: block.end - block.start, ..extent };
+                let fetched = self.fetch_block(&sources, fragment).await;
+                payload = fetched.as_ref().map(|new| new.payload.clone());
+                replacements.extend(fetched);
             }
-            data.extend_from_slice(&block_data?);
+            let part = block.start.max(range.start)..block.end.min(range.end);
+            match (&mut data, payload) {
+                _ if part.is_empty() => {}
+                (Some(data), Some(payload)) => {
+                    data.extend_from_slice(
+                        &payload[(part.start - block.start) as usize..(part.end - block.start) as usize],
+                    );
+                }
+                _ => data = None,
+            }
         }
-        let payload = Bytes::from(data);
-        if let Some(mut locked) =
-            self.lock_in_phase(group, phase).filter(|locked| extent.version <= locked.get_log_end())
-        {
-            let checksums = compute_checksums(extent.offset, &payload);
-            let replacement =
-                self.remove_deleted_extents(vec![NewExtent { extent, checksums, payload: payload.clone() }]);
-            if locked.extents.commit(replacement.into_iter().map(Operation::Put).collect(), None).is_ok() {
+        let is_current = |locked: &LockedGroup<'_>| extent.version <= locked.get_log_end() && !replacements.is_empty();
+        if let Some(mut locked) = self.lock_in_phase(group, phase).filter(is_current) {
+            let operations = self.remove_deleted_extents(replacements).into_iter().map(Operation::Put).collect();
+            if locked.extents.commit(operations, None).is_ok() {
                 record_coverage("scrub: extent repaired");
                 self.metrics.repaired_extents.inc();
             }
         }
-        Some(payload.slice((range.start - extent.offset) as usize..(range.end - extent.offset) as usize))
+        data.map(Bytes::from)
+    }
+
+    /// Returns `fragment`, which lies within one block, from the first of `sources` that has all of it.
+    async fn fetch_block(&self, sources: &[Source], fragment: Extent) -> Option<NewExtent> {
+        for source in sources {
+            let fetched = self.fetch_extents(source, vec![fragment], true).await.unwrap_or_default();
+            let payload = Bytes::from(Vec::from_iter(fetched.into_iter().map(|new| new.payload)).concat());
+            if payload.len() as u64 == fragment.length {
+                let checksums = compute_checksums(fragment.offset, &payload);
+                return Some(NewExtent { extent: fragment, checksums, payload });
+            }
+        }
+        None
     }
 
     /// Reads every group once per `scrub_interval`. It starts at a random group, so that restarts do not starve any.
