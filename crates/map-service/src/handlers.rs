@@ -10,7 +10,7 @@ use epochfs_protocol::admin::{
 };
 use epochfs_protocol::map::{
     Capacity, EndSessions, GetCapacity, GetRevision, Heartbeat, HeartbeatResponse, RegisterServer, Registration,
-    WatchMap,
+    RegistrationRefusal, WatchMap,
 };
 use epochfs_protocol::storage::GetRouting;
 use epochfs_protocol::{LeaderResponse, Method};
@@ -60,9 +60,12 @@ impl Service {
         router.add_method(move |request| handler(service.clone(), request));
     }
 
-    async fn register_server(self: Arc<Self>, request: RegisterServer) -> LeaderResponse<Result<Registration, String>> {
+    async fn register_server(
+        self: Arc<Self>,
+        request: RegisterServer,
+    ) -> LeaderResponse<Result<Registration, RegistrationRefusal>> {
         if let Err(reason) = validate_labels(&request) {
-            return Ok(Err(reason));
+            return Ok(Err(RegistrationRefusal::Invalid(reason)));
         }
         match self.node.write(&self.create_informed_command(Operation::Register(request))?).await? {
             Outcome::Registered(result) => Ok(result),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::LeaderResponse;
 
 crate::define_methods! {
-    300, Server: RegisterServer => LeaderResponse<Result<Registration, String>>;
+    300, Server: RegisterServer => LeaderResponse<Result<Registration, RegistrationRefusal>>;
     301, Server: WatchMap => LeaderResponse<Arc<MapDelta>>;
     302, Server: Heartbeat => LeaderResponse<HeartbeatResponse>;
     303, Server: ActivateProposals => LeaderResponse<()>;
@@ -23,7 +23,7 @@ crate::define_methods! {
 /// Time between two heartbeats of a storage server.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Starts a new incarnation of a storage server. The error text tells the operator why the server may not join.
+/// Starts a new incarnation of a storage server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RegisterServer {
     /// Random number that was written to the store when it was formatted. A new value is a new server.
@@ -34,6 +34,9 @@ pub struct RegisterServer {
     pub stored_incarnation: Incarnation,
     /// The store's log position after recovery.
     pub log_position: u64,
+    /// The process that last registered under `name`, as a refusal has reported it. A request that was delayed past a
+    /// later registration names the wrong one, and so cannot pass for a restart with an old disk.
+    pub predecessor: Option<Member>,
     /// Name that operators use.
     pub name: String,
     /// `host:port` at which clients and servers reach the server.
@@ -42,6 +45,15 @@ pub struct RegisterServer {
     pub failure_domain: Option<String>,
     /// Bytes of file data that the server can store.
     pub capacity_bytes: u64,
+}
+
+/// The reason why a [`RegisterServer`] had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RegistrationRefusal {
+    /// Retry with this [`RegisterServer::predecessor`].
+    WrongPredecessor(Option<Member>),
+    /// The text tells the operator why the server may not join.
+    Invalid(String),
 }
 
 /// The identity of a storage server's process.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use epochfs_map::MapDelta;
 use epochfs_protocol::Method;
-use epochfs_protocol::map::{RegisterServer, Registration, WatchMap};
+use epochfs_protocol::map::{RegisterServer, Registration, RegistrationRefusal, WatchMap};
 use epochfs_runtime::{get_random_u64, spawn_isolated, spawn_owned};
 use epochfs_store::Store;
 use epochfs_transport::{NodeResources, Request, Responder, Router, ServerOptions, ServiceClient};
@@ -110,18 +110,25 @@ async fn register_server(
     map_service: &ServiceClient,
     stored_incarnation: Incarnation,
 ) -> Result<Registration, Error> {
-    let request = RegisterServer {
+    let mut request = RegisterServer {
         store_id: store.get_store_id(),
         start_id: get_random_u64(),
         stored_incarnation,
         log_position: store.get_synced_position(),
+        predecessor: None,
         name: options.name.clone(),
         address: options.address.clone(),
         failure_domain: options.failure_domain.clone(),
         capacity_bytes: store.get_usage().capacity_bytes,
     };
     tracing::info!(map_addresses = ?options.map_addresses, "registering with the map service");
-    map_service.call_leader(&request, CALL_TIMEOUT).await?.map_err(Error::Registration)
+    loop {
+        match map_service.call_leader(&request, CALL_TIMEOUT).await? {
+            Ok(registration) => return Ok(registration),
+            Err(RegistrationRefusal::WrongPredecessor(predecessor)) => request.predecessor = predecessor,
+            Err(RegistrationRefusal::Invalid(reason)) => return Err(Error::Registration(reason)),
+        }
+    }
 }
 
 /// Returns the whole map, at `minimum_revision` or later.

@@ -21,7 +21,7 @@ use std::time::{Duration, SystemTime};
 use epochfs_map::{ClusterMap, Group, GroupPlacement, Member, MigrationSettings, Server};
 use epochfs_protocol::admin::{AdminRefusal, ChangeReport, EpochRecord, ServerChange, SetMigration};
 use epochfs_protocol::map::{
-    ActivateProposals, EndSessions, RegisterServer, Registration, ReportComplete, ServerStatistics,
+    ActivateProposals, EndSessions, RegisterServer, Registration, RegistrationRefusal, ReportComplete, ServerStatistics,
 };
 use epochfs_raft::MAX_COMMAND_BYTES;
 use epochfs_types::{Epoch, Incarnation, Revision, ServerId};
@@ -89,7 +89,7 @@ pub enum Operation {
 #[derive(Debug)]
 pub enum Outcome {
     Applied,
-    Registered(Result<Registration, String>),
+    Registered(Result<Registration, RegistrationRefusal>),
     ServersChanged(Result<ChangeReport, AdminRefusal>),
     Restored(Result<Epoch, AdminRefusal>),
     MigrationSet(Result<MigrationSettings, AdminRefusal>),

@@ -1,7 +1,7 @@
 //! Incarnations, liveness, and the detection of old and empty disks.
 
 use epochfs_map::{Member, Server, ServerState};
-use epochfs_protocol::map::{RegisterServer, ServerStatistics};
+use epochfs_protocol::map::{RegisterServer, RegistrationRefusal, ServerStatistics};
 use epochfs_runtime::record_coverage;
 use epochfs_types::{Incarnation, ServerId};
 
@@ -12,12 +12,20 @@ const DEFAULT_WEIGHT: u32 = 100;
 const MAX_SERVER_COUNT: usize = 8192;
 
 impl MapState {
-    pub(super) fn register_server(&mut self, request: RegisterServer, change: &mut Change) -> Result<Member, String> {
+    pub(super) fn register_server(
+        &mut self,
+        request: RegisterServer,
+        change: &mut Change,
+    ) -> Result<Member, RegistrationRefusal> {
         let known_id = self.iter_servers().find(|(_, server, _)| server.store_id == request.store_id).map(|row| row.0);
         let namesake_id = self.find_server(&request.name).filter(|server_id| Some(*server_id) != known_id);
-        self.validate_registration(&request, known_id, namesake_id)?;
+        self.validate_registration(&request, known_id, namesake_id).map_err(RegistrationRefusal::Invalid)?;
         if let Some(server_id) = known_id.filter(|id| self.server_records[id].start_id == request.start_id) {
             return Ok(Member { server_id, incarnation: self.map.servers[&server_id].incarnation });
+        }
+        let predecessor = self.find_named_member(&request.name);
+        if request.predecessor != predecessor {
+            return Err(RegistrationRefusal::WrongPredecessor(predecessor));
         }
 
         // Only one process can listen on an address.
@@ -35,6 +43,12 @@ impl MapState {
             self.plan_targets();
         }
         Ok(Member { server_id, incarnation: self.map.servers[&server_id].incarnation })
+    }
+
+    /// Returns the process that last registered under `name`.
+    pub(super) fn find_named_member(&self, name: &str) -> Option<Member> {
+        self.find_server(name)
+            .map(|server_id| Member { server_id, incarnation: self.map.servers[&server_id].incarnation })
     }
 
     fn validate_registration(

@@ -54,6 +54,7 @@ impl Cluster {
             start_id: self.next_start_id,
             stored_incarnation: known.map_or(Incarnation(0), |(_, server, _)| server.incarnation),
             log_position: known.map_or(0, |(.., record)| record.log_position),
+            predecessor: self.state.find_named_member(&get_name(index)),
             name: get_name(index),
             address: format!("{}:7000", get_name(index)),
             failure_domain: None,
@@ -63,7 +64,7 @@ impl Cluster {
 
     fn register(&mut self, request: RegisterServer) -> Result<Member, String> {
         let Outcome::Registered(result) = self.apply(Operation::Register(request)) else { panic!("wrong outcome") };
-        let member = result?.member;
+        let member = result.map_err(|refusal| format!("{refusal:?}"))?.member;
         self.apply(Operation::SetLiveness(vec![(member, Liveness::Healthy)]));
         Ok(member)
     }

@@ -157,3 +157,12 @@ fn second_running_server_with_a_name_is_refused() {
     let request = RegisterServer { name: get_name(0), ..cluster.create_registration(5) };
     assert!(cluster.register(request).unwrap_err().contains("storage-0 is running at storage-0:7000"));
 }
+
+#[test]
+fn delayed_registration_of_an_ended_process_is_ignored() {
+    let mut cluster = Cluster::new(3, 1);
+    let delayed_request = cluster.create_registration(0);
+    let member = cluster.start_server(0);
+    assert!(cluster.register(delayed_request).unwrap_err().contains("WrongPredecessor"));
+    assert_eq!(cluster.get_member(0), member);
+}
