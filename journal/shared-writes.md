@@ -45,7 +45,7 @@ and after `adf351b`. Every byte was verified.
 | Library, segments | 2,652 (2,430 to 2,788) | 3,082 (3,032 to 3,257) | |
 | Library, interleaved | 783 (771 to 821) | 1,494 (1,437 to 1,578) | |
 
-The gain should grow with the network's round trip. That was not measured.
+The gain should grow with the network's round trip. Neither that nor the case of 16 mounts was measured here.
 
 ## A quadratic wake-up that claims exposed
 
@@ -61,6 +61,18 @@ order, and every append woke all that waited for their predecessors. Now an appe
 | Seconds for the write | 5.5, 9.0, 9.8 | 0.7, 1.1, 0.9 |
 
 Records of 47,008 bytes did not change (7.8 to 8.8 CPU seconds for 512 MiB before, 8.2 to 8.5 after).
+
+## Reading the file back
+
+A restart from interleaved records also cost a round trip each: 676 MiB/s on the idle machine, against 6,185 for segments.
+The stride detector of the claims now drives the read-ahead too. It prefetches up to 32 records, or the whole span if the
+stride is at most one block. 16 ranks on 4 mounts, MiB/s in 3 alternating runs, with a load average near 190, so only the
+ratios mean anything:
+
+| Record size in bytes | Without | With strided read-ahead |
+|---|---|---|
+| 47,008 | 126, 41, 126 | 220, 262, 304 |
+| 720 | 4, 2, 3 | 20, 15, 23 |
 
 ## Costs, and what remains
 
