@@ -12,7 +12,7 @@ use epochfs_protocol::admin::{ReadMapBackup, RestoreMap};
 use epochfs_protocol::metadata::{MAX_BACKUP_PART_BYTES, ReadBackup, RestoreBackup};
 use epochfs_types::{ClusterId, Epoch, compute_checksum};
 
-use crate::{AdminClient, Service};
+use crate::{AdminClient, MissingDataReport, Service};
 
 type Magic = [u8; 20];
 
@@ -114,18 +114,23 @@ impl AdminClient {
     }
 
     /// Checks the whole file, and then restores it. `show_progress` gets the restored and the total number of parts.
-    pub async fn restore_namespace(&self, path: &Path, show_progress: impl Fn(u64, u64)) -> Result<()> {
+    pub async fn restore_namespace(&self, path: &Path, show_progress: impl Fn(u64, u64)) -> Result<MissingDataReport> {
         let cluster_id = self.endpoint.get_credentials().get_cluster_id();
         let (mut reader, mut part_count) = (PartReader::open(path, NAMESPACE_MAGIC, cluster_id)?, 0);
         while reader.read_part()?.is_some() {
             part_count += 1;
         }
         let (mut reader, mut restored_count) = (PartReader::open(path, NAMESPACE_MAGIC, cluster_id)?, 0);
+        let (mut report, mut is_unfinished) = (MissingDataReport::default(), false);
         while let Some(bytes) = reader.read_part()? {
-            self.call_metadata(&RestoreBackup { bytes }).await?;
+            // The last part admits clients, which must never see a file whose data is gone.
+            if is_unfinished && restored_count + 1 == part_count {
+                report = self.omit_files_without_data().await?;
+            }
+            is_unfinished = self.call_metadata(&RestoreBackup { bytes }).await?;
             restored_count += 1;
             show_progress(restored_count, part_count);
         }
-        Ok(())
+        Ok(report)
     }
 }

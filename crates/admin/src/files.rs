@@ -140,7 +140,11 @@ fn split_path(path: &Path) -> Result<Vec<Vec<u8>>> {
 }
 
 /// Returns each group that a file of `size` bytes uses, with its number of stripes. Stripes cycle through the groups.
-fn count_stripes_by_group(layout: Layout, size: u64, group_count: u32) -> impl Iterator<Item = (GroupIndex, u64)> {
+pub(crate) fn count_stripes_by_group(
+    layout: Layout,
+    size: u64,
+    group_count: u32,
+) -> impl Iterator<Item = (GroupIndex, u64)> {
     let stripe_size = u64::from(layout.stripe_size_bytes);
     let stripe_count = size.div_ceil(stripe_size);
     let count_stripes = move |index: u64| (stripe_count - index).div_ceil(group_count.into());

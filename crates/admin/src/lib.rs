@@ -4,11 +4,13 @@ mod backup;
 mod client;
 mod files;
 mod members;
+mod missing_data;
 mod status;
 mod verify;
 
 pub use client::{AdminClient, Service};
 pub use files::{DamagedFile, FileLocation, StripeLocation};
 pub use members::MemberView;
+pub use missing_data::MissingDataReport;
 pub use status::{MigrationView, ServerView, StatusView};
 pub use verify::{VerifyProblem, VerifyReport};

@@ -55,8 +55,8 @@ impl AdminClient {
         let mut retry_delays = RETRY_DELAYS.into_iter();
         loop {
             let mut read_count = report.group_count - pending_groups.len();
-            for batch in pending_groups.chunks(BATCH_GROUPS_PER_SERVER * map.servers.len().max(1)) {
-                for (group, copies) in self.read_batch(&mut map, batch).await? {
+            for batch in pending_groups.chunks(get_batch_size(&map)) {
+                for (group, copies) in self.read_batch(&mut map, batch, false).await? {
                     report.add_group(group, &copies);
                 }
                 read_count += batch.len();
@@ -70,10 +70,11 @@ impl AdminClient {
     }
 
     /// Reads the copies of `groups`, with a newer `map` if a server refuses the epoch.
-    async fn read_batch(
+    pub(crate) async fn read_batch(
         &self,
         map: &mut ClusterMap,
         groups: &[GroupIndex],
+        is_index_only: bool,
     ) -> Result<BTreeMap<GroupIndex, Vec<CopyResult>>> {
         let mut groups_by_server = BTreeMap::<ServerId, Vec<GroupIndex>>::new();
         for group in groups {
@@ -83,7 +84,8 @@ impl AdminClient {
                 groups_by_server.entry(member.server_id).or_default().push(*group);
             }
         }
-        let requests = groups_by_server.iter().map(|(server_id, groups)| self.read_server(map, *server_id, groups));
+        let requests =
+            groups_by_server.iter().map(|(server_id, groups)| self.read_server(map, *server_id, groups, is_index_only));
         let results = join_all(requests).await;
         let is_stale = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Refusal::StaleEpoch { .. }));
         let is_map_stale = results.iter().any(|result| result.as_ref().is_err_and(is_stale));
@@ -109,11 +111,12 @@ impl AdminClient {
         map: &ClusterMap,
         server_id: ServerId,
         groups: &[GroupIndex],
+        is_index_only: bool,
     ) -> Result<BTreeMap<GroupIndex, GroupDigest>> {
         let server = map.servers.get(&server_id).filter(|server| server.down_since.is_none());
         let server = server.ok_or_else(|| anyhow::anyhow!("it is down"))?;
-        let request =
-            VerifyGroups { fence: Fence { epoch: map.epoch, server_id, session_id: None }, groups: groups.to_vec() };
+        let fence = Fence { epoch: map.epoch, server_id, session_id: None };
+        let request = VerifyGroups { fence, groups: groups.to_vec(), is_index_only };
         let mut call = self.endpoint.get_channel(&server.address, 0).start_call(&request, Default::default());
         // The time of the read grows with the stored bytes, so the request has no fixed timeout.
         loop {
@@ -126,6 +129,11 @@ impl AdminClient {
             anyhow::ensure!(is_up, "it is down");
         }
     }
+}
+
+/// Returns the number of groups that are read together.
+pub(crate) fn get_batch_size(map: &ClusterMap) -> usize {
+    BATCH_GROUPS_PER_SERVER * map.servers.len().max(1)
 }
 
 impl VerifyReport {

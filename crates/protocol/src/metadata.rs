@@ -105,8 +105,9 @@ crate::define_methods! {
     551, Administrator: EvictClient => MetadataResponse<()>;
     552, Administrator: ListFiles => MetadataResponse<FilePage>;
     553, Administrator: ReadBackup => MetadataResponse<BackupPart>;
-    554, Administrator: RestoreBackup => MetadataResponse<()>;
+    554, Administrator: RestoreBackup => MetadataResponse<bool>;
     555, Administrator: ReleaseUnreferencedData => MetadataResponse<()>;
+    556, Administrator: RemoveRestoredFile => MetadataResponse<()>;
 }
 
 /// Longest time for which the leader holds a request that waits for an event.

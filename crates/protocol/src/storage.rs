@@ -200,6 +200,8 @@ pub struct VerifyGroups {
     pub fence: Fence,
     /// Groups of which the receiver is a member.
     pub groups: Vec<GroupIndex>,
+    /// Whether to read no file data. Each [`FileDigest::digest`] then covers only ranges and versions.
+    pub is_index_only: bool,
 }
 
 /// A summary of one copy of a group.

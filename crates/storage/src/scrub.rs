@@ -23,6 +23,16 @@ use crate::transfer::Source;
 /// Limit on the groups of one request that are verified at the same time.
 const MAX_CONCURRENT_GROUPS: usize = 8;
 
+/// How a group is verified.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum VerifyMode {
+    Foreground,
+    /// Yields to client writes.
+    Background,
+    /// Reads no file data.
+    IndexOnly,
+}
+
 impl Server {
     /// Reads `range` of a data extent. If this copy is corrupt, it returns another server's, and stores that.
     pub async fn read_or_repair(&self, group: GroupIndex, stored: &StoredExtent, range: Range<u64>) -> Option<Bytes> {
@@ -113,7 +123,7 @@ impl Server {
             let groups = self.follower.list_groups(|sets| &sets.local);
             sleep(scrub_interval / (groups.len() as u32).max(16)).await;
             if let Some(group) = groups.iter().find(|group| **group >= next_group).or(groups.first()) {
-                self.clone().verify_group(*group, true).await;
+                self.clone().verify_group(*group, VerifyMode::Background).await;
                 next_group = GroupIndex(group.0 + 1);
             }
         }
@@ -126,13 +136,14 @@ impl Server {
         // service, the verification continues and may report one.
         let data_ids = request.groups.iter().flat_map(|group| self.groups.lock(*group).extents.list_data_ids());
         let _ = timeout(HOLD_TIMEOUT, self.reconcile_files(data_ids.collect())).await;
-        let tasks = stream::iter(request.groups).map(|group| spawn_owned(self.clone().verify_group(group, false)));
+        let mode = if request.is_index_only { VerifyMode::IndexOnly } else { VerifyMode::Foreground };
+        let tasks = stream::iter(request.groups).map(|group| spawn_owned(self.clone().verify_group(group, mode)));
         let digests = tasks.buffered(MAX_CONCURRENT_GROUPS).collect().await;
         self.check_fence(&request.fence).map_err(|refusal| self.attach_delta(&request.fence, refusal))?;
         Ok(digests)
     }
 
-    async fn verify_group(self: Arc<Self>, group: GroupIndex, is_background: bool) -> GroupDigest {
+    async fn verify_group(self: Arc<Self>, group: GroupIndex, mode: VerifyMode) -> GroupDigest {
         let (is_complete, mut data_ids) = {
             let locked = self.groups.lock(group);
             (
@@ -144,13 +155,13 @@ impl Server {
         let mut digest =
             GroupDigest { group, is_complete, files: Vec::new(), repaired_extent_count: 0, corrupt_extent_count: 0 };
         for data_id in data_ids {
-            self.verify_file(data_id, is_background, &mut digest).await;
+            self.verify_file(data_id, mode, &mut digest).await;
         }
         digest
     }
 
     /// Adds one file to `group_digest`. The result does not depend on how the store has fragmented the extents.
-    async fn verify_file(&self, data_id: DataId, is_background: bool, group_digest: &mut GroupDigest) {
+    async fn verify_file(&self, data_id: DataId, mode: VerifyMode, group_digest: &mut GroupDigest) {
         let group = group_digest.group;
         let pieces = self.groups.lock(group).extents.resolve_range(data_id, 0..MAX_FILE_SIZE_BYTES);
         let mut hasher = Digest::new(CrcAlgorithm::Crc64Nvme);
@@ -166,11 +177,14 @@ impl Server {
             if kind == ExtentKind::Tombstone {
                 continue;
             }
-            if is_background {
+            file.data_bytes += range.end - range.start;
+            if mode == VerifyMode::IndexOnly {
+                continue;
+            }
+            if mode == VerifyMode::Background {
                 // Scrub yields to client writes, but still advances slowly if they never pause.
                 let _ = timeout(HOLD_TIMEOUT, self.pacer.wait_until_idle()).await;
             }
-            file.data_bytes += range.end - range.start;
             match self.groups.store.read_extent_once(&stored, range.clone()).await {
                 Ok(data) => hasher.update(&data),
                 Err(error) => match self.repair_extent(group, &stored, range, &error).await {

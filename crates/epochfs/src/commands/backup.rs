@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use epochfs_admin::MissingDataReport;
 use epochfs_protocol::metadata::{GetStatistics, ReleaseUnreferencedData};
 use serde_json::json;
 
@@ -62,14 +63,13 @@ impl RestoreCommand {
                 let progress = Progress::new("restoring");
                 let show_progress =
                     move |count, total| progress.update(count, total, format!("{count} of {total} parts"));
-                client
+                let report = client
                     .restore_namespace(&file, show_progress)
                     .await
                     .with_context(|| format!("cannot restore {}", file.display()))?;
                 let inode_count = client.call_metadata(&GetStatistics).await?.inode_count;
-                global.print_result(&json!({ "inode_count": inode_count }), |_| {
-                    format!("The namespace has {inode_count} inodes. The contents of newer files stay on the servers until `epochfs restore release-data`.")
-                })
+                let result = json!({ "inode_count": inode_count, "missing_data": report });
+                global.print_result(&result, |_| format_restore_result(inode_count, &report))
             }
             Self::Map { file } => {
                 let epoch =
@@ -84,4 +84,21 @@ impl RestoreCommand {
             }
         }
     }
+}
+
+fn format_restore_result(inode_count: u64, report: &MissingDataReport) -> String {
+    let mut lines = vec![format!(
+        "The namespace has {inode_count} inodes. The contents of newer files stay on the servers until `epochfs restore release-data`."
+    )];
+    for (paths, heading) in [
+        (&report.omitted_paths, "Not restored, because their data was deleted after the backup:"),
+        (
+            &report.incomplete_paths,
+            "Restored, but shrunk after the backup or sparse. Check them; absent bytes read as zeros:",
+        ),
+    ] {
+        lines.extend((!paths.is_empty()).then(|| heading.to_owned()));
+        lines.extend(paths.iter().map(|path| format!("  {}", path.escape_debug())));
+    }
+    lines.join("\n")
 }

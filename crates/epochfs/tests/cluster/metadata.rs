@@ -1,11 +1,15 @@
 //! The metadata service's leader changes, backups and benchmark, with real processes and mounts.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
+
+use serde_json::json;
 
 use crate::support::{TestCluster, assert_contains, wait_until};
 
 const MEMBER_NAMES: [&str; 5] = ["metadata-0", "metadata-1", "metadata-2", "metadata-3", "metadata-4"];
+const STORAGE_NAMES: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
 
 fn get_stored_bytes(cluster: &TestCluster) -> u64 {
     cluster.get_server_status("storage-0")["stored_bytes"].as_u64().unwrap()
@@ -40,7 +44,16 @@ fn backup_restores_a_lost_namespace_and_keeps_newer_data() {
     fs::create_dir(root.join("run")).unwrap();
     fs::write(root.join("run/kept"), "forecast").unwrap();
     fs::write(root.join("run/shrunk"), "analysis").unwrap();
+    fs::File::create(root.join("run/hole")).unwrap().set_len(1 << 20).unwrap();
+    fs::write(root.join("run/deleted"), vec![2; 1 << 20]).unwrap();
+    fs::hard_link(root.join("run/deleted"), root.join("deleted-link")).unwrap();
+    fs::write(root.join("run/emptied"), vec![3; 1 << 20]).unwrap();
     cluster.run_command(&["backup", "namespace", backup]);
+    wait_until("the server reports the data", || get_stored_bytes(&cluster) >= 2 << 20);
+    fs::remove_file(root.join("run/deleted")).unwrap();
+    fs::remove_file(root.join("deleted-link")).unwrap();
+    fs::write(root.join("run/emptied"), "").unwrap();
+    wait_until("the two files' data is deleted", || get_stored_bytes(&cluster) < 1 << 20);
     fs::write(root.join("run/newer"), vec![1; 1 << 20]).unwrap();
     fs::File::options().write(true).open(root.join("run/shrunk")).unwrap().set_len(2).unwrap();
     assert_contains(&cluster.run_refused(&["restore", "namespace", backup]), "the namespace is not empty");
@@ -50,13 +63,24 @@ fn backup_restores_a_lost_namespace_and_keeps_newer_data() {
     let damaged_path = cluster.get_directory().join("damaged.backup");
     fs::write(&damaged_path, fs::read(&backup_path).unwrap().split_last().unwrap().1).unwrap();
     assert_contains(&cluster.run_refused(&["restore", "namespace", damaged_path.to_str().unwrap()]), "incomplete");
-    for _ in 0..2 {
-        assert_eq!(cluster.run_json(&["restore", "namespace", backup])["inode_count"], 4);
-    }
+    STORAGE_NAMES.iter().for_each(|name| cluster.kill_node(name));
+    assert_contains(&cluster.run_refused(&["restore", "namespace", backup]), "deleted files cannot be identified");
+    cluster.run_local("start", &STORAGE_NAMES);
+    wait_until("all servers are up", || cluster.run_json(&["status"])["health"] == "ok");
+    let missing_data = json!({
+        "omitted_paths": ["/deleted-link", "/run/deleted", "/run/emptied"],
+        "incomplete_paths": ["/run/shrunk"],
+    });
+    let result = cluster.run_json(&["restore", "namespace", backup]);
+    assert_eq!(result, json!({ "inode_count": 5, "missing_data": missing_data }));
+    assert_eq!(cluster.run_json(&["restore", "namespace", backup])["inode_count"], 5);
 
     wait_until("the mount has a new session", || fs::File::open(root.join("run/kept")).is_ok());
     assert_eq!(fs::read_to_string(root.join("run/kept")).unwrap(), "forecast");
-    assert!(!root.join("run/newer").exists());
+    for path in ["run/newer", "run/deleted", "deleted-link", "run/emptied"] {
+        assert_eq!(fs::read(root.join(path)).unwrap_err().kind(), ErrorKind::NotFound, "{path}");
+    }
+    assert_eq!(fs::read(root.join("run/hole")).unwrap(), vec![0; 1 << 20]);
     fs::File::options().write(true).open(root.join("run/shrunk")).unwrap().write_all_at(b"ALYSIS", 2).unwrap();
     assert_eq!(fs::read_to_string(root.join("run/shrunk")).unwrap(), "anALYSIS");
     assert!(get_stored_bytes(&cluster) >= 1 << 20);

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::metadata::{BackupPart, MAX_BACKUP_PART_BYTES, MetadataError, ReadBackup, RestoreBackup};
+use epochfs_protocol::metadata::{
+    BackupPart, MAX_BACKUP_PART_BYTES, MetadataError, ReadBackup, RemoveRestoredFile, RestoreBackup,
+};
 use epochfs_runtime::run_blocking;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -55,12 +57,17 @@ impl Leader {
         result
     }
 
-    pub async fn restore_backup(&self, RestoreBackup { bytes }: RestoreBackup) -> RequestResult<()> {
+    pub async fn restore_backup(&self, RestoreBackup { bytes }: RestoreBackup) -> RequestResult<bool> {
         if bytes.len() > MAX_BACKUP_PART_BYTES {
             let message = format!("a backup part has {} bytes; the limit is {MAX_BACKUP_PART_BYTES}", bytes.len());
             return Err(MetadataError::Invalid(message).into());
         }
-        self.propose(Change::RestorePart(Box::new(Part::decode(&bytes)?)), bytes.len()).await.map(drop)
+        self.propose(Change::RestorePart(Box::new(Part::decode(&bytes)?)), bytes.len()).await?;
+        self.query_state(|state| Ok(state.is_restoring())).await
+    }
+
+    pub async fn remove_restored_file(&self, request: RemoveRestoredFile) -> RequestResult<()> {
+        self.propose_small(Change::RemoveRestoredFile(request.entry)).await.map(drop)
     }
 
     pub async fn release_unreferenced_data(&self) -> RequestResult<()> {

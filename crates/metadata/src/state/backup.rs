@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use epochfs_protocol::metadata::{InodeId, MetadataError};
+use epochfs_protocol::metadata::{EntryName, InodeId, MetadataError};
 use epochfs_raft::StateError;
 use epochfs_types::Generation;
 use serde::{Deserialize, Serialize};
@@ -152,6 +152,18 @@ impl Header {
 }
 
 impl State {
+    pub fn is_restoring(&self) -> bool {
+        self.header.check_not_restoring().is_err()
+    }
+
+    pub(super) fn remove_restored_file(&mut self, entry: &EntryName) -> StateResult<()> {
+        if !self.is_restoring() {
+            return Err(MetadataError::Invalid("another command has finished the restore".to_owned()).into());
+        }
+        let (_, bucket) = self.locate_entry(entry)?;
+        if bucket.get_target().is_some() { self.remove_entry(entry, false) } else { Ok(()) }
+    }
+
     pub(super) fn restore_part(&mut self, Part { backup_id, index, content }: Part) -> StateResult<()> {
         let next_index = match self.header.restore {
             Some(restore) if restore.backup_id == backup_id => restore.next_index,
@@ -185,7 +197,7 @@ impl State {
         last_id: u64,
         mut protected_ids: Vec<Range<u64>>,
     ) -> StateResult<()> {
-        if self.header.inode_count > 1 || self.header.check_not_restoring().is_err() {
+        if self.header.inode_count > 1 || self.is_restoring() {
             let message = format!(
                 "the namespace is not empty (inode_count {}); to replace it, stop all metadata members, empty their directories and start them",
                 self.header.inode_count

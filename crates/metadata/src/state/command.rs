@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    CloseSession, Contents, InodeId, MetadataError, Mutate, Notification, OpenSession, Outcome, Timestamp,
+    CloseSession, Contents, EntryName, InodeId, MetadataError, Mutate, Notification, OpenSession, Outcome, Timestamp,
 };
 use epochfs_types::{Epoch, SessionId};
 use serde::{Deserialize, Serialize};
@@ -57,6 +57,7 @@ pub enum Change {
     },
     RestorePart(Box<Part>),
     ReleaseUnreferencedData,
+    RemoveRestoredFile(EntryName),
 }
 
 /// The leader's options that affect the results of changes.

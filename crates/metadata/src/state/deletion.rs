@@ -77,7 +77,7 @@ impl State {
     pub fn find_deleted_data(&self, candidates: &[DataId]) -> StateResult<DeletedData> {
         let mut data_ids = Vec::new();
         // During a restore, the inodes of live contents can still be missing.
-        for &data_id in candidates.iter().filter(|_| self.header.check_not_restoring().is_ok()) {
+        for &data_id in candidates.iter().filter(|_| !self.is_restoring()) {
             let is_protected = self.header.protected_ids.iter().any(|ids| ids.contains(&data_id.0));
             if data_id.0 <= self.header.last_id && !is_protected && !self.is_data_live(data_id)? {
                 data_ids.push(data_id);

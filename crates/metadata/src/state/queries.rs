@@ -3,8 +3,8 @@
 use epochfs_protocol::map::Capacity;
 use epochfs_protocol::metadata::FileType;
 use epochfs_protocol::metadata::{
-    Attributes, DirectoryEntry, DirectoryPage, FileCursor, FilePage, InodeId, ListedFile, MAX_PAGE_ENTRY_COUNT,
-    MetadataError, Name, ReadDirectory, ResolvePath, ResolvedPath, Statistics,
+    Attributes, DirectoryEntry, DirectoryPage, EntryName, FileCursor, FilePage, InodeId, ListedFile,
+    MAX_PAGE_ENTRY_COUNT, MetadataError, Name, ReadDirectory, ResolvePath, ResolvedPath, Statistics,
 };
 use epochfs_types::Epoch;
 
@@ -148,7 +148,14 @@ impl State {
             if let Body::Regular(data) = inode.body {
                 let path = [&directory_path[..], &scanned.entry.name].join(&b'/');
                 path_bytes += path.len();
-                page.files.push(ListedFile { path, inode_id, size: inode.size, layout: data.contents.layout });
+                page.files.push(ListedFile {
+                    path,
+                    entry: EntryName { parent_id: scanned.directory_id, name: scanned.entry.name },
+                    inode_id,
+                    size: inode.size,
+                    allocated_bytes: data.allocated_bytes,
+                    layout: data.contents.layout,
+                });
             }
             if path_bytes >= MAX_PAGE_PATH_BYTES {
                 break;

@@ -6,7 +6,7 @@ use epochfs_map::Layout;
 use epochfs_types::SessionId;
 use serde::{Deserialize, Serialize};
 
-use super::InodeId;
+use super::{EntryName, InodeId};
 
 /// Returns all sessions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,10 +68,14 @@ pub struct FilePage {
 pub struct ListedFile {
     /// Path from the root directory, with a leading `/`.
     pub path: Vec<u8>,
+    /// The last component of `path`, and its directory.
+    pub entry: EntryName,
     /// The inode.
     pub inode_id: InodeId,
     /// The committed size.
     pub size: u64,
+    /// Upper limit of the bytes that committed writes have stored.
+    pub allocated_bytes: u64,
     /// The placement.
     pub layout: Layout,
 }
@@ -103,10 +107,18 @@ pub const MAX_BACKUP_PART_BYTES: usize = 1 << 20;
 /// Restores one part of a backup. The parts are sent in order; repeating one, or all, has no effect.
 ///
 /// The first part needs an empty namespace, and evicts every session. No session opens until after the last part.
+/// The reply says whether the restore is unfinished.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RestoreBackup {
     /// The `bytes` of a [`BackupPart`].
     pub bytes: Vec<u8>,
+}
+
+/// Unlinks a file during an unfinished restore. Repeating it has no effect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveRestoredFile {
+    /// The file's name.
+    pub entry: EntryName,
 }
 
 /// Lets the storage servers delete the contents that a lost namespace created after its backup.
