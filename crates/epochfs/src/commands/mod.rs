@@ -2,8 +2,6 @@
 
 mod backup;
 mod bench;
-mod bench_cycle;
-mod bench_metadata;
 mod client;
 mod demo;
 mod generate;

@@ -1,4 +1,4 @@
-//! `epochfs bench`.
+//! `epochfs bench checkpoint` and `epochfs bench read`.
 
 use std::num::NonZero;
 use std::ops::Range;
@@ -9,11 +9,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use epochfs_bench::{Checkpoint, Operation, Pattern, Percentiles, PhaseReport, Runner, Target};
-use epochfs_config::CLIENT_CONFIG_NAME;
 use epochfs_types::MAX_FILE_SIZE_BYTES;
 use serde::Serialize;
 
-use super::bench_cycle;
+use super::{PROGRESS_INTERVAL, select_target};
 use crate::arguments::{GlobalArguments, parse_duration};
 use crate::output::{format_bytes, print_message};
 use crate::progress::Progress;
@@ -21,24 +20,6 @@ use crate::progress::Progress;
 const MAX_RECORD_SIZE: ByteSize = ByteSize::gib(1);
 const MAX_MOUNT_PROCESS_COUNT: usize = 4096;
 const MAX_RANK_COUNT: u32 = 1 << 20;
-pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
-
-#[derive(clap::Subcommand)]
-pub enum BenchCommand {
-    /// Write a checkpoint with all ranks at once, then verify every byte through other clients
-    Checkpoint(CheckpointArguments),
-    /// Read and verify fields of 40 KiB to 4 MiB, of which a few are far more popular than the rest
-    Read(ReadArguments),
-    /// Run the forecast cycle of checkpoints, reads and deletions, with a membership change or a failure
-    Cycle(Box<bench_cycle::CycleArguments>),
-    /// Provide clients on another machine to `epochfs bench cycle --remote-workers`
-    CycleWorker(bench_cycle::CycleWorkerArguments),
-    /// Create, stat, list and delete files in one directory, and open one file on all ranks
-    Metadata(super::bench_metadata::MetadataArguments),
-    /// Runs the job on standard input
-    #[command(hide = true)]
-    Worker,
-}
 
 #[derive(clap::Args)]
 pub struct WorkloadArguments {
@@ -130,24 +111,7 @@ struct Workload {
     start_time: Option<SystemTime>,
 }
 
-impl BenchCommand {
-    pub async fn run(self, global: &GlobalArguments) -> Result<()> {
-        let report = match self {
-            Self::Checkpoint(arguments) => run_checkpoint(global, arguments).await?,
-            Self::Read(arguments) => run_read(global, arguments).await?,
-            Self::Cycle(arguments) => return bench_cycle::run_benchmark(global, *arguments).await,
-            Self::CycleWorker(arguments) => return bench_cycle::run_worker(global, arguments).await,
-            Self::Metadata(arguments) => return arguments.run(global).await,
-            Self::Worker => return epochfs_bench::run_worker().await,
-        };
-        global.print_result(&report, format_report)?;
-        let (wrong_bytes, directory) = (report.wrong_bytes.unwrap_or(0), report.checkpoint.get_directory());
-        ensure!(wrong_bytes == 0, "{wrong_bytes} bytes of {directory} are wrong; its files were kept");
-        Ok(())
-    }
-}
-
-async fn run_checkpoint(global: &GlobalArguments, arguments: CheckpointArguments) -> Result<BenchReport> {
+pub async fn run_checkpoint(global: &GlobalArguments, arguments: CheckpointArguments) -> Result<()> {
     let [should_write, should_verify, should_delete] =
         [CheckpointPhase::Write, CheckpointPhase::Verify, CheckpointPhase::Delete]
             .map(|phase| arguments.phase.contains(&phase));
@@ -174,10 +138,10 @@ async fn run_checkpoint(global: &GlobalArguments, arguments: CheckpointArguments
     if should_delete && report.wrong_bytes.unwrap_or(0) == 0 {
         workload.runner.delete_checkpoint(workload.checkpoint).await?;
     }
-    Ok(report)
+    print_and_check_report(global, &report)
 }
 
-async fn run_read(global: &GlobalArguments, arguments: ReadArguments) -> Result<BenchReport> {
+pub async fn run_read(global: &GlobalArguments, arguments: ReadArguments) -> Result<()> {
     ensure!(arguments.skew >= 0.0, "--skew is {}; expected 0 or more", arguments.skew);
     let is_temporary = arguments.workload.seed.is_none();
     let mut workload = arguments.workload.validate(global)?;
@@ -191,25 +155,15 @@ async fn run_read(global: &GlobalArguments, arguments: ReadArguments) -> Result<
     if is_temporary && read.wrong_bytes == 0 {
         workload.runner.delete_checkpoint(workload.checkpoint).await?;
     }
-    Ok(BenchReport { wrong_bytes: Some(read.wrong_bytes), read: Some(read), ..report })
+    print_and_check_report(global, &BenchReport { wrong_bytes: Some(read.wrong_bytes), read: Some(read), ..report })
 }
 
-/// Returns `mount_points`, or `client_count` library clients if there are none.
-pub fn select_target(
-    global: &GlobalArguments,
-    mount_points: Vec<PathBuf>,
-    client_count: NonZero<usize>,
-) -> Result<Target> {
-    if mount_points.is_empty() {
-        return Ok(Target::Library {
-            config_path: global.get_config_path(CLIENT_CONFIG_NAME)?,
-            client_count: client_count.get(),
-        });
-    }
-    for path in &mount_points {
-        ensure!(path.is_dir(), "the mount point {} is not an accessible directory", path.display());
-    }
-    Ok(Target::Mounts(mount_points))
+/// Prints `report`, and fails if it has wrong bytes.
+fn print_and_check_report(global: &GlobalArguments, report: &BenchReport) -> Result<()> {
+    global.print_result(report, format_report)?;
+    let (wrong_bytes, directory) = (report.wrong_bytes.unwrap_or(0), report.checkpoint.get_directory());
+    ensure!(wrong_bytes == 0, "{wrong_bytes} bytes of {directory} are wrong; its files were kept");
+    Ok(())
 }
 
 impl WorkloadArguments {

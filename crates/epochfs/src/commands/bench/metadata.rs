@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use epochfs_bench::{MetadataBenchmark, MetadataPhase, MetadataReport, MetadataWorkload, Percentiles};
 use serde::Serialize;
 
-use super::bench::{PROGRESS_INTERVAL, select_target};
+use super::{PROGRESS_INTERVAL, select_target};
 use crate::arguments::GlobalArguments;
 use crate::progress::Progress;
 

@@ -15,8 +15,8 @@ use epochfs_config::CLIENT_CONFIG_NAME;
 use epochfs_local::{ClusterSize, LocalCluster, LocalSettings};
 use epochfs_protocol::admin::SetMigration;
 
-use super::temporary_cluster::run_on_temporary_cluster;
 use crate::arguments::{GlobalArguments, parse_duration};
+use crate::commands::temporary_cluster::run_on_temporary_cluster;
 use crate::output::{format_bytes, print_message};
 
 /// At least this many, so that a tenth of the clients can be paused.
