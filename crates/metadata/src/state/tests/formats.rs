@@ -97,7 +97,7 @@ fn write_fixtures(directory: &Path) {
 #[test]
 fn stored_formats_are_readable() {
     let directory = Path::new(FIXTURE_DIRECTORY);
-    if std::env::var_os("EPOCHFS_WRITE_FIXTURES").is_some() {
+    if std::env::var_os("EPOCHFS_WRITE_FIXTURES").is_some() && !directory.exists() {
         write_fixtures(directory);
     }
     let read_file = |name| std::fs::read(directory.join(name)).unwrap();
