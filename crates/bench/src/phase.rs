@@ -83,8 +83,10 @@ impl Runner {
         ranks: Range<u32>,
     ) -> Result<Phase> {
         if operation == Operation::Write {
-            self.use_file_system(async |file_system| file_system.create_directory(&checkpoint.get_directory()).await)
-                .await?;
+            self.run_on_file_system(async |file_system| {
+                file_system.create_directory(&checkpoint.get_directory()).await
+            })
+            .await?;
         }
         let jobs = self.target.assign_ranks(ranks, operation).into_iter().map(|clients| Job {
             checkpoint,
@@ -102,10 +104,10 @@ impl Runner {
 
     /// Removes the checkpoint's files and its directory, as far as they exist.
     pub async fn delete_checkpoint(&self, checkpoint: Checkpoint) -> Result<()> {
-        self.use_file_system(async |file_system| file_system.delete_checkpoint(checkpoint).await).await
+        self.run_on_file_system(async |file_system| file_system.delete_checkpoint(checkpoint).await).await
     }
 
-    async fn use_file_system(&self, action: impl AsyncFnOnce(&FileSystem) -> Result<()>) -> Result<()> {
+    async fn run_on_file_system(&self, action: impl AsyncFnOnce(&FileSystem) -> Result<()>) -> Result<()> {
         let file_system = self.target.get_access(0).open_file_system().await?;
         let result = action(&file_system).await;
         result.and(file_system.close().await)

@@ -88,7 +88,7 @@ fn generate_name(nodes: &[NodeConfig], role: NodeRole) -> String {
 mod tests {
     use super::*;
 
-    fn plan(nodes: &mut Vec<NodeConfig>, role: NodeRole, hosts: &str) -> Result<Vec<String>> {
+    fn plan_role(nodes: &mut Vec<NodeConfig>, role: NodeRole, hosts: &str) -> Result<Vec<String>> {
         let hosts = hosts.split(',').map(str::parse).collect::<Result<Vec<_>>>()?;
         plan_nodes(nodes, role, &hosts, &["/data"])?;
         Ok(nodes.iter().map(|node| format!("{}={}", node.name, node.address)).collect())
@@ -97,31 +97,34 @@ mod tests {
     #[test]
     fn repeated_hosts_get_consecutive_ports_and_known_hosts_are_skipped() {
         let mut nodes = Vec::new();
-        plan(&mut nodes, NodeRole::Storage, "a,a,big=b:9").unwrap();
+        plan_role(&mut nodes, NodeRole::Storage, "a,a,big=b:9").unwrap();
         let expected = ["storage-0=a:7300", "storage-1=a:7301", "big=b:9", "storage-2=c:7300"];
-        assert_eq!(plan(&mut nodes, NodeRole::Storage, "A, c").unwrap(), expected);
+        assert_eq!(plan_role(&mut nodes, NodeRole::Storage, "A, c").unwrap(), expected);
         assert_eq!(nodes[2].directories, [Path::new("/data/big")]);
     }
 
     #[test]
     fn later_members_join_the_existing_service() {
         let mut nodes = Vec::new();
-        plan(&mut nodes, NodeRole::Map, "a,b").unwrap();
-        plan(&mut nodes, NodeRole::Map, "c").unwrap();
+        plan_role(&mut nodes, NodeRole::Map, "a,b").unwrap();
+        plan_role(&mut nodes, NodeRole::Map, "c").unwrap();
         assert_eq!(nodes.iter().map(|node| node.join_existing).collect::<Vec<_>>(), [false, false, true]);
     }
 
     #[test]
     fn conflicting_and_unsafe_names_are_refused() {
         let mut nodes = Vec::new();
-        plan(&mut nodes, NodeRole::Map, "a:1").unwrap();
+        plan_role(&mut nodes, NodeRole::Map, "a:1").unwrap();
         for (hosts, expected) in [
             ("a:1", "already has the address"),
             ("map-0=b", "already has the name"),
             ("../x=b", "invalid"),
             ("admin=b", "reserved"),
         ] {
-            assert!(plan(&mut nodes, NodeRole::Storage, hosts).unwrap_err().to_string().contains(expected), "{hosts}");
+            assert!(
+                plan_role(&mut nodes, NodeRole::Storage, hosts).unwrap_err().to_string().contains(expected),
+                "{hosts}"
+            );
         }
     }
 }

@@ -133,7 +133,7 @@ impl LocalCluster {
 
     /// Returns the process of the node `name`, or `None` if it is not running.
     pub fn find_process(&self, name: &str) -> Result<Option<NodeProcess>> {
-        NodeProcess::find(&self.get_record_path(name))
+        NodeProcess::find_by_record(&self.get_record_path(name))
     }
 
     /// Returns the bandwidth limit with which the storage servers were created.
@@ -336,7 +336,7 @@ impl LocalCluster {
         // With its own process group, the node receives no signal from the terminal.
         command.current_dir("/").process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let mut child = command.spawn().with_context(|| format!("cannot run {}", self.executable.display()))?;
-        if let Err(error) = NodeProcess::record(child.id(), &self.get_record_path(&node.name)) {
+        if let Err(error) = NodeProcess::write_record(child.id(), &self.get_record_path(&node.name)) {
             child.kill()?;
             return Err(error);
         }

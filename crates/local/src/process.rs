@@ -47,12 +47,12 @@ pub struct NodeProcess {
 
 impl NodeProcess {
     /// Records the identity of `pid`, which is a child that has not been reaped, at `record_path`.
-    pub(crate) fn record(pid: u32, record_path: &Path) -> Result<()> {
+    pub(crate) fn write_record(pid: u32, record_path: &Path) -> Result<()> {
         write_json_atomically(record_path, &ProcessIdentity::read(pid as i32, record_path)?)
     }
 
     /// Returns the process that `record_path` names, if it is still running.
-    pub(crate) fn find(record_path: &Path) -> Result<Option<Self>> {
+    pub(crate) fn find_by_record(record_path: &Path) -> Result<Option<Self>> {
         if !record_path.exists() {
             return Ok(None);
         }
@@ -125,12 +125,12 @@ mod tests {
         let mut identity = ProcessIdentity::read(child.id() as i32, &record_path).unwrap();
         identity.start_time_ticks -= 1;
         write_json_atomically(&record_path, &identity).unwrap();
-        assert!(NodeProcess::find(&record_path).unwrap().is_none(), "an earlier process had the PID");
+        assert!(NodeProcess::find_by_record(&record_path).unwrap().is_none(), "an earlier process had the PID");
 
-        NodeProcess::record(child.id(), &record_path).unwrap();
-        NodeProcess::find(&record_path).unwrap().unwrap().send_signal(Signal::KILL).unwrap();
-        assert!(NodeProcess::find(&record_path).unwrap().is_none(), "the process was killed and not reaped");
+        NodeProcess::write_record(child.id(), &record_path).unwrap();
+        NodeProcess::find_by_record(&record_path).unwrap().unwrap().send_signal(Signal::KILL).unwrap();
+        assert!(NodeProcess::find_by_record(&record_path).unwrap().is_none(), "the process was killed and not reaped");
         child.wait().unwrap();
-        assert!(NodeProcess::find(&record_path).unwrap().is_none());
+        assert!(NodeProcess::find_by_record(&record_path).unwrap().is_none());
     }
 }

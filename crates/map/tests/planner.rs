@@ -16,7 +16,7 @@ fn create_pool(server_ids: std::ops::Range<u32>, domain_count: u32) -> Pool {
     server_ids.map(|id| (id, (100, format!("rack-{}", id % domain_count)))).collect()
 }
 
-fn plan(current: &[GroupPlacement], pool: &Pool, group_count: u32) -> Option<Vec<GroupPlacement>> {
+fn plan_pool(current: &[GroupPlacement], pool: &Pool, group_count: u32) -> Option<Vec<GroupPlacement>> {
     let candidates = pool.iter().map(|(id, (weight, failure_domain))| Candidate {
         server_id: ServerId(*id),
         weight: *weight,
@@ -80,8 +80,8 @@ fn count_overlapping_neighbors(groups: &[GroupPlacement]) -> usize {
 
 #[test]
 fn fewer_than_three_failure_domains_have_no_plan() {
-    assert_eq!(plan(&[], &create_pool(0..9, 2), 64), None);
-    assert_eq!(plan(&[], &Pool::new(), 64), None);
+    assert_eq!(plan_pool(&[], &create_pool(0..9, 2), 64), None);
+    assert_eq!(plan_pool(&[], &Pool::new(), 64), None);
 }
 
 #[test]
@@ -100,10 +100,14 @@ fn random_changes_keep_domains_distinct_and_counts_proportional() {
                     _ => pool.insert(id, (weight, random.random_range(0..domain_count).to_string())),
                 };
             }
-            let Some(planned) = plan(&groups, &pool, group_count) else { continue };
+            let Some(planned) = plan_pool(&groups, &pool, group_count) else { continue };
             println!("seed {seed}");
             check_balance(&planned, &pool);
-            assert_eq!(plan(&planned, &pool, group_count).as_ref(), Some(&planned), "a second plan changed groups");
+            assert_eq!(
+                plan_pool(&planned, &pool, group_count).as_ref(),
+                Some(&planned),
+                "a second plan changed groups"
+            );
             groups = planned;
         }
     }
@@ -114,9 +118,9 @@ fn additions_and_drains_move_the_minimum() {
     let changes = [(0..3, 0..6), (0..6, 1..8), (0..6, 1..6), (0..15, 1..16), (0..300, 0..320), (0..300, 20..300)];
     for (old_ids, new_ids) in changes.into_iter().chain([(0..1000, 60..1070)]) {
         for domain_count in [3, u32::MAX] {
-            let before = plan(&[], &create_pool(old_ids.clone(), domain_count), GROUP_COUNT).unwrap();
+            let before = plan_pool(&[], &create_pool(old_ids.clone(), domain_count), GROUP_COUNT).unwrap();
             let pool = create_pool(new_ids.clone(), domain_count);
-            let after = plan(&before, &pool, GROUP_COUNT).unwrap();
+            let after = plan_pool(&before, &pool, GROUP_COUNT).unwrap();
             check_balance(&after, &pool);
             let (move_count, gain_count) = (count_moves(&before, &after), count_gains(&before, &after));
             assert_eq!(move_count, gain_count, "{old_ids:?} to {new_ids:?} in {domain_count} domains");
@@ -126,9 +130,9 @@ fn additions_and_drains_move_the_minimum() {
 
 #[test]
 fn weekly_replacements_move_data_directly_and_keep_neighbors_apart() {
-    let mut groups = plan(&[], &create_pool(0..300, 20), GROUP_COUNT).unwrap();
+    let mut groups = plan_pool(&[], &create_pool(0..300, 20), GROUP_COUNT).unwrap();
     for first_id in (20..=300).step_by(20) {
-        let planned = plan(&groups, &create_pool(first_id..first_id + 300, 20), GROUP_COUNT).unwrap();
+        let planned = plan_pool(&groups, &create_pool(first_id..first_id + 300, 20), GROUP_COUNT).unwrap();
         let drained_count = groups.as_flattened().iter().filter(|id| id.0 < first_id).count();
         assert_eq!(count_moves(&groups, &planned), drained_count);
         assert_eq!(count_overlapping_neighbors(&planned), 0);
@@ -139,7 +143,7 @@ fn weekly_replacements_move_data_directly_and_keep_neighbors_apart() {
 #[test]
 fn each_server_has_many_partners() {
     for (server_count, min_partner_count) in [(6, 5), (16, 15), (300, 170)] {
-        let groups = plan(&[], &create_pool(0..server_count, u32::MAX), GROUP_COUNT).unwrap();
+        let groups = plan_pool(&[], &create_pool(0..server_count, u32::MAX), GROUP_COUNT).unwrap();
         for id in 0..server_count {
             let partners = count_servers(groups.iter().filter(|members| members.contains(&ServerId(id))).flatten());
             assert!(partners.len() > min_partner_count, "server {id} of {server_count}: {partners:?}");
@@ -149,7 +153,7 @@ fn each_server_has_many_partners() {
 
 #[test]
 fn every_run_of_groups_is_balanced_in_a_small_pool() {
-    let groups = plan(&[], &create_pool(0..6, u32::MAX), GROUP_COUNT).unwrap();
+    let groups = plan_pool(&[], &create_pool(0..6, u32::MAX), GROUP_COUNT).unwrap();
     for window in groups[..groups.len() - 64].chunks_exact(64) {
         assert!(count_servers(window.as_flattened()).values().all(|count| count.abs_diff(32) <= 1));
     }

@@ -99,15 +99,15 @@ type Generator = fn(&State, &mut SmallRng) -> Action;
 /// Each kind of action, with its typical weight.
 const GENERATORS: &[(f64, Generator)] = &[
     (4.0, |_, random| Action::RefreshClientMap(random.random_range(0..SESSION_COUNT))),
-    (2.0, |state, random| Action::SendWrite(pick_write(state, random))),
-    (10.0, |state, random| Action::DeliverRequest(pick_message(state.requests.len(), random))),
+    (2.0, |state, random| Action::SendWrite(choose_write(state, random))),
+    (10.0, |state, random| Action::DeliverRequest(choose_message(state.requests.len(), random))),
     (10.0, |_, random| Action::ReceiveWriteReply(random.random_range(0..WRITE_COUNT))),
-    (15.0, |_, random| Action::ReceiveRecord(pick_server(random))),
-    (15.0, |_, random| Action::SyncStore(pick_server(random))),
-    (6.0, |_, random| Action::LearnDurableVersion(pick_server(random))),
+    (15.0, |_, random| Action::ReceiveRecord(choose_server(random))),
+    (15.0, |_, random| Action::SyncStore(choose_server(random))),
+    (6.0, |_, random| Action::LearnDurableVersion(choose_server(random))),
     (8.0, |state, random| Action::ApplyMap {
-        server_index: pick_server(random),
-        revision: pick_message(state.rows.len(), random),
+        server_index: choose_server(random),
+        revision: choose_message(state.rows.len(), random),
     }),
     (0.3, |_, random| {
         let members = random.random_bool(0.9).then(|| *shuffle_servers(random).first_chunk().expect("there are five"));
@@ -116,38 +116,38 @@ const GENERATORS: &[(f64, Generator)] = &[
             down_servers: shuffle_servers(random).split_off(random.random_range(2..=SERVER_COUNT)),
         }
     }),
-    (10.0, |_, random| Action::ElectCoordinator(pick_server(random))),
+    (10.0, |_, random| Action::ElectCoordinator(choose_server(random))),
     (25.0, |state, random| Action::StageTail {
-        transfer_index: pick_message(state.transfers.len(), random),
+        transfer_index: choose_message(state.transfers.len(), random),
         position: random.random_range(0..REPLICA_COUNT),
     }),
-    (8.0, |state, random| Action::ActivateTransfer(pick_message(state.transfers.len(), random))),
+    (8.0, |state, random| Action::ActivateTransfer(choose_message(state.transfers.len(), random))),
     (8.0, |_, random| Action::Backfill {
-        server_index: pick_server(random),
-        source_index: pick_server(random),
+        server_index: choose_server(random),
+        source_index: choose_server(random),
         is_partial: random.random(),
     }),
-    (4.0, |_, random| Action::SendCompletenessReport(pick_server(random))),
-    (6.0, |state, random| Action::DeliverReport(pick_message(state.reports.len(), random))),
+    (4.0, |_, random| Action::SendCompletenessReport(choose_server(random))),
+    (6.0, |state, random| Action::DeliverReport(choose_message(state.reports.len(), random))),
     (2.0, |_, _| Action::ReleaseFormerMembers),
-    (0.1, |_, random| Action::FinishDrain(pick_server(random))),
+    (0.1, |_, random| Action::FinishDrain(choose_server(random))),
     (2.0, |_, random| Action::StartRead {
-        server_index: pick_server(random),
+        server_index: choose_server(random),
         byte: random.random_range(0..BYTE_COUNT),
     }),
-    (20.0, |_, random| Action::ConfirmRead(pick_server(random))),
-    (6.0, |_, random| Action::PullByte(pick_server(random))),
+    (20.0, |_, random| Action::ConfirmRead(choose_server(random))),
+    (6.0, |_, random| Action::PullByte(choose_server(random))),
     (6.0, |_, _| Action::FinishRead),
     (0.02, |_, _| Action::EvictSession),
-    (2.0, |_, random| Action::ReportPosition(pick_server(random))),
-    (0.08, |_, random| Action::LosePower(pick_server(random))),
-    (0.15, |_, random| Action::CreateBackup(pick_server(random))),
-    (0.05, |_, random| Action::RestoreBackup(pick_server(random))),
-    (0.004, |_, random| Action::DestroyServer(pick_server(random))),
-    (2.0, |_, random| Action::DeclareLost(pick_server(random))),
+    (2.0, |_, random| Action::ReportPosition(choose_server(random))),
+    (0.08, |_, random| Action::LosePower(choose_server(random))),
+    (0.15, |_, random| Action::CreateBackup(choose_server(random))),
+    (0.05, |_, random| Action::RestoreBackup(choose_server(random))),
+    (0.004, |_, random| Action::DestroyServer(choose_server(random))),
+    (2.0, |_, random| Action::DeclareLost(choose_server(random))),
 ];
 
-fn pick_server(random: &mut SmallRng) -> usize {
+fn choose_server(random: &mut SmallRng) -> usize {
     random.random_range(0..SERVER_COUNT)
 }
 
@@ -158,13 +158,13 @@ fn shuffle_servers(random: &mut SmallRng) -> Vec<usize> {
 }
 
 /// Prefers the last of `message_count` messages.
-fn pick_message(message_count: usize, random: &mut SmallRng) -> usize {
+fn choose_message(message_count: usize, random: &mut SmallRng) -> usize {
     let last_index = message_count.saturating_sub(1);
     if random.random() { last_index } else { random.random_range(0..=last_index) }
 }
 
 /// Prefers the first unsaved write, so that the writes spread over the walk.
-fn pick_write(state: &State, random: &mut SmallRng) -> usize {
+fn choose_write(state: &State, random: &mut SmallRng) -> usize {
     let first_index = state.writes.iter().position(|write| write.stage < Stage::Saved).unwrap_or(0);
     if random.random_bool(0.7) { first_index } else { random.random_range(0..WRITE_COUNT) }
 }

@@ -25,7 +25,7 @@ const MIN_INTERVAL: Duration = Duration::from_millis(20);
 /// Time before a segment that compaction has visited, but not retired, is tried again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// Number of segments that share one scan of the index.
-const MAX_VICTIM_COUNT: usize = 64;
+const MAX_SELECTED_SEGMENT_COUNT: usize = 64;
 const MAX_BATCH_EXTENT_COUNT: usize = 4096;
 /// While space is plentiful, compaction pauses for this multiple of the time that it has worked.
 const PAUSE_FACTOR: u32 = 3;
@@ -36,7 +36,7 @@ const YIELD_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_YIELD_COUNT: usize = 25;
 
 /// An extent whose payload is in a segment that is being compacted.
-struct Resident {
+struct LiveExtent {
     group: GroupIndex,
     extent: StoredExtent,
     is_staged: bool,
@@ -74,7 +74,7 @@ struct Planner {
 
 impl Planner {
     /// Returns the segments to compact, sparsest first, and closes them.
-    fn select_victims(&mut self, log: &Log, now: Instant) -> Vec<SegmentId> {
+    fn select_segments(&mut self, log: &Log, now: Instant) -> Vec<SegmentId> {
         let mut state = log.state.lock();
         state.allocator.close_segments(|segment| segment.get_live_bytes() == 0);
         let candidates = list_candidates(&state.allocator);
@@ -92,13 +92,13 @@ impl Planner {
             .collect();
         self.visited_at.retain(|id, time| now - *time < RETRY_INTERVAL && self.eligible_since.contains_key(id));
         let delay = if self.is_urgent { Duration::ZERO } else { log.geometry.compaction_delay };
-        let victims: Vec<_> = (candidates.iter().map(|segment| segment.id))
+        let segment_ids: Vec<_> = (candidates.iter().map(|segment| segment.id))
             .filter(|id| self.eligible_since.get(id).is_some_and(|&time| now - time >= delay))
             .filter(|id| !self.visited_at.contains_key(id))
-            .take(MAX_VICTIM_COUNT)
+            .take(MAX_SELECTED_SEGMENT_COUNT)
             .collect();
-        log.state.lock().allocator.close_segments(|segment| victims.contains(&segment.id));
-        victims
+        log.state.lock().allocator.close_segments(|segment| segment_ids.contains(&segment.id));
+        segment_ids
     }
 }
 
@@ -110,15 +110,15 @@ fn get_pressure(log: &Log) -> Pressure {
 pub(crate) async fn compact_segments<M: GroupMetadata>(shared: Arc<Shared<M>>) -> Result<Infallible, StoreError> {
     let mut planner = Planner::default();
     loop {
-        let victims = planner.select_victims(&shared.log, Instant::now());
-        if victims.is_empty() {
+        let segment_ids = planner.select_segments(&shared.log, Instant::now());
+        if segment_ids.is_empty() {
             timeout(IDLE_INTERVAL, shared.log.compaction_signal.notified()).await.ok();
         } else {
-            let (scanned_shared, scanned_victims) = (shared.clone(), victims.clone());
-            let mut residents = run_blocking(move || find_residents(&scanned_shared, &scanned_victims)).await;
-            for segment_id in victims {
-                let residents = residents.remove(&segment_id).unwrap_or_default();
-                if !compact_segment(&shared, segment_id, residents).await? {
+            let (scanned_shared, scanned_ids) = (shared.clone(), segment_ids.clone());
+            let mut live_extents = run_blocking(move || find_live_extents(&scanned_shared, &scanned_ids)).await;
+            for segment_id in segment_ids {
+                let live_extents = live_extents.remove(&segment_id).unwrap_or_default();
+                if !compact_segment(&shared, segment_id, live_extents).await? {
                     planner.visited_at.insert(segment_id, Instant::now());
                 }
                 if planner.is_urgent && get_pressure(&shared.log) == Pressure::Plentiful {
@@ -130,36 +130,39 @@ pub(crate) async fn compact_segments<M: GroupMetadata>(shared: Arc<Shared<M>>) -
     }
 }
 
-fn find_residents<M: GroupMetadata>(shared: &Shared<M>, victims: &[SegmentId]) -> BTreeMap<SegmentId, Vec<Resident>> {
-    let mut residents: BTreeMap<_, _> = victims.iter().map(|&id| (id, Vec::new())).collect();
+fn find_live_extents<M: GroupMetadata>(
+    shared: &Shared<M>,
+    segment_ids: &[SegmentId],
+) -> BTreeMap<SegmentId, Vec<LiveExtent>> {
+    let mut live_extents: BTreeMap<_, _> = segment_ids.iter().map(|&id| (id, Vec::new())).collect();
     for (group, _) in shared.groups.list_groups() {
         let guard = shared.lock_group(group);
         for (extents, is_staged) in
             [(guard.state.index.get_extents(), false), (guard.state.index.get_staged_extents(), true)]
         {
             for extent in extents {
-                if let Some(list) = extent.get_segment_id().and_then(|id| residents.get_mut(&id)) {
-                    list.push(Resident { group, extent: extent.clone(), is_staged });
+                if let Some(list) = extent.get_segment_id().and_then(|id| live_extents.get_mut(&id)) {
+                    list.push(LiveExtent { group, extent: extent.clone(), is_staged });
                 }
             }
         }
     }
-    residents
+    live_extents
 }
 
-/// Returns whether `residents` was not empty and none of them had to stay in the segment.
+/// Returns whether `live_extents` was not empty and none of them had to stay in the segment.
 async fn compact_segment<M: GroupMetadata>(
     shared: &Arc<Shared<M>>,
     segment_id: SegmentId,
-    mut residents: Vec<Resident>,
+    mut live_extents: Vec<LiveExtent>,
 ) -> Result<bool, StoreError> {
-    let mut is_complete = !residents.is_empty();
-    while !residents.is_empty() {
+    let mut is_complete = !live_extents.is_empty();
+    while !live_extents.is_empty() {
         let start_time = Instant::now();
         let batch_shared = shared.clone();
         let is_batch_complete;
-        (is_batch_complete, residents) =
-            run_blocking(move || (move_batch(&batch_shared, segment_id, &mut residents), residents)).await;
+        (is_batch_complete, live_extents) =
+            run_blocking(move || (move_batch(&batch_shared, segment_id, &mut live_extents), live_extents)).await;
         is_complete &= is_batch_complete;
         shared.log.sync_all().await?;
         yield_to_commits(&shared.log, start_time.elapsed() * PAUSE_FACTOR).await;
@@ -182,18 +185,18 @@ async fn yield_to_commits(log: &Log, min_pause: Duration) {
     }
 }
 
-/// Removes some of `residents` and moves their payloads. Returns whether all of those were moved.
-fn move_batch<M: GroupMetadata>(shared: &Shared<M>, segment_id: SegmentId, residents: &mut Vec<Resident>) -> bool {
+/// Removes some of `live_extents` and moves their payloads. Returns whether all of those were moved.
+fn move_batch<M: GroupMetadata>(shared: &Shared<M>, segment_id: SegmentId, live_extents: &mut Vec<LiveExtent>) -> bool {
     let mut is_complete = true;
     let mut moved_bytes = 0;
     let end_time = (get_pressure(&shared.log) == Pressure::Plentiful).then(|| Instant::now() + MAX_BATCH_TIME);
-    for resident in std::iter::from_fn(|| residents.pop()).take(MAX_BATCH_EXTENT_COUNT) {
-        if let Err(error) = move_payload(shared, segment_id, &resident) {
+    for live_extent in std::iter::from_fn(|| live_extents.pop()).take(MAX_BATCH_EXTENT_COUNT) {
+        if let Err(error) = move_payload(shared, segment_id, &live_extent) {
             record_coverage("store_compaction_skipped_extent");
-            tracing::debug!(%error, extent = ?resident.extent, "compaction cannot move a payload");
+            tracing::debug!(%error, extent = ?live_extent.extent, "compaction cannot move a payload");
             is_complete = false;
         }
-        moved_bytes += resident.extent.get_extent().length;
+        moved_bytes += live_extent.extent.get_extent().length;
         if moved_bytes >= 4 * MAX_EXTENT_BYTES || end_time.is_some_and(|time| Instant::now() >= time) {
             break;
         }
@@ -204,21 +207,21 @@ fn move_batch<M: GroupMetadata>(shared: &Shared<M>, segment_id: SegmentId, resid
 fn move_payload<M: GroupMetadata>(
     shared: &Shared<M>,
     segment_id: SegmentId,
-    resident: &Resident,
+    live_extent: &LiveExtent,
 ) -> Result<(), StoreError> {
-    let Some(location) = resident.extent.get_location().filter(|location| location.segment.id == segment_id) else {
+    let Some(location) = live_extent.extent.get_location().filter(|location| location.segment.id == segment_id) else {
         return Ok(());
     };
     let payload = location.read_unverified(shared.log.geometry.select_io_mode(location.length.into()))?;
-    let mut guard = shared.lock_group(resident.group);
+    let mut guard = shared.lock_group(live_extent.group);
     let index = &guard.state.index;
-    let extents = if resident.is_staged { index.get_staged_extents() } else { index.get_extents() };
+    let extents = if live_extent.is_staged { index.get_staged_extents() } else { index.get_extents() };
     // The extent may have been removed, or replaced by a repaired copy, during the read.
-    if extents.get(&resident.extent).and_then(StoredExtent::get_segment_id) != Some(segment_id) {
+    if extents.get(&live_extent.extent).and_then(StoredExtent::get_segment_id) != Some(segment_id) {
         return Ok(());
     }
-    let content = NewExtent { extent: resident.extent.get_extent(), checksums: location.checksums, payload };
+    let content = NewExtent { extent: live_extent.extent.get_extent(), checksums: location.checksums, payload };
     let copy = UnwrittenExtent { content, head_bytes: location.head_bytes };
-    let operation = if resident.is_staged { Operation::Stage(copy) } else { Operation::Put(copy) };
+    let operation = if live_extent.is_staged { Operation::Stage(copy) } else { Operation::Put(copy) };
     guard.commit_unchecked(&[operation], None, PayloadClass::Compacted).map(drop)
 }

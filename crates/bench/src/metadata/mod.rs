@@ -190,12 +190,12 @@ impl PhaseState {
         let directory = &self.directories[client_index % self.directories.len()];
         match self.phase {
             MetadataPhase::List => self.check_listing(directory).await.map(|()| Vec::new()),
-            MetadataPhase::Share => self.share_file(directory, rank).await.map(|latency| vec![latency]),
+            MetadataPhase::Share => self.measure_shared_open(directory, rank).await.map(|latency| vec![latency]),
             _ => {
                 let mut latencies = Vec::new();
                 for file_index in (rank..self.workload.file_count).step_by(self.workload.rank_count as usize) {
                     let (name, start_time) = (format_file_name(file_index), Instant::now());
-                    self.use_file(directory, &name)
+                    self.run_file_operation(directory, &name)
                         .await
                         .with_context(|| format!("{:?} of {name} failed", self.phase))?;
                     latencies.push(start_time.elapsed());
@@ -206,7 +206,7 @@ impl PhaseState {
         }
     }
 
-    async fn use_file(&self, directory: &Directory, name: &str) -> Result<()> {
+    async fn run_file_operation(&self, directory: &Directory, name: &str) -> Result<()> {
         match self.phase {
             MetadataPhase::Create => directory.create_file(name, &self.data).await,
             MetadataPhase::Delete => directory.remove_file(name).await,
@@ -234,7 +234,7 @@ impl PhaseState {
     }
 
     /// Returns the time that the open and the lock took. No rank closes the file before all have opened it.
-    async fn share_file(&self, directory: &Directory, rank: u64) -> Result<Duration> {
+    async fn measure_shared_open(&self, directory: &Directory, rank: u64) -> Result<Duration> {
         let start_time = Instant::now();
         let result = directory.open_shared_file(SHARED_FILE_NAME, rank).await;
         let latency = start_time.elapsed();

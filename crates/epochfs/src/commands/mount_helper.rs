@@ -79,7 +79,7 @@ pub fn run_helper() -> Result<()> {
 mod tests {
     use super::*;
 
-    fn translate(options: &str) -> Result<Vec<OsString>> {
+    fn translate_options(options: &str) -> Result<Vec<OsString>> {
         HelperArguments::parse_from(["mount.epochfs", "/c.toml", "/mnt", "-n", "-v", "-o", options])
             .translate_arguments()
     }
@@ -87,7 +87,7 @@ mod tests {
     #[test]
     fn fstab_options_become_arguments() {
         let expected = ["epochfs", "mount", "--config", "/c.toml", "--read-only", "--write-buffer=1GiB", "--", "/mnt"];
-        assert_eq!(translate("_netdev,ro,write_buffer=1GiB,x-systemd.automount").unwrap(), expected);
-        assert!(translate("sync").unwrap_err().to_string().contains("unknown mount option \"sync\""));
+        assert_eq!(translate_options("_netdev,ro,write_buffer=1GiB,x-systemd.automount").unwrap(), expected);
+        assert!(translate_options("sync").unwrap_err().to_string().contains("unknown mount option \"sync\""));
     }
 }

@@ -40,7 +40,7 @@ pub fn plan_placement(
     let mut holders: Vec<_> = current.as_flattened().iter().map(|server_id| indexes.get(server_id).copied()).collect();
     holders.resize(group_count as usize * REPLICA_COUNT, None);
 
-    let domains = number_domains(candidates);
+    let domains = compute_domain_indexes(candidates);
     replicas::vacate_duplicate_domains(&mut holders, &domains);
     let mut assignment = assignment::Assignment::new(holders, candidates.len());
     let quotas = quotas::round_shares(candidates, group_count, &assignment.get_counts())?;
@@ -51,7 +51,7 @@ pub fn plan_placement(
 }
 
 /// Returns each candidate's failure domain as an index below the number of domains.
-fn number_domains(candidates: &[Candidate]) -> Vec<usize> {
+fn compute_domain_indexes(candidates: &[Candidate]) -> Vec<usize> {
     let mut indexes = BTreeMap::new();
     let get_index = |candidate: &Candidate<'_>| {
         let next_index = indexes.len();

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use epochfs_types::REPLICA_COUNT;
 
-use super::{Candidate, number_domains};
+use super::{Candidate, compute_domain_indexes};
 
 /// Returns the number of replicas that each candidate would hold, or `None` with fewer than three failure domains.
 pub fn compute_replica_quotas(candidates: &[Candidate], group_count: u32) -> Option<Vec<usize>> {
@@ -13,7 +13,7 @@ pub fn compute_replica_quotas(candidates: &[Candidate], group_count: u32) -> Opt
 
 /// Rounds each candidate's share up or down. Those whose `current_counts` exceed their share are rounded up first.
 pub(super) fn round_shares(candidates: &[Candidate], group_count: u32, current_counts: &[usize]) -> Option<Vec<usize>> {
-    let domains = number_domains(candidates);
+    let domains = compute_domain_indexes(candidates);
     let shares = compute_shares(candidates, &domains, group_count)?;
     let mut quotas: Vec<_> = shares.iter().map(|(numerator, denominator)| (numerator / denominator) as usize).collect();
     let mut domain_totals = vec![0; candidates.len()];

@@ -156,7 +156,7 @@ impl State {
         }
         if !is_grow_only || size > inode.size {
             if size < inode.size {
-                self.shrink(inode_id, &mut inode, session_id, size)?;
+                self.shrink_file(inode_id, &mut inode, session_id, size)?;
             }
             inode.size = size;
             inode.mark_modified(self.now);
@@ -166,7 +166,13 @@ impl State {
         Ok(self.build_attributes(inode_id, &inode))
     }
 
-    fn shrink(&mut self, inode_id: InodeId, inode: &mut Inode, session_id: SessionId, size: u64) -> StateResult<()> {
+    fn shrink_file(
+        &mut self,
+        inode_id: InodeId,
+        inode: &mut Inode,
+        session_id: SessionId,
+        size: u64,
+    ) -> StateResult<()> {
         let file = &self.open_files[&inode_id];
         if size == 0 && !file.has_other_session(session_id) {
             return self.replace_data(inode_id, inode);
