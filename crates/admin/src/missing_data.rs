@@ -4,7 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
+use epochfs_map::ClusterMap;
 use epochfs_protocol::admin::ListDamagedGroups;
 use epochfs_protocol::metadata::{FileCursor, ListFiles, ListedFile, RemoveRestoredFile};
 use epochfs_protocol::storage::GroupDigest;
@@ -12,7 +13,7 @@ use epochfs_types::{DataId, GroupIndex};
 use serde::Serialize;
 
 use crate::files::count_stripes_by_group;
-use crate::verify::get_batch_size;
+use crate::verify::{RETRY_DELAYS, get_batch_size};
 use crate::{AdminClient, Service};
 
 /// The files of a backup of which the storage servers have less data than the backup records.
@@ -67,18 +68,39 @@ impl AdminClient {
         let groups = map.iter_groups().map(|(group, _)| group);
         let groups: Vec<_> = groups.filter(|group| !data.lost_groups.contains(group)).collect();
         for batch in groups.chunks(get_batch_size(&map)) {
-            for (group, copies) in self.read_batch(&mut map, batch, true).await? {
-                let copies = copies.into_iter().filter_map(|(_, digest)| digest.ok());
-                let complete_copies: Vec<_> = copies.filter(|digest| digest.is_complete).collect();
-                ensure!(
-                    !complete_copies.is_empty(),
-                    "no complete copy of group {group} answered, so deleted files cannot be identified; \
-                     start the storage servers, run `epochfs migration wait`, and run the restore again"
-                );
-                data.add_group(&complete_copies);
-            }
+            self.add_batch(&mut map, batch.to_vec(), &mut data).await?;
         }
         Ok(data)
+    }
+
+    /// Adds `pending_groups` to `data`. It retries with a newer `map`, because servers refuse an old epoch.
+    async fn add_batch(
+        &self,
+        map: &mut ClusterMap,
+        mut pending_groups: Vec<GroupIndex>,
+        data: &mut StoredData,
+    ) -> Result<()> {
+        let mut retry_delays = RETRY_DELAYS.into_iter();
+        loop {
+            for (group, copies) in self.read_batch(map, &std::mem::take(&mut pending_groups), true).await? {
+                let copies = copies.into_iter().filter_map(|(_, digest)| digest.ok());
+                let complete_copies: Vec<_> = copies.filter(|digest| digest.is_complete).collect();
+                if complete_copies.is_empty() {
+                    pending_groups.push(group);
+                } else {
+                    data.add_group(&complete_copies);
+                }
+            }
+            let Some(group) = pending_groups.first() else { return Ok(()) };
+            let delay = retry_delays.next().with_context(|| {
+                format!(
+                    "no complete copy of group {group} answered, so deleted files cannot be identified; \
+                     start the storage servers, run `epochfs migration wait`, and run the restore again"
+                )
+            })?;
+            tokio::time::sleep(delay).await;
+            *map = self.get_map().await?;
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use crate::files::get_server_name;
 /// Groups that are read together, per server of the cluster. Their copies are read at about the same time.
 const BATCH_GROUPS_PER_SERVER: usize = 32;
 /// Copies differ while a file is written or deleted, so a group with a problem is read again after each of these.
-const RETRY_DELAYS: [Duration; 4] =
+pub(crate) const RETRY_DELAYS: [Duration; 4] =
     [Duration::from_millis(100), Duration::from_millis(500), Duration::from_secs(2), Duration::from_secs(4)];
 /// Interval at which a pending request checks whether the map shows its server as down.
 const LIVENESS_INTERVAL: Duration = Duration::from_secs(5);
