@@ -192,15 +192,15 @@ impl Server {
             return None;
         }
         let fetched = self.fetch_from_sources(sources, &extents, is_urgent).await?;
-        let turn = loop {
+        let disk_permit = loop {
             let (fetch, settings) = observe_state()?;
-            if let Some(turn) = self.pacer.request_write_turn(&fetch, &settings).await {
-                break turn;
+            if let Some(disk_permit) = self.pacer.request_write_permit(&fetch, &settings).await {
+                break disk_permit;
             }
         };
         let position = has_space().then(|| self.store_fetched_extents(sources[0].group, phase, fetched))??;
         self.groups.store.wait_synced(position).await.ok()?;
-        turn.finish();
+        disk_permit.finish();
         self.pacer.record_fetched_bytes(bytes);
         Some(())
     }

@@ -53,7 +53,7 @@ pub struct Fetch {
 }
 
 #[derive(Debug, PartialEq)]
-enum Turn {
+enum Admission {
     /// Joins the disk's queue at once.
     Compete,
     /// Goes through the window.
@@ -102,14 +102,14 @@ impl State {
         }
     }
 
-    fn take_turn(&mut self, fetch: &Fetch, settings: &MigrationSettings, now: Instant) -> Turn {
+    fn admit_fetch(&mut self, fetch: &Fetch, settings: &MigrationSettings, now: Instant) -> Admission {
         match self.get_share_divisor(fetch, settings, now) {
             Some(divisor) if divisor == 0 || self.credit_bytes > 0 => {
                 self.credit_bytes -= (fetch.bytes * divisor) as i64;
-                Turn::Compete
+                Admission::Compete
             }
-            _ if self.is_busy(now) => Turn::Wait,
-            _ => Turn::UseIdleCapacity,
+            _ if self.is_busy(now) => Admission::Wait,
+            _ => Admission::UseIdleCapacity,
         }
     }
 
@@ -135,7 +135,7 @@ impl State {
 /// The client load of one server, and its backfill in flight.
 pub struct Pacer {
     state: Mutex<State>,
-    /// Bytes that were fetched and wait for their turn.
+    /// Bytes that were fetched and wait for a [`DiskPermit`].
     buffer_budget: Arc<Semaphore>,
     write_window: Window,
     read_window: Window,
@@ -158,13 +158,13 @@ impl Drop for ClientWrite<'_> {
 }
 
 /// Permission for backfill to read from or write to the disk.
-pub struct DiskTurn<'a> {
+pub struct DiskPermit<'a> {
     pacer: &'a Pacer,
     permit: Option<WindowPermit<'a>>,
 }
 
-impl DiskTurn<'_> {
-    /// Ends a turn whose operation has succeeded.
+impl DiskPermit<'_> {
+    /// Releases the permit after its operation has succeeded.
     pub fn finish(self) {
         let has_reads = self.pacer.state.lock().last_read_time.is_some_and(|time| time.elapsed() < READ_INTERVAL);
         if let Some(permit) = self.permit {
@@ -227,13 +227,13 @@ impl Pacer {
         self.buffer_budget.clone().acquire_many_owned(fetch.bytes as u32).await.ok()
     }
 
-    /// Returns a turn if the fetched extents may be stored now. Otherwise it waits a little, and returns `None`.
-    pub async fn request_write_turn(&self, fetch: &Fetch, settings: &MigrationSettings) -> Option<DiskTurn<'_>> {
-        let turn = self.state.lock().take_turn(fetch, settings, Instant::now());
-        match turn {
-            Turn::Compete => Some(DiskTurn { pacer: self, permit: None }),
-            Turn::UseIdleCapacity => self.enter_window(&self.write_window, fetch.bytes).await,
-            Turn::Wait => {
+    /// Returns a permit if the fetched extents may be stored now. Otherwise it waits a little, and returns `None`.
+    pub async fn request_write_permit(&self, fetch: &Fetch, settings: &MigrationSettings) -> Option<DiskPermit<'_>> {
+        let admission = self.state.lock().admit_fetch(fetch, settings, Instant::now());
+        match admission {
+            Admission::Compete => Some(DiskPermit { pacer: self, permit: None }),
+            Admission::UseIdleCapacity => self.enter_window(&self.write_window, fetch.bytes).await,
+            Admission::Wait => {
                 sleep(POLL_INTERVAL).await;
                 None
             }
@@ -241,19 +241,19 @@ impl Pacer {
     }
 
     /// Waits until this server may read `bytes` for another server's backfill that is not urgent.
-    pub async fn wait_for_read_turn(&self, bytes: u64) -> DiskTurn<'_> {
+    pub async fn wait_for_read_permit(&self, bytes: u64) -> DiskPermit<'_> {
         loop {
             self.wait_until_idle().await;
-            if let Some(turn) = self.enter_window(&self.read_window, bytes).await {
-                return turn;
+            if let Some(disk_permit) = self.enter_window(&self.read_window, bytes).await {
+                return disk_permit;
             }
         }
     }
 
     /// Returns `None` if clients have started to write meanwhile.
-    async fn enter_window<'a>(&'a self, window: &'a Window, bytes: u64) -> Option<DiskTurn<'a>> {
+    async fn enter_window<'a>(&'a self, window: &'a Window, bytes: u64) -> Option<DiskPermit<'a>> {
         let permit = window.acquire_permit(bytes, Epochs::default()).await;
-        (!self.state.lock().is_busy(Instant::now())).then_some(DiskTurn { pacer: self, permit: Some(permit) })
+        (!self.state.lock().is_busy(Instant::now())).then_some(DiskPermit { pacer: self, permit: Some(permit) })
     }
 }
 
@@ -270,8 +270,8 @@ mod tests {
             State { unsynced_write_bytes: BUSY_WRITE_BYTES, progress: Some((start_time, 0)), ..State::default() };
         state.add_credit(2000);
         let (fetch, settings) = (Fetch { priority, ..MIGRATION }, MigrationSettings::default());
-        let turns = (0..100).map(|_| state.take_turn(&fetch, &settings, start_time + elapsed_time));
-        turns.filter(|turn| *turn != Turn::Wait).count()
+        let admissions = (0..100).map(|_| state.admit_fetch(&fetch, &settings, start_time + elapsed_time));
+        admissions.filter(|admission| *admission != Admission::Wait).count()
     }
 
     #[test]
@@ -288,11 +288,11 @@ mod tests {
         let (pacer, settings) = (Pacer::new(1000), MigrationSettings::default());
         let write = pacer.start_client_write(BUSY_WRITE_BYTES);
         sleep(Duration::from_secs(10)).await;
-        assert!(pacer.request_write_turn(&MIGRATION, &settings).await.is_none());
+        assert!(pacer.request_write_permit(&MIGRATION, &settings).await.is_none());
         drop(write);
-        assert!(pacer.request_write_turn(&MIGRATION, &settings).await.is_none());
+        assert!(pacer.request_write_permit(&MIGRATION, &settings).await.is_none());
         sleep(BUSY_INTERVAL).await;
-        assert!(pacer.request_write_turn(&MIGRATION, &settings).await.is_some());
+        assert!(pacer.request_write_permit(&MIGRATION, &settings).await.is_some());
     }
 
     #[test]

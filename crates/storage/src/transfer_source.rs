@@ -10,7 +10,7 @@ use epochfs_types::{Checksums, Extent, ExtentKind, MAX_EXTENT_BYTES, Version, Ve
 use tokio::time::timeout;
 
 use crate::group::LockedGroup;
-use crate::pacer::DiskTurn;
+use crate::pacer::DiskPermit;
 use crate::server::{HOLD_TIMEOUT, Server};
 
 /// Number of extents after which a list is cut off.
@@ -65,10 +65,10 @@ impl Server {
         });
         let payload_bytes = payload_bytes.filter(|bytes| *bytes <= MAX_EXTENT_BYTES).ok_or(PeerRefusal::Invalid)?;
         self.admit_group_request(&fence).await?;
-        let turn = match is_urgent {
+        let disk_permit = match is_urgent {
             true => None,
             false => Some(
-                timeout(HOLD_TIMEOUT, self.pacer.wait_for_read_turn(payload_bytes))
+                timeout(HOLD_TIMEOUT, self.pacer.wait_for_read_permit(payload_bytes))
                     .await
                     .map_err(|_| PeerRefusal::Busy)?,
             ),
@@ -84,7 +84,7 @@ impl Server {
             fragments.push((fragment, compute_checksums(fragment.offset, &payload)));
             payloads.push(payload);
         }
-        turn.into_iter().for_each(DiskTurn::finish);
+        disk_permit.into_iter().for_each(DiskPermit::finish);
         Ok((fragments, payloads))
     }
 
