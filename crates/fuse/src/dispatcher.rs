@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::caller::is_being_killed;
+use crate::fatal_signal::is_being_killed;
 
 /// Interval at which the caller of a blocked operation is checked for a fatal signal.
 const KILL_CHECK_INTERVAL: Duration = Duration::from_millis(500);

@@ -1,21 +1,22 @@
 //! The FUSE request handlers. Each one converts its arguments, starts one operation, and converts the result.
 
+mod operations;
+
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use epochfs_client::Error;
-use epochfs_client::metadata::{Attributes, InodeId, Lock, LockKind, LockMode, NewNode, Permissions, RenameMode};
+use epochfs_client::metadata::{InodeId, LockKind, NewNode, RenameMode};
 use fuser::*;
 
 use crate::attributes::{build_node, build_permissions};
 use crate::caller::SystemCall;
-use crate::dispatcher::{Dispatcher, Reply, send_ok};
+use crate::dispatcher::{Dispatcher, send_ok};
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
-use crate::replies::{send_attributes, send_chunks, send_created, send_entry, send_statistics};
+use crate::replies::{send_attributes, send_chunks, send_created, send_statistics};
 use crate::write_joiner::RequestLimit;
 use crate::write_request::WriteRequest;
 use crate::{convert_error, directory, extended_attributes, kernel_settings, locks};
@@ -30,94 +31,6 @@ impl FileSystem {
     pub fn new(state: Arc<MountState>) -> Self {
         let dispatcher = Dispatcher::new(tokio::runtime::Handle::current());
         Self { state, dispatcher, request_limit: kernel_settings::read_request_limit() }
-    }
-
-    /// Runs an operation on the mount's state, and replies with its result.
-    fn run<R: Reply, T: Send + 'static, F: Future<Output = Result<T, Errno>> + Send + 'static>(
-        &self,
-        request: &Request,
-        reply: R,
-        start_operation: impl FnOnce(Arc<MountState>) -> F,
-        send_result: impl FnOnce(R, T) + Send + 'static,
-    ) {
-        self.dispatcher.run(request, reply, start_operation(self.state.clone()), send_result);
-    }
-
-    /// Like [`Self::run`], for a call of the client library.
-    fn call_client<R: Reply, T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
-        &self,
-        request: &Request,
-        reply: R,
-        start_call: impl FnOnce(Arc<MountState>) -> F + Send + 'static,
-        send_result: impl FnOnce(R, T) + Send + 'static,
-    ) {
-        self.run(request, reply, async |state| start_call(state).await.map_err(convert_error), send_result);
-    }
-
-    /// Like [`Self::run`], for an operation on the open file `handle`.
-    fn run_on_file<R: Reply, T: Send + 'static, F: Future<Output = Result<T, Errno>> + Send + 'static>(
-        &self,
-        request: &Request,
-        reply: R,
-        handle: FileHandle,
-        start_operation: impl FnOnce(Arc<OpenFile>) -> F + Send + 'static,
-        send_result: impl FnOnce(R, T) + Send + 'static,
-    ) {
-        let (state, thread_id) = (self.state.clone(), request.pid());
-        let operation = async move { start_operation(state.get_current_file(handle, thread_id).await?).await };
-        self.dispatcher.run(request, reply, operation, send_result);
-    }
-
-    /// Like [`Self::call_client`], for a call that returns a directory entry.
-    fn reply_with_entry<F: Future<Output = Result<Attributes, Error>> + Send + 'static>(
-        &self,
-        request: &Request,
-        reply: ReplyEntry,
-        start_call: impl FnOnce(Arc<MountState>) -> F + Send + 'static,
-    ) {
-        let state = self.state.clone();
-        self.call_client(request, reply, start_call, move |reply, attributes| {
-            send_entry(reply, state.publish_attributes(&attributes));
-        });
-    }
-
-    fn create_node(
-        &self,
-        request: &Request,
-        (parent, name): (INodeNo, &OsStr),
-        node: NewNode,
-        permissions: Permissions,
-        reply: ReplyEntry,
-    ) {
-        let name = name.as_bytes().to_vec();
-        let call = async move |state: Arc<MountState>| {
-            state.change_entries(&[&name], state.client.create_node(InodeId(parent.0), &name, node, permissions)).await
-        };
-        self.reply_with_entry(request, reply, call);
-    }
-
-    /// Parallel writes let the ranks of one node wait for their round trips to a shared file at the same time. They are
-    /// off where calls probably cannot be inspected, because only the inode lock then keeps their pieces together.
-    fn choose_open_flags(&self, request: &Request, flags: OpenFlags) -> FopenFlags {
-        let is_parallel = flags.acc_mode() != OpenAccMode::O_RDONLY
-            && flags.0 & libc::O_DIRECT == 0
-            && self.state.inspector.can_inspect(request.pid());
-        let mut open_flags = FopenFlags::FOPEN_DIRECT_IO;
-        open_flags.set(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES, is_parallel);
-        open_flags
-    }
-
-    fn set_lock(&self, request: &Request, handle: FileHandle, lock: Lock, should_wait: bool, reply: ReplyEmpty) {
-        let (state, thread_id) = (self.state.clone(), request.pid());
-        let operation = async move {
-            let file = state.get_current_file(handle, thread_id).await?;
-            locks::set_lock(&file, lock, should_wait).await.map_err(convert_error)
-        };
-        if should_wait && lock.mode != LockMode::Unlocked {
-            self.dispatcher.run_interruptible(request, reply, operation);
-        } else {
-            self.dispatcher.run(request, reply, operation, send_ok);
-        }
     }
 }
 

@@ -12,6 +12,7 @@ mod caller;
 mod directory;
 mod dispatcher;
 mod extended_attributes;
+mod fatal_signal;
 mod file_system;
 mod file_table;
 mod kernel_settings;
