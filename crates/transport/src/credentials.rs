@@ -56,6 +56,8 @@ pub(crate) fn parse_identity(certificate: &CertificateDer<'_>) -> Option<(Role, 
 
 fn create_parameters(label: &str, cluster_id: ClusterId) -> Result<CertificateParams, rcgen::Error> {
     let mut parameters = CertificateParams::new([format_name(label, cluster_id)])?;
+    // rcgen's default is 1975, but a machine that has lost its clock starts in 1970.
+    parameters.not_before = rcgen::date_time_ymd(1970, 1, 1);
     parameters.distinguished_name.push(DnType::CommonName, format!("epochfs {label} of cluster {cluster_id}"));
     if label == AUTHORITY_LABEL {
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -225,5 +227,22 @@ impl Credentials {
 impl std::fmt::Debug for Credentials {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(&format_name(get_role_label(self.role), self.cluster_id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn certificate_is_valid_on_a_machine_whose_clock_starts_in_1970() {
+        let authority = Authority::generate(ClusterId(1)).unwrap();
+        let [root, certificate] = [authority.get_certificate_pem(), &authority.issue(Role::Client).unwrap()]
+            .map(|pem| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap());
+        let mut roots = RootCertStore::empty();
+        roots.add(root).unwrap();
+        let provider = authority.issue_credentials(Role::Server).unwrap().tls.unwrap().server.crypto_provider().clone();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build().unwrap();
+        verifier.verify_client_cert(&certificate, &[], UnixTime::since_unix_epoch(std::time::Duration::ZERO)).unwrap();
     }
 }
