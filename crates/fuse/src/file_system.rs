@@ -267,14 +267,14 @@ impl Filesystem for FileSystem {
         inode: INodeNo,
         handle: FileHandle,
         _: OpenFlags,
-        flock_owner: Option<LockOwner>,
+        _: Option<LockOwner>,
         _: bool,
         reply: ReplyEmpty,
     ) {
         let operation = async move |state: Arc<MountState>| {
             let file = state.files.remove_file(handle).ok_or(Errno::EBADF)?;
             // The kernel discards the error of a release.
-            let result = file.release(flock_owner).await;
+            let result = file.release().await;
             result.inspect_err(|errno| tracing::warn!(inode = inode.0, ?errno, "cannot save or unlock a closed file"))
         };
         self.run(request, reply, operation, send_ok);
@@ -397,12 +397,13 @@ impl Filesystem for FileSystem {
         request: &Request,
         _: INodeNo,
         handle: FileHandle,
-        owner: LockOwner,
+        _: LockOwner,
         lock_type: LockType,
         process_id: u32,
         should_wait: bool,
         reply: ReplyEmpty,
     ) {
+        let owner = locks::get_flock_owner(handle);
         let lock = locks::build_lock(LockKind::WholeFile, owner, locks::WHOLE_FILE, lock_type, process_id);
         self.set_lock(request, handle, lock, should_wait, reply);
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use epochfs_client::metadata::{Lock, LockKind, LockMode};
 use epochfs_client::{Error, File};
-use fuser::{LockOwner, LockType, ReplyLock};
+use fuser::{FileHandle, LockOwner, LockType, ReplyLock};
 
 use crate::open_file::OpenFile;
 
@@ -15,6 +15,13 @@ pub const WHOLE_FILE: RangeInclusive<u64> = 0..=u64::MAX;
 /// file if one non-blocking attempt fails, so such an attempt is repeated after each of these delays.
 const FLOCK_RETRY_DELAYS: [Duration; 4] =
     [Duration::from_millis(2), Duration::from_millis(8), Duration::from_millis(40), Duration::from_millis(200)];
+
+/// Returns the owner of the `flock` of the open file description `handle`.
+///
+/// The kernel's own value is derived from an address, which the next `open` can reuse before the release arrives.
+pub fn get_flock_owner(handle: FileHandle) -> LockOwner {
+    LockOwner(handle.0)
+}
 
 pub fn build_lock(
     kind: LockKind,
@@ -33,9 +40,24 @@ pub fn build_lock(
 
 pub async fn set_lock(open_file: &OpenFile, lock: Lock, should_wait: bool) -> Result<(), Error> {
     let file = open_file.get_file();
-    if lock.kind == LockKind::Range && lock.mode != LockMode::Unlocked {
+    if lock.mode == LockMode::Unlocked {
+        return file.set_lock(lock, should_wait).await;
+    }
+    if lock.kind == LockKind::Range {
+        // A new open file description can have the owner of a closed one, whose locks must end first.
+        drop(open_file.get_inode().range_release_mutex.lock().await);
         open_file.record_range_lock_owner(LockOwner(lock.owner));
     }
+    acquire_lock(file, lock, should_wait).await?;
+    if lock.kind == LockKind::Range {
+        // Another thread's `close` removes the record of an owner that is still waiting.
+        open_file.record_range_lock_owner(LockOwner(lock.owner));
+    }
+    // The request continues after its caller is killed.
+    if open_file.is_released() { open_file.release_all_locks().await } else { Ok(()) }
+}
+
+async fn acquire_lock(file: &File, lock: Lock, should_wait: bool) -> Result<(), Error> {
     if lock.kind == LockKind::WholeFile && !should_wait {
         for delay in FLOCK_RETRY_DELAYS {
             match file.set_lock(lock, false).await {

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use epochfs_client::File;
 use epochfs_client::metadata::LockKind;
+use epochfs_client::{Error, File};
 use epochfs_types::MAX_EXTENT_BYTES;
 use fuser::{Errno, FallocateFlags, FileHandle, LockOwner};
 use parking_lot::Mutex;
 
 use crate::convert_error;
-use crate::locks::release_locks;
+use crate::locks::{get_flock_owner, release_locks};
 use crate::open_inode::OpenInode;
 use crate::write_joiner::JoinedWrite;
 
@@ -78,17 +78,25 @@ impl OpenFile {
 
     /// Handles the end of the last descriptor and mapping. Stores to a mapping can arrive after the last flush, and
     /// open file description locks have an owner that no flush names.
-    pub async fn release(&self, flock_owner: Option<LockOwner>) -> Result<(), Errno> {
+    pub async fn release(&self) -> Result<(), Errno> {
         self.is_released.store(true, Ordering::SeqCst);
+        let has_range_locks = self.inode.range_lock_owners.lock().values().any(|handle| *handle == self.handle);
+        let _release_guard = if has_range_locks { Some(self.inode.range_release_mutex.lock().await) } else { None };
         self.inode.complete_calls_if(|_, file| file.is_released()).await;
-        let mut result = if self.is_writable { self.sync().await } else { Ok(()) };
+        let sync_result = if self.is_writable { self.sync().await } else { Ok(()) };
+        sync_result.and(self.release_all_locks().await.map_err(convert_error))
+    }
+
+    /// Releases the `flock` of this description, and the `fcntl` locks of the owners whose last request used it.
+    pub async fn release_all_locks(&self) -> Result<(), Error> {
         let mut owners: Vec<_> = (self.inode.range_lock_owners.lock())
             .extract_if(|_, handle| *handle == self.handle)
             .map(|(owner, _)| (LockKind::Range, LockOwner(owner)))
             .collect();
-        owners.extend(flock_owner.map(|owner| (LockKind::WholeFile, owner)));
+        owners.push((LockKind::WholeFile, get_flock_owner(self.handle)));
+        let mut result = Ok(());
         for (kind, owner) in owners {
-            result = result.and(release_locks(&self.file, kind, owner).await.map_err(convert_error));
+            result = result.and(release_locks(&self.file, kind, owner).await);
         }
         result
     }

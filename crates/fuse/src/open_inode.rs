@@ -23,6 +23,8 @@ pub struct OpenInode {
     pub has_cached_pages: AtomicBool,
     /// The owners that may hold `fcntl` locks, each with the descriptor of its last request.
     pub range_lock_owners: Mutex<FxHashMap<u64, FileHandle>>,
+    /// Held during the release of a descriptor that is in `range_lock_owners`.
+    pub range_release_mutex: tokio::sync::Mutex<()>,
 }
 
 impl OpenInode {

@@ -14,7 +14,7 @@ use crate::directory::{SharedDirectory, read_range};
 use crate::support::{generate_random_bytes, wait_until};
 
 #[allow(unsafe_code)]
-fn map_file(file: &File) -> MmapMut {
+pub fn map_file(file: &File) -> MmapMut {
     // SAFETY: the tests do not shrink a mapped file, and hold no reference into a mapping while its file changes.
     unsafe { MmapMut::map_mut(file) }.unwrap()
 }

@@ -3,11 +3,13 @@
 use std::fs::{File, TryLockError};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
+use std::time::Duration;
 
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
 
 use crate::directory::{MOUNT_COUNT, SharedDirectory, read_range};
+use crate::file_operations::map_file;
 
 fn build_lock(lock_type: i32, start: i64, length: i64) -> libc::flock {
     libc::flock { l_type: lock_type as i16, l_whence: libc::SEEK_SET as i16, l_start: start, l_len: length, l_pid: 0 }
@@ -98,6 +100,43 @@ fn flock_is_free_for_another_mount_once_close_has_returned() {
         }
     };
     std::thread::scope(|scope| scope.spawn(lock_on_alternating_mounts).join().unwrap());
+}
+
+#[test]
+fn release_of_a_closed_description_keeps_the_flock_of_the_next_one() {
+    let directory = SharedDirectory::create();
+    let [writer, other_file] = [0, 0].map(|mount_index| directory.open_file(mount_index, "file"));
+    writer.set_len(1).unwrap();
+    for round in 0..4 {
+        let previous_holder = directory.open_file(0, "file");
+        previous_holder.lock().unwrap();
+        // The mapping postpones the release until there are unsaved writes, which it saves before it unlocks.
+        let mapping = map_file(&previous_holder);
+        drop(previous_holder);
+        (0..8).for_each(|_| writer.write_all_at(&vec![1; 1 << 20], 0).unwrap());
+        drop(mapping);
+
+        let holder = directory.open_file(0, "file");
+        holder.lock().unwrap();
+        assert!(matches!(other_file.try_lock(), Err(TryLockError::WouldBlock)), "two holders in round {round}");
+    }
+}
+
+#[test]
+fn close_releases_a_range_lock_that_was_awaited_during_an_earlier_close() {
+    let directory = SharedDirectory::create();
+    let [holder, waiter, closed_during_wait, _open_on_waiting_mount] =
+        [1, 0, 0, 0].map(|mount_index| directory.open_file(mount_index, "file"));
+    try_lock_range(&holder, libc::F_WRLCK, 0, 0).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| fcntl(&waiter, FcntlArg::F_SETLKW(&build_lock(libc::F_WRLCK, 0, 0))).unwrap());
+        // The assertion also holds if the wait starts later.
+        std::thread::sleep(Duration::from_millis(300));
+        drop(closed_during_wait);
+        try_lock_range(&holder, libc::F_UNLCK, 0, 0).unwrap();
+    });
+    drop(waiter);
+    assert_eq!(try_lock_range(&holder, libc::F_WRLCK, 0, 0), Ok(()));
 }
 
 #[test]
