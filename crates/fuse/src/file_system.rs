@@ -51,9 +51,14 @@ impl Filesystem for FileSystem {
         });
     }
 
-    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         let thread_id = request.pid();
-        let operation = async move |state: Arc<MountState>| state.get_attributes(InodeId(inode.0), thread_id).await;
+        // With direct I/O, only `SEEK_END` names the handle of a regular file.
+        let operation =
+            async move |state: Arc<MountState>| match handle.and_then(|handle| state.files.get_file(handle).ok()) {
+                Some(file) => state.get_attributes_for_seek(&file, thread_id).await,
+                None => state.get_attributes(InodeId(inode.0), thread_id).await,
+            };
         self.run(request, reply, operation, send_attributes);
     }
 

@@ -74,8 +74,9 @@ impl Mount {
         let state = Arc::new(MountState::new(client, options.thread_count.max(1)));
         let mut session = Session::new(FileSystem::new(state.clone()), &mount_point, &build_config(options))
             .map_err(|error| MountError::Refused(mount_point.clone(), error))?;
+        state.page_cache.set_notifier(session.notifier());
         let tasks = [
-            spawn_owned(state.page_cache.clone().send_invalidations(session.notifier())),
+            spawn_owned(state.page_cache.clone().send_invalidations()),
             spawn_owned(state.clone().forward_invalidations()),
         ];
         let unmounter = session.unmount_callable();

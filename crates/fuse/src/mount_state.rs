@@ -128,6 +128,29 @@ impl MountState {
         Ok(self.publish_attributes(&self.client.get_attributes(inode_id).await.map_err(convert_error)?))
     }
 
+    /// Returns the attributes for `SEEK_END`, and raises the kernel's size of a file that another client may have extended.
+    ///
+    /// The call uses the kernel's size, and the kernel ignores this reply if it applies another one first, which can be
+    /// older. A file with cached pages is exempt: the stored byte could replace one that a mapping has changed.
+    pub async fn get_attributes_for_seek(&self, file: &OpenFile, thread_id: u32) -> Result<KernelAttributes, Errno> {
+        let (inode_id, was_cacheable) = (file.get_file().get_inode(), file.get_file().is_cacheable());
+        let reply = self.get_attributes(inode_id, thread_id).await?;
+        let has_cached_pages = || file.get_inode().has_cached_pages.load(Ordering::SeqCst);
+        if !was_cacheable
+            && !has_cached_pages()
+            && let Some(offset) = reply.attributes.size.checked_sub(1)
+            && let Ok(chunks) = file.get_file().read(offset, 1).await
+            && let Some(last_byte) = chunks.into_iter().find(|chunk| !chunk.is_empty())
+            && !has_cached_pages()
+        {
+            self.page_cache.store_last_byte(inode_id, offset, last_byte).await;
+            if has_cached_pages() {
+                self.page_cache.schedule_invalidation(inode_id);
+            }
+        }
+        Ok(reply)
+    }
+
     /// Records current `attributes`, and prepares them for the kernel.
     pub fn publish_attributes(&self, attributes: &Attributes) -> KernelAttributes {
         self.attribute_cache.record_directory(attributes);

@@ -1,7 +1,7 @@
 //! What one mount's returned calls show on another mount.
 
 use std::fs::{self, File, OpenOptions, Permissions};
-use std::io::{Read, Write};
+use std::io::{Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -24,6 +24,24 @@ fn returned_write_is_visible_through_a_descriptor_that_was_already_open() {
         assert!(read_range(reader, 0, expected.len() + 100) == expected, "wrong contents in round {round}");
         assert_eq!(reader.metadata().unwrap().len(), expected.len() as u64);
     }
+}
+
+#[test]
+fn seek_to_the_end_includes_returned_writes_while_another_thread_calls_stat() {
+    let directory = SharedDirectory::create();
+    let [writer, mut seeker, observer] = [0, 1, 1].map(|mount_index| directory.open_file(mount_index, "file"));
+    let mut write_and_seek = |size: u64| {
+        writer.write_all_at(&[1], size - 1).unwrap();
+        assert_eq!(seeker.seek(SeekFrom::End(0)).unwrap(), size);
+    };
+    std::thread::scope(|scope| {
+        // In one round the last byte is the first of its page.
+        let seeking_thread = scope.spawn(|| (4000..4200).for_each(&mut write_and_seek));
+        while !seeking_thread.is_finished() {
+            observer.metadata().unwrap();
+        }
+    });
+    assert_eq!(read_range(&observer, 3998, 1000), [[0].as_slice(), &[1; 200]].concat());
 }
 
 #[test]
