@@ -13,11 +13,12 @@ mod sync;
 mod write;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::{Attributes, Contents, GetAttributes, InodeId, Lease, SizeCommit};
-use epochfs_types::RequestId;
+use epochfs_types::{BLOCK_SIZE_BYTES, RequestId};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, watch};
 
@@ -149,4 +150,10 @@ impl Drop for Inode {
     fn drop(&mut self) {
         self.session.forget_inode(self.id);
     }
+}
+
+/// Splits `range` every `part_bytes`, counted from the start of its first block.
+fn split_range(range: Range<u64>, part_bytes: u64) -> impl Iterator<Item = Range<u64>> {
+    let starts = (range.start - range.start % BLOCK_SIZE_BYTES..range.end).step_by(part_bytes as usize);
+    starts.map(move |start| start.max(range.start)..range.end.min(start + part_bytes))
 }

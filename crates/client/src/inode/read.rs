@@ -8,10 +8,9 @@ use epochfs_data_client::{ReadResult, split_into_requests};
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::Lease;
 use epochfs_runtime::{record_coverage, spawn_owned};
-use epochfs_types::BLOCK_SIZE_BYTES;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
-use super::Inode;
+use super::{Inode, split_range};
 use crate::Error;
 use crate::extent_map::{ExtentMap, slice_chunks};
 use crate::read_ahead::{PREFETCH_UNIT_BYTES, ReadPlan};
@@ -153,9 +152,7 @@ impl Inode {
 
 /// Splits a long request, so that the members of its group send the parts in parallel.
 fn split_into_fetches(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    let first_start = range.start - range.start % BLOCK_SIZE_BYTES;
-    let starts = (first_start..range.end).step_by(PREFETCH_UNIT_BYTES as usize);
-    starts.map(move |start| start.max(range.start)..range.end.min(start + PREFETCH_UNIT_BYTES))
+    split_range(range, PREFETCH_UNIT_BYTES)
 }
 
 /// Returns the offset up to which `results`, which start at `offset`, hold file data or holes inside the file.

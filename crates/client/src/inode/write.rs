@@ -8,13 +8,13 @@ use bytes::Bytes;
 use epochfs_data_client::{DataError, WriteData, WriteEvent, WriteTarget, split_into_requests};
 use epochfs_protocol::metadata::{Contents, Lease, MetadataError};
 use epochfs_runtime::{record_coverage, spawn};
-use epochfs_types::{BLOCK_SIZE_BYTES, Generation, MAX_FILE_SIZE_BYTES};
+use epochfs_types::{Generation, MAX_FILE_SIZE_BYTES};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::buffer::consolidate_chunks;
-use super::{Inode, State};
+use super::{Inode, State, split_range};
 use crate::Error;
 use crate::extent_map::{get_total_length, slice_chunks};
 use crate::session::run_to_completion;
@@ -133,11 +133,7 @@ impl Inode {
 
     /// Splits `range` at block boundaries into parts that fit in the write buffer.
     fn split_into_segments(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
-        let segment_bytes = self.session.resources.get_segment_bytes();
-        let starts = (range.start - range.start % BLOCK_SIZE_BYTES..range.end).step_by(segment_bytes as usize);
-        starts
-            .map(move |start| start.max(range.start)..range.end.min(start + segment_bytes))
-            .filter(|part| !part.is_empty())
+        split_range(range, self.session.resources.get_segment_bytes()).filter(|part| !part.is_empty())
     }
 
     /// Waits for the share of the write buffer that a write of `range` needs.
