@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use epochfs_types::BLOCK_SIZE_BYTES;
+use epochfs_types::{BLOCK_SIZE_BYTES, MAX_GROUP_COUNT};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Deserializer};
 
 use crate::Address;
 
 const MAX_NAME_LENGTH: usize = 64;
-const MAX_GROUP_COUNT: u32 = 65_536;
 const MAX_STRIPE_SIZE: ByteSize = ByteSize::gib(1);
 const MIN_CAPACITY: ByteSize = ByteSize::mib(64);
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);

@@ -26,7 +26,6 @@ use crate::state::{MapState, Operation, Outcome, validate_labels};
 use crate::status;
 
 const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_ROUTING_WAIT: Duration = Duration::from_secs(60);
 const MAX_SESSIONS_PER_COMMAND: usize = 65_536;
 
 impl Service {
@@ -83,7 +82,7 @@ impl Service {
     /// Every member answers. One that lags returns an older epoch, which the client ignores.
     async fn get_routing(self: Arc<Self>, request: GetRouting) -> Arc<RoutingDelta> {
         self.metrics.client_map_requests.inc();
-        let max_wait = Duration::from_millis(request.wait_milliseconds.into()).min(MAX_ROUTING_WAIT);
+        let max_wait = request.get_max_wait();
         let view = self.wait_for_view(max_wait, |view| view.state.map.epoch > request.known_epoch).await;
         view.get_routing_delta(request.known_epoch)
     }

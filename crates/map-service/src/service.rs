@@ -7,6 +7,7 @@ use epochfs_protocol::LeaderResponse;
 use epochfs_raft::{RaftError, RaftNode};
 use epochfs_runtime::{get_wall_time, spawn_owned};
 use epochfs_transport::{Endpoint, NodeResources, Router, ServerOptions};
+use epochfs_types::MAX_GROUP_COUNT;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
@@ -15,8 +16,6 @@ use crate::metrics::Metrics;
 use crate::progress::{MAX_QUEUED_REPORTS, QueuedProgress};
 use crate::replica::{Replica, View};
 use crate::state::{Command, Operation, Outcome, ServerReport};
-
-const MAX_GROUP_COUNT: u32 = 65_536;
 
 /// Settings of one member of the map service.
 #[derive(Clone, Debug)]

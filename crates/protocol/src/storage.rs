@@ -1,6 +1,7 @@
 //! Requests of clients to storage servers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochfs_map::{Layout, RoutingDelta};
 use epochfs_types::{Checksums, DataId, Epoch, Generation, GroupIndex, RequestId, ServerId, SessionId, Version};
@@ -162,6 +163,15 @@ pub struct GetRouting {
     pub known_epoch: Epoch,
     /// Longest time, in milliseconds, for which the receiver waits for an epoch above `known_epoch`.
     pub wait_milliseconds: u32,
+}
+
+impl GetRouting {
+    const MAX_WAIT: Duration = Duration::from_secs(60);
+
+    /// Returns `wait_milliseconds`, limited so that a request cannot stay at its receiver for long.
+    pub fn get_max_wait(&self) -> Duration {
+        Duration::from_millis(self.wait_milliseconds.into()).min(Self::MAX_WAIT)
+    }
 }
 
 /// Discards a file's bytes from `size` on, and refuses writes of older generations, in each of `groups`.

@@ -1,7 +1,6 @@
 //! The checks that precede every request, and the refusals that teach clients the new map.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use epochfs_map::{Layout, RoutingDelta};
 use epochfs_protocol::peer::{GroupFence, PeerRefusal};
@@ -11,8 +10,6 @@ use epochfs_types::{BLOCK_SIZE_BYTES, Epoch, ExtentKind, GroupIndex, MAX_EXTENT_
 use tokio::time::timeout;
 
 use crate::server::{HOLD_TIMEOUT, Server};
-
-const MAX_ROUTING_WAIT: Duration = Duration::from_secs(60);
 
 impl Server {
     /// Catches up to the epoch of a client's request, and checks its fence.
@@ -70,7 +67,7 @@ impl Server {
     }
 
     pub async fn handle_get_routing(self: Arc<Self>, request: GetRouting) -> Arc<RoutingDelta> {
-        let wait = Duration::from_millis(request.wait_milliseconds.into()).min(MAX_ROUTING_WAIT);
+        let wait = request.get_max_wait();
         let _ = timeout(wait, self.follower.wait_for_view(|view| view.epoch > request.known_epoch)).await;
         self.follower.get_routing_delta(request.known_epoch)
     }

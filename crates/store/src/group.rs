@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use epochfs_types::{DataId, GroupIndex, VersionRange};
+use epochfs_types::{DataId, GroupIndex, MAX_GROUP_COUNT, VersionRange};
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -15,9 +15,9 @@ use crate::log::Log;
 use crate::record::encode_value;
 use crate::{LogPosition, Operation, StoreError, StoredExtent};
 
-/// Every group index is below this number.
-pub const MAX_GROUP_COUNT: usize = CHUNK_LENGTH * CHUNK_LENGTH;
 const CHUNK_LENGTH: usize = 256;
+// The two levels of the group table must have a slot for each group index.
+const _: () = assert!(CHUNK_LENGTH * CHUNK_LENGTH == MAX_GROUP_COUNT as usize);
 
 /// The replication state of a group. Snapshots store it, and the journal stores its updates.
 pub trait GroupMetadata: Default + Serialize + DeserializeOwned + Send + 'static {

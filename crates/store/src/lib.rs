@@ -31,7 +31,7 @@ mod view;
 pub use allocator::Usage;
 pub use error::StoreError;
 pub use extent::{NewExtent, StoredExtent};
-pub use group::{GroupGuard, GroupMetadata, MAX_GROUP_COUNT};
+pub use group::{GroupGuard, GroupMetadata};
 pub use log::LogPosition;
 pub use options::StoreOptions;
 pub use record::Operation;

@@ -90,7 +90,7 @@ impl<M: GroupMetadata> Store<M> {
         self.wait_synced(self.shared.log.append_server_record(record)?).await
     }
 
-    /// Locks `group`, which must be below [`crate::MAX_GROUP_COUNT`].
+    /// Locks `group`, which must be below [`epochfs_types::MAX_GROUP_COUNT`].
     pub fn lock_group(&self, group: GroupIndex) -> GroupGuard<'_, M> {
         self.shared.lock_group(group)
     }

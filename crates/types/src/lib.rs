@@ -11,6 +11,9 @@ pub use identifiers::*;
 /// Number of members of a placement group, and of copies of every saved byte.
 pub const REPLICA_COUNT: usize = 3;
 
+/// Upper limit of the placement groups of a cluster. Every group index is below it.
+pub const MAX_GROUP_COUNT: u32 = 65_536;
+
 /// Unit of write atomicity and of checksums. Blocks are aligned to file offsets.
 pub const BLOCK_SIZE_BYTES: u64 = 64 * 1024;
 

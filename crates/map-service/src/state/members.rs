@@ -23,7 +23,7 @@ struct UsableServer {
 
 impl UsableServer {
     /// Such a server may be unable to stage the group's tail, which would leave the group sealed.
-    fn is_full_newcomer(&self, group: &Group) -> bool {
+    fn is_full_new_member(&self, group: &Group) -> bool {
         self.is_full
             && group.configuration.as_ref().is_some_and(|active| active.find_member(self.member.server_id).is_none())
     }
@@ -33,7 +33,7 @@ impl UsableServer {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Drawbacks {
     shares_domain: bool,
-    is_full_newcomer: bool,
+    is_full_new_member: bool,
     is_slow: bool,
     is_draining: bool,
 }
@@ -77,7 +77,7 @@ impl ServerPool {
         let is_preferred = |index: &usize| {
             !self.servers[*index].is_slow
                 && !self.servers[*index].is_draining
-                && !self.servers[*index].is_full_newcomer(group)
+                && !self.servers[*index].is_full_new_member(group)
         };
         let mut chosen = target.map(|server_id| self.indexes.get(&server_id).copied().filter(is_preferred));
         for position in 0..REPLICA_COUNT {
@@ -101,7 +101,7 @@ impl ServerPool {
             let shares_domain = chosen.iter().flatten().any(|other| self.servers[*other].domain_index == domain_index);
             Drawbacks {
                 shares_domain,
-                is_full_newcomer: self.servers[index].is_full_newcomer(group),
+                is_full_new_member: self.servers[index].is_full_new_member(group),
                 is_slow,
                 is_draining,
             }
@@ -134,8 +134,8 @@ impl ServerPool {
         record_coverage("map: a group moves in two steps");
         let get_rank = |index: &&mut usize| {
             let server = &self.servers[**index];
-            let is_newcomer = configuration.find_member(server.member.server_id).is_none();
-            (server.domain_index == self.servers[*kept_index].domain_index, is_newcomer)
+            let is_new_member = configuration.find_member(server.member.server_id).is_none();
+            (server.domain_index == self.servers[*kept_index].domain_index, is_new_member)
         };
         if let Some(displaced_index) = chosen.iter_mut().max_by_key(get_rank) {
             *displaced_index = *kept_index;
