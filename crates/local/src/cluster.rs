@@ -24,6 +24,8 @@ use crate::readiness::{StartedNode, supervise, wait_until_registered, wait_until
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 /// `start` also works while the map service is down, so it waits only this long for a leader.
 const OPTIONAL_STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const ADD_TIMEOUT: Duration = Duration::from_secs(60);
+const ADD_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_WORKER_THREADS: usize = 2;
 const MAX_WORKER_THREADS: usize = 8;
 
@@ -298,11 +300,18 @@ impl LocalCluster {
                 changes.push((node.name.clone(), ServerChange::Add));
             }
         }
-        if !changes.is_empty() {
-            admin.change_servers(changes, false).await?;
-            manifest.save(&self.directory)?;
+        if changes.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        // On an overloaded machine a running server can count as down for a moment, and its addition is then refused.
+        let deadline = tokio::time::Instant::now() + ADD_TIMEOUT;
+        while let Err(error) = admin.change_servers(changes.clone(), false).await {
+            if tokio::time::Instant::now() > deadline {
+                return Err(error);
+            }
+            tokio::time::sleep(ADD_RETRY_INTERVAL).await;
+        }
+        manifest.save(&self.directory)
     }
 
     async fn start_roles(

@@ -18,8 +18,10 @@ crate::define_methods! {
     204, Server: StageTails => Result<Vec<Option<StagedCopy>>, PeerRefusal>;
     205, Server: ListExtents => Result<ExtentList, PeerRefusal>;
     206, Server: FetchExtents => Result<Vec<(Extent, Checksums)>, PeerRefusal>;
-    207, Server: Ping => Result<PingResponse, PeerRefusal>;
+    207, Server: Ping => Result<(), PeerRefusal>;
     208, Server: GetMapDelta => MapDelta;
+    209, Server: HoldSpace => Result<HoldResponse, PeerRefusal>;
+    210, Server: ReleaseSpace => ();
 }
 
 /// The reason why a server did not complete another server's request.
@@ -111,8 +113,8 @@ pub struct Append {
 pub struct AppendResponse {
     /// Whether the record is synced. If so, this reply is the last.
     pub is_synced: bool,
-    /// Bytes of new file data that the member can accept.
-    pub available_bytes: u64,
+    /// Payload bytes that the primary may have in flight to the member without a [`HoldSpace`].
+    pub credit_bytes: u64,
 }
 
 /// Tells a member which versions all three members have synced.
@@ -238,11 +240,31 @@ pub struct Ping {
     pub server_id: ServerId,
 }
 
-/// The reply to a [`Ping`].
+/// Asks a member to set space aside for a write that is larger than the sender's credit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HoldSpace {
+    /// The intended receiver.
+    pub server_id: ServerId,
+    /// A random number. A retry has the same one.
+    pub hold_id: u64,
+    /// Size of the write's payload.
+    pub bytes: u64,
+}
+
+/// The reply to [`HoldSpace`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct PingResponse {
-    /// Bytes of new file data that the receiver can accept.
-    pub available_bytes: u64,
+pub struct HoldResponse {
+    /// Whether the write fits.
+    pub is_held: bool,
+    /// See [`AppendResponse::credit_bytes`].
+    pub credit_bytes: u64,
+}
+
+/// Ends holds whose writes the receiver has stored, or will never get.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseSpace {
+    /// The holds.
+    pub hold_ids: Vec<u64>,
 }
 
 /// Returns the receiver's map changes after `known_revision`, so that a server can catch up without the map service.

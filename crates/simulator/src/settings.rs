@@ -49,8 +49,6 @@ impl Settings {
                 capacity_bytes: Some(if world.draw_bool(0.1) { SMALL_CAPACITY_BYTES } else { 256 << 20 }),
                 segment_bytes: Some(world.draw_option([64 << 10, 256 << 10, 1 << 20])),
                 journal_bytes: Some(world.draw_option([4 << 10, 32 << 10, 1 << 20])),
-                // The default is proportional to the capacity, which is scaled down much further than the writes are.
-                overrun_bytes: Some(2 << 20),
                 writer_count: world.draw_option([1, 2, 4]),
                 compaction_delay: draw_seconds([0, 2, 30]),
                 ..StoreOptions::default()

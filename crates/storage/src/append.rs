@@ -56,7 +56,7 @@ impl Delivery {
                 .map(|reply| reply.map(|reply| reply.response))
             {
                 Ok(Ok(Ok(response))) => {
-                    self.peer.space.record_available_bytes(response.available_bytes);
+                    self.peer.space.set_credit_bytes(response.credit_bytes);
                     (self.request.record, self.payload, self.reservation) = (None, Bytes::new(), None);
                     self.is_synced = response.is_synced;
                     return;
@@ -177,8 +177,7 @@ impl Server {
     }
 
     pub async fn handle_append(self: Arc<Self>, request: Request<Append>, responder: Responder<Append>) {
-        let create_response =
-            |is_synced| AppendResponse { is_synced, available_bytes: self.groups.store.get_usage().available_bytes };
+        let create_response = |is_synced| AppendResponse { is_synced, credit_bytes: self.get_credit_bytes() };
         let _client_write = self.pacer.start_client_write(request.payload.len() as u64);
         let result = async {
             let position = self.accept_record(request.message, request.payload).await?;

@@ -186,7 +186,7 @@ impl Server {
             }
         };
         // The reserve is for tails, compaction and writes in flight.
-        let has_space = || bytes <= self.groups.store.get_usage().available_bytes;
+        let has_space = || bytes <= self.get_available_bytes();
         if !has_space() {
             record_coverage("backfill: no space");
             return None;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use epochfs_map::Configuration;
 use epochfs_protocol::Method;
 use epochfs_protocol::map::PeerFailure;
-use epochfs_protocol::peer::{PeerRefusal, Ping, PingResponse};
+use epochfs_protocol::peer::{PeerRefusal, Ping};
 use epochfs_transport::{Call, Channel, Payload, Reply, TransportError};
 use epochfs_types::{Epoch, GroupIndex, Incarnation, ServerId, Version};
 use parking_lot::Mutex;
@@ -37,6 +37,7 @@ pub struct Peer {
     pub space: PeerSpace,
     pub confirmations: Batcher<(GroupIndex, Epoch), Option<Version>>,
     pub durable_notices: Batcher<(GroupIndex, Version), ()>,
+    pub space_releases: Batcher<u64, ()>,
     pings: Batcher<(), ()>,
     health: Mutex<Health>,
     /// The server's `peer_refused`.
@@ -51,7 +52,7 @@ struct Health {
 }
 
 impl Peer {
-    /// Pings the peer, which updates its health and its space. The future returns whether it answered.
+    /// Pings the peer, which updates its health. The future returns whether it answered.
     ///
     /// The ping is sent even if the future is dropped.
     pub fn start_ping(self: &Arc<Self>) -> impl Future<Output = bool> + use<> {
@@ -63,8 +64,7 @@ impl Peer {
     async fn send_ping(self: Arc<Self>, waiters: Vec<()>) -> Vec<()> {
         let server_id = self.server_id;
         let is_refused = match self.control.call(&Ping { server_id }, PING_TIMEOUT).await {
-            Ok(Ok(response)) => {
-                self.space.record_available_bytes(response.available_bytes);
+            Ok(Ok(())) => {
                 self.health.lock().failure = None;
                 return waiters;
             }
@@ -144,6 +144,7 @@ impl Server {
                     space: PeerSpace::default(),
                     confirmations: Batcher::default(),
                     durable_notices: Batcher::default(),
+                    space_releases: Batcher::default(),
                     pings: Batcher::default(),
                     health: Mutex::default(),
                     refused: self.peer_refused.clone(),
@@ -163,8 +164,7 @@ impl Server {
         Some([self.get_peer(others.next()?.server_id)?, self.get_peer(others.next()?.server_id)?])
     }
 
-    pub async fn handle_ping(self: Arc<Self>, request: Ping) -> Result<PingResponse, PeerRefusal> {
-        self.admit_peer_request(request.server_id, Epoch(0), []).await?;
-        Ok(PingResponse { available_bytes: self.groups.store.get_usage().available_bytes })
+    pub async fn handle_ping(self: Arc<Self>, request: Ping) -> Result<(), PeerRefusal> {
+        self.admit_peer_request(request.server_id, Epoch(0), []).await
     }
 }

@@ -23,6 +23,7 @@ use crate::metrics::Metrics;
 use crate::pacer::Pacer;
 use crate::peer::Peer;
 use crate::retention::RetainedPayloads;
+use crate::space::SpaceHolds;
 use crate::window::Window;
 
 /// Longest time for which a request waits for a map, a configuration change or an earlier record.
@@ -64,6 +65,7 @@ pub struct Server {
     pub repairs: Mutex<BTreeSet<(GroupIndex, Extent)>>,
     pub retained_payloads: RetainedPayloads,
     pub shared_files: SharedFiles,
+    pub space_holds: SpaceHolds,
     pub pacer: Pacer,
     /// The client writes that this server has ordered as a primary, and that are not saved yet.
     pub write_window: Window,

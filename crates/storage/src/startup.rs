@@ -84,6 +84,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         repairs: Default::default(),
         retained_payloads: RetainedPayloads::new(budget_bytes),
         shared_files: Default::default(),
+        space_holds: Default::default(),
         pacer: Pacer::new(budget_bytes / 2),
         write_window: Window::new(MAX_EXTENT_BYTES, MIN_CONCURRENT_WRITES),
         metrics: Metrics::register(&mut registry.lock()),
@@ -158,6 +159,8 @@ fn create_router(server: &Arc<Server>) -> Router {
     routes.add_method(Server::handle_get_log_ends);
     routes.add_method(Server::handle_stage_tails);
     routes.add_method(Server::handle_list_extents);
+    routes.add_method(Server::handle_hold_space);
+    routes.add_method(Server::handle_release_space);
     routes.add_method(Server::handle_ping);
     routes.add_method(Server::handle_get_map_delta);
     routes.router

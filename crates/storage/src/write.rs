@@ -92,7 +92,7 @@ impl Server {
             let assign = |session: &mut _| replica.assign_write(write, (session_id, session), payload_bytes, has_space);
             self.sessions.update_session(session_id, assign)
         };
-        let has_space = reservations.is_some() && payload_bytes <= self.groups.store.get_usage().available_bytes;
+        let has_space = reservations.is_some() && payload_bytes <= self.get_available_bytes();
         let assignment = assign_write(&locked, has_space)?;
         if write.is_shared && locked.get_file_state(write.layout.data_id).end_offset == 0 {
             self.shared_files.add_group([write.layout.data_id], group);
@@ -130,12 +130,11 @@ impl Server {
             (locked.get_phase(), locked.get_primary_configuration().and_then(|active| self.get_other_members(active)))
         };
         let peers = peers.ok_or(Refusal::Unavailable)?;
-        let primary_count = self.follower.get_view().servers.len() as u64;
         // Reserving in the order of the server IDs prevents two writes from waiting for each other.
         let order = if peers[0].server_id < peers[1].server_id { [0, 1] } else { [1, 0] };
         let reserve = async {
             for index in order {
-                reservations[index] = Some(peers[index].reserve_space(bytes, primary_count).await?);
+                reservations[index] = Some(peers[index].reserve_space(bytes).await?);
             }
             Some(reservations)
         };

@@ -26,6 +26,8 @@ pub struct Usage {
     pub stored_bytes: u64,
     /// Payload bytes that fit now, without the reserve.
     pub available_bytes: u64,
+    /// The part of the reserve that commits may use once `available_bytes` is 0.
+    pub overrun_bytes: u64,
 }
 
 /// Payloads of different classes never share a segment, because they are rarely deleted together.
@@ -135,6 +137,7 @@ impl Allocator {
             capacity_bytes: self.geometry.capacity_bytes,
             stored_bytes: self.files.get_live_bytes(),
             available_bytes: self.get_free_bytes().saturating_sub(self.geometry.reserve_bytes),
+            overrun_bytes: self.geometry.reserve_bytes - self.geometry.compaction_reserve_bytes,
         }
     }
 

@@ -84,3 +84,17 @@ fn full_pool_gives_enospc_loses_nothing_and_recovers_after_a_deletion() {
         assert_file_equals(&get_path(1, index), data);
     }
 }
+
+#[test]
+fn many_large_writes_that_overrun_a_small_pool_all_end() {
+    let cluster = TestCluster::start_with_options(4, 4, &["--capacity", "256MiB", "--groups", "64"]);
+    let start_writer = |index: usize| {
+        let output_argument = format!("of={}/file-{index}", cluster.get_mount_point(index % 4).display());
+        let mut command = std::process::Command::new("dd");
+        command.args(["if=/dev/zero", &output_argument, "bs=4M", "count=100", "conv=fsync"]).env("LC_ALL", "C");
+        command.stderr(std::process::Stdio::piped()).spawn().unwrap()
+    };
+    for writer in Vec::from_iter((0..16).map(start_writer)) {
+        assert_contains(&String::from_utf8_lossy(&writer.wait_with_output().unwrap().stderr), "No space left");
+    }
+}
