@@ -27,9 +27,6 @@ pub struct StoreOptions {
     pub journal_bytes: Option<u64>,
     /// Limit of the bytes in free segments that are kept for reuse. `None` derives it from the capacity.
     pub pool_bytes: Option<u64>,
-    /// Space, per directory, for the writes that are in flight when the store becomes full. `None` derives it from the
-    /// capacity.
-    pub overrun_bytes: Option<u64>,
     /// Limit of the segments that receive new data concurrently, per directory.
     pub writer_count: usize,
     /// Whether large payloads bypass the page cache when they are written, and when they are read for the first time.
@@ -47,7 +44,6 @@ impl Default for StoreOptions {
             segment_bytes: None,
             journal_bytes: None,
             pool_bytes: None,
-            overrun_bytes: None,
             writer_count: 16,
             use_direct_io: true,
             compaction_delay: Duration::from_secs(30),
@@ -96,7 +92,7 @@ impl Geometry {
         let usable_bytes = capacity_bytes.min(reachable_bytes).max(MIN_CAPACITY_BYTES);
         let default_segment_bytes = (usable_bytes / 4096).clamp((usable_bytes / 128).min(16 * MIB), 512 * MIB);
         let segment_bytes = options.segment_bytes.unwrap_or(default_segment_bytes);
-        let overrun_bytes = options.overrun_bytes.unwrap_or((usable_bytes / 32).min(16 * GIB));
+        let overrun_bytes = (usable_bytes / 32).min(16 * GIB);
         let compaction_reserve_bytes = (2 * segment_bytes + MAX_EXTENT_BYTES).min(usable_bytes / 8);
         Self {
             capacity_bytes,

@@ -1,0 +1,23 @@
+# Admitting writes to a pool that is nearly full
+
+## Problem
+
+A member cannot refuse a record that has a version without stalling its group, so the primary must know beforehand that
+the write fits on all three members. Asking them for every write costs a round trip.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Each primary keeps at most `available / server_count` in flight, by the member's last report, and one record while that report is over a second old. | Wrong. A primary that was idle while the others filled the member still had its large share, and one 4 MiB record per primary alone exceeds a small reserve. Sixteen `dd bs=4M` on four 256 MiB servers hung for good, and `rm` freed nothing because the files were open. |
+| A larger reserve in the simulator, which had hit the same stall. | Wrong too: it hid the fault, on the guess that only a scaled-down capacity could cause it. The independent check of the promises found it on real processes. |
+| Credits of `min(available, reserve / 2) / server_count`, and an explicit hold for any write above the credit. | Chosen. After a member becomes full, each primary can deliver at most one credit, so the age of a report does not matter. A refusal always comes from a fresh answer. |
+
+With the last option, the sixteen writers all end with `ENOSPC`, and 60 seeds of the simulator's `full_pool` pass with the
+default reserve.
+
+## Cost
+
+A hold adds one round trip per member. It is needed for the first write to each member, near a full disk, and when a
+server's capacity is below about 64 × `server_count` × the write size: 19 GiB for 1 MiB writes on 300 servers. That cost
+has not been measured.
