@@ -27,9 +27,11 @@ Each has a regression test. Two related changes have none, because their races w
 | Delay older replies while a seek is pending | Not built. The kernel applies a reply when its caller wakes, which the mount cannot order |
 | `FUSE_NOTIFY_STORE` of no bytes at the new size | Not built. `fuse_write_update_attr` raises the size only for a positive length |
 | Store a dummy byte | Not built. A concurrent page fault could make it visible |
-| Store the real last byte | Chosen. It costs a read, only while another mount has the file open for writing, and that read ends range leases |
+| Store the real last byte | Chosen. It costs a read, only if the file has grown while another mount has it open for writing, and that read ends range leases |
 
 It does not cover a file that has shrunk, or one with cached pages, where the byte could replace a store to a mapping.
+My first version also stored the byte when the size was unchanged. `numpy.memmap` seeks to the end and then maps the
+file, so on a node with several ranks that store could have raced with another rank's first page fault.
 
 ## Wrong assumptions, not fixed
 

@@ -81,6 +81,11 @@ impl File {
         self.inode.get_layout()
     }
 
+    /// Returns the size that this client last learned, without a request. Other clients may have changed it since.
+    pub fn get_known_size(&self) -> u64 {
+        self.inode.get_known_size().1
+    }
+
     /// Returns whether no other client can change the file before [`crate::Client::subscribe_lease_losses`] reports it.
     pub fn is_cacheable(&self) -> bool {
         self.inode.get_lease() >= Lease::Read && self.session_handle.session.is_valid()

@@ -124,7 +124,7 @@ impl Inode {
         Ok(self.resolve_size().await?.1)
     }
 
-    fn get_known_size(&self) -> (Contents, u64) {
+    pub fn get_known_size(&self) -> (Contents, u64) {
         let state = self.state.lock();
         (state.size.contents, state.size.size)
     }

@@ -131,12 +131,14 @@ impl MountState {
     /// Returns the attributes for `SEEK_END`, and raises the kernel's size of a file that another client may have extended.
     ///
     /// The call uses the kernel's size, and the kernel ignores this reply if it applies another one first, which can be
-    /// older. A file with cached pages is exempt: the stored byte could replace one that a mapping has changed.
+    /// older. A file that has cached pages or has not grown is exempt, because the stored byte could replace one that
+    /// a mapping has changed.
     pub async fn get_attributes_for_seek(&self, file: &OpenFile, thread_id: u32) -> Result<KernelAttributes, Errno> {
         let (inode_id, was_cacheable) = (file.get_file().get_inode(), file.get_file().is_cacheable());
         let reply = self.get_attributes(inode_id, thread_id).await?;
         let has_cached_pages = || file.get_inode().has_cached_pages.load(Ordering::SeqCst);
-        if !was_cacheable
+        if file.record_seek_size(reply.attributes.size)
+            && !was_cacheable
             && !has_cached_pages()
             && let Some(offset) = reply.attributes.size.checked_sub(1)
             && let Ok(chunks) = file.get_file().read(offset, 1).await

@@ -1,7 +1,7 @@
 //! The operations on one open file description.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use epochfs_client::metadata::LockKind;
 use epochfs_client::{Error, File};
@@ -23,13 +23,24 @@ pub struct OpenFile {
     inode: Arc<OpenInode>,
     is_writable: bool,
     is_released: AtomicBool,
+    /// The size at the last `SEEK_END`, or else at the open.
+    last_seek_size: AtomicU64,
     /// The failure of bytes that a `write` had reported as written. The next `fsync` or `close` returns it.
     deferred_error: Mutex<Option<Errno>>,
 }
 
 impl OpenFile {
     pub fn new(handle: FileHandle, file: File, inode: Arc<OpenInode>, is_writable: bool) -> Self {
-        Self { handle, file, inode, is_writable, is_released: AtomicBool::new(false), deferred_error: Mutex::default() }
+        let last_seek_size = AtomicU64::new(file.get_known_size());
+        Self {
+            handle,
+            file,
+            inode,
+            is_writable,
+            is_released: AtomicBool::new(false),
+            last_seek_size,
+            deferred_error: Mutex::default(),
+        }
     }
 
     pub fn get_file(&self) -> &File {
@@ -42,6 +53,11 @@ impl OpenFile {
 
     pub fn is_released(&self) -> bool {
         self.is_released.load(Ordering::SeqCst)
+    }
+
+    /// Records the `size` that a `SEEK_END` has found, and returns whether the file has grown.
+    pub fn record_seek_size(&self, size: u64) -> bool {
+        self.last_seek_size.swap(size, Ordering::Relaxed) < size
     }
 
     pub async fn apply_write(&self, write: JoinedWrite) -> Result<(), Errno> {
