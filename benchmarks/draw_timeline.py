@@ -35,9 +35,9 @@ def draw_report(axes: Axes, title: str, report: dict[str, Any]) -> None:
         start = interval["start_seconds"] - origin
         if first_second < start < last_second - interval_seconds / 4:
             text = f"{interval['checkpoint_seconds']:.2f} s"
-            axes.annotate(text, (start, 1), xycoords=("data", "axes fraction"), va="top", color="#0b63ce")
+            axes.annotate(text, (start, 0.97), xycoords=("data", "axes fraction"), va="top", color="#0b63ce")
     axes.set(xlim=(first_second, last_second), ylabel="MB/s, all servers")
-    axes.set_ylim(0, axes.get_ylim()[1] * 1.1)
+    axes.set_ylim(0, axes.get_ylim()[1] * 1.15)
     axes.set_title(title, loc="left", fontsize=9, fontweight="bold")
 
 

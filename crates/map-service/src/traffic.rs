@@ -14,6 +14,9 @@ const MAX_SAMPLES: usize = 3600;
 /// A smaller migration says little about the rate of a large one.
 const MIN_MEASURED_BYTES: u64 = 16 << 20;
 
+/// A migration has only just started if a sample moves this multiple of all earlier ones.
+const START_FACTOR: u64 = 4;
+
 /// The speed of the current migration.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MigrationRate {
@@ -61,6 +64,10 @@ impl Traffic {
         let backlogs = self.latest_statistics.values().map(|(_, statistics)| statistics.backfill_remaining_bytes);
         let remaining_bytes = backlogs.fold(0, u64::saturating_add);
         let has_moved = self.moved_bytes > 0;
+        // A change can start in mid-checkpoint. That first wait says nothing about the rate of the rest.
+        if self.moved_bytes / START_FACTOR > self.get_sampled_bytes() {
+            self.migration.active_time = Duration::ZERO;
+        }
         self.samples.push_back(BandwidthSample {
             time,
             epoch: state.map.epoch,
@@ -87,10 +94,13 @@ impl Traffic {
         self.samples.back().map_or(0, |sample| sample.client_write_bytes_per_second)
     }
 
+    /// Returns the bytes that the current migration had moved at the last sample.
+    fn get_sampled_bytes(&self) -> u64 {
+        self.migration.moved_bytes.values().copied().fold(0, u64::saturating_add).saturating_sub(self.moved_bytes)
+    }
+
     pub fn get_migration_rate(&self) -> MigrationRate {
-        let moved_bytes = self.migration.moved_bytes.values().copied().fold(0, u64::saturating_add);
-        let sampled_bytes = moved_bytes.saturating_sub(self.moved_bytes);
-        let bytes_per_second = compute_rate(sampled_bytes, self.migration.active_time);
+        let bytes_per_second = compute_rate(self.get_sampled_bytes(), self.migration.active_time);
         MigrationRate { bytes_per_second, idle_time: self.migration.idle_time }
     }
 
@@ -110,4 +120,25 @@ impl Traffic {
 
 fn compute_rate(bytes: u64, duration: Duration) -> u64 {
     (u128::from(bytes) * 1000).checked_div(duration.as_millis()).unwrap_or(0) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::tests::Cluster;
+
+    #[test]
+    fn migration_rate_includes_later_waits_but_not_the_first() {
+        let (cluster, mut traffic) = (Cluster::new(3, 1), Traffic::default());
+        let mut run_second = |moved_megabytes: u64| {
+            let (backfill_moved_bytes, backfill_remaining_bytes) = (moved_megabytes * 1_000_000, 90 - moved_megabytes);
+            let statistics = ServerStatistics { backfill_moved_bytes, backfill_remaining_bytes, ..Default::default() };
+            traffic.record_statistics(cluster.get_member(0), statistics);
+            let finished_rate = traffic.take_sample(&cluster.state, SystemTime::UNIX_EPOCH, Duration::from_secs(1));
+            (traffic.get_migration_rate().bytes_per_second / 1_000_000, finished_rate)
+        };
+        let results = [0, 0, 0, 30, 60, 60, 90, 90].map(&mut run_second);
+        assert_eq!(results.map(|(rate, _)| rate), [0, 0, 0, 30, 30, 20, 22, 0]);
+        assert_eq!(results[7].1, Some(22_500_000));
+    }
 }

@@ -17,6 +17,7 @@ mod endpoint;
 mod error;
 mod frame;
 mod handshake;
+mod handshake_queue;
 mod liveness;
 mod outbox;
 mod router;

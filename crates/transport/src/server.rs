@@ -17,6 +17,7 @@ use crate::budget::Budget;
 use crate::credentials::ROLES;
 use crate::endpoint::Settings;
 use crate::frame::{Frame, FrameKind, Header};
+use crate::handshake_queue::HandshakeQueue;
 use crate::liveness::{Activity, CHECK_INTERVAL, KEEPALIVE_CHECK_COUNT, MAX_STALLED_CHECK_COUNT, StallDetector};
 use crate::outbox::Outbox;
 use crate::router::PendingRequest;
@@ -114,7 +115,7 @@ struct Server {
     options: ServerOptions,
     /// Indexed by role.
     budgets: [RoleBudgets; ROLES.len()],
-    handshake_step_permits: Semaphore,
+    handshake_queue: HandshakeQueue,
 }
 
 pub(crate) async fn accept_connections(
@@ -127,8 +128,8 @@ pub(crate) async fn accept_connections(
         bodies: Budget::new(MAX_BODY_BYTES),
         payloads: Budget::new(options.receive_buffer_bytes),
     });
-    let handshake_step_permits = Semaphore::new(MAX_RUNNABLE_HANDSHAKE_COUNT);
-    let server = Arc::new(Server { settings, router, options, budgets, handshake_step_permits });
+    let handshake_queue = HandshakeQueue::new(MAX_RUNNABLE_HANDSHAKE_COUNT);
+    let server = Arc::new(Server { settings, router, options, budgets, handshake_queue });
     let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
     let mut connections = FuturesUnordered::new();
     loop {
@@ -157,20 +158,6 @@ pub(crate) async fn accept_connections(
     }
 }
 
-/// Runs `future`, and holds one of `permits` for each poll. No permit is held while it waits for a slow peer.
-async fn poll_with_permits<T>(permits: &Semaphore, mut future: impl Future<Output = T> + Unpin) -> T {
-    loop {
-        let permit = permits.acquire().await;
-        // Without a yield, each worker thread would find a free permit, and no task would ever queue on the semaphore.
-        tokio::task::yield_now().await;
-        if let std::task::Poll::Ready(output) = futures::poll!(&mut future) {
-            return output;
-        }
-        drop(permit);
-        futures::pending!();
-    }
-}
-
 impl Server {
     async fn serve_connection(
         &self,
@@ -179,8 +166,7 @@ impl Server {
     ) -> Result<Infallible, TransportError> {
         // The handshake's state is large, and an established connection does not need it.
         let handshake = Box::pin(handshake::accept(stream, &self.settings.credentials, &self.settings.hello));
-        let (Wire { mut reader, mut writer }, role) =
-            poll_with_permits(&self.handshake_step_permits, handshake).await?;
+        let (Wire { mut reader, mut writer }, role) = self.handshake_queue.run_handshake(handshake).await?;
         drop(handshake_permit);
         let guard = CloseGuard(Arc::new(IncomingConnection {
             outbox: Outbox::default(),

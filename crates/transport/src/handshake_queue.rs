@@ -1,0 +1,100 @@
+//! Limits the handshakes that compute at once, and lets the oldest connection go first.
+//!
+//! In order of the steps' arrival, thousands of handshakes would advance together, and under overload all of them
+//! would time out together. Oldest first, the server completes as many as it has time for, and only the rest retry.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+#[derive(Default)]
+struct State {
+    free_count: usize,
+    /// The connections that wait for a turn, by their number.
+    signals: BTreeMap<u64, Arc<Notify>>,
+    connection_count: u64,
+}
+
+pub(crate) struct HandshakeQueue(Mutex<State>);
+
+/// A connection's request for a turn, and then its turn.
+struct Turn<'a> {
+    queue: &'a HandshakeQueue,
+    number: u64,
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let state = &mut *self.queue.0.lock();
+        if state.signals.remove(&self.number).is_none() {
+            match state.signals.pop_first() {
+                Some((_, signal)) => signal.notify_one(),
+                None => state.free_count += 1,
+            }
+        }
+    }
+}
+
+impl HandshakeQueue {
+    pub fn new(max_runnable_count: usize) -> Self {
+        Self(Mutex::new(State { free_count: max_runnable_count, ..State::default() }))
+    }
+
+    /// Runs `handshake`, and takes a turn for each poll. It holds none while it waits for a slow peer.
+    pub async fn run_handshake<T>(&self, mut handshake: impl Future<Output = T> + Unpin) -> T {
+        let number = {
+            let state = &mut *self.0.lock();
+            state.connection_count += 1;
+            state.connection_count
+        };
+        loop {
+            let turn = self.wait_for_turn(number).await;
+            // Without a yield, each worker thread would find a free turn, and no task would ever queue.
+            tokio::task::yield_now().await;
+            if let std::task::Poll::Ready(output) = futures::poll!(&mut handshake) {
+                return output;
+            }
+            drop(turn);
+            futures::pending!();
+        }
+    }
+
+    async fn wait_for_turn(&self, number: u64) -> Turn<'_> {
+        let (turn, signal) = (Turn { queue: self, number }, Arc::new(Notify::new()));
+        {
+            let state = &mut *self.0.lock();
+            if state.free_count > 0 {
+                state.free_count -= 1;
+                return turn;
+            }
+            state.signals.insert(number, signal.clone());
+        }
+        signal.notified().await;
+        turn
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn first_handshake_finishes_before_most_others_start() {
+        let (queue, started_count) = (Arc::new(HandshakeQueue::new(2)), Arc::new(Mutex::new(0)));
+        let handshakes = (0..1000).map(|_| {
+            let (queue, started_count) = (queue.clone(), started_count.clone());
+            let handshake = Box::pin(async move {
+                *started_count.lock() += 1;
+                tokio::task::yield_now().await;
+                tokio::task::yield_now().await;
+                *started_count.lock()
+            });
+            epochfs_runtime::spawn_owned(async move { queue.run_handshake(handshake).await })
+        });
+        let started_counts = futures::future::join_all(handshakes).await;
+        assert!(started_counts[0] < 20, "{} handshakes had started", started_counts[0]);
+        assert_eq!(queue.0.lock().free_count, 2);
+    }
+}

@@ -1,0 +1,81 @@
+# Migration pacing, and the queue of client writes
+
+## Problem
+
+The first pacer stopped backfill for 50 ms after each client write arrived, and otherwise kept 16 fetches of 1 MiB in
+flight. `epochfs bench cycle` showed that this was not enough. All figures are from one 8-vCPU machine with 15 servers and
+300 clients; they are medians of few runs, and differ by about 5% between machines.
+
+| 40 MB/s per server | Quiet checkpoint | Interrupted | Next | Quiet stall | Read p99, quiet and during |
+|---|---|---|---|---|---|
+| First pacer | 2.39 s | 5.2, 5.9 s | 3.1 s | 1.2 to 1.7 s | 11 and 259 ms |
+
+There were three separate causes.
+
+1. Under backpressure, writes arrive in bursts, so "50 ms without an arrival" was true in mid-checkpoint.
+2. 16 MiB in flight is 0.4 s of such a disk. A read waited behind all of it.
+3. A primary ordered every write that fitted in its buffers. A configuration change must copy and sync what is ordered,
+   so it took 2 to 4 s, and each of its epochs refused every queued payload again.
+
+## What changed
+
+**Busy means unsynced client bytes**, not recent arrivals.
+
+**One window, sized by Little's law** (`window.rs`), limits backfill at the source and at the destination to 4 ms of
+queue while clients read. A fixed count cannot suit both a 20 MB/s and a 20 GB/s server. With the first change, this
+took the read p99 during a migration from 259 ms to 10 ms, and the next checkpoint from 3.1 s to 2.5 to 2.8 s. The two
+were not measured apart.
+
+**The same window admits client writes.** The rest wait unordered, where a configuration change need not copy them.
+
+| Queue delay | Quiet checkpoint | Quiet stall | Stall when a server is killed |
+|---|---|---|---|
+| None | 2.39, 2.41 s | 1.2 to 2.6 s | 1.7, 3.0 s |
+| 600 ms | 2.33 to 2.83 s | 0.5 to 1.2 s | 1.6, 1.0 s |
+| 300 ms | 2.63 to 2.72 s | 0.3 to 0.7 s | 0.9, 0.7 s |
+| 150 ms | 2.52 to 2.67 s | 0.3 s | 0.5, 0.9 s |
+| 80 ms | 2.57 to 2.78 s | 0.2 s | 1.2, 0.9 s |
+| 40 ms | 2.50 to 2.54 s | 0.1 to 0.2 s | 0.3, 0.2 s |
+
+The window costs about 5% of a quiet checkpoint here, whatever its size. I chose 60 ms. On a busier machine the cost
+once looked like 20% (2.06 against 2.55 s), which I could not reproduce on a quiet one.
+
+**A queued write is refused only if its own group has changed.** It is still refused if it is stale on arrival. With the
+window, this took the stale refusals of a change from 8,200 to 9,400 down to 2,100 to 3,400.
+
+**Resent writes take random positions in the queue.** After all the above, the interrupted checkpoint was still 1.33x at
+20 MB/s, although killing a server cost only 1.1x. I first suspected backfill, which had not moved a byte. The writes of
+the changed groups were resent to the end of every queue, so the new server idled, and then worked alone for 1.5 s.
+This change alone: 5.7 to 6.2 s became 4.4 to 5.3 s, against 4.5 s quiet.
+
+**The window does not grow while an old write is stuck.** With one slow server, the quick 80% of writes enlarged it, until
+44 MB waited for a 2 MB/s disk: one checkpoint took 21.9 s. The worst of eight is now 12.0 s.
+
+**Fetches of 64 KiB instead of 128 KiB**, for small extents: under uninterrupted reads, the p99 went from 1.68x to 1.45x
+and 1.55x in two runs. It is still at the target's edge, because one fetch is 3 ms of this disk and the quiet p99 is 10 ms.
+
+**Compaction yields.** It moved 16 MiB at a time, which stalled the checkpoint after a server's return for 1.5 to 2.6 s.
+With batches of 10 ms the median stall there is 0.7 s. I did not find the rest.
+
+## Deadline and repair
+
+Behind its schedule, a migration may move one byte per two client bytes; repair one per ten; a last copy one per one.
+The first schedule started at zero, so a change in mid-checkpoint was behind at once. It now starts at a tenth of the
+deadline, and ends at 80%. Under checkpoints without pause, a 240 s deadline was met at 191 and 195 s.
+
+## Alternatives, kept as switches
+
+| 20 MB/s per server | Median checkpoint | Slowest | Change took |
+|---|---|---|---|
+| Default | 1.03x | 1.17x | 48 to 52 s |
+| `--ignore-clients` | 1.96x | 2.23x | 47 to 48 s |
+| The same, with `--max-rate 5MB` | 1.21x | 1.23x | 139 s |
+| The same, with `--max-rate 2MB` (before the random positions) | 1.05x | 1.33x | 328 s |
+
+Unthrottled is no faster, because the new server's disk is the limit either way.
+
+## ETA
+
+The ETA is the remaining bytes over the mean rate. With the first wait for a checkpoint in that mean, it was 28 to 52% too
+long when a quarter was done. Replaying the recorded counters without that wait gives 16% too short to 22% too long. Near the
+end it is up to 36% too short, because it does not foresee the next checkpoint.
