@@ -1,13 +1,21 @@
 //! Limits the handshakes that compute at once, and lets the oldest connection go first.
 //!
 //! In order of the steps' arrival, thousands of handshakes would advance together, and under overload all of them
-//! would time out together. Oldest first, the server completes as many as it has time for, and only the rest retry.
+//! would time out together. A connection that has waited too long is closed instead of served, because its client
+//! would give up before the work is done. The server thus completes as many as it has time for, and the rest retry.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::TransportError;
+
+/// Longest wait for a turn. It is well below the time that a client allows for the whole handshake.
+const MAX_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct State {
@@ -43,14 +51,17 @@ impl HandshakeQueue {
     }
 
     /// Runs `handshake`, and takes a turn for each poll. It holds none while it waits for a slow peer.
-    pub async fn run_handshake<T>(&self, mut handshake: impl Future<Output = T> + Unpin) -> T {
+    pub async fn run_handshake<T>(
+        &self,
+        mut handshake: impl Future<Output = Result<T, TransportError>> + Unpin,
+    ) -> Result<T, TransportError> {
         let number = {
             let state = &mut *self.0.lock();
             state.connection_count += 1;
             state.connection_count
         };
         loop {
-            let turn = self.wait_for_turn(number).await;
+            let turn = timeout(MAX_WAIT, self.wait_for_turn(number)).await.map_err(|_| TransportError::TimedOut)?;
             // Without a yield, each worker thread would find a free turn, and no task would ever queue.
             tokio::task::yield_now().await;
             if let std::task::Poll::Ready(output) = futures::poll!(&mut handshake) {
@@ -80,7 +91,16 @@ impl HandshakeQueue {
 mod tests {
     use super::*;
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
+    async fn handshake_that_gets_no_turn_is_refused_without_running() {
+        let queue = HandshakeQueue::new(1);
+        let turn = queue.wait_for_turn(0).await;
+        assert!(matches!(queue.run_handshake(std::future::ready(Ok(()))).await, Err(TransportError::TimedOut)));
+        drop(turn);
+        assert!(queue.run_handshake(std::future::ready(Ok(()))).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn first_handshake_finishes_before_most_others_start() {
         let (queue, started_count) = (Arc::new(HandshakeQueue::new(2)), Arc::new(Mutex::new(0)));
         let handshakes = (0..1000).map(|_| {
@@ -89,11 +109,11 @@ mod tests {
                 *started_count.lock() += 1;
                 tokio::task::yield_now().await;
                 tokio::task::yield_now().await;
-                *started_count.lock()
+                Ok(*started_count.lock())
             });
             epochfs_runtime::spawn_owned(async move { queue.run_handshake(handshake).await })
         });
-        let started_counts = futures::future::join_all(handshakes).await;
+        let started_counts = futures::future::try_join_all(handshakes).await.unwrap();
         assert!(started_counts[0] < 20, "{} handshakes had started", started_counts[0]);
         assert_eq!(queue.0.lock().free_count, 2);
     }
