@@ -44,6 +44,7 @@ async fn start_server(service: ServiceClient, index: u64) -> Result<Box<dyn List
     let request = RegisterServer {
         store_id: index,
         start_id: index,
+        predecessor: None,
         stored_incarnation: Incarnation(0),
         log_position: 0,
         name: format!("storage-{index}"),
@@ -51,8 +52,9 @@ async fn start_server(service: ServiceClient, index: u64) -> Result<Box<dyn List
         failure_domain: Some(format!("rack-{}", index % RACK_COUNT)),
         capacity_bytes: 1 << 40,
     };
+    let registration = service.call_leader(&request, TIMEOUT).await?;
     let heartbeat = Heartbeat {
-        member: service.call_leader(&request, TIMEOUT).await??.member,
+        member: registration.map_err(|refusal| format!("{refusal:?}"))?.member,
         revision: Revision(0),
         log_position: 0,
         statistics: Default::default(),
