@@ -72,9 +72,15 @@ pub(crate) async fn run_to_completion<T: Send + 'static>(
 impl Session {
     /// Starts a session and its background task.
     pub async fn open(resources: Arc<Resources>) -> Result<SessionHandle, Error> {
-        let request = OpenSession { nonce: get_random_u64(), client_name: resources.options.name.clone() };
-        let sent_at = get_boot_time();
-        let SessionGrant { session_id, timeout, service_time } = resources.call_metadata(&request).await?;
+        let (sent_at, SessionGrant { session_id, timeout, service_time }) = loop {
+            let request = OpenSession { nonce: get_random_u64(), client_name: resources.options.name.clone() };
+            let sent_at = get_boot_time();
+            match resources.call_metadata(&request).await {
+                // The reply was lost, and the session was evicted before the request was repeated.
+                Err(Error::SessionEnded) => {}
+                result => break (sent_at, result?),
+            }
+        };
         let session = Self {
             id: session_id,
             writer: Writer::new(resources.storage.clone(), session_id).await,

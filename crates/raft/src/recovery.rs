@@ -55,6 +55,11 @@ impl Survey {
             .membership
     }
 
+    /// A learner can have a longer log than any voter. No candidate could match it, and none needs to.
+    fn get_longest_voter_log(&self) -> Option<LogId> {
+        self.get_membership().voter_ids().filter_map(|voter| self.descriptions.get(&voter)?.last_log_id).max()
+    }
+
     /// Returns whether every quorum that this member may have been part of has another member in the survey.
     fn is_conclusive(&self, has_timed_out: bool) -> bool {
         let configurations = self.get_membership().get_joint_config();
@@ -64,12 +69,19 @@ impl Survey {
         configurations.iter().all(|voters| self.covers_voters(voters, has_timed_out))
     }
 
+    /// A leader may still commit an entry that only it and this member's lost state have, so its log must be known.
+    fn includes_leader(&self) -> bool {
+        let votes = self.descriptions.values().filter_map(|description| description.vote);
+        let highest_vote = votes.max_by_key(|vote| (vote.leader_id, vote.committed));
+        highest_vote.is_some_and(|vote| vote.committed && self.descriptions.contains_key(&vote.leader_id.node_id))
+    }
+
     fn covers_voters(&self, voters: &BTreeSet<MemberId>, has_timed_out: bool) -> bool {
         let majority_count = voters.len() / 2 + 1;
         let answers = || voters.iter().filter_map(|voter| self.descriptions.get(voter));
         let recovered_count = answers().filter(|other| other.is_recovered && other.member_id != self.member_id).count();
         answers().count() == voters.len()
-            || recovered_count > voters.len() - majority_count
+            || (recovered_count > voters.len() - majority_count && self.includes_leader())
             || (has_timed_out && answers().count() >= majority_count)
     }
 }
@@ -83,7 +95,7 @@ impl Member {
             let has_timed_out = Instant::now() >= deadline;
             let survey = self.run_survey().await;
             if survey.is_conclusive(has_timed_out) && self.adopt_highest_vote(&survey).await {
-                let required_log_id = survey.descriptions.values().filter_map(|other| other.last_log_id).max();
+                let required_log_id = survey.get_longest_voter_log();
                 if self.log.get_position().1 >= required_log_id {
                     *self.recovery.lock() = Recovery::Finished;
                     break;

@@ -107,9 +107,9 @@ impl Cluster {
         self.last_tick.fetch_add(1, Ordering::Relaxed) + 1
     }
 
-    /// Lets later calls of clients fail with `errno`. Returns whether they could before.
-    pub fn permit_error(&self, errno: i32) -> bool {
-        !self.permitted_errors.lock().insert(errno)
+    /// Lets later calls of clients fail with `errno`.
+    pub fn permit_error(&self, errno: i32) {
+        self.permitted_errors.lock().insert(errno);
     }
 
     /// Requires every later call of a client to succeed.

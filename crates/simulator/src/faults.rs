@@ -5,6 +5,7 @@ mod network;
 mod processes;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use epochfs_protocol::admin::SetMigration;
@@ -107,6 +108,7 @@ pub struct Injector {
     damaged_kinds: Mutex<Vec<(NodeKind, disks::Damage)>>,
     /// The services in which a member was replaced.
     replaced_kinds: Mutex<Vec<NodeKind>>,
+    has_filled_pool: AtomicBool,
     /// Every fault holds it shared, except one that must be the only failure.
     exclusion: RwLock<()>,
 }
@@ -119,6 +121,7 @@ impl Injector {
             operator: Operator::new(cluster),
             damaged_kinds: Mutex::default(),
             replaced_kinds: Mutex::default(),
+            has_filled_pool: AtomicBool::new(false),
             exclusion: RwLock::default(),
         })
     }

@@ -61,6 +61,11 @@ impl Settings {
         }
     }
 
+    /// Returns whether the workloads or a fault can fill the pool.
+    pub fn has_small_pool(&self) -> bool {
+        self.store.capacity_bytes == Some(SMALL_CAPACITY_BYTES)
+    }
+
     /// Returns the number of nodes of `kind` with which the cluster starts.
     pub fn get_node_count(&self, kind: NodeKind) -> usize {
         match kind {

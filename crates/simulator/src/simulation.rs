@@ -43,6 +43,9 @@ async fn run_phases(world: Arc<World>, scenario: &Scenario) {
     })
     .await;
 
+    if cluster.settings.has_small_pool() {
+        cluster.permit_error(libc::ENOSPC);
+    }
     let mut workloads = Workloads::start(&cluster, ActorCounts::draw(&cluster));
     run_phase(&cluster, "faults", (scenario.inject_faults)(injector.clone())).await;
     run_phase(&cluster, "pending calls", workloads.stop()).await;

@@ -268,7 +268,9 @@ impl Inode {
                 // The caller retries, with a new size.
                 WriteEvent::GenerationRequired(_) => return,
                 WriteEvent::Acknowledged(_) => {
-                    inode.state.lock().size.record_change(contents, range.end, written_bytes, time);
+                    // A hole keeps the size.
+                    let end_offset = if written_bytes > 0 { range.end } else { 0 };
+                    inode.state.lock().size.record_change(contents, end_offset, written_bytes, time);
                     Ok(())
                 }
                 WriteEvent::Finished(result) => {

@@ -4,18 +4,23 @@ use epochfs_map::{Configuration, Member, ServerState};
 use epochfs_runtime::record_coverage;
 use smallvec::{SmallVec, smallvec};
 
-use super::{Liveness, MapState};
+use super::{Liveness, MapState, has_unrepaired_extents};
 
 impl MapState {
     /// Returns members of `configuration` of which the one with the longest log has every saved write.
     ///
     /// Returns `None` if the servers that are up cannot guarantee that.
     pub(crate) fn select_coordinator_candidates(&self, configuration: &Configuration) -> Option<SmallVec<[Member; 1]>> {
-        let is_partitioned = |member: &Member| self.get_liveness(*member) == Liveness::Partitioned;
+        // A corrupt record that no other member has would make the transfer of the tail fail forever.
+        let is_impaired = |member: &Member| {
+            self.get_liveness(*member) == Liveness::Partitioned
+                || has_unrepaired_extents(&self.server_records[&member.server_id].statistics)
+        };
         let is_running = |member: &Member| self.get_live_member(member.server_id) == Some(*member);
         let running_members = configuration.members.into_iter().filter(is_running);
-        let running_member = running_members.min_by_key(|member| self.get_liveness(*member) as u8);
-        if let Some(member) = running_member.filter(|member| !is_partitioned(member)) {
+        let running_member =
+            running_members.min_by_key(|member| (is_impaired(member), self.get_liveness(*member) as u8));
+        if let Some(member) = running_member.filter(|member| !is_impaired(member)) {
             return Some(smallvec![member]);
         }
 
@@ -23,7 +28,7 @@ impl MapState {
         let get_live_member = |member: &Member| self.get_live_member(member.server_id);
         let trusted_members = configuration.members.iter().filter(|member| self.has_trusted_disk(**member));
         let trusted_members: SmallVec<[Member; 1]> = trusted_members.filter_map(get_live_member).collect();
-        let reachable_members: SmallVec<_> = trusted_members.iter().copied().filter(|m| !is_partitioned(m)).collect();
+        let reachable_members: SmallVec<_> = trusted_members.iter().copied().filter(|m| !is_impaired(m)).collect();
         if reachable_members.len() >= 2 {
             record_coverage("map: restarted members compare their logs");
             return Some(reachable_members);

@@ -38,6 +38,10 @@ const MAX_EPOCH_RECORDS: usize = 256;
 /// A server is full when less than this part of its capacity is available.
 pub const FULL_DIVISOR: u64 = 20;
 
+pub fn has_unrepaired_extents(statistics: &ServerStatistics) -> bool {
+    statistics.corrupt_extent_count > statistics.repaired_extent_count
+}
+
 pub fn is_full(server: &Server, statistics: &ServerStatistics) -> bool {
     statistics.stored_bytes > 0 && statistics.available_bytes < server.capacity_bytes / FULL_DIVISOR
 }

@@ -5,7 +5,7 @@ use epochfs_protocol::map::{RegisterServer, RegistrationRefusal, ServerStatistic
 use epochfs_runtime::record_coverage;
 use epochfs_types::{Incarnation, ServerId};
 
-use super::{Change, Liveness, MapState, ServerRecord, ServerReport, is_full};
+use super::{Change, Liveness, MapState, ServerRecord, ServerReport, has_unrepaired_extents, is_full};
 use crate::text::validate_label;
 
 const DEFAULT_WEIGHT: u32 = 100;
@@ -191,20 +191,21 @@ impl MapState {
 
     /// A server sends heartbeats only after its store has recorded the incarnation.
     ///
-    /// Returns whether a server has become full, or has ceased to be.
+    /// Returns whether a server has become full or corrupt, or has ceased to be.
     pub(crate) fn record_reports(&mut self, reports: &[ServerReport]) -> bool {
-        let mut has_fullness_changed = false;
+        let mut has_condition_changed = false;
         for report in reports {
             let is_current = self.is_current(report.member);
             if let Some(record) = self.server_records.get_mut(&report.member.server_id).filter(|_| is_current) {
                 record.stored_incarnation = report.member.incarnation;
                 record.log_position = record.log_position.max(report.log_position);
                 let server = &self.map.servers[&report.member.server_id];
-                has_fullness_changed |= is_full(server, &record.statistics) != is_full(server, &report.statistics);
+                let get_conditions = |statistics| (is_full(server, statistics), has_unrepaired_extents(statistics));
+                has_condition_changed |= get_conditions(&record.statistics) != get_conditions(&report.statistics);
                 record.statistics = report.statistics;
             }
         }
-        has_fullness_changed
+        has_condition_changed
     }
 }
 

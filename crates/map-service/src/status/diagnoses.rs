@@ -7,7 +7,7 @@ use epochfs_map::ServerState;
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, ServerStatus, Status};
 
 use super::{LiveFigures, list_damaged_groups};
-use crate::state::{FULL_DIVISOR, MapState, is_full};
+use crate::state::{FULL_DIVISOR, MapState, has_unrepaired_extents, is_full};
 use crate::text::{format_bytes, join_names};
 
 const STALL_TIME: Duration = Duration::from_secs(180);
@@ -77,7 +77,7 @@ fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
         DiagnosisKind::CorruptExtents,
         "Corrupt extents are not repaired yet",
         "Run `epochfs verify`. If the count keeps rising, drain these servers and replace their disks.",
-        &|entry| entry.statistics.corrupt_extent_count > entry.statistics.repaired_extent_count,
+        &|entry| has_unrepaired_extents(&entry.statistics),
     );
     check(DiagnosisKind::ServerStandby, "Started but not in service", "Run `epochfs server add`.", &|entry| {
         entry.server.state == ServerState::Standby && entry.server.down_since.is_none()

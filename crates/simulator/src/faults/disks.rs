@@ -11,7 +11,6 @@ use tokio::time::{sleep, timeout};
 
 use super::Injector;
 use crate::node::{Node, NodeKind};
-use crate::settings::SMALL_CAPACITY_BYTES;
 
 const FILLER_PATH: &str = "/filler";
 const FILLER_CHUNK_BYTES: u64 = 1 << 20;
@@ -81,7 +80,7 @@ impl Injector {
     /// Only a pool with small servers is filled, since that costs time in proportion to its size.
     pub(super) async fn fill_pool(&self) {
         let cluster = &self.cluster;
-        if cluster.settings.store.capacity_bytes != Some(SMALL_CAPACITY_BYTES) || cluster.permit_error(libc::ENOSPC) {
+        if !cluster.settings.has_small_pool() || self.has_filled_pool.swap(true, Ordering::Relaxed) {
             return;
         }
         let chunk = Bytes::from(vec![1; FILLER_CHUNK_BYTES as usize]);

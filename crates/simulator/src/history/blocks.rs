@@ -41,7 +41,9 @@ impl<'a> BlockOrder<'a> {
             let ticks = self.effect_ticks.get_mut(&id).filter(|_| is_possible);
             let ticks =
                 ticks.ok_or_else(|| format!("wrong bytes: mutation {id} did not write cell {cell} of {read:?}"))?;
-            ticks.end = ticks.end.min(read.ticks.end);
+            if !read.is_degraded {
+                ticks.end = ticks.end.min(read.ticks.end);
+            }
         }
         Ok(())
     }
