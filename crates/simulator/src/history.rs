@@ -105,6 +105,25 @@ impl FileHistory {
         Self { layout, mutations: vec![creation], reads: Vec::new(), sizes: Vec::new() }
     }
 
+    /// Records that mutation `id` returned at `tick`. If it has certainly shrunk the file, that saves it.
+    pub fn finish_mutation(&mut self, id: usize, tick: Tick) {
+        self.mutations[id].ticks.end = tick;
+        self.mutations[id].is_saved |= self.is_certain_shrink(id);
+    }
+
+    /// Returns whether mutation `id` sets a size below that of a saved mutation, which no other one can have undone.
+    fn is_certain_shrink(&self, id: usize) -> bool {
+        let Mutation { effect: Effect::SetSize, cells, ticks, .. } = &self.mutations[id] else { return false };
+        let other_mutations = || self.mutations[..id].iter().chain(&self.mutations[id + 1..]);
+        let is_truncation = |other: &&Mutation| other.effect == Effect::SetSize && other.cells.start <= cells.start;
+        other_mutations().any(|extension| {
+            extension.is_saved
+                && extension.get_resulting_size() > cells.start
+                && precedes(&extension.ticks, ticks)
+                && other_mutations().filter(is_truncation).all(|other| precedes(&other.ticks, &extension.ticks))
+        })
+    }
+
     /// Records a read of `cells` that returned `data`, and fails if a cell is not exactly what some write stored.
     pub fn add_read(
         &mut self,

@@ -70,3 +70,19 @@ fn flipped_bit_is_detected() {
     data[777] ^= 1;
     assert!(history.add_read(0..1, &data, 1..2, false).unwrap_err().starts_with("wrong bytes"));
 }
+
+#[test]
+fn only_a_certain_shrink_is_saved_when_it_returns() {
+    let finish_calls = |calls: &[(usize, Range<Tick>)]| {
+        let mut history = FileHistory::new(CellLayout::new(1, 2, [1001]));
+        history.mutations.push(Mutation { effect: Write, cells: 0..2, ticks: 1..2, is_saved: true });
+        for (size, ticks) in calls {
+            let mutation = Mutation { effect: SetSize, cells: *size..3, ticks: ticks.start..NEVER, is_saved: false };
+            history.mutations.push(mutation);
+            history.finish_mutation(history.mutations.len() - 1, ticks.end);
+        }
+        Vec::from_iter(history.mutations[2..].iter().map(|mutation| mutation.is_saved))
+    };
+    assert_eq!(finish_calls(&[(3, 3..4), (1, 5..6), (0, 7..8)]), [false, true, true]);
+    assert_eq!(finish_calls(&[(0, 3..4), (1, 5..6)]), [true, false]);
+}

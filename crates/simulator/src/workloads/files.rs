@@ -134,9 +134,9 @@ impl TrackedFile {
     }
 
     fn finish_mutation(&self, cluster: &Cluster, id: usize) {
-        let mutation = &mut self.history.lock().mutations[id];
-        mutation.ticks.end = cluster.take_tick();
-        tracing::info!("{}: mutation {id} returned at tick {}", self.path, mutation.ticks.end);
+        let tick = cluster.take_tick();
+        self.history.lock().finish_mutation(id, tick);
+        tracing::info!("{}: mutation {id} returned at tick {tick}", self.path);
     }
 
     fn mark_saved(&self, cluster: &Cluster, ids: &[usize]) {
