@@ -11,6 +11,8 @@ use epochfs_protocol::metadata::{ClientStatus, ListClients, MetadataError, Metad
 use epochfs_protocol::{LeaderResponse, Method};
 use epochfs_transport::{Endpoint, ServiceClient};
 
+use crate::status::get_name_sort_key;
+
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -113,7 +115,9 @@ impl AdminClient {
 
     /// Applies `changes` in one epoch, or with `is_dry_run` only reports their effect.
     pub async fn change_servers(&self, changes: Vec<(String, ServerChange)>, is_dry_run: bool) -> Result<ChangeReport> {
-        Ok(self.call_service(Service::Map, &ChangeServers { changes, is_dry_run }).await??)
+        let mut report = self.call_service(Service::Map, &ChangeServers { changes, is_dry_run }).await??;
+        report.servers.sort_by_cached_key(|server| get_name_sort_key(&server.name));
+        Ok(report)
     }
 
     /// Polls the status until `is_done` returns `true` or an error, and returns the last status.

@@ -142,17 +142,15 @@ fn diagnose_clients(clients: &[ClientStatus]) -> Option<Diagnosis> {
     Some(Diagnosis { kind: DiagnosisKind::ClientSilent, server_names: Vec::new(), message, remedy })
 }
 
+/// Returns a key that orders storage-9 before storage-10.
+pub(crate) fn get_name_sort_key(name: &str) -> (String, usize, String) {
+    (name.trim_end_matches(|c: char| c.is_ascii_digit()).to_owned(), name.len(), name.to_owned())
+}
+
 impl From<&Status> for StatusView {
     fn from(status: &Status) -> Self {
         let mut servers: Vec<_> = status.servers.iter().map(ServerView::from).collect();
-        // Orders storage-9 before storage-10.
-        servers.sort_by_cached_key(|server| {
-            (
-                server.name.trim_end_matches(|c: char| c.is_ascii_digit()).to_owned(),
-                server.name.len(),
-                server.name.clone(),
-            )
-        });
+        servers.sort_by_cached_key(|server| get_name_sort_key(&server.name));
         Self {
             epoch: status.epoch.0,
             health: status.health,

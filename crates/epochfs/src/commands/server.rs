@@ -158,10 +158,11 @@ fn format_report(report: &ChangeReport, is_dry_run: bool) -> String {
     };
     if report.move_bytes > 0 {
         let share = format_percent(report.moved_replica_count.into(), report.total_replica_count.into());
-        let duration = report.estimated_seconds.map_or_else(
-            || "; the time is unknown until the cluster has measured a rate".to_owned(),
-            |seconds| format!(", in about {}", format_seconds(seconds.max(1))),
-        );
+        let duration = match report.estimated_seconds {
+            Some(seconds) => format!(", in about {}", format_seconds(seconds.max(1))),
+            None if is_dry_run => "; the time is unknown until the cluster has measured a rate".to_owned(),
+            None => "; `epochfs status` shows the ETA".to_owned(),
+        };
         text += &format!(" To move: {} ({share} of all copies){duration}.", format_bytes(report.move_bytes));
     }
     if report.damaged_group_count > 0 {
