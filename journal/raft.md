@@ -51,9 +51,18 @@ member restarts while two others are down.
 | A member replacement was refused forever as "not empty" | The node had received entries as a learner, and the entry that added it was lost in a leader change. I had assumed that a node with a log is either a member or foreign. Now it is accepted if its membership shares an ID with the leader's. |
 | Two healthy members of three never elected a leader | One had been down during a replacement, and surveyed only the members that it knew, which were gone. It now also asks whoever last sent it a request. |
 | The log was corrupt after a failed `fsync`, a restart and a later power loss | The page cache kept pages that the disk lacked, and redb's recovery trusted them. The file's cached pages are now dropped before it is opened. |
+| Two restarted voters waited for each other forever | The leader had sent an entry to a learner and failed before its own sync. Both voters required the learner's log, which no candidate could match. Only voters' logs count now. |
+
+A reading of the survey found one more: a leader that the survey misses can still commit an entry with the forgotten
+acknowledgement. Before its timeout, a survey must therefore include the leader.
+
+With the restriction on votes removed, `member_with_an_old_or_empty_disk_does_not_elect_a_short_log` fails at seed 1.
 
 ## Failover time
 
 Heartbeats are 150 ms apart. A follower waits for the leader's lease of 900 ms and then 450 to 900 ms more. openraft's
 defaults (50 ms, and 150 to 300 ms) were not tried, because one slow `fsync` exceeds them. Heartbeats, log entries and
 snapshots use separate connections.
+
+Five kills of the map leader on real processes, timed until `epochfs member list` answered: 1.74, 1.75, 1.86, 2.02 and
+2.34 s. The 32-core machine had a load average of 100, and the metadata service beside it held no election.

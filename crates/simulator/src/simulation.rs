@@ -68,6 +68,7 @@ async fn read_after_two_losses(cluster: &Cluster, workloads: &Workloads) {
     while cluster.list_sessions().await.iter().any(|session| session.open_file_count > 0) {
         sleep(Duration::from_secs(1)).await;
     }
+    sleep(DETECTION_TIME).await;
     let nodes: [_; 2] = cluster.draw_servers();
     let _holds = nodes.each_ref().map(Node::hold_restart);
     cluster.has_lost_copies.store(true, Ordering::Relaxed);

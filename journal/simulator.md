@@ -1,0 +1,56 @@
+# The simulator
+
+## Problem
+
+The faults that corrupt checkpoints need several rare events in the right order. A test on real processes runs a few
+dozen faults a minute, and cannot repeat a failure.
+
+## Choices
+
+| Choice | Alternative | Why |
+|---|---|---|
+| A `Host` of our own on tokio's paused clock | turmoil, not tried | We needed pauses, crashes between two disk operations, and packets that survive a partition. The whole world is about 900 lines. |
+| A crash can be triggered inside a blocking operation | Crashes between tasks only | A simulated blocking operation is atomic, so no crash would ever fall between a write and its sync. |
+| Duplicates come from a stalled connection that the caller abandons | Copying frames | TLS rules out copied frames, so they would test something that cannot happen. |
+| Each seed enables a subset of the faults | All faults always | With all of them the cluster is mostly down, and few writes are saved. The two were not compared by bugs found. |
+| A graph of "took effect before" for each block | A general linearizability checker | Each write is unique, so the check is polynomial. An unsaved write may also vanish, which a register cannot express. |
+| A probe that sends requests with old maps | Waiting for wrong data | Without read confirmation, 1 of 60 random seeds failed, and every seed of the directed scenario. |
+
+A seed costs about 1.2 CPU seconds for 44 virtual seconds. The profile is flat: copying 6%, allocation 7%, and no other
+function above 1%. Buying 500 cores for six minutes was cheaper than tuning it.
+
+tokio's `UnhandledPanic::ShutdownRuntime` was my first way to end a failed run. It drops tasks while its scheduler is
+borrowed, and a destructor that wakes a task then aborts the process. A panic hook now signals the main task.
+
+## Bugs found
+
+Those in the Raft crate are in [raft.md](raft.md). The rate is that of the search which found the bug.
+
+| Bug | Rate | Cause and fix |
+|---|---|---|
+| A file was larger than its last truncation, with zeros at its end | 1 in 50 | A truncation lowered a group's end offset to the new size. A second one skipped that group, since it held none of the remaining bytes. The end offset is now cleared. |
+| One write took effect twice, the second time over a later write | 1 in 1,000 | After a truncation refused one piece, the client sent all pieces again. It now sends only the refused ones. |
+| A hole punch made the file larger | 1 in 100,000 | Its end was committed like a write's, after the write that had extended the file was lost. |
+| An intact disk was taken for an old one | 1 in 2,000 | The registration of an ended process arrived after that of its successor. A registration now names its predecessor. |
+| `verify` reported unequal copies | 1 in 200 | A copy had restored a deleted file on one member. Verification first removes such files. |
+| A corrupt extent was never repaired | 1 in 2,000 | Repair needed every block, and the other copies had reclaimed a superseded one. It now works block by block. |
+| A group stayed sealed | 1 in 1,000 | A full server was proposed as a new member and could not stage the tail. It is now the last choice. |
+| A group stalled on a full member | 1 in 1,000 | Writes in flight exceeded the reserve. |
+| A group stayed sealed | 1 in 8,000 | The coordinator's tail had a corrupt record that no other member had. The map now prefers another coordinator; without one, the group still waits. |
+| A client could not start | 1 in 25,000 | Its first session was evicted before the reply arrived. It now opens another. |
+
+## Wrong guesses
+
+- For the stall on a full member, I took the small reserve for an artifact of scaling down, and gave the simulator a
+  larger one. The same hang then appeared with real processes and 256 MiB servers. The fix belonged in the primaries,
+  which now never send a member more than it can store, and the simulator's override is gone.
+- My first block repair filled the superseded block with zeros, and passed the seed. But a repair swaps the bytes under a
+  read that already holds the extent, so that read could have returned the zeros. No seed showed it; reading the store did.
+- I expected complete members plus former members to number at least three. A former member that rejoins is neither, and
+  still has its data. The check now requires a former member while any member is incomplete.
+- I expected full linearizability with fewer than three servers. One member cannot know whether the others received its
+  last record, so a degraded read can show a write that the next one misses. It is a documented limit, and the check no
+  longer infers an order from such reads.
+- Other false alarms were mine too: a growing `ftruncate` is saved only at the next sync; the observer's own requests
+  were counted as the clients'; a small pool can fill without any fault; and a file whose writer has crashed needs three
+  servers before it can be opened, so the final two losses wait for that eviction.
