@@ -33,3 +33,6 @@ history also passes without `--allow-unsaved-loss`.
   members one at a time, and a machine that is off never refuses. The search now moves on after 300 ms of silence.
 - A check of the same run with two of the four history files missing reported 12,251 violations, which shows that the
   checker notices values without a write.
+- A run in which two servers were killed while two others were still restarting gave two reads `EIO` within 160 ms. All
+  copies of a gap were down, and the client gave up after three quick rounds. It now waits 60 s for data that is only
+  unreachable, and fails quickly only for data that is corrupt.

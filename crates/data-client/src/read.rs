@@ -22,6 +22,8 @@ use crate::{DataError, StorageClient};
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// Number of rounds over all members that must find no valid copy before a read fails.
 const MAX_UNREADABLE_ROUND_COUNT: u32 = 3;
+/// Time for which a read waits for the return of the servers that have its data.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The content of a byte range at one point in time.
 #[derive(Clone, Debug)]
@@ -65,6 +67,7 @@ impl ReadTarget {
 enum RoundOutcome {
     Succeeded(ReadResult),
     Unavailable,
+    Unreachable,
     Unreadable,
 }
 
@@ -93,7 +96,7 @@ impl StorageClient {
     async fn read_target(&self, target: ReadTarget) -> Result<ReadResult, DataError> {
         let group = target.layout.get_group(target.offset, self.get_routing(Epoch(0)).await.routes.len() as u32);
         let mut backoff = create_backoff();
-        let mut unreadable_round_count = 0;
+        let (mut unreadable_round_count, mut deadline) = (0, None);
         while unreadable_round_count < MAX_UNREADABLE_ROUND_COUNT {
             let (map, route) = self.wait_for_route(group).await;
             let outcome = tokio::select! {
@@ -107,6 +110,12 @@ impl StorageClient {
                     return Ok(result);
                 }
                 RoundOutcome::Unreadable => unreadable_round_count += 1,
+                RoundOutcome::Unreachable => {
+                    let now = tokio::time::Instant::now();
+                    if now > *deadline.get_or_insert(now + UNREACHABLE_TIMEOUT) {
+                        break;
+                    }
+                }
                 RoundOutcome::Unavailable => {}
             }
             self.wait_before_retry(map.epoch, &mut backoff).await;
@@ -156,6 +165,7 @@ impl StorageClient {
                 Failure::Refused(Refusal::DataUnreadable | Refusal::ChecksumMismatch) => {
                     failed_outcome = Some(RoundOutcome::Unreadable);
                 }
+                Failure::Refused(Refusal::DataUnreachable) => failed_outcome = Some(RoundOutcome::Unreachable),
                 _ => failed_outcome = failed_outcome.or(Some(RoundOutcome::Unavailable)),
             }
         }

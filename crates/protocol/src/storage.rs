@@ -68,12 +68,15 @@ pub enum Refusal {
     /// The payload does not match its checksums. Send it again.
     #[error("the payload does not match its checksums")]
     ChecksumMismatch,
-    /// No reachable server has a valid copy of the data.
+    /// The data is corrupt, and no reachable server has a valid copy.
     #[error("no reachable server has a valid copy")]
     DataUnreadable,
     /// The request violates the protocol. The text names the values.
     #[error("invalid request: {0}")]
     Invalid(String),
+    /// The member lacks the data, and cannot copy it now. The servers that have it may be restarting.
+    #[error("no reachable server has the data")]
+    DataUnreachable,
 }
 
 /// Writes a byte range. It is sent to the primary of the group that stores `offset`.

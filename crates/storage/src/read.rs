@@ -160,7 +160,7 @@ impl Server {
         record_coverage("read: pulled missing extents");
         let file_range = (query.data_id, query.range.clone());
         let is_pulled = self.pull_file_range(query.group, query.phase, gaps.into_iter().collect(), file_range).await;
-        if is_pulled { Ok(()) } else { Err(Refusal::DataUnreadable) }
+        if is_pulled { Ok(()) } else { Err(Refusal::DataUnreachable) }
     }
 
     fn select_extents(&self, query: &Query) -> Result<Selection, Refusal> {

@@ -60,3 +60,15 @@ async fn read_fails_when_no_member_has_a_valid_copy() {
     let result = tokio::select! { result = read => result, () = refuse_reads => unreachable!() };
     assert_eq!(result.unwrap_err(), DataError::Unreadable);
 }
+
+#[tokio::test]
+async fn read_waits_for_the_servers_that_have_its_data() {
+    let mut servers = Servers::start().await;
+    let read = start_read(&servers);
+    // More rounds over the three members than a read of corrupt data makes.
+    for _ in 0..5 * 3 {
+        receive_next(&mut servers.reads).await.responder.send(&Err(Refusal::DataUnreachable));
+    }
+    send_payload(receive_next(&mut servers.reads).await.responder, DATA);
+    assert_eq!(read.await.unwrap().data, DATA);
+}
