@@ -23,9 +23,10 @@ check takes a bound on the clock difference.
 |---|---|---|---|
 | One machine, seed 1 | Each of the nine default faults once; 90 epochs | 35,316 block writes, 62,456 block reads, 954 checkpoints | 0 |
 | 12 machines | 6 power losses of one machine, 3 of all eight servers, 8 partitions, 3 pauses, then 2 machines destroyed; 209 epochs | 31,386 block writes, 55,724 block reads, 1,297 checkpoints | 0 |
+| 12 machines, at 57c6f5d, with direct I/O | An add and a drain, 5 power losses of one machine, 2 of all servers, 4 partitions, 1 pause, and 1 machine destroyed midway; 122 epochs | 17,747 block writes, 32,377 block reads, 693 checkpoints | 0 |
 
-The longest operation on the 12 machines took 6.1 s. No acknowledged write was lost even in the total power losses, so the
-history also passes without `--allow-unsaved-loss`.
+The longest operations on real machines took 6.1 s and 12.9 s. No acknowledged write was lost even in the total power
+losses, so both histories also pass without `--allow-unsaved-loss`.
 
 ## Findings
 
