@@ -9,7 +9,7 @@ dozen faults a minute, and cannot repeat a failure.
 
 | Choice | Alternative | Why |
 |---|---|---|
-| A `Host` of our own on tokio's paused clock | turmoil, not tried | We needed pauses, crashes between two disk operations, and packets that survive a partition. The whole world is about 900 lines. |
+| A `Host` of our own on tokio's paused clock | turmoil, not tried | We needed pauses, crashes between two disk operations, and packets that survive a partition. The whole world is about 1,000 lines. |
 | A crash can be triggered inside a blocking operation | Crashes between tasks only | A simulated blocking operation is atomic, so no crash would ever fall between a write and its sync. |
 | Duplicates come from a stalled connection that the caller abandons | Copying frames | TLS rules out copied frames, so they would test something that cannot happen. |
 | Each seed enables a subset of the faults | All faults always | With all of them the cluster is mostly down, and few writes are saved. The two were not compared by bugs found. |
@@ -24,7 +24,7 @@ borrowed, and a destructor that wakes a task then aborts the process. A panic ho
 
 ## Bugs found
 
-Those in the Raft crate are in [raft.md](raft.md). The rate is that of the search which found the bug.
+Those in the Raft crate are in [raft.md](raft.md). Each rate is a rough one, from the search that found the bug.
 
 | Bug | Rate | Cause and fix |
 |---|---|---|
