@@ -154,6 +154,8 @@ def draw_chart(samples_by_storage: dict[str, Samples], path: Path) -> None:
     grid = figure.add_gridspec(len(rows), len(samples_by_storage))
     for column_index, (storage, samples) in enumerate(samples_by_storage.items()):
         for row_index, row in enumerate(rows):
+            if not any(row.get_values(samples, system) for system in SYSTEM_COLORS):
+                continue
             axes = figure.add_subplot(grid[row_index, column_index])
             axes.set_title(f"{row.title}, {storage}", loc="left", fontsize=9, fontweight="bold")
             draw_bars(axes, row, samples)
