@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::process::{Command, Stdio};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crate::support::*;
@@ -31,21 +32,38 @@ fn checkpoints_are_intact_after_two_adds_and_a_drain() {
     assert!(cluster.get_server_status("storage-7")["stored_bytes"].as_u64().unwrap() > 0);
 }
 
-#[test]
-fn paused_mount_is_refused_and_retries_without_an_error() {
-    let cluster = TestCluster::start(3, 2);
-    let data = generate_random_bytes(96 * MIB);
+/// Writes half of `data` to `file-INDEX` through mount `index`, and stops that mount. The thread writes the rest.
+fn pause_mount_in_mid_file(cluster: &TestCluster, index: usize, data: &[u8], should_sync: bool) -> JoinHandle<bool> {
     let (before_pause, after_pause) = data.split_at(48 * MIB as usize + 12_345);
     // Another process has the file open: every child of this one would close the descriptor, and wait for the mount.
-    let output = format!("of={}", cluster.get_mount_point(0).join("file").display());
+    let path = cluster.get_mount_point(index).join(format!("file-{index}"));
+    let output = format!("of={}", path.display());
     let mut writer =
         Command::new("dd").args([&output, "bs=1M", "conv=fsync", "status=none"]).stdin(Stdio::piped()).spawn().unwrap();
     let mut input = writer.stdin.take().unwrap();
     input.write_all(before_pause).unwrap();
-    cluster.send_signal("mount-0", Signal::STOP);
-    let (pause_start, first_epoch) = (Instant::now(), cluster.get_status()["epoch"].as_u64().unwrap());
+    if should_sync {
+        wait_until("the first half is written", || path.metadata().unwrap().len() == before_pause.len() as u64);
+        expect_success(Command::new("sync").arg(&path));
+    }
+    cluster.send_signal(&format!("mount-{index}"), Signal::STOP);
     let after_pause = after_pause.to_vec();
-    let feeder = std::thread::spawn(move || input.write_all(&after_pause));
+    std::thread::spawn(move || {
+        let result = input.write_all(&after_pause);
+        drop(input);
+        writer.wait().unwrap().success() && result.is_ok()
+    })
+}
+
+#[test]
+fn paused_mount_is_refused_and_retries_without_an_error() {
+    let cluster = TestCluster::start(3, 3);
+    let data = generate_random_bytes(96 * MIB);
+    // Mount 0 has writes in flight. They are overdue when it resumes, so it may fetch the new map before a server
+    // refuses it. Mount 1 has none, so it can learn the map only from a refusal.
+    let writers = [(1, true), (0, false)]
+        .map(|(index, should_sync)| pause_mount_in_mid_file(&cluster, index, &data, should_sync));
+    let (pause_start, first_epoch) = (Instant::now(), cluster.get_status()["epoch"].as_u64().unwrap());
 
     cluster.run_local("add-server", &["--count", "3"]);
     let old_names = ["storage-0", "storage-1", "storage-2"];
@@ -56,14 +74,15 @@ fn paused_mount_is_refused_and_retries_without_an_error() {
     let status = cluster.get_status();
     assert!(status["epoch"].as_u64().unwrap() >= first_epoch + 3);
     assert_contains(&status["diagnoses"].to_string(), "mount-0");
-    assert!(!feeder.is_finished());
+    assert!(!writers.iter().any(JoinHandle::is_finished));
 
-    cluster.send_signal("mount-0", Signal::CONT);
-    feeder.join().unwrap().unwrap();
-    assert!(writer.wait().unwrap().success());
+    ["mount-0", "mount-1"].iter().for_each(|name| cluster.send_signal(name, Signal::CONT));
+    assert_eq!(writers.map(|writer| writer.join().unwrap()), [true, true]);
     wait_until("a server has refused the old epoch", || cluster.get_status()["stale_request_count"] != 0);
     old_names.iter().for_each(|name| cluster.destroy_node(name));
-    assert_file_equals(&cluster.get_mount_point(1).join("file"), &data);
+    for name in ["file-0", "file-1"] {
+        assert_file_equals(&cluster.get_mount_point(2).join(name), &data);
+    }
 }
 
 #[test]
