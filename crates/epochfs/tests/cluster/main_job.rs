@@ -73,7 +73,9 @@ fn paused_mount_is_refused_and_retries_without_an_error() {
     std::thread::sleep(PAUSE_DURATION.saturating_sub(pause_start.elapsed()));
     let status = cluster.get_status();
     assert!(status["epoch"].as_u64().unwrap() >= first_epoch + 3);
-    assert_contains(&status["diagnoses"].to_string(), "mount-0");
+    let diagnoses = status["diagnoses"].to_string();
+    assert_contains(&diagnoses, "2 of 3 clients are paused");
+    assert!(diagnoses.contains("mount-0") || diagnoses.contains("mount-1"), "no paused mount is named in {diagnoses}");
     assert!(!writers.iter().any(JoinHandle::is_finished));
 
     ["mount-0", "mount-1"].iter().for_each(|name| cluster.send_signal(name, Signal::CONT));
