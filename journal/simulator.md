@@ -39,6 +39,17 @@ Those in the Raft crate are in [raft.md](raft.md). Each rate is a rough one, fro
 | A group stayed sealed | 1 in 8,000 | The coordinator's tail had a corrupt record that no other member had. The map now prefers another coordinator; without one, the group still waits. |
 | A client could not start | 1 in 25,000 | Its first session was evicted before the reply arrived. It now opens another. |
 
+## The long runs
+
+| Run | Seeds | Failures | Stalls on a corrupt tail | Checks of reads and sizes | Other |
+|---|---|---|---|---|---|
+| First | 100,725 | 25 | 13 | 4 | 8 |
+| After its fixes | 103,200 | 12 | 7 | 5 | 0 |
+
+The remaining stalls need a second failed member, so that the corrupt one must coordinate. Dropping the corrupt record
+would end them, but it requires proof that the record was never saved, and a rollback of the group's tables. That is not
+built. Three of the five other failures follow from an eviction by the operator, whose purpose is not to wait for the lease.
+
 ## Wrong guesses
 
 - For the stall on a full member, I took the small reserve for an artifact of scaling down, and gave the simulator a
