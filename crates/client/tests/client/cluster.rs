@@ -161,7 +161,7 @@ impl Cluster {
     pub async fn evict_all_clients(&self) {
         let addresses = &self.options.metadata_addresses;
         for client in self.call_service(addresses, &ListClients).await.unwrap() {
-            let request = EvictClient { session_id: client.session_id };
+            let request = EvictClient { session_id: client.session_id, is_forced: true };
             wait_until(async || self.call_service(addresses, &request).await.is_ok()).await;
         }
     }

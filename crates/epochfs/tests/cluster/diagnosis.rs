@@ -78,7 +78,7 @@ fn evicting_a_paused_client_releases_its_file() {
     wait_until("the status names the client", || cluster.run_command(&["status"]).contains("mount-0 (session"));
     assert!(!second_writer.is_finished());
     assert_contains(&cluster.run_refused(&["client", "evict", "mount-9"]), "no client is named");
-    let session_id = cluster.run_json(&["client", "evict", "mount-0"])[0]["session_id"].to_string();
+    let session_id = cluster.run_json(&["client", "evict", "--force", "mount-0"])[0]["session_id"].to_string();
     cluster.run_command(&["client", "evict", &session_id]);
     second_writer.join().unwrap().unwrap();
     assert_eq!(find_client("mount-0"), None);
@@ -133,4 +133,21 @@ fn benchmark_fails_on_a_wrong_byte() {
     std::fs::write(&path, data).unwrap();
     assert_contains(&expect_failure(&mut create_benchmark("verify,delete")), "3 bytes of checkpoint-5 are wrong");
     assert!(path.exists());
+}
+
+#[test]
+fn eviction_of_a_running_client_waits_for_its_lease() {
+    let cluster = TestCluster::start_with_options(3, 1, &["--session-timeout", "20s"]);
+    let list_clients = || cluster.run_json(&["client", "list"]).as_array().unwrap().clone();
+    let session_id = list_clients()[0]["session_id"].clone();
+    let mut command = cluster.create_command(&["client", "evict", &session_id.to_string()]);
+    let mut eviction = ChildGuard(command.stdout(Stdio::null()).spawn().unwrap());
+    wait_until("the session still exists, and is not renewed", || {
+        list_clients()
+            .iter()
+            .any(|client| client["session_id"] == session_id && client["idle_seconds"].as_u64() > Some(8))
+    });
+    assert!(eviction.0.wait().unwrap().success());
+    assert!(list_clients().iter().all(|client| client["session_id"] != session_id));
+    std::fs::write(cluster.get_mount_point(0).join("file"), "written in a new session").unwrap();
 }

@@ -18,6 +18,7 @@ const MAX_NOTIFICATION_COUNT: usize = 4096;
 struct SessionLink {
     timeout: Duration,
     last_renewal_time: Instant,
+    is_renewable: bool,
     /// Unacknowledged notifications. Apart from hints, a handle has at most one recall and one size query.
     queue: VecDeque<Notification>,
     acknowledged_count: u64,
@@ -25,7 +26,13 @@ struct SessionLink {
 
 impl SessionLink {
     fn new(timeout: Duration) -> Self {
-        Self { timeout, last_renewal_time: Instant::now(), queue: VecDeque::new(), acknowledged_count: 0 }
+        Self {
+            timeout,
+            last_renewal_time: Instant::now(),
+            is_renewable: true,
+            queue: VecDeque::new(),
+            acknowledged_count: 0,
+        }
     }
 }
 
@@ -78,7 +85,7 @@ impl Notifier {
     /// Restarts the session's timeout, discards the notifications up to `cursor`, and returns the timeout.
     pub fn renew_session(&self, session_id: SessionId, cursor: NotificationCursor) -> Result<Duration, MetadataError> {
         let mut links = self.links.lock();
-        let link = links.get_mut(&session_id).ok_or(MetadataError::SessionEnded)?;
+        let link = links.get_mut(&session_id).filter(|link| link.is_renewable).ok_or(MetadataError::SessionEnded)?;
         link.last_renewal_time = Instant::now();
         if cursor.leader_id == self.leader_id {
             let count = cursor.sequence.saturating_sub(link.acknowledged_count).min(link.queue.len() as u64);
@@ -86,6 +93,11 @@ impl Notifier {
             link.acknowledged_count += count;
         }
         Ok(link.timeout)
+    }
+
+    /// Lets the session time out. By then its client no longer trusts its cache, even if it is paused or cut off.
+    pub fn refuse_renewals(&self, session_id: SessionId) {
+        self.links.lock().entry(session_id).and_modify(|link| link.is_renewable = false);
     }
 
     /// Returns the first unacknowledged notifications, and the cursor that acknowledges them.

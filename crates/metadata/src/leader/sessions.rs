@@ -58,7 +58,12 @@ impl Leader {
         self.propose_small(Change::CloseSession(request)).await.map(drop)
     }
 
-    pub async fn evict_client(&self, EvictClient { session_id }: EvictClient) -> RequestResult<()> {
+    pub async fn evict_client(&self, EvictClient { session_id, is_forced }: EvictClient) -> RequestResult<()> {
+        if !is_forced {
+            self.confirm_leadership().await?;
+            self.notifier.refuse_renewals(session_id);
+            return Ok(());
+        }
         self.propose_small(Change::StartEviction(session_id)).await?;
         let topics = [Topic::Session(session_id)];
         self.wait_for_state(&topics, |state| Ok(state.get_session_phase(session_id).is_none().then_some(()))).await

@@ -29,13 +29,15 @@ pub struct ClientStatus {
     pub is_evicting: bool,
 }
 
-/// Evicts a session, and returns when its handles and locks are released. It also succeeds if the session has ended.
-///
-/// The client's unsaved writes fail. Until it learns of the eviction, it can still read from its cache.
+/// Evicts a session, whose unsaved writes then fail. It also succeeds if the session has ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EvictClient {
     /// The session.
     pub session_id: SessionId,
+    /// If `false`, the leader only refuses the session's renewals, so that it times out; repeat the request until it has.
+    /// If `true`, the request returns when the session's handles and locks are released. The client can then still read
+    /// from its cache, until it learns of the eviction or its timeout passes.
+    pub is_forced: bool,
 }
 
 /// Returns the regular files of the whole namespace, one page at a time, once for each hard link.
