@@ -97,3 +97,16 @@ simulator would have to imitate, so it was not built into the store.
 - fuser lends its request buffer only during the callback, so the mount copies each byte once more than necessary: 1 to 3%
   of the profile. Removing it needs a fork of fuser.
 - A third of the remaining time on tmpfs is the kernel's allocation of 4 KiB tmpfs pages. A real server has no such cost.
+
+## Check of the headline figures
+
+At d27d7e4, after the change to space admission, three more alternating runs on tmpfs gave, in MiB/s:
+
+| Workload | epochfs | Best peer |
+|---|---|---|
+| File per process | 3,419; 3,469; 3,540 | CephFS 1,638; 1,753; 1,499 |
+| Shared file, segments | 2,343; 2,326; 2,508 | MooseFS 464; 458; 445 |
+| Shared file, 47,008 B records | 744; 738; 758 | GlusterFS 193; 242; 212 |
+| Restart read | 6,640; 6,482; 6,378 | MooseFS 3,960; 4,646; 4,216 |
+
+The second run had the least contention on the host, and the lowest checkpoint ratio: 1.98x.
