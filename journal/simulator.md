@@ -65,3 +65,6 @@ built. Three of the five other failures follow from an eviction by the operator,
 - Other false alarms were mine too: a growing `ftruncate` is saved only at the next sync; the observer's own requests
   were counted as the clients'; a small pool can fill without any fault; and a file whose writer has crashed needs three
   servers before it can be opened, so the final two losses wait for that eviction.
+- The three seeds in which an evicted client answered from its cache were first accepted as a limit. That left a stale
+  read behind a default command. `client evict` now refuses renewals and lets the session time out, and only `--force`
+  has the limit. The simulator still forces its evictions, so those seeds still fail.
