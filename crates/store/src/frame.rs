@@ -1,7 +1,8 @@
 //! Checksummed frames, the container of labels, journals and snapshots.
 //!
-//! Each frame is stored twice, in separate sectors. A damaged copy is therefore distinguishable from a torn write, and
-//! is repaired from the other copy.
+//! Each frame is stored twice. A damaged copy is therefore distinguishable from a torn write, and is repaired from the
+//! other copy. The second copy starts a new sector, so the copies share no sector, and the write of a later frame
+//! touches no sector of the first copy.
 
 use std::io::IoSlice;
 use std::sync::Arc;
@@ -15,7 +16,10 @@ use crate::StoreError;
 use crate::error::{FilePath, sync_directory};
 
 const MAGIC: [u8; 4] = *b"EPFS";
-const SECTOR_BYTES: usize = 512;
+/// The unit in which disks and the page cache write, and which one fault can destroy.
+const SECTOR_BYTES: u64 = 4096;
+/// Each copy starts at a multiple of this.
+const COPY_ALIGNMENT_BYTES: u64 = 512;
 const HEADER_BYTES: usize = size_of::<FrameHeader>();
 const READ_AHEAD_BYTES: u64 = 1 << 20;
 /// Writers start a new frame when the body has reached this length.
@@ -40,8 +44,18 @@ impl FrameHeader {
         compute_checksum(&self.as_bytes()[size_of::<U32>()..])
     }
 
-    fn get_copy_bytes(&self) -> u64 {
-        (HEADER_BYTES + self.body_bytes.get() as usize).next_multiple_of(SECTOR_BYTES) as u64
+    /// Returns the file offsets of the first copy, the second copy and the next frame.
+    fn get_offsets(&self) -> [u64; 3] {
+        let (first_offset, copy_bytes) = (self.frame_offset.get(), HEADER_BYTES as u64 + u64::from(self.body_bytes));
+        let second_offset = (first_offset + copy_bytes).next_multiple_of(SECTOR_BYTES);
+        [first_offset, second_offset, (second_offset + copy_bytes).next_multiple_of(COPY_ALIGNMENT_BYTES)]
+    }
+
+    /// Returns the buffers that write the copy with `copy_index`, 0 or 1, and its padding.
+    fn list_buffers<'a>(&'a self, body: &'a [u8], copy_index: usize) -> [IoSlice<'a>; 3] {
+        let offsets = self.get_offsets();
+        let padding_bytes = (offsets[copy_index + 1] - offsets[copy_index]) as usize - HEADER_BYTES - body.len();
+        [self.as_bytes(), body, &[0; SECTOR_BYTES as usize][..padding_bytes]].map(IoSlice::new)
     }
 }
 
@@ -81,27 +95,28 @@ impl FrameFile {
 
     /// Writes a frame. After an error, a retry overwrites the partial frame.
     pub fn append_frame(&mut self, body: &[u8]) -> Result<(), StoreError> {
-        self.offset = self.write_frame(self.offset, body)?;
-        Ok(())
-    }
-
-    /// Returns the offset that follows the frame.
-    fn write_frame(&self, frame_offset: u64, body: &[u8]) -> Result<u64, StoreError> {
         let body_bytes = u32::try_from(body.len())
             .map_err(|_| StoreError::InvalidArgument(format!("a record of {} bytes exceeds 4 GiB", body.len())))?;
         let mut header = FrameHeader {
             header_checksum: 0.into(),
             magic: MAGIC,
             salt: self.salt.into(),
-            frame_offset: frame_offset.into(),
+            frame_offset: self.offset.into(),
             body_bytes: body_bytes.into(),
             body_checksum: compute_checksum(body).into(),
         };
         header.header_checksum = header.compute_checksum().into();
-        let padding = &[0; SECTOR_BYTES][..header.get_copy_bytes() as usize - HEADER_BYTES - body.len()];
-        let mut buffers = [header.as_bytes(), body, padding, header.as_bytes(), body, padding].map(IoSlice::new);
-        self.get_path().check_io("write", self.file.write_at(frame_offset, &mut buffers))?;
-        Ok(frame_offset + 2 * header.get_copy_bytes())
+        let mut buffers = [0, 1].map(|copy_index| header.list_buffers(body, copy_index));
+        self.get_path().check_io("write", self.file.write_at(self.offset, buffers.as_flattened_mut()))?;
+        self.offset = header.get_offsets()[2];
+        Ok(())
+    }
+
+    /// Writes and syncs one copy of a frame. A torn write cannot damage the other copy.
+    fn rewrite_copy(&self, header: &FrameHeader, body: &[u8], copy_index: usize) -> Result<(), StoreError> {
+        let result = self.file.write_at(header.get_offsets()[copy_index], &mut header.list_buffers(body, copy_index));
+        self.get_path().check_io("write", result)?;
+        self.sync_data()
     }
 
     /// Appends `length` zeros to the file, so that later frames need no new blocks. Returns the file's new length.
@@ -128,8 +143,8 @@ pub(crate) struct FrameReader {
     file_bytes: u64,
     buffer: Vec<u8>,
     buffer_offset: u64,
-    /// Offset and body of the frame that was returned last.
-    last_frame: Option<(u64, Vec<u8>)>,
+    /// The frame that was returned last.
+    last_frame: Option<(FrameHeader, Vec<u8>)>,
 }
 
 impl FrameReader {
@@ -141,19 +156,20 @@ impl FrameReader {
     /// Returns the next frame's body, or `None` if no valid frame follows.
     pub fn read_frame(&mut self) -> Result<Option<&[u8]>, StoreError> {
         let frame_offset = self.file.offset;
-        for copy_offset in (frame_offset..self.file_bytes).step_by(SECTOR_BYTES) {
+        for copy_offset in (frame_offset..self.file_bytes).step_by(COPY_ALIGNMENT_BYTES as usize) {
             let Some((header, body)) = self.read_copy(copy_offset)? else { continue };
             if header.frame_offset.get() != frame_offset {
                 let reason = format!("both copies of the frame at offset {frame_offset} are invalid");
                 return Err(self.file.get_path().report_damage(reason));
             }
-            if copy_offset != frame_offset || self.read_copy(frame_offset + header.get_copy_bytes())?.is_none() {
+            let [_, second_offset, end_offset] = header.get_offsets();
+            if copy_offset == second_offset || self.read_copy(second_offset)?.is_none() {
                 record_coverage("store_frame_repaired");
                 tracing::warn!(path = %self.file.get_path(), frame_offset, "rewriting a frame with one valid copy");
-                self.rewrite_frame(frame_offset, &body)?;
+                self.file.rewrite_copy(&header, &body, usize::from(copy_offset == frame_offset))?;
             }
-            self.file.offset += 2 * header.get_copy_bytes();
-            return Ok(Some(&self.last_frame.insert((frame_offset, body)).1));
+            self.file.offset = end_offset;
+            return Ok(Some(&self.last_frame.insert((header, body)).1));
         }
         Ok(None)
     }
@@ -161,15 +177,10 @@ impl FrameReader {
     /// Makes the frames that were read durable, and returns the file for appending.
     pub fn finish_reading(self) -> Result<FrameFile, StoreError> {
         // After a failed sync, the page cache can hold a frame that the disk lacks and that a sync would not write.
-        if let Some((frame_offset, body)) = &self.last_frame {
-            self.rewrite_frame(*frame_offset, body)?;
+        if let Some((header, body)) = &self.last_frame {
+            (0..2).try_for_each(|copy_index| self.file.rewrite_copy(header, body, copy_index))?;
         }
         Ok(self.file)
-    }
-
-    fn rewrite_frame(&self, frame_offset: u64, body: &[u8]) -> Result<(), StoreError> {
-        self.file.write_frame(frame_offset, body)?;
-        self.file.sync_data()
     }
 
     fn read_copy(&mut self, copy_offset: u64) -> Result<Option<(FrameHeader, Vec<u8>)>, StoreError> {
@@ -178,7 +189,8 @@ impl FrameReader {
         let is_header_valid = header.magic == MAGIC
             && header.salt.get() == self.file.salt
             && header.header_checksum.get() == header.compute_checksum()
-            && [0, header.get_copy_bytes()].contains(&copy_offset.wrapping_sub(header.frame_offset.get()));
+            && header.frame_offset.get() <= copy_offset
+            && header.get_offsets()[..2].contains(&copy_offset);
         if !is_header_valid {
             return Ok(None);
         }

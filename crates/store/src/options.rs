@@ -97,7 +97,7 @@ impl Geometry {
         Self {
             capacity_bytes,
             segment_bytes,
-            journal_bytes: options.journal_bytes.unwrap_or((usable_bytes / 256).clamp(16 * KIB, 32 * MIB)),
+            journal_bytes: options.journal_bytes.unwrap_or((usable_bytes / 256).clamp(64 * KIB, 128 * MIB)),
             pool_bytes: options.pool_bytes.unwrap_or((usable_bytes / 32).min(GIB)),
             compaction_reserve_bytes,
             reserve_bytes: compaction_reserve_bytes + overrun_bytes,

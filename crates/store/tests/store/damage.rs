@@ -10,13 +10,14 @@ use rand::{Rng, SeedableRng};
 use crate::host::run_simulation;
 use crate::support::*;
 
-const SECTOR_BYTES: usize = 512;
+const SECTOR_BYTES: usize = 4096;
+const COPY_ALIGNMENT_BYTES: usize = 512;
 const HEADER_BYTES: usize = 32;
 
 /// Returns a disk whose snapshot and journal both hold puts and whose last record is a deletion, and its extents.
 async fn create_image() -> (MemoryDisk, Vec<Extent>) {
     let disk = MemoryDisk::new("disk", 16 * MIB);
-    let options = StoreOptions { journal_bytes: Some(12 * KIB), ..StoreOptions::default() };
+    let options = StoreOptions { journal_bytes: Some(48 * KIB), ..StoreOptions::default() };
     let store = open_store(std::slice::from_ref(&disk), &options).await.unwrap();
     for sequence in 1..20 {
         put_durable_extent(&store, create_extent(sequence, sequence % 3, sequence * 50..sequence * 60)).unwrap();
@@ -32,7 +33,10 @@ const METADATA_FILES: [&str; 3] = ["label", "snapshot", "journal-0000000002"];
 
 /// Returns the offsets of the frame copies in `content`.
 fn find_copies(content: &[u8]) -> Vec<usize> {
-    (0..content.len()).step_by(SECTOR_BYTES).filter(|&offset| content[offset + 4..].starts_with(b"EPFS")).collect()
+    (0..content.len())
+        .step_by(COPY_ALIGNMENT_BYTES)
+        .filter(|&offset| content[offset + 4..].starts_with(b"EPFS"))
+        .collect()
 }
 
 /// Returns the offsets of the body of the frame copy at `offset`.
@@ -64,6 +68,44 @@ fn bit_flip_in_any_metadata_byte_is_repaired() {
                 assert_eq!(list_extents(&store, GROUP), expected_extents, "byte {offset} of {name}");
                 assert!(read_file(&copy, name) == content, "byte {offset} of {name} is not repaired");
             }
+        }
+    });
+}
+
+/// Returns a copy of `disk` in which the sectors of the file `name` with `sector_indexes` are destroyed.
+fn destroy_sectors(disk: &MemoryDisk, name: &str, sector_indexes: &[usize]) -> MemoryDisk {
+    let (copy, mut content) = (disk.copy_after_power_loss(0), read_file(disk, name));
+    sector_indexes.iter().for_each(|&index| content.chunks_mut(SECTOR_BYTES).nth(index).unwrap().fill(0xa5));
+    write_file(&copy, name, &content);
+    copy
+}
+
+#[test]
+fn loss_of_any_metadata_sector_is_repaired() {
+    run_simulation(0, async {
+        let (disk, expected_extents) = create_image().await;
+        for name in METADATA_FILES {
+            for sector_index in 0..read_file(&disk, name).len().div_ceil(SECTOR_BYTES) {
+                let store = open_disk(&destroy_sectors(&disk, name, &[sector_index])).await.unwrap();
+                assert_eq!(list_extents(&store, GROUP), expected_extents, "sector {sector_index} of {name}");
+            }
+        }
+    });
+}
+
+#[test]
+fn journal_write_that_destroys_its_sectors_loses_no_earlier_commit() {
+    run_simulation(0, async {
+        let (disk, store) = create_store(16 * MIB).await;
+        let name = "journal-0000000001";
+        for sequence in 1..10 {
+            let (expected_extents, old_copies) = (list_extents(&store, GROUP), find_copies(&read_file(&disk, name)));
+            put_durable_extent(&store, create_extent(sequence, sequence, 0..10)).unwrap();
+            store.sync_all().await.unwrap();
+            let new_copies = find_copies(&read_file(&disk, name)).split_off(old_copies.len());
+            let sector_indexes: Vec<_> = new_copies.iter().map(|offset| offset / SECTOR_BYTES).collect();
+            let recovered_store = open_disk(&destroy_sectors(&disk, name, &sector_indexes)).await.unwrap();
+            assert_eq!(list_extents(&recovered_store, GROUP), expected_extents, "commit {sequence}");
         }
     });
 }

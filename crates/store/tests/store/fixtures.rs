@@ -43,7 +43,7 @@ fn create_operations() -> Vec<Operation> {
 
 async fn write_fixture() {
     let disks = DIRECTORY_NAMES.map(|name| MemoryDisk::new(name, 16 * MIB));
-    for (group, journal_bytes) in GROUPS.into_iter().zip([1, 8 * KIB]) {
+    for (group, journal_bytes) in GROUPS.into_iter().zip([1, 32 * KIB]) {
         let options = StoreOptions { journal_bytes: Some(journal_bytes), ..StoreOptions::default() };
         let store = open_store(&disks, &options).await.unwrap();
         store.lock_group(group).commit(create_operations(), Some(group.0.into())).unwrap();
