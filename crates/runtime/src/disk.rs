@@ -100,15 +100,13 @@ impl DirectoryDisk {
             |error: io::Error| io::Error::new(error.kind(), format!("directory {}: {error}", path.display()));
         fs::create_dir_all(path).map_err(add_path)?;
         let path = path.canonicalize().map_err(add_path)?;
-        if let Some(parent) = path.parent() {
-            File::open(parent).and_then(|parent| parent.sync_all()).map_err(add_path)?;
-        }
         let directory = File::open(&path).map_err(add_path)?;
         directory.try_lock().map_err(|error| match error {
             fs::TryLockError::WouldBlock => add_path(io::Error::other("another process is using it")),
             fs::TryLockError::Error(error) => add_path(error),
         })?;
         let device_id = directory.metadata().map_err(add_path)?.dev();
+        open_ancestors(&path, device_id).try_for_each(|ancestor| ancestor?.sync_all()).map_err(add_path)?;
         let is_in_memory =
             rustix::fs::fstatfs(&directory).map_err(|error| add_path(error.into()))?.f_type == TMPFS_TYPE;
         Ok(Self { path, directory, device_id, is_in_memory })
@@ -119,6 +117,15 @@ impl DirectoryDisk {
         options.read(true).write(true).create(true).truncate(false).mode(0o600).custom_flags(flags.bits() as i32);
         Ok(Arc::new(LocalFile { file: options.open(self.path.join(name))?, is_in_memory: self.is_in_memory }))
     }
+}
+
+/// Opens the directories whose entries lead to `path` within its file system, `device_id`.
+///
+/// Any of these entries may be new and not yet durable. A directory that this user cannot read is skipped.
+fn open_ancestors(path: &Path, device_id: u64) -> impl Iterator<Item = io::Result<File>> {
+    let is_on_device = move |ancestor: &&Path| ancestor.metadata().is_ok_and(|metadata| metadata.dev() == device_id);
+    let directories = path.ancestors().skip(1).take_while(is_on_device).map(File::open);
+    directories.filter(|result| !matches!(result, Err(error) if error.kind() == io::ErrorKind::PermissionDenied))
 }
 
 impl Disk for DirectoryDisk {
@@ -218,5 +225,20 @@ impl DiskFile for LocalFile {
 
     fn sync_data(&self) -> io::Result<()> {
         self.file.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_parent_of_a_new_nested_directory_is_opened_for_its_sync() {
+        let root = tempfile::tempdir().unwrap();
+        let disk = DirectoryDisk::open(&root.path().join("first/second/data")).unwrap();
+        let ancestors = open_ancestors(&disk.path, disk.device_id).map(|file| file.unwrap().metadata().unwrap().ino());
+        let expected_inodes =
+            ["first/second", "first", ""].map(|name| root.path().join(name).metadata().unwrap().ino());
+        assert_eq!(ancestors.take(3).collect::<Vec<_>>(), expected_inodes);
     }
 }
