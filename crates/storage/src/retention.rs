@@ -44,10 +44,13 @@ impl RetainedPayloads {
         Some(payload)
     }
 
-    fn insert_write(&self, write: &Write, payload: &[u8]) -> Option<()> {
-        let WriteContent::Data(checksums) = &write.content else { return None };
-        let key = (write.fence.session_id?, write.request_id);
-        let permit = self.budget.clone().try_acquire_many_owned(payload.len() as u32).ok()?;
+    /// Retains a copy of `payload` if the budget has room for it.
+    fn insert_write(&self, write: &Write, payload: &[u8]) {
+        let (WriteContent::Data(checksums), Some(session_id)) = (&write.content, write.fence.session_id) else {
+            return;
+        };
+        let Ok(permit) = self.budget.clone().try_acquire_many_owned(payload.len() as u32) else { return };
+        let key = (session_id, write.request_id);
         let mut copy = Buffer::allocate(payload.len());
         copy.copy_from_slice(payload);
         let entries = self.entries.clone();
@@ -57,7 +60,7 @@ impl RetainedPayloads {
         });
         let entry =
             Entry { checksums: checksums.clone(), payload: attach_permit(copy.into_bytes(), permit), _expiry: expiry };
-        self.entries.lock().insert(key, entry).map(drop)
+        self.entries.lock().insert(key, entry);
     }
 }
 

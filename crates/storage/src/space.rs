@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochfs_protocol::peer::{HoldResponse, HoldSpace, PeerRefusal, ReleaseSpace};
@@ -22,48 +23,66 @@ use crate::server::{CALL_TIMEOUT, Server, create_backoff};
 /// Time after which a member forgets a hold whose release was lost.
 const HOLD_LIFETIME: Duration = Duration::from_secs(30);
 
-/// The space that this server holds for writes that primaries are about to send: bytes and expiry, by hold ID.
+/// The space that this server holds for writes that primaries are about to send.
 #[derive(Default)]
-pub struct SpaceHolds(Mutex<BTreeMap<u64, (u64, Instant)>>);
+pub struct SpaceHolds {
+    /// Bytes and expiry, by hold ID.
+    holds: Mutex<BTreeMap<u64, (u64, Instant)>>,
+    /// Whether `holds` has an entry. Only then does a write need the lock.
+    has_holds: AtomicBool,
+}
 
 impl SpaceHolds {
-    /// Adds `new_hold`, an ID and a size, if it fits. Returns `available_bytes` less all holds, and whether it did.
-    fn subtract_holds(&self, available_bytes: u64, new_hold: Option<(u64, u64)>) -> (u64, bool) {
-        let (mut holds, now) = (self.0.lock(), Instant::now());
-        holds.retain(|hold_id, (_, expiry)| *expiry > now && new_hold.is_none_or(|(new_id, _)| new_id != *hold_id));
-        let free_bytes = available_bytes.saturating_sub(holds.values().map(|(bytes, _)| bytes).sum());
-        match new_hold.filter(|(_, bytes)| *bytes <= free_bytes) {
-            Some((hold_id, bytes)) => {
-                holds.insert(hold_id, (bytes, now + HOLD_LIFETIME));
-                (free_bytes - bytes, true)
-            }
-            None => (free_bytes, false),
-        }
+    /// Calls `operation` with the holds that have not expired.
+    fn update_holds<T>(&self, operation: impl FnOnce(&mut BTreeMap<u64, (u64, Instant)>) -> T) -> T {
+        let (mut holds, now) = (self.holds.lock(), Instant::now());
+        holds.retain(|_, (_, expiry)| *expiry > now);
+        let result = operation(&mut holds);
+        self.has_holds.store(!holds.is_empty(), Ordering::Release);
+        result
     }
+
+    fn get_held_bytes(&self) -> u64 {
+        if self.has_holds.load(Ordering::Acquire) { self.update_holds(|holds| sum_bytes(holds)) } else { 0 }
+    }
+
+    /// Holds `bytes` if they fit in `available_bytes` beside the other holds. It replaces a hold with `hold_id`.
+    fn try_add_hold(&self, hold_id: u64, bytes: u64, available_bytes: u64) -> bool {
+        self.update_holds(|holds| {
+            holds.remove(&hold_id);
+            let has_space = bytes <= available_bytes.saturating_sub(sum_bytes(holds));
+            holds.extend(has_space.then(|| (hold_id, (bytes, Instant::now() + HOLD_LIFETIME))));
+            has_space
+        })
+    }
+}
+
+fn sum_bytes(holds: &BTreeMap<u64, (u64, Instant)>) -> u64 {
+    holds.values().map(|(bytes, _)| bytes).sum()
 }
 
 impl Server {
     /// Returns the bytes of new file data that fit in the store, beside the holds.
     pub fn get_available_bytes(&self) -> u64 {
-        self.space_holds.subtract_holds(self.groups.store.get_usage().available_bytes, None).0
+        self.groups.store.get_usage().available_bytes.saturating_sub(self.space_holds.get_held_bytes())
     }
 
     /// Returns the bytes that each primary may have in flight. Half of the reserve is left for tails.
     pub fn get_credit_bytes(&self) -> u64 {
         let usage = self.groups.store.get_usage();
-        let available_bytes = self.space_holds.subtract_holds(usage.available_bytes, None).0;
+        let available_bytes = usage.available_bytes.saturating_sub(self.space_holds.get_held_bytes());
         available_bytes.min(usage.overrun_bytes / 2) / self.follower.get_view().servers.len() as u64
     }
 
     pub async fn handle_hold_space(self: Arc<Self>, request: HoldSpace) -> Result<HoldResponse, PeerRefusal> {
         self.admit_peer_request(request.server_id, Epoch(0), []).await?;
-        let hold = (request.hold_id, request.bytes.min(MAX_EXTENT_BYTES));
-        let (_, is_held) = self.space_holds.subtract_holds(self.groups.store.get_usage().available_bytes, Some(hold));
+        let (bytes, usage) = (request.bytes.min(MAX_EXTENT_BYTES), self.groups.store.get_usage());
+        let is_held = self.space_holds.try_add_hold(request.hold_id, bytes, usage.available_bytes);
         Ok(HoldResponse { is_held, credit_bytes: self.get_credit_bytes() })
     }
 
     pub async fn handle_release_space(self: Arc<Self>, request: ReleaseSpace) {
-        self.space_holds.0.lock().retain(|hold_id, _| !request.hold_ids.contains(hold_id));
+        self.space_holds.update_holds(|holds| holds.retain(|hold_id, _| !request.hold_ids.contains(hold_id)));
     }
 }
 
@@ -185,9 +204,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn holds_never_exceed_the_available_bytes_and_expire() {
         let holds = SpaceHolds::default();
-        let results = [(1, 60), (1, 60), (2, 41), (3, 40)].map(|hold| holds.subtract_holds(100, Some(hold)));
-        assert_eq!(results, [(40, true), (40, true), (40, false), (0, true)]);
+        let results = [(1, 60), (1, 60), (2, 41), (3, 40)]
+            .map(|(hold_id, bytes)| (holds.try_add_hold(hold_id, bytes, 100), holds.get_held_bytes()));
+        assert_eq!(results, [(true, 60), (true, 60), (false, 60), (true, 100)]);
         tokio::time::advance(HOLD_LIFETIME).await;
-        assert_eq!(holds.subtract_holds(100, None).0, 100);
+        assert_eq!(holds.get_held_bytes(), 0);
     }
 }
