@@ -17,7 +17,7 @@ Consecutive groups get disjoint servers only in pools of 12 or more. With 6, tha
 | Source | Clients that asked the map service | Interrupted checkpoints, 4.5 to 4.8 s when quiet |
 |---|---|---|
 | Refusals and storage servers (default) | 0 of 300; at most 10 of 6,000 | 4.4 to 5.2 s |
-| The map service (`always_ask_map_service`) | 300 of 300 | 5.2, 5.3, 7.0 s |
+| The map service (`set_always_asks_map_service`) | 300 of 300 | 5.2, 5.3, 7.0 s |
 
 The comparison is weak: five members serve 300 clients easily, and one run before the queue changes showed no difference at
 all. I did not run it with 6,000.

@@ -73,8 +73,8 @@ impl StorageClient {
     ///
     /// It gains nothing, and exists so that benchmarks can show the load that the default avoids; see
     /// `journal/map-distribution.md`.
-    pub fn always_ask_map_service(&self) {
-        self.shared.routing.always_asks_map_service.store(true, Ordering::Relaxed);
+    pub fn set_always_asks_map_service(&self, is_enabled: bool) {
+        self.shared.routing.always_asks_map_service.store(is_enabled, Ordering::Relaxed);
     }
 
     /// Returns the counters.

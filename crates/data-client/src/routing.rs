@@ -31,7 +31,7 @@ pub(crate) struct Routing {
     map: watch::Sender<Arc<RoutingMap>>,
     waiter_count: watch::Sender<usize>,
     pub statistics: Mutex<Statistics>,
-    /// See [`crate::StorageClient::always_ask_map_service`].
+    /// See [`crate::StorageClient::set_always_asks_map_service`].
     pub always_asks_map_service: AtomicBool,
 }
 

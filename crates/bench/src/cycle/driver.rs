@@ -1,5 +1,6 @@
 //! The controller: the order of the phases.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -7,17 +8,18 @@ use anyhow::{Context, Result, ensure};
 use epochfs_admin::Service;
 use epochfs_protocol::admin::GetHistory;
 use futures::FutureExt;
-use futures::future::{MaybeDone, maybe_done};
 
-use super::events::EventRun;
+use super::events::{CLIENT_PAUSE_TIME, EventRun};
 use super::monitor::{read_peak_server_memory, record_samples};
 use super::probe::{PROBE_PATH, Probe};
 use super::worker::{Request, Response};
 use super::worker_pool::WorkerPool;
-use super::{CycleReport, CycleSettings, Environment, Event, EventRecord, IntervalRecord, Summary};
+use super::{CycleReport, CycleSettings, Environment, Event, EventRecord, IntervalRecord, NodeControl, Summary};
 use crate::{Checkpoint, FileSystem, Operation, Percentiles, PhaseReport};
 
 const KEPT_CHECKPOINT_COUNT: usize = 2;
+/// After `min_interval`, an interval checks this often whether its event has ended.
+const EVENT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const READ_SKEW: f64 = 0.99;
 const WORKERS_PER_PAUSED_WORKER: usize = 10;
 
@@ -69,11 +71,12 @@ pub async fn run_cycle(
         "{client_count} clients need a larger --size"
     );
     let (start_time, start_wall_time) = (Instant::now(), SystemTime::now());
-    workers.call_workers(|_| Request::Connect { always_asks_map_service: settings.always_asks_map_service }).await?;
+    workers.call_workers(|_| Request::Connect).await?;
     let connect_seconds = start_time.elapsed().as_secs_f64();
     report_progress(format!("{client_count} clients connected in {connect_seconds:.2} s"));
     workers.call_workers(|_| Request::ContactServers).await?;
     report_progress(format!("they contacted all servers after {:.2?}", start_time.elapsed()));
+    workers.call_workers(|_| Request::SetAlwaysAsksMapService(settings.always_asks_map_service)).await?;
     let mut driver = Driver {
         settings,
         environment,
@@ -100,7 +103,10 @@ pub async fn run_cycle(
         events = driver.run_rounds() => events?,
         never = record_samples(environment.admin.as_ref(), start_time, &mut timeline) => never,
     };
-    let peak_server_memory_bytes = environment.cluster.as_ref().map(read_peak_server_memory).transpose()?.flatten();
+    let peak_server_memory_bytes = match &environment.node_control {
+        Some(NodeControl::Local(cluster)) => read_peak_server_memory(cluster)?,
+        _ => None,
+    };
     let epochs = list_epochs(environment, start_wall_time).await?;
     driver.verify_and_delete_data().await?;
     let [quiet, during_event] = driver.measurements.map(Measurements::into_summary);
@@ -136,40 +142,50 @@ impl Driver<'_> {
             self.long_lived_data.push(checkpoint);
         }
         let mut events = Vec::new();
-        for _ in 0..self.settings.round_count {
+        for event in self.settings.events.repeat(self.settings.round_count) {
             for _ in 0..self.settings.quiet_interval_count {
-                self.run_interval(false, 0).await?;
+                self.run_interval(&Cell::new(false), 0).await?;
             }
-            if self.settings.event != Event::None {
-                events.push(self.run_event().await?);
+            if event != Event::None {
+                events.push(self.run_event(event).await?);
             }
         }
         Ok(events)
     }
 
-    async fn run_event(&mut self) -> Result<EventRecord> {
-        let pids = self.workers.list_local_pids();
-        let is_pause = self.settings.event == Event::PauseClients;
-        let paused_count = if is_pause { pids.len().div_ceil(WORKERS_PER_PAUSED_WORKER) } else { 0 };
-        let paused_pids = pids.into_iter().take(paused_count).flatten().collect();
-        let event = EventRun::prepare(self.settings, self.environment, paused_pids).await?;
-        let mut event = std::pin::pin!(maybe_done(event.run(self.last_checkpoint_time / 4, self.start_time)));
-        while matches!(*event, MaybeDone::Future(_)) {
-            tokio::select! {
-                result = self.run_interval(true, paused_count) => result?,
-                never = event.as_mut().then(|()| std::future::pending()) => return never,
+    async fn run_event(&mut self, event: Event) -> Result<EventRecord> {
+        (self.report_progress)(format!("event: {event}"));
+        let (run, delay) =
+            (EventRun::prepare(self.settings, self.environment, event).await?, self.last_checkpoint_time / 4);
+        let is_pause = event == Event::PauseClients;
+        let paused_count =
+            if is_pause { self.workers.get_worker_count().div_ceil(WORKERS_PER_PAUSED_WORKER) } else { 0 };
+        self.set_map_source(event).await?;
+        self.workers
+            .call_first_workers(paused_count, |_| Request::SchedulePause { delay, duration: CLIENT_PAUSE_TIME })
+            .await?;
+        let is_running = Cell::new(true);
+        let run_event = run.run(delay, self.start_time).inspect(|_| is_running.set(false));
+        let run_intervals = async {
+            while is_running.get() {
+                self.run_interval(&is_running, paused_count).await?;
             }
-        }
-        let record = event.take_output().context("the event has no result")??;
-        (self.report_progress)(format!(
-            "the event took {:.1} s and {} epochs",
-            record.duration_seconds, record.epoch_count
-        ));
+            Ok(())
+        };
+        let ((), record) = tokio::try_join!(run_intervals, run_event)?;
+        self.set_map_source(Event::None).await?;
+        (self.report_progress)(record.to_string());
         Ok(record)
     }
 
-    async fn run_interval(&mut self, is_during_event: bool, paused_worker_count: usize) -> Result<()> {
-        let (end_time, previous_counts) = (Instant::now() + self.settings.interval, self.map_request_counts.clone());
+    async fn set_map_source(&mut self, event: Event) -> Result<()> {
+        let is_enabled = self.settings.always_asks_map_service || event == Event::DrainServerAskingMapService;
+        self.workers.call_workers(|_| Request::SetAlwaysAsksMapService(is_enabled)).await.map(drop)
+    }
+
+    async fn run_interval(&mut self, is_event_running: &Cell<bool>, paused_worker_count: usize) -> Result<()> {
+        let (start_time, previous_counts) = (Instant::now(), self.map_request_counts.clone());
+        let is_during_event = is_event_running.get();
         let start_seconds = self.start_time.elapsed().as_secs_f64();
         let mut record = IntervalRecord { start_seconds, is_during_event, ..IntervalRecord::default() };
         if self.settings.has_checkpoints {
@@ -186,14 +202,31 @@ impl Driver<'_> {
             ));
             self.replace_oldest_checkpoint(checkpoint).await?;
         }
-        let latencies = self.read_fields(end_time.saturating_duration_since(Instant::now())).await?;
+        let latencies = self.read_until_next_interval(start_time, is_event_running).await?;
         self.measurements[usize::from(is_during_event)].read_latencies.extend(&latencies);
         record.read_latency_seconds = Percentiles::compute(latencies);
         record.map_service_client_count =
             previous_counts.iter().zip(&self.map_request_counts).filter(|(old, new)| new > old).count();
+        (self.report_progress)(format!("  clients that asked the map service: {}", record.map_service_client_count));
         self.intervals.push(record);
-        tokio::time::sleep_until(end_time.into()).await;
         Ok(())
+    }
+
+    async fn read_until_next_interval(
+        &mut self,
+        start_time: Instant,
+        is_event_running: &Cell<bool>,
+    ) -> Result<Vec<Duration>> {
+        let latest_end_time = start_time + self.settings.interval;
+        let (mut end_time, mut latencies) = (start_time + self.settings.min_interval, Vec::new());
+        loop {
+            latencies.extend(self.read_fields(end_time.saturating_duration_since(Instant::now())).await?);
+            tokio::time::sleep_until(end_time.into()).await;
+            if !is_event_running.get() || end_time >= latest_end_time {
+                return Ok(latencies);
+            }
+            end_time = latest_end_time.min(Instant::now() + EVENT_CHECK_INTERVAL);
+        }
     }
 
     /// Returns the checkpoint, and its time without the first `paused_worker_count` workers.

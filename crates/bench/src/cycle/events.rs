@@ -4,32 +4,35 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use epochfs_admin::{AdminClient, Service};
-use epochfs_local::{LocalCluster, Signal};
 use epochfs_map::ServerState;
 use epochfs_protocol::admin::ServerChange;
 use epochfs_protocol::raft::{ListMembers, MemberRole};
-use rand::seq::{IndexedRandom, SliceRandom};
-use rustix::process::{Pid, kill_process};
+use rand::seq::SliceRandom;
 use serde::Serialize;
 use tokio::time::sleep;
 
+use super::node_control::{NodeAction, run_command};
 use super::{CycleSettings, Environment, EventRecord};
 
 const SERVERS_PER_ADDED_SERVER: usize = 15;
 const OUTAGE_TIME: Duration = Duration::from_secs(10);
-const CLIENT_PAUSE_TIME: Duration = Duration::from_secs(30);
-const SLOWDOWN_FACTOR: u64 = 10;
+pub(super) const CLIENT_PAUSE_TIME: Duration = Duration::from_secs(30);
 const SLOW_INTERVAL_COUNT: u32 = 4;
 
 /// What happens a quarter of the way into a checkpoint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Event {
     /// Nothing
+    #[default]
     None,
     /// One server per 15 is added, and as many are drained. An existing cluster needs that many on standby
     AddDrain,
-    /// A tenth of the clients is paused for 30 s, while servers are added and then others are drained
+    /// One server is drained
+    DrainServer,
+    /// The same, while the clients behave as with --always-ask-map-service
+    DrainServerAskingMapService,
+    /// A tenth of the clients is paused for 30 s, while a server is added and then another is drained
     PauseClients,
     /// A server is killed, and restarted after 10 s
     KillServer,
@@ -47,17 +50,24 @@ pub enum Event {
 
 impl Event {
     /// Returns whether the event signals processes of the cluster.
-    pub fn needs_local_cluster(self) -> bool {
-        !matches!(self, Self::None | Self::AddDrain | Self::PauseClients | Self::Command)
+    pub fn needs_node_control(self) -> bool {
+        use Event::*;
+        matches!(self, KillServer | FreezeServer | SlowServer | KillMapLeader | KillMetadataLeader)
     }
 
     /// Returns the number of standby servers that the event needs.
     pub fn count_standby_servers(self, server_count: usize) -> usize {
-        if matches!(self, Self::AddDrain | Self::PauseClients) {
-            (server_count / SERVERS_PER_ADDED_SERVER).max(1)
-        } else {
-            0
+        match self {
+            Self::AddDrain => (server_count / SERVERS_PER_ADDED_SERVER).max(1),
+            Self::PauseClients => 1,
+            _ => 0,
         }
+    }
+}
+
+impl std::fmt::Display for Event {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
     }
 }
 
@@ -65,24 +75,18 @@ impl Event {
 pub(super) struct EventRun<'a> {
     settings: &'a CycleSettings,
     environment: &'a Environment,
-    paused_pids: Vec<u32>,
-    /// The slow server, and its normal bandwidth.
-    slow_server: Option<(String, u64)>,
+    event: Event,
+    slow_server_name: Option<String>,
 }
 
 impl<'a> EventRun<'a> {
-    /// Does what must precede the checkpoint. `paused_pids` are the workers for [`Event::PauseClients`].
-    pub async fn prepare(
-        settings: &'a CycleSettings,
-        environment: &'a Environment,
-        paused_pids: Vec<u32>,
-    ) -> Result<Self> {
-        let mut run = Self { settings, environment, paused_pids, slow_server: None };
-        if settings.event == Event::SlowServer {
+    /// Does what must precede the checkpoint.
+    pub async fn prepare(settings: &'a CycleSettings, environment: &'a Environment, event: Event) -> Result<Self> {
+        let mut run = Self { settings, environment, event, slow_server_name: None };
+        if event == Event::SlowServer {
             let name = run.choose_server().await?;
-            let bandwidth = run.get_cluster()?.get_disk_bandwidth()?.context("slow-server needs --server-bandwidth")?;
-            run.restart_server(&name, bandwidth / SLOWDOWN_FACTOR).await?;
-            run.slow_server = Some((name, bandwidth));
+            run.restart_server(NodeAction::Throttle, &name).await?;
+            run.slow_server_name = Some(name);
         }
         Ok(run)
     }
@@ -91,8 +95,8 @@ impl<'a> EventRun<'a> {
     pub async fn run(self, delay: Duration, run_start_time: Instant) -> Result<EventRecord> {
         sleep(delay).await;
         let start_time = Instant::now();
-        let mut record =
-            EventRecord { start_seconds: (start_time - run_start_time).as_secs_f64(), ..EventRecord::default() };
+        let start_seconds = (start_time - run_start_time).as_secs_f64();
+        let mut record = EventRecord { event: self.event, start_seconds, ..EventRecord::default() };
         let Some(admin) = &self.environment.admin else {
             self.cause_event(&mut record).await?;
             return Ok(EventRecord { duration_seconds: start_time.elapsed().as_secs_f64(), ..record });
@@ -113,20 +117,20 @@ impl<'a> EventRun<'a> {
     }
 
     async fn cause_event(&self, record: &mut EventRecord) -> Result<()> {
-        match self.settings.event {
+        match self.event {
             Event::None => Ok(()),
-            Event::AddDrain => {
-                let changes = self.plan_replacement().await?.concat();
-                record.planned_bytes = self.get_admin()?.change_servers(changes, false).await?.move_bytes;
-                Ok(())
+            Event::AddDrain => self.change_servers(self.plan_replacement().await?.concat(), record).await,
+            Event::DrainServer | Event::DrainServerAskingMapService => {
+                self.change_servers(vec![(self.choose_other_servers(1).await?.concat(), ServerChange::Drain)], record)
+                    .await
             }
-            Event::PauseClients => self.pause_clients().await,
+            Event::PauseClients => self.change_servers_during_pause(record).await,
             Event::KillServer => self.kill_node(&self.choose_server().await?).await,
             Event::FreezeServer => {
-                let process = self.find_process(&self.choose_server().await?)?;
-                process.send_signal(Signal::STOP)?;
+                let name = self.choose_server().await?;
+                self.apply_action(NodeAction::Pause, &name).await?;
                 sleep(OUTAGE_TIME).await;
-                process.send_signal(Signal::CONT)?;
+                self.apply_action(NodeAction::Resume, &name).await?;
                 self.get_admin()?
                     .wait_for_status(|status| Ok(status.servers.iter().all(|row| row.server.down_since.is_none())))
                     .await
@@ -134,66 +138,62 @@ impl<'a> EventRun<'a> {
             }
             Event::SlowServer => {
                 sleep(self.settings.interval * SLOW_INTERVAL_COUNT - self.settings.interval / 2).await;
-                let (name, bandwidth) = self.slow_server.as_ref().context("the event was not prepared")?;
-                self.restart_server(name, *bandwidth).await
+                let name = self.slow_server_name.as_ref().context("the event was not prepared")?;
+                self.restart_server(NodeAction::Unthrottle, name).await
             }
             Event::KillMapLeader => self.kill_node(&self.find_leader(Service::Map).await?).await,
             Event::KillMetadataLeader => self.kill_node(&self.find_leader(Service::Metadata).await?).await,
             Event::Command => {
                 let command =
                     self.settings.event_command.as_deref().context("--event command needs --event-command")?;
-                let status = tokio::process::Command::new("sh")
-                    .args(["-c", command])
-                    .stdout(std::io::stderr())
-                    .kill_on_drop(true)
-                    .status()
-                    .await?;
-                ensure!(status.success(), "--event-command ended with {status}");
-                Ok(())
+                run_command(tokio::process::Command::new("sh").args(["-c", command]), "--event-command").await
             }
         }
     }
 
     /// Returns the additions and the drains. Servers that an earlier round drained are added again.
     async fn plan_replacement(&self) -> Result<[Vec<(String, ServerChange)>; 2]> {
-        let mut active_names = self.list_running_servers(&[ServerState::Active]).await?;
+        let active_count = self.list_running_servers(&[ServerState::Active]).await?.len();
         let standby_names = self.list_running_servers(&[ServerState::Standby, ServerState::Drained]).await?;
-        let count = self.settings.event.count_standby_servers(active_names.len());
+        let count = self.event.count_standby_servers(active_count);
         ensure!(standby_names.len() >= count, "{} servers are on standby; start {count}", standby_names.len());
-        active_names.shuffle(&mut rand::rng());
         let list_changes = |names: Vec<String>, change: ServerChange| {
             names.into_iter().take(count).map(|name| (name, change.clone())).collect()
         };
-        Ok([list_changes(standby_names, ServerChange::Add), list_changes(active_names, ServerChange::Drain)])
+        let drained_names = self.choose_other_servers(count).await?;
+        Ok([list_changes(standby_names, ServerChange::Add), list_changes(drained_names, ServerChange::Drain)])
     }
 
-    async fn pause_clients(&self) -> Result<()> {
-        ensure!(!self.paused_pids.is_empty(), "pause-clients needs workers on this machine");
-        let send_signal = |signal| {
-            let mut pids = self.paused_pids.iter().filter_map(|pid| Pid::from_raw(*pid as i32));
-            pids.try_for_each(|pid| kill_process(pid, signal))
-        };
-        send_signal(Signal::STOP)?;
+    async fn change_servers(&self, changes: Vec<(String, ServerChange)>, record: &mut EventRecord) -> Result<()> {
+        record.planned_bytes += self.get_admin()?.change_servers(changes, false).await?.move_bytes;
+        Ok(())
+    }
+
+    /// The workers pause themselves at the same time.
+    async fn change_servers_during_pause(&self, record: &mut EventRecord) -> Result<()> {
         let end_time = tokio::time::Instant::now() + CLIENT_PAUSE_TIME;
         for changes in self.plan_replacement().await? {
-            self.get_admin()?.change_servers(changes, false).await?;
+            self.change_servers(changes, record).await?;
             self.get_admin()?.wait_for_status(|status| Ok(status.groups.changing == 0)).await?;
         }
         tokio::time::sleep_until(end_time).await;
-        Ok(send_signal(Signal::CONT)?)
+        Ok(())
     }
 
     async fn kill_node(&self, name: &str) -> Result<()> {
-        self.find_process(name)?.send_signal(Signal::KILL)?;
+        self.apply_action(NodeAction::Kill, name).await?;
         sleep(OUTAGE_TIME).await;
-        self.get_cluster()?.start_nodes(&[name]).await
+        self.apply_action(NodeAction::Start, name).await
     }
 
-    async fn restart_server(&self, name: &str, bytes_per_second: u64) -> Result<()> {
-        self.get_cluster()?.set_disk_bandwidth(name, bytes_per_second)?;
-        self.find_process(name)?.kill_and_wait()?;
-        self.get_cluster()?.start_nodes(&[name]).await?;
+    async fn restart_server(&self, action: NodeAction, name: &str) -> Result<()> {
+        self.apply_action(action, name).await?;
         self.get_admin()?.wait_for_status(|status| Ok(status.migration.is_complete)).await.map(drop)
+    }
+
+    async fn apply_action(&self, action: NodeAction, name: &str) -> Result<()> {
+        let control = self.environment.node_control.as_ref().context("this event needs --node-program")?;
+        control.apply_action(action, name).await
     }
 
     async fn list_running_servers(&self, states: &[ServerState]) -> Result<Vec<String>> {
@@ -204,9 +204,22 @@ impl<'a> EventRun<'a> {
             .collect())
     }
 
+    /// Returns the server that fails.
     async fn choose_server(&self) -> Result<String> {
-        let names = self.list_running_servers(&[ServerState::Active]).await?;
-        names.choose(&mut rand::rng()).cloned().context("no server is active")
+        match &self.settings.event_server {
+            Some(name) => Ok(name.clone()),
+            None => Ok(self.choose_other_servers(1).await?.concat()),
+        }
+    }
+
+    /// Returns `count` random active servers other than `event_server`.
+    async fn choose_other_servers(&self, count: usize) -> Result<Vec<String>> {
+        let mut names = self.list_running_servers(&[ServerState::Active]).await?;
+        names.retain(|name| Some(name) != self.settings.event_server.as_ref());
+        ensure!(names.len() >= count, "{} servers are active; the event needs {count}", names.len());
+        names.shuffle(&mut rand::rng());
+        names.truncate(count);
+        Ok(names)
     }
 
     async fn find_leader(&self, service: Service) -> Result<String> {
@@ -218,15 +231,7 @@ impl<'a> EventRun<'a> {
             .name)
     }
 
-    fn find_process(&self, name: &str) -> Result<epochfs_local::NodeProcess> {
-        self.get_cluster()?.find_process(name)?.with_context(|| format!("{name} is not running"))
-    }
-
     fn get_admin(&self) -> Result<&AdminClient> {
         self.environment.admin.as_ref().context("this event needs --config with the cluster's admin.toml")
-    }
-
-    fn get_cluster(&self) -> Result<&LocalCluster> {
-        self.environment.cluster.as_ref().context("this event needs the benchmark's own cluster")
     }
 }

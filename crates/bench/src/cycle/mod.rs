@@ -2,13 +2,14 @@
 //!
 //! The pool is first filled with long-lived data. In each interval, all clients write a checkpoint; other clients verify
 //! it; the checkpoint before the previous one is deleted; and skewed analysis reads run until the interval ends.
-//! Each round has a few quiet intervals, and then the [`Event`] for as many intervals as it takes.
+//! In each round, each [`Event`] follows a few quiet intervals, and lasts for as many intervals as it takes.
 //!
 //! The clients live in worker processes for the whole run, on any machines, and connect to the controller over TCP.
 
 mod driver;
 mod events;
 mod monitor;
+mod node_control;
 mod probe;
 mod report;
 mod worker;
@@ -19,11 +20,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use epochfs_admin::AdminClient;
-use epochfs_local::LocalCluster;
 use serde::Serialize;
 
 pub use driver::run_cycle;
 pub use events::Event;
+pub use node_control::NodeControl;
 pub use report::{CycleReport, EventRecord, IntervalRecord, Summary};
 pub use worker::{WorkerClients, run_cycle_worker};
 
@@ -37,10 +38,12 @@ pub struct CycleSettings {
     pub pattern: Pattern,
     pub fill_count: usize,
     pub interval: Duration,
+    pub min_interval: Duration,
     pub has_checkpoints: bool,
     pub reader_count: u32,
     pub read_bytes_per_second: u64,
-    pub event: Event,
+    pub events: Vec<Event>,
+    pub event_server: Option<String>,
     pub event_command: Option<String>,
     pub round_count: usize,
     pub quiet_interval_count: usize,
@@ -53,8 +56,8 @@ pub struct Environment {
     pub executable: PathBuf,
     /// `None` for another file system than epochfs.
     pub admin: Option<AdminClient>,
-    /// The cluster, if its processes are on this machine and may be killed.
-    pub cluster: Option<LocalCluster>,
+    /// `None` if the nodes may not be killed.
+    pub node_control: Option<NodeControl>,
     /// The controller's own client, which creates and deletes checkpoints and measures stalls.
     pub controller_client: WorkerClients,
     /// The workers that the controller starts.

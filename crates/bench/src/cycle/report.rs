@@ -2,8 +2,8 @@
 
 use serde::Serialize;
 
-use super::CycleSettings;
 use super::monitor::Sample;
+use super::{CycleSettings, Event};
 use crate::Percentiles;
 
 /// One interval.
@@ -26,6 +26,8 @@ pub struct IntervalRecord {
 /// One occurrence of the event.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct EventRecord {
+    /// Its kind.
+    pub event: Event,
     /// When it started.
     pub start_seconds: f64,
     /// Time until every group had three complete members and no former one.
@@ -42,6 +44,18 @@ pub struct EventRecord {
     pub map_leader_request_count: u64,
     /// Afterwards, the highest group count of a server divided by the mean.
     pub max_share_ratio: f64,
+}
+
+impl std::fmt::Display for EventRecord {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { event, duration_seconds, epoch_count, stale_request_count, map_leader_request_count, .. } = self;
+        let [moved, planned] = [self.moved_bytes, self.planned_bytes].map(|bytes| bytes as f64 / 1e6);
+        write!(
+            formatter,
+            "{event}: {duration_seconds:.1} s, {epoch_count} epochs, moved {moved:.0} MB of {planned:.0} MB planned, \
+             {stale_request_count} stale requests, {map_leader_request_count} client requests at the map leader"
+        )
+    }
 }
 
 /// The quiet intervals, or those during the event.

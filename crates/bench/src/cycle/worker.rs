@@ -71,13 +71,17 @@ impl WorkerClients {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Greeting {
     pub client_count: u32,
-    pub pid: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
-    Connect {
-        always_asks_map_service: bool,
+    Connect,
+    /// Whether library clients get every new map from the map service.
+    SetAlwaysAsksMapService(bool),
+    /// After `delay`, the worker's process is stopped for `duration`. The response does not wait for that.
+    SchedulePause {
+        delay: Duration,
+        duration: Duration,
     },
     /// Each library client connects to every server, as it would during its first full-size checkpoint.
     ContactServers,
@@ -127,7 +131,7 @@ pub async fn run_cycle_worker(controller_address: &str, clients: WorkerClients) 
             }
         }
     };
-    connection.send_message(&Greeting { client_count: clients.get_count(), pid: std::process::id() }).await?;
+    connection.send_message(&Greeting { client_count: clients.get_count() }).await?;
     let mut file_systems = Vec::new();
     loop {
         let request: Request = connection.receive_message().await?;
@@ -152,19 +156,30 @@ fn iter_library_clients(file_systems: &[FileSystem]) -> impl Iterator<Item = &ep
     })
 }
 
+/// A stopped process cannot resume itself, so a child process sends both signals.
+fn schedule_pause(delay: Duration, duration: Duration) -> Result<()> {
+    let (delay, duration, pid) = (delay.as_secs_f64(), duration.as_secs_f64(), std::process::id());
+    let script = format!("sleep {delay:.3}; kill -STOP {pid}; sleep {duration:.3}; kill -CONT {pid}");
+    tokio::process::Command::new("sh").args(["-c", &script]).spawn().map(drop).context("cannot start sh")
+}
+
 async fn handle_request(
     request: &Request,
     clients: &WorkerClients,
     file_systems: &mut Vec<FileSystem>,
 ) -> Result<Vec<RankResult>> {
     match *request {
-        Request::Connect { always_asks_map_service } => {
+        Request::Connect => {
             *file_systems = clients.open_file_systems().await?;
-            for client in iter_library_clients(file_systems).filter(|_| always_asks_map_service) {
-                client.get_storage_client().always_ask_map_service();
+            Ok(Vec::new())
+        }
+        Request::SetAlwaysAsksMapService(is_enabled) => {
+            for client in iter_library_clients(file_systems) {
+                client.get_storage_client().set_always_asks_map_service(is_enabled);
             }
             Ok(Vec::new())
         }
+        Request::SchedulePause { delay, duration } => schedule_pause(delay, duration).map(|()| Vec::new()),
         Request::ContactServers => {
             let queries =
                 iter_library_clients(file_systems).map(|client| client.get_storage_client().get_end_offset(DataId(0)));

@@ -17,13 +17,12 @@ struct Worker {
     connection: Connection,
     /// The indexes of its clients.
     clients: Range<u32>,
-    pid: u32,
 }
 
 /// Dropping the pool ends the workers.
 pub(super) struct WorkerPool {
     workers: Vec<Worker>,
-    children: Vec<Child>,
+    _children: Vec<Child>,
 }
 
 impl WorkerPool {
@@ -44,7 +43,7 @@ impl WorkerPool {
         };
         let children = environment.local_workers.iter().map(start_worker).collect::<Result<Vec<_>, _>>()?;
         let expected_count = children.len() + environment.remote_worker_count;
-        let mut pool = Self { workers: Vec::new(), children };
+        let mut pool = Self { workers: Vec::new(), _children: children };
         while pool.workers.len() < expected_count {
             let count = pool.workers.len();
             let result = tokio::time::timeout(START_TIMEOUT, pool.accept_worker(&listener)).await;
@@ -55,10 +54,10 @@ impl WorkerPool {
 
     async fn accept_worker(&mut self, listener: &TcpListener) -> Result<()> {
         let mut connection = Connection::new(listener.accept().await?.0)?;
-        let Greeting { client_count, pid } = connection.receive_message().await?;
+        let Greeting { client_count } = connection.receive_message().await?;
         let first_client = self.get_client_count();
         let end_client = first_client.checked_add(client_count).context("the workers have too many clients")?;
-        self.workers.push(Worker { connection, clients: first_client..end_client, pid });
+        self.workers.push(Worker { connection, clients: first_client..end_client });
         Ok(())
     }
 
@@ -66,18 +65,26 @@ impl WorkerPool {
         self.workers.last().map_or(0, |worker| worker.clients.end)
     }
 
-    /// Returns each worker's process ID, or `None` for a worker that is not a child of this process.
-    pub fn list_local_pids(&self) -> Vec<Option<u32>> {
-        let is_child = |pid: &u32| self.children.iter().any(|child| child.id() == Some(*pid));
-        self.workers.iter().map(|worker| Some(worker.pid).filter(is_child)).collect()
+    pub fn get_worker_count(&self) -> usize {
+        self.workers.len()
     }
 
     /// Sends each worker the request for its clients, and returns the responses in the order of the workers.
     pub async fn call_workers(&mut self, create_request: impl Fn(Range<u32>) -> Request) -> Result<Vec<Response>> {
-        for worker in &mut self.workers {
+        self.call_first_workers(self.workers.len(), create_request).await
+    }
+
+    /// Does the same with only the first `worker_count` workers.
+    pub async fn call_first_workers(
+        &mut self,
+        worker_count: usize,
+        create_request: impl Fn(Range<u32>) -> Request,
+    ) -> Result<Vec<Response>> {
+        let workers = &mut self.workers[..worker_count];
+        for worker in &mut *workers {
             worker.connection.send_message(&create_request(worker.clients.clone())).await?;
         }
-        try_join_all(self.workers.iter_mut().map(async |worker| {
+        try_join_all(workers.iter_mut().map(async |worker| {
             let response: Result<Response, String> = worker.connection.receive_message().await?;
             response.map_err(|message| anyhow!(message))
         }))

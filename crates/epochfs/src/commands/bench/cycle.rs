@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use epochfs_admin::Service;
 use epochfs_bench::cycle::{
-    CycleReport, CycleSettings, Environment, Event, Summary, WorkerClients, run_cycle, run_cycle_worker,
+    CycleReport, CycleSettings, Environment, Event, NodeControl, Summary, WorkerClients, run_cycle, run_cycle_worker,
 };
 use epochfs_bench::{Pattern, Percentiles};
 use epochfs_config::CLIENT_CONFIG_NAME;
@@ -39,6 +39,9 @@ pub struct CycleArguments {
     /// Time from one checkpoint's start to the next. With 0, the clients never rest
     #[arg(long, default_value = "40s", value_parser = parse_duration)]
     interval: Duration,
+    /// Shortens the run: after this time, an interval ends as soon as no event is running [default: --interval]
+    #[arg(long, value_parser = parse_duration)]
+    min_interval: Option<Duration>,
     /// Run only the analysis reads
     #[arg(long)]
     no_checkpoints: bool,
@@ -48,13 +51,20 @@ pub struct CycleArguments {
     /// Bytes per second that all analysis reads request together
     #[arg(long, default_value = "15MB", value_name = "SIZE")]
     read_rate: ByteSize,
-    /// What happens a quarter of the way into a checkpoint
-    #[arg(long, value_enum, ignore_case = true, default_value = "add-drain")]
-    event: Event,
+    /// What happens a quarter of the way into a checkpoint. A comma-separated list runs in order, on one filled pool
+    #[arg(long, value_enum, ignore_case = true, value_delimiter = ',', default_value = "add-drain")]
+    event: Vec<Event>,
+    /// The server that is killed, frozen or slowed [default: a random one]
+    #[arg(long, value_name = "NAME")]
+    event_server: Option<String>,
+    /// Reaches the nodes of an existing cluster. It is run as PROGRAM kill|start|pause|resume|throttle|unthrottle NAME,
+    /// where throttle restarts a server with a tenth of its bandwidth
+    #[arg(long, value_name = "PROGRAM")]
+    node_program: Option<PathBuf>,
     /// The shell command of --event command
     #[arg(long, required_if_eq("event", "command"), value_name = "COMMAND")]
     event_command: Option<String>,
-    /// Number of times that the quiet intervals and the event are repeated
+    /// Number of times that the quiet intervals and the events are repeated
     #[arg(long, default_value_t = 3, value_name = "COUNT")]
     rounds: usize,
     /// Number of intervals before each event
@@ -134,15 +144,15 @@ pub async fn run_worker(global: &GlobalArguments, arguments: CycleWorkerArgument
 
 pub async fn run_benchmark(global: &GlobalArguments, arguments: CycleArguments) -> Result<()> {
     ensure!(
-        !arguments.no_checkpoints || !arguments.interval.is_zero(),
+        !arguments.no_checkpoints || !arguments.get_min_interval().is_zero(),
         "--no-checkpoints with --interval 0 leaves nothing to run; pass a positive interval"
     );
     let report = if global.config.is_some() || !arguments.mount.is_empty() {
         ensure!(
-            !arguments.event.needs_local_cluster(),
-            "this --event kills processes, so it needs a temporary cluster; omit --config and --mount"
+            arguments.node_program.is_some() || !arguments.event.iter().any(|event| event.needs_node_control()),
+            "this --event kills processes, so it needs a temporary cluster; omit --config and --mount, or pass --node-program"
         );
-        arguments.run_workload(global, None).await?
+        arguments.run_workload(global, arguments.node_program.clone().map(NodeControl::Program)).await?
     } else {
         let ClusterArguments { servers, server_bandwidth, memory_limit, stripe_size, ref directory, .. } =
             arguments.cluster;
@@ -157,7 +167,7 @@ pub async fn run_benchmark(global: &GlobalArguments, arguments: CycleArguments) 
         run_on_temporary_cluster(&parent, size, settings, async |cluster| {
             arguments.start_cluster(cluster).await?;
             let global = GlobalArguments { config: Some(cluster.get_admin_config_path()), ..global.clone() };
-            arguments.run_workload(&global, Some(cluster.clone())).await
+            arguments.run_workload(&global, Some(NodeControl::Local(cluster.clone()))).await
         })
         .await?
     };
@@ -167,6 +177,10 @@ pub async fn run_benchmark(global: &GlobalArguments, arguments: CycleArguments) 
 }
 
 impl CycleArguments {
+    fn get_min_interval(&self) -> Duration {
+        self.min_interval.unwrap_or(self.interval).min(self.interval)
+    }
+
     async fn start_cluster(&self, cluster: &LocalCluster) -> Result<()> {
         print_message(format_args!(
             "Starting {} servers in {}",
@@ -174,7 +188,8 @@ impl CycleArguments {
             cluster.get_directory().display()
         ));
         cluster.start_all().await?;
-        cluster.create_servers(self.event.count_standby_servers(self.cluster.servers), false).await?;
+        let standby_counts = self.event.iter().map(|event| event.count_standby_servers(self.cluster.servers));
+        cluster.create_servers(standby_counts.max().unwrap_or(0), false).await?;
         let request = SetMigration {
             deadline: Some(self.cluster.deadline),
             max_bytes_per_second: Some(self.cluster.max_rate.map(|rate| rate.0)),
@@ -185,16 +200,18 @@ impl CycleArguments {
         Ok(())
     }
 
-    async fn run_workload(&self, global: &GlobalArguments, cluster: Option<LocalCluster>) -> Result<CycleReport> {
+    async fn run_workload(&self, global: &GlobalArguments, node_control: Option<NodeControl>) -> Result<CycleReport> {
         let settings = CycleSettings {
             checkpoint_bytes: self.size.0,
             pattern: self.pattern,
             fill_count: self.fill,
             interval: self.interval,
+            min_interval: self.get_min_interval(),
             has_checkpoints: !self.no_checkpoints,
             reader_count: self.readers,
             read_bytes_per_second: self.read_rate.0,
-            event: self.event,
+            events: self.event.clone(),
+            event_server: self.event_server.clone(),
             event_command: self.event_command.clone(),
             round_count: self.rounds,
             quiet_interval_count: self.quiet_intervals,
@@ -204,7 +221,7 @@ impl CycleArguments {
         let environment = Environment {
             executable: std::env::current_exe()?,
             admin: global.config.is_some().then(|| global.create_admin_client()).transpose()?,
-            cluster,
+            node_control,
             controller_client,
             local_workers,
             remote_worker_count: self.remote_workers,
@@ -244,13 +261,7 @@ fn format_report(report: &CycleReport) -> String {
             lines.push(format!("{label}: {count} reads, median {:.1} ms, p99 {:.1} ms", p50 * 1e3, p99 * 1e3));
         }
     }
-    lines.extend(report.events.iter().map(|event| {
-        let (moved, planned) = (format_bytes(event.moved_bytes), format_bytes(event.planned_bytes));
-        format!(
-            "event: {:.1} s, {} epochs, moved {moved} of {planned} planned",
-            event.duration_seconds, event.epoch_count
-        )
-    }));
+    lines.extend(report.events.iter().map(ToString::to_string));
     let client_count = report.intervals.iter().map(|interval| interval.map_service_client_count).max().unwrap_or(0);
     lines.push(format!("most library clients that asked the map service in one interval: {client_count}"));
     lines.push(format!("verified {}, wrong bytes: {}", format_bytes(report.verified_bytes), report.wrong_bytes));
