@@ -61,8 +61,7 @@ impl StorageClient {
     pub async fn get_end_offset(&self, data_id: DataId) -> Result<u64, DataError> {
         let mut backoff = create_backoff();
         loop {
-            let map = self.get_routing(Epoch(0)).await;
-            let member_ids = self.get_member_ids(&map);
+            let (map, member_ids) = self.wait_for_members().await;
             let attempts = member_ids.iter().map(|server_id| {
                 let destination = Destination { map: &map, server_id: *server_id };
                 let request = GetEndOffset { fence: destination.build_fence(None), data_id };
@@ -76,13 +75,17 @@ impl StorageClient {
         }
     }
 
-    fn get_member_ids(&self, map: &RoutingMap) -> Arc<[ServerId]> {
+    /// Returns a map in which every group has a route, and the members of all groups.
+    ///
+    /// With an earlier map, no server would be asked about a group without a route, so none could refuse the old epoch.
+    async fn wait_for_members(&self) -> (Arc<RoutingMap>, Arc<[ServerId]>) {
+        let has_all_routes = |map: &RoutingMap| !map.routes.is_empty() && map.routes.iter().all(Option::is_some);
+        let map = self.shared.routing.wait_until(Duration::ZERO, has_all_routes).await;
         let mut cached = self.shared.member_ids.lock();
         if cached.0 != map.epoch {
-            let mut member_ids = BTreeSet::new();
-            member_ids.extend(map.routes.iter().flatten().flat_map(|route| route.members));
+            let member_ids = BTreeSet::from_iter(map.routes.iter().flatten().flat_map(|route| route.members));
             *cached = (map.epoch, member_ids.into_iter().collect());
         }
-        cached.1.clone()
+        (map, cached.1.clone())
     }
 }

@@ -18,7 +18,7 @@ use tempfile::TempDir;
 pub const STRIPE_BYTES: u64 = 128 << 10;
 const GROUP_COUNT: u32 = 16;
 const SERVER_COUNT: usize = 4;
-const SERVER_CAPACITY_BYTES: u64 = 256 << 20;
+pub const SERVER_CAPACITY_BYTES: u64 = 256 << 20;
 /// Turns a hang into a failure.
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -31,12 +31,20 @@ pub struct Cluster {
 
 /// Runs `test` on a new cluster.
 pub fn run_with_cluster(test: impl AsyncFnOnce(&Cluster)) {
+    run_with_spare_servers(SERVER_CAPACITY_BYTES, async |cluster| {
+        cluster.add_servers().await;
+        test(cluster).await;
+    });
+}
+
+/// Runs `test` on a new cluster whose servers have `capacity_bytes` each, and have not been added to the pool.
+pub fn run_with_spare_servers(capacity_bytes: u64, test: impl AsyncFnOnce(&Cluster)) {
     // Only the first test of the process installs the subscriber.
     let filter = tracing_subscriber::EnvFilter::from_default_env();
     tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init().ok();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
     let _cluster = runtime.block_on(async {
-        let cluster = tokio::time::timeout(TEST_TIMEOUT, Cluster::start()).await.unwrap();
+        let cluster = tokio::time::timeout(TEST_TIMEOUT, Cluster::start(capacity_bytes)).await.unwrap();
         tokio::time::timeout(TEST_TIMEOUT, test(&cluster)).await.unwrap();
         cluster
     });
@@ -73,7 +81,7 @@ fn build_raft_options(address: &str) -> epochfs_raft::Options {
 }
 
 impl Cluster {
-    async fn start() -> Self {
+    async fn start(capacity_bytes: u64) -> Self {
         let (authority, directory) = (Authority::generate(ClusterId(1)).unwrap(), TempDir::new().unwrap());
         let mut cluster = Self { nodes: Vec::new(), options: ClientOptions::default(), authority, directory };
         let (map_address, map_resources) = cluster.create_resources("map").await;
@@ -90,18 +98,20 @@ impl Cluster {
         cluster.spawn_node(epochfs_metadata::run(metadata_options, metadata_resources));
         (cluster.options.map_addresses, cluster.options.metadata_addresses) =
             (vec![map_address], vec![metadata_address]);
-        let mut request = ChangeServers::default();
         for index in 0..SERVER_COUNT {
-            let name = format!("storage-{index}");
-            cluster.start_storage_server(&name).await;
-            request.changes.push((name, ServerChange::Add));
+            cluster.start_storage_server(&format!("storage-{index}"), capacity_bytes).await;
         }
-        // The request is refused until all servers have registered.
-        wait_until(async || cluster.call_service(&cluster.options.map_addresses, &request).await.is_ok()).await;
         cluster
     }
 
-    async fn start_storage_server(&mut self, name: &str) {
+    pub async fn add_servers(&self) {
+        let changes = (0..SERVER_COUNT).map(|index| (format!("storage-{index}"), ServerChange::Add)).collect();
+        let request = ChangeServers { changes, is_dry_run: false };
+        // The request is refused until all servers have registered.
+        wait_until(async || self.call_service(&self.options.map_addresses, &request).await.is_ok()).await;
+    }
+
+    async fn start_storage_server(&mut self, name: &str, capacity_bytes: u64) {
         let (address, resources) = self.create_resources(name).await;
         let mut options = epochfs_storage::Options {
             name: name.to_owned(),
@@ -110,7 +120,7 @@ impl Cluster {
             metadata_addresses: self.options.metadata_addresses.clone(),
             ..Default::default()
         };
-        options.store.capacity_bytes = Some(SERVER_CAPACITY_BYTES);
+        options.store.capacity_bytes = Some(capacity_bytes);
         self.spawn_node(epochfs_storage::run(options, resources));
     }
 

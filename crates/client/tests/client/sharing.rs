@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_client::{File, OpenOptions};
@@ -10,7 +11,10 @@ use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{Cluster, STRIPE_BYTES, generate_data, read_all, run_with_cluster, wait_until};
+use crate::cluster::{
+    Cluster, SERVER_CAPACITY_BYTES, STRIPE_BYTES, generate_data, read_all, run_with_cluster, run_with_spare_servers,
+    wait_until,
+};
 
 const PATH: &str = "/shared";
 
@@ -99,18 +103,31 @@ fn overlapping_writes_never_mix_within_a_block() {
     });
 }
 
+async fn append_and_check_lines(files: &[File]) {
+    let expected_lines = BTreeSet::from_iter((0..90).map(|index| format!("line {index}\n")));
+    let appends = expected_lines.iter().zip(files.iter().cycle()).map(|(line, file)| file.append(line.clone().into()));
+    assert!(join_all(appends).await.iter().all(Result::is_ok));
+    let text = String::from_utf8(read_all(&files[0]).await).unwrap();
+    let mut lines = Vec::from_iter(text.split_inclusive('\n'));
+    lines.sort();
+    assert_eq!(lines, Vec::from_iter(&expected_lines));
+}
+
 #[test]
 fn concurrent_appends_keep_every_line() {
-    run_with_cluster(async |cluster| {
+    run_with_cluster(async |cluster| append_and_check_lines(&open_on_new_clients(cluster, 3).await).await);
+}
+
+#[test]
+fn appends_that_start_before_the_groups_are_active_keep_every_line() {
+    run_with_spare_servers(SERVER_CAPACITY_BYTES, async |cluster| {
         let files = open_on_new_clients(cluster, 3).await;
-        let expected_lines = BTreeSet::from_iter((0..90).map(|index| format!("line {index}\n")));
-        let appends =
-            expected_lines.iter().zip(files.iter().cycle()).map(|(line, file)| file.append(line.clone().into()));
-        assert!(join_all(appends).await.iter().all(Result::is_ok));
-        let text = String::from_utf8(read_all(&files[0]).await).unwrap();
-        let mut lines = Vec::from_iter(text.split_inclusive('\n'));
-        lines.sort();
-        assert_eq!(lines, Vec::from_iter(&expected_lines));
+        let add_servers = async {
+            // Meanwhile the first size query loads a map without routes.
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            cluster.add_servers().await;
+        };
+        tokio::join!(append_and_check_lines(&files), add_servers);
     });
 }
 
