@@ -12,6 +12,8 @@ machine with a load average above 100.
 | An `fcntl` owner needs recording only before its request | Another thread's `close` removed the record during `F_SETLKW`. Only `FLUSH` can release the lock later, because `locks_remove_posix` returns early for locks that the kernel does not store | The lock outlived its `close` | Released |
 | The kernel uses the size in the reply for `SEEK_END` | `fuse_change_attributes` drops a reply if any other was applied since its request. That other reply can be older | 292 of 1,000 calls missed a returned write beside an `fstat` loop; 0 without the loop | 0 of 1,000 |
 | A certificate is valid at any clock value | rcgen's default `not_before` is 1975, and a machine without a clock starts in 1970 | Found by reading | Valid from 1970 |
+| openraft's `allow_log_reversion` makes an old disk safe | It adds no quorum check, so a leader keeps counting an acknowledgement that the member has lost. See [raft.md](raft.md#lost-acknowledgements) | A committed entry was lost in the simulator | Fenced |
+| redb detects a changed bit | Only when it opens a file, and in the last commit it then falls back to the one before. See [raft.md](raft.md#changed-bits) | Wrong values and a lost commit in the simulator | The member exits |
 
 Each has a regression test. Two related changes have none, because their races were not reproduced:
 
@@ -43,7 +45,6 @@ file, so on a node with several ranks that store could have raced with another r
 | The two copies of a small journal frame are 512 bytes apart, and so usually share a 4 KiB physical sector. Losing it loses both | Needs a new stored format. The other two servers have the data |
 | Only the last component of a new data directory is synced into its parent | Matters only if several levels were created just before a power loss |
 | A killed process's `FLUSH` continues after its reply, and a new process can reuse its `fcntl` owner meanwhile | Not reproduced |
-| A leader keeps counting an acknowledgement that a member with an old disk has forgotten. openraft documents that `allow_log_reversion` adds no quorum check. With five voters: B acknowledges an entry to leader A, restarts with an old disk, and surveys C, D and E before the entry reaches them. A commits it with C, and fails. B, D and E can then elect a leader without it | Not reproduced. It needs an entry that stays uncommitted throughout B's restart, while B cannot reach A. Requiring an elected leader in the survey would close it |
 
 ## Assumptions that held
 

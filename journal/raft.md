@@ -43,6 +43,35 @@ conclusive when all voters answer, or enough recovered ones to intersect every e
 majority suffices: two members are then missing, so an old disk would be a third failure. The cost is that delay when a
 member restarts while two others are down.
 
+## Lost acknowledgements
+
+With five voters, B acknowledges an entry to leader A, restarts with an old disk, and surveys C, D and E, but cannot reach
+A. A still counts B, commits the entry with C, and fails. B, D and E then elect a leader without it.
+`leader_does_not_commit_with_an_acknowledgement_that_an_old_disk_has_lost` reproduced this at seed 3. A candidate that
+holds B's lost vote is the same problem.
+
+| Option | Outcome |
+|---|---|
+| The survey must include an elected leader | Not built. No service could restart after a total power loss while one member is missing, and it ignores candidates. |
+| Acknowledgements expire | Not built. Safety would depend on clocks. |
+| Replies carry every member's start count, and the leader drops older acknowledgements | Not built. openraft has no call that lowers a follower's progress. |
+| B makes the voters that answer refuse the silent members' current terms | Chosen. |
+
+B cannot know a silent member's term, so the fence first covers all terms. At that member's next request, the voter asks
+for its term and limits the fence to it. Fences are durable, since C could otherwise restart and acknowledge the entry without
+its fence. The cost is one election when a restarted member cannot reach a leader that the others follow. A survey by a
+bare majority still cannot be safe: it looks the same as a restart after a power loss that destroyed two members.
+
+## Changed bits
+
+`changed_bit_stops_a_single_member_or_changes_no_answer` first returned a value that was never stored, and after that
+was fixed, lost an acknowledged command.
+
+| Problem | Options | Choice |
+|---|---|---|
+| redb verifies no page that it reads while it is open | A checksum in each row misses keys, branch pages and missing rows. Stored page checksums change the format, and must tolerate torn pages | The backend keeps a CRC for each 4 KiB page in memory, 0.2% of the file's size. redb's own check at the start covers the first read |
+| redb takes a corrupt last commit for an interrupted one | Two-phase commit costs every member a second sync | The commit's number is copied to a second file. Only a sole voter syncs it, since the others have the survey |
+
 ## Bugs that the simulator found here
 
 | Bug | Cause |
@@ -54,7 +83,7 @@ member restarts while two others are down.
 | Two restarted voters waited for each other forever | The leader had sent an entry to a learner and failed before its own sync. Both voters required the learner's log, which no candidate could match. Only voters' logs count now. |
 
 A reading of the survey found one more: a leader that the survey misses can still commit an entry with the forgotten
-acknowledgement. Before its timeout, a survey must therefore include the leader.
+acknowledgement. Requiring the leader before the survey's timeout only delayed that; the fence above ends it.
 
 With the restriction on votes removed, `member_with_an_old_or_empty_disk_does_not_elect_a_short_log` fails at seed 1.
 

@@ -1,43 +1,18 @@
 //! redb databases on a [`Disk`], and the encoding of this crate's own records.
 
-use std::io::{self, IoSlice};
-use std::sync::Arc;
+use std::io;
 
-use epochfs_runtime::{Disk, DiskFile, run_blocking};
+use epochfs_runtime::{Disk, run_blocking};
 use epochfs_types::compute_checksum;
-use redb::{BackendError, Database, ReadTransaction, ReadableTable, StorageBackend, TableError, WriteTransaction};
+use redb::{Database, ReadTransaction, ReadableTable, TableError, WriteTransaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::backend::Backend;
 use crate::{StateError, Table};
 
 /// Holds the named records of this crate, in each database.
 const RECORDS: Table = Table::new("raft");
-
-#[derive(Debug)]
-struct Backend(Arc<dyn DiskFile>);
-
-impl StorageBackend for Backend {
-    fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.0.get_length()?)
-    }
-
-    fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
-        Ok(self.0.read_at(offset, buffer)?)
-    }
-
-    fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        Ok(self.0.set_length(length)?)
-    }
-
-    fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.0.sync_data()?)
-    }
-
-    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
-        Ok(self.0.write_at(offset, &mut [IoSlice::new(data)])?)
-    }
-}
 
 /// Removes the file `name` if it exists.
 pub(crate) fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
@@ -47,7 +22,7 @@ pub(crate) fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
 /// Creates an empty database in the file `name`, replacing any existing one.
 pub(crate) fn create_database(disk: &dyn Disk, name: &str, cache_size_bytes: usize) -> Result<Database, StateError> {
     remove_if_present(disk, name)?;
-    Ok(Database::builder().set_cache_size(cache_size_bytes).create_with_backend(Backend(disk.open_file(name)?))?)
+    Ok(Database::builder().set_cache_size(cache_size_bytes).create_with_backend(Backend::new(disk.open_file(name)?))?)
 }
 
 /// Opens the database in the file `name` and verifies its checksums. A missing one is created atomically.
@@ -64,8 +39,10 @@ pub(crate) fn open_database(disk: &dyn Disk, name: &str, cache_size_bytes: usize
     file.reload_from_disk()?;
     disk.sync_directory()?;
     let mut builder = Database::builder();
-    let result =
-        builder.set_cache_size(cache_size_bytes).set_check_integrity_on_open(true).create_with_backend(Backend(file));
+    let result = builder
+        .set_cache_size(cache_size_bytes)
+        .set_check_integrity_on_open(true)
+        .create_with_backend(Backend::new(file));
     Ok(result.map_err(|error| format!("cannot open {name}: {error}"))?)
 }
 
@@ -76,7 +53,7 @@ pub(crate) async fn run_storage_operation<T: Send + 'static>(
     run_blocking(operation).await.map_err(io::Error::other)
 }
 
-/// Encodes `value` with a checksum, because redb verifies its own only when it opens a file.
+/// Encodes `value` with a checksum.
 pub(crate) fn encode_record(value: &impl Serialize) -> Result<Vec<u8>, StateError> {
     let mut bytes = postcard::to_vec(value)?;
     bytes.extend(compute_checksum(&bytes).to_le_bytes());

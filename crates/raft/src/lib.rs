@@ -6,7 +6,10 @@
 //! A member ID identifies one formatted directory. A node that restarts with an empty directory is therefore a new
 //! member, which the leader swaps in after it has copied the state. `recovery` handles a directory that is old.
 
+mod backend;
+mod commit_counter;
 mod database;
+mod fence;
 mod log_store;
 mod member;
 mod membership;

@@ -11,12 +11,14 @@ use futures::{Stream, TryStreamExt, stream};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::StateError;
+use crate::commit_counter::CommitCounter;
 use crate::database::{decode_record, encode_record, open_database, read_record, run_storage_operation, write_record};
+use crate::fence::{Fence, Fences};
 use crate::types::{Entry, LogId, MemberId, TypeConfig, Vote};
 
 const FILE_NAME: &str = "raft-log";
@@ -24,6 +26,7 @@ const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const FORMAT_RECORD: &str = "format";
 const MEMBER_ID_RECORD: &str = "member_id";
 const VOTE_RECORD: &str = "vote";
+const FENCES_RECORD: &str = "fences";
 const PURGED_RECORD: &str = "purged";
 
 /// Version of the records of this crate.
@@ -46,6 +49,7 @@ struct Format {
 enum Change {
     Append(Vec<Entry>),
     SaveVote(Vote),
+    SaveFences(Fences),
     TruncateFrom(u64),
     Purge(LogId),
 }
@@ -57,6 +61,8 @@ type Callback = Box<dyn FnOnce(io::Result<()>) + Send>;
 #[derive(Default)]
 struct Cache {
     vote: Option<Vote>,
+    fences: Fences,
+    is_sole_voter: bool,
     last_purged: Option<LogId>,
     last_log_id: Option<LogId>,
     /// A suffix of the log, which includes every entry that is not durable yet.
@@ -115,15 +121,16 @@ impl LogStore {
     pub async fn open(disk: Arc<dyn Disk>, service_name: &str, service_version: u32) -> io::Result<Self> {
         let format = Format { log_version: FORMAT_VERSION, service_name: service_name.to_owned(), service_version };
         let new_member_id = get_random_u64();
-        let (database, member_id, cache) = run_storage_operation(move || {
+        let (database, counter, member_id, cache) = run_storage_operation(move || {
             let database = open_database(&*disk, FILE_NAME, DATABASE_CACHE_BYTES)?;
+            let counter = CommitCounter::open(&*disk, FILE_NAME, &database)?;
             let member_id = load_member_id(&database, &format, new_member_id)?;
             let cache = load_cache(&database)?;
-            Ok((Arc::new(database), member_id, Arc::new(Mutex::new(cache))))
+            Ok((Arc::new(database), counter, member_id, Arc::new(Mutex::new(cache))))
         })
         .await?;
         let (changes, receiver) = mpsc::channel(MAX_QUEUED_CHANGES);
-        spawn(run_writer(database.clone(), cache.clone(), receiver));
+        spawn(run_writer(database.clone(), counter, cache.clone(), receiver));
         Ok(Self { database, cache, changes, member_id, is_newly_formatted: member_id == new_member_id })
     }
 
@@ -131,6 +138,32 @@ impl LogStore {
     pub fn get_position(&self) -> (Option<Vote>, Option<LogId>) {
         let cache = self.cache.lock();
         (cache.vote, cache.last_log_id)
+    }
+
+    /// Returns the ID of the last entry that was purged.
+    pub fn get_last_purged(&self) -> Option<LogId> {
+        self.cache.lock().last_purged
+    }
+
+    pub fn set_sole_voter(&self, is_sole_voter: bool) {
+        self.cache.lock().is_sole_voter = is_sole_voter;
+    }
+
+    pub fn get_fence(&self, member_id: MemberId) -> Option<Fence> {
+        self.cache.lock().fences.get(&member_id).copied()
+    }
+
+    /// Applies `update`, and returns when its result is durable.
+    pub async fn update_fences(&self, update: impl FnOnce(&mut Fences)) -> io::Result<()> {
+        let permit = self.changes.reserve().await.map_err(io::Error::other)?;
+        let (sender, receiver) = oneshot::channel();
+        {
+            // The lock orders the queued copies.
+            let fences = &mut self.cache.lock().fences;
+            update(fences);
+            permit.send((Change::SaveFences(fences.clone()), Box::new(|result| drop(sender.send(result)))));
+        }
+        receiver.await.map_err(io::Error::other)?
     }
 
     async fn queue_change(&self, change: Change, callback: Callback) -> io::Result<()> {
@@ -193,18 +226,29 @@ fn load_cache(database: &Database) -> Result<Cache, StateError> {
     let table = transaction.open_table(ENTRIES)?;
     let last_entry = table.last()?.map(|(_, bytes)| decode_record::<Entry>(bytes.value())).transpose()?;
     let last_log_id = last_entry.map(|entry| entry.log_id).or(last_purged);
-    Ok(Cache { vote: read_record(&transaction, VOTE_RECORD)?, last_purged, last_log_id, ..Cache::default() })
+    let fences = read_record(&transaction, FENCES_RECORD)?.unwrap_or_default();
+    Ok(Cache { vote: read_record(&transaction, VOTE_RECORD)?, fences, last_purged, last_log_id, ..Cache::default() })
 }
 
 /// Writes queued changes until every [`LogStore`] is dropped. After one failure, every change fails.
-async fn run_writer(database: Arc<Database>, cache: Arc<Mutex<Cache>>, mut queue: mpsc::Receiver<(Change, Callback)>) {
-    let mut batch = Vec::new();
+async fn run_writer(
+    database: Arc<Database>,
+    counter: CommitCounter,
+    cache: Arc<Mutex<Cache>>,
+    mut queue: mpsc::Receiver<(Change, Callback)>,
+) {
+    let (counter, mut batch) = (Arc::new(Mutex::new(counter)), Vec::new());
     let mut failure: Option<String> = None;
     while queue.recv_many(&mut batch, MAX_QUEUED_CHANGES).await > 0 {
         let (changes, callbacks): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
         if failure.is_none() {
-            let database = database.clone();
-            match run_storage_operation(move || write_changes(&database, changes)).await {
+            let (database, counter, is_sole_voter) = (database.clone(), counter.clone(), cache.lock().is_sole_voter);
+            let write = move || {
+                let transaction = database.begin_write()?;
+                let end_index = write_changes(&transaction, changes)?;
+                counter.lock().commit_transaction(transaction, is_sole_voter).map(|()| end_index)
+            };
+            match run_storage_operation(write).await {
                 Ok(durable_end_index) => cache.lock().remove_first_entries(|entry, recent_bytes| {
                     recent_bytes > RECENT_ENTRY_BYTES && entry.log_id.index < durable_end_index
                 }),
@@ -217,9 +261,8 @@ async fn run_writer(database: Arc<Database>, cache: Arc<Mutex<Cache>>, mut queue
     }
 }
 
-/// Makes `changes` durable, and returns the index after the last entry that they append, or 0.
-fn write_changes(database: &Database, changes: Vec<Change>) -> Result<u64, StateError> {
-    let transaction = database.begin_write()?;
+/// Writes `changes`, and returns the index after the last entry that they append, or 0.
+fn write_changes(transaction: &WriteTransaction, changes: Vec<Change>) -> Result<u64, StateError> {
     let mut table = transaction.open_table(ENTRIES)?;
     let mut end_index = 0;
     for change in changes {
@@ -230,16 +273,15 @@ fn write_changes(database: &Database, changes: Vec<Change>) -> Result<u64, State
                     end_index = entry.log_id.index + 1;
                 }
             }
-            Change::SaveVote(vote) => write_record(&transaction, VOTE_RECORD, &vote)?,
+            Change::SaveVote(vote) => write_record(transaction, VOTE_RECORD, &vote)?,
+            Change::SaveFences(fences) => write_record(transaction, FENCES_RECORD, &fences)?,
             Change::TruncateFrom(index) => table.retain_in(index.., |_, _| false)?,
             Change::Purge(log_id) => {
                 table.retain_in(..=log_id.index, |_, _| false)?;
-                write_record(&transaction, PURGED_RECORD, &log_id)?;
+                write_record(transaction, PURGED_RECORD, &log_id)?;
             }
         }
     }
-    drop(table);
-    transaction.commit()?;
     Ok(end_index)
 }
 

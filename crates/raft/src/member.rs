@@ -16,12 +16,13 @@ use crate::Options;
 use crate::database::run_storage_operation;
 use crate::log_store::LogStore;
 use crate::messages::{
-    Addressed, Describe, Description, InstallSnapshot, PeerError, PeerResult, RequestVote, SendChunk,
+    Addressed, AppendReply, Describe, Description, FenceMembers, InstallSnapshot, PeerError, PeerResult, RequestVote,
+    SendChunk,
 };
 use crate::network::HEARTBEAT_LANE;
 use crate::recovery::Recovery;
 use crate::snapshot::IncomingSnapshot;
-use crate::types::{Raft, RaftMetrics, Snapshot, TypeConfig};
+use crate::types::{Raft, RaftMetrics, Snapshot, TypeConfig, Vote};
 
 pub(crate) struct Member {
     pub options: Options,
@@ -81,9 +82,11 @@ impl Member {
             let term = self.read_metrics(|metrics| {
                 let has_applied_earlier_terms =
                     metrics.last_applied.is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id);
+                let is_sole_voter = metrics.membership_config.voter_ids().eq([metrics.id]);
+                self.log.set_sole_voter(is_sole_voter);
                 // A sole voter sends no heartbeats.
-                let has_quorum = metrics.membership_config.voter_ids().eq([metrics.id])
-                    || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < silence_timeout);
+                let has_quorum =
+                    is_sole_voter || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < silence_timeout);
                 let is_leader = metrics.state == ServerState::Leader && metrics.running_state.is_ok();
                 (is_leader && has_applied_earlier_terms && has_quorum).then_some(metrics.current_term)
             });
@@ -127,22 +130,22 @@ impl Member {
     pub fn add_peer_handlers(self: &Arc<Self>, router: &mut Router) {
         let member = self.clone();
         router.add_method(move |_: Describe| std::future::ready(member.describe()));
-        self.add_peer_handler(router, |member, request: AppendEntriesRequest<TypeConfig>| async move {
-            member.raft.append_entries(request).await.map(Into::into).map_err(PeerError::from_failure)
-        });
-        self.add_peer_handler(router, |member, request: TransferLeaderRequest<TypeConfig>| async move {
+        let member = self.clone();
+        router.add_method(move |request: FenceMembers| member.clone().handle_fence(request));
+        self.add_peer_handler(router, Self::handle_append);
+        self.add_peer_handler(router, |member, message: Addressed<TransferLeaderRequest<TypeConfig>>| async move {
             // The request starts an election.
             if *member.recovery.lock() != Recovery::Finished {
                 return Err(PeerError::Recovering);
             }
-            member.raft.handle_transfer_leader(request).await.map_err(PeerError::from_failure)
+            member.raft.handle_transfer_leader(message.request).await.map_err(PeerError::from_failure)
         });
         self.add_peer_handler(router, Self::handle_vote);
         self.add_peer_handler(router, Self::handle_chunk);
         self.add_peer_handler(router, Self::handle_installation);
     }
 
-    fn add_peer_handler<R, T, F>(self: &Arc<Self>, router: &mut Router, handler: fn(Arc<Self>, R) -> F)
+    fn add_peer_handler<R, T, F>(self: &Arc<Self>, router: &mut Router, handler: fn(Arc<Self>, Addressed<R>) -> F)
     where
         R: Send + 'static,
         Addressed<R>: Method<Response = PeerResult<T>>,
@@ -155,28 +158,45 @@ impl Member {
                 if message.member_id != member.log.member_id {
                     return Err(PeerError::WrongMember);
                 }
-                *member.last_sender_address.lock() = Some(message.sender_address);
+                *member.last_sender_address.lock() = Some(message.sender_address.clone());
                 if *member.recovery.lock() == Recovery::Surveying {
                     return Err(PeerError::Recovering);
                 }
-                handler(member, message.request).await
+                handler(member, message).await
             }
         });
     }
 
-    async fn handle_vote(self: Arc<Self>, message: RequestVote) -> PeerResult<VoteResponse<TypeConfig>> {
-        if !self.recovery.lock().permits_vote(message.request.last_log_id) {
+    async fn handle_append(
+        self: Arc<Self>,
+        message: Addressed<AppendEntriesRequest<TypeConfig>>,
+    ) -> PeerResult<AppendReply> {
+        let vote = message.request.vote;
+        let handler = async { self.raft.append_entries(message.request).await.map_err(PeerError::from_failure) };
+        match self.run_unless_fenced(vote, &message.sender_address, handler).await {
+            // A leader steps down only for a higher vote.
+            Err(PeerError::Fenced) => {
+                Ok(AppendReply::HigherVote(Vote::new(vote.leader_id.term.saturating_add(1), self.log.member_id)))
+            }
+            result => result.map(Into::into),
+        }
+    }
+
+    async fn handle_vote(self: Arc<Self>, message: Addressed<RequestVote>) -> PeerResult<VoteResponse<TypeConfig>> {
+        let RequestVote { request, is_pre_vote } = message.request;
+        if !self.recovery.lock().permits_vote(request.last_log_id) {
             record_coverage("raft: vote withheld");
             return Err(PeerError::Recovering);
         }
-        let response = match message.is_pre_vote {
-            true => self.raft.pre_vote(message.request).await,
-            false => self.raft.vote(message.request).await,
+        let vote = request.vote;
+        let handler = async {
+            let response = if is_pre_vote { self.raft.pre_vote(request).await } else { self.raft.vote(request).await };
+            response.map_err(PeerError::from_failure)
         };
-        response.map_err(PeerError::from_failure)
+        self.run_unless_fenced(vote, &message.sender_address, handler).await
     }
 
-    async fn handle_chunk(self: Arc<Self>, message: SendChunk) -> PeerResult<()> {
+    async fn handle_chunk(self: Arc<Self>, Addressed { request: message, .. }: Addressed<SendChunk>) -> PeerResult<()> {
         let mut incoming_snapshot = self.incoming_snapshot.lock().await;
         let snapshot = match message.chunk_index {
             0 => None,
@@ -194,7 +214,7 @@ impl Member {
 
     async fn handle_installation(
         self: Arc<Self>,
-        message: InstallSnapshot,
+        Addressed { request: message, .. }: Addressed<InstallSnapshot>,
     ) -> PeerResult<SnapshotResponse<TypeConfig>> {
         let incoming_snapshot =
             take_transfer(&mut *self.incoming_snapshot.lock().await, message.transfer_id, message.chunk_count)?;

@@ -1,5 +1,7 @@
 //! Messages between the members of a service.
 
+use std::collections::BTreeSet;
+
 use epochfs_protocol::define_methods;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
@@ -17,6 +19,7 @@ define_methods! {
     753, Server: Addressed<SendChunk> => PeerResult<()>;
     754, Server: Addressed<InstallSnapshot> => PeerResult<SnapshotResponse<TypeConfig>>;
     755, Server: Addressed<TransferLeaderRequest<TypeConfig>> => PeerResult<TransferLeaderResponse<TypeConfig>>;
+    756, Server: FenceMembers => PeerResult<Description>;
 }
 
 /// A request that only the member `member_id` may handle, whichever node has its address now.
@@ -33,6 +36,8 @@ pub(crate) enum PeerError {
     WrongMember,
     #[error("the member has restarted, and has not yet verified that its directory is current")]
     Recovering,
+    #[error("a member has restarted and could not reach the sender, which must therefore start a new term")]
+    Fenced,
     #[error("the member has failed: {0}")]
     Failed(String),
 }
@@ -80,6 +85,12 @@ impl From<AppendReply> for AppendResult<TypeConfig> {
 /// Asks any node for its identity and its position.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Describe;
+
+/// Asks a node to refuse the current terms of `member_ids`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FenceMembers {
+    pub member_ids: BTreeSet<MemberId>,
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Description {

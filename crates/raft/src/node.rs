@@ -61,7 +61,8 @@ impl<S: StateMachine> RaftNode<S> {
         router: &mut Router,
     ) -> Result<Self, RaftError> {
         let log = LogStore::open(disk.clone(), S::SERVICE_NAME, S::FORMAT_VERSION).await?;
-        let store = StateStore::open(disk.clone(), state.clone(), options.cache_size_bytes).await?;
+        let store =
+            StateStore::open(disk.clone(), state.clone(), options.cache_size_bytes, log.get_last_purged()).await?;
         let member = start_member(options, S::SERVICE_NAME, disk, endpoint.new_isolated(), log, store.clone()).await?;
         member.add_peer_handlers(router);
         member.add_administration_handlers(router);

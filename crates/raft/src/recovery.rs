@@ -2,15 +2,18 @@
 //!
 //! A member cannot tell from its directory whether that is old. After every restart it therefore surveys the other
 //! voters, adopts the highest vote among them, and treats the longest log among them as its own when it votes.
+//! The members that do not answer are fenced, see [`crate::fence`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochfs_runtime::record_coverage;
+use futures::future::join_all;
 use openraft::raft::VoteRequest;
 use tokio::time::{Instant, sleep};
 
 use crate::member::Member;
-use crate::messages::Description;
+use crate::messages::{Description, FenceMembers};
+use crate::network::HEARTBEAT_LANE;
 use crate::types::{LogId, MemberId, StoredMembership, Vote};
 
 /// Number of silence timeouts after which a bare majority suffices for a survey. So many members have then failed
@@ -55,6 +58,11 @@ impl Survey {
             .membership
     }
 
+    fn list_silent_members(&self) -> BTreeSet<MemberId> {
+        let member_ids = self.get_membership().nodes().map(|(member_id, _)| *member_id);
+        member_ids.filter(|member_id| !self.descriptions.contains_key(member_id)).collect()
+    }
+
     /// A learner can have a longer log than any voter. No candidate could match it, and none needs to.
     fn get_longest_voter_log(&self) -> Option<LogId> {
         self.get_membership().voter_ids().filter_map(|voter| self.descriptions.get(&voter)?.last_log_id).max()
@@ -69,7 +77,7 @@ impl Survey {
         configurations.iter().all(|voters| self.covers_voters(voters, has_timed_out))
     }
 
-    /// A leader may still commit an entry that only it and this member's lost state have, so its log must be known.
+    /// Returns whether an elected leader has answered. Otherwise more answers are worth waiting for.
     fn includes_leader(&self) -> bool {
         let votes = self.descriptions.values().filter_map(|description| description.vote);
         let highest_vote = votes.max_by_key(|vote| (vote.leader_id, vote.committed));
@@ -90,11 +98,13 @@ impl Member {
     /// Returns when the member may vote and be a candidate without restriction.
     pub async fn recover(&self) {
         let deadline = Instant::now() + self.options.get_silence_timeout() * SURVEY_TIMEOUT_COUNT;
+        let mut fenced_ids = BTreeMap::new();
         // Each survey is valid by itself. Repeating it drops an uncommitted log whose only holder has failed.
         while *self.recovery.lock() != Recovery::Finished {
             let has_timed_out = Instant::now() >= deadline;
-            let survey = self.run_survey().await;
-            if survey.is_conclusive(has_timed_out) && self.adopt_highest_vote(&survey).await {
+            let mut survey = self.run_survey().await;
+            let is_fenced = self.fence_silent_members(&mut survey, &mut fenced_ids).await;
+            if is_fenced && survey.is_conclusive(has_timed_out) && self.adopt_highest_vote(&survey).await {
                 let required_log_id = survey.get_longest_voter_log();
                 if self.log.get_position().1 >= required_log_id {
                     *self.recovery.lock() = Recovery::Finished;
@@ -130,6 +140,36 @@ impl Member {
                 }
             }
         }
+    }
+
+    /// Makes the voters in `survey` fence the members that it lacks, and updates their descriptions. Returns success.
+    ///
+    /// `fenced_ids` has, by voter, the members that it has fenced before. A second fence would end another term.
+    async fn fence_silent_members(
+        &self,
+        survey: &mut Survey,
+        fenced_ids: &mut BTreeMap<MemberId, BTreeSet<MemberId>>,
+    ) -> bool {
+        let (silent_ids, membership) = (survey.list_silent_members(), survey.get_membership().clone());
+        let other_voters =
+            membership.voter_ids().filter(|voter| *voter != survey.member_id && !silent_ids.contains(voter));
+        let calls = other_voters.filter_map(|voter| {
+            let request = FenceMembers { member_ids: &silent_ids - fenced_ids.entry(voter).or_default() };
+            let channel = self.endpoint.get_channel(&membership.get_node(&voter)?.address, HEARTBEAT_LANE);
+            (!request.member_ids.is_empty())
+                .then_some(async move { (voter, channel.call(&request, self.options.get_silence_timeout()).await) })
+        });
+        let mut is_fenced = true;
+        for (voter, result) in join_all(calls).await {
+            match result {
+                Ok(Ok(description)) if description.member_id == voter => {
+                    fenced_ids.entry(voter).or_default().extend(&silent_ids);
+                    survey.descriptions.insert(voter, description);
+                }
+                _ => is_fenced = false,
+            }
+        }
+        is_fenced && *survey.get_membership() == membership
     }
 
     /// Raises this member's vote to the highest in `survey`, so that it refuses earlier leaders. Returns success.

@@ -34,15 +34,24 @@ pub(crate) fn read_snapshot_meta(transaction: &ReadTransaction) -> Result<Snapsh
 }
 
 impl StateStore {
-    /// Opens the state database on `disk`, and loads it into `state`.
+    /// Opens the state database on `disk`, and loads it into `state`. It must include the entry `last_purged`.
     pub async fn open(
         disk: Arc<dyn Disk>,
         state: Arc<dyn UntypedStateMachine>,
         cache_size_bytes: usize,
+        last_purged: Option<LogId>,
     ) -> io::Result<Self> {
         run_storage_operation(move || {
             let database = open_database(&*disk, FILE_NAME, cache_size_bytes)?;
-            state.load_state(&database.begin_read()?)?;
+            let transaction = database.begin_read()?;
+            // redb opens the previous commit if the last one is corrupt.
+            let last_applied = read_snapshot_meta(&transaction)?.last_log_id;
+            if last_applied < last_purged {
+                return Err(
+                    format!("{FILE_NAME} ends at {last_applied:?}, and the log starts after {last_purged:?}").into()
+                );
+            }
+            state.load_state(&transaction)?;
             Ok(Self { database: Arc::new(database), state })
         })
         .await

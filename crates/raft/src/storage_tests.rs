@@ -37,7 +37,7 @@ impl StoreBuilder<TypeConfig, LogStore, StateStore, TempDir> for Builder {
         let directory = TempDir::new().unwrap();
         let disk = Arc::new(DirectoryDisk::open(directory.path()).unwrap());
         let log = LogStore::open(disk.clone(), "empty", 1).await.unwrap();
-        Ok((directory, log, StateStore::open(disk, Arc::new(EmptyState), 1 << 20).await.unwrap()))
+        Ok((directory, log, StateStore::open(disk, Arc::new(EmptyState), 1 << 20, None).await.unwrap()))
     }
 }
 

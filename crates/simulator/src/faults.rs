@@ -60,7 +60,7 @@ pub enum Fault {
     DiskErrors,
     /// Writes a file until the pool is full, and deletes it.
     FullPool,
-    /// Changes stored bits of a storage server.
+    /// Changes stored bits of a storage server or a member of a service.
     BitFlips,
     /// Restarts a node with empty disks.
     EmptyDisk,
@@ -141,8 +141,9 @@ impl Injector {
     /// Injects `fault` at a random target, and returns when it has ended.
     pub async fn inject_fault(self: Arc<Self>, fault: Fault) {
         let (world, node) = (&self.cluster.world, self.draw_target());
-        if fault == Fault::OldDisk && matches!(node.kind, NodeKind::Map | NodeKind::Metadata) {
-            return self.roll_back_member(&node).await;
+        if matches!(fault, Fault::OldDisk | Fault::BitFlips) && matches!(node.kind, NodeKind::Map | NodeKind::Metadata)
+        {
+            return self.damage_member(&node, fault).await;
         }
         let _guard = self.exclusion.read().await;
         tracing::info!("injecting {fault:?}");
@@ -166,7 +167,7 @@ impl Injector {
             Fault::SlowDisk => self.slow_disks(&node).await,
             Fault::DiskErrors => self.fail_disk(&node).await,
             Fault::FullPool => self.fill_pool().await,
-            Fault::BitFlips => self.flip_bits().await,
+            Fault::BitFlips => self.flip_bits(&self.cluster.draw_node(&[NodeKind::Storage])).await,
             Fault::EmptyDisk => self.erase_node(&node).await,
             Fault::OldDisk => self.roll_back_server().await,
             Fault::DoubleLoss => self.lose_two_servers().await,

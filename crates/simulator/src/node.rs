@@ -160,6 +160,7 @@ impl Node {
             address: address.clone(),
             initial_members: settings.list_initial_members(self.kind),
             snapshot_entry_count: settings.snapshot_entry_count,
+            cache_size_bytes: settings.cache_size_bytes,
             ..Default::default()
         };
         let Settings {

@@ -111,7 +111,7 @@ async fn interrupted_backfill(injector: Arc<Injector>) {
 /// A drain runs while disks return errors and wrong bits. The drained server is destroyed.
 async fn drain_with_copy_errors(injector: Arc<Injector>) {
     sleep(WARM_UP_TIME).await;
-    injector.clone().inject_fault(BitFlips).await;
+    injector.flip_bits(&injector.cluster.draw_node(&[NodeKind::Storage])).await;
     join(injector.drain_random_servers(2), injector.inject_faults(&[DiskErrors], FAULT_PERIOD)).await;
 }
 
@@ -130,8 +130,8 @@ async fn drain_then_two_losses(injector: Arc<Injector>) {
 }
 
 async fn erase_two_nodes(injector: &Injector, nodes: Vec<Arc<Node>>) {
-    let victims: [_; 2] = injector.cluster.world.take_items(nodes);
-    join_all(victims.iter().map(|node| injector.erase_node(node))).await;
+    let erased_nodes: [_; 2] = injector.cluster.world.take_items(nodes);
+    join_all(erased_nodes.iter().map(|node| injector.erase_node(node))).await;
 }
 
 /// Requests and replies arrive late or twice, across epochs and truncations.

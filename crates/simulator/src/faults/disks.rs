@@ -9,8 +9,9 @@ use epochfs_client::OpenOptions;
 use epochfs_runtime::{Disk, DiskFaults};
 use tokio::time::{sleep, timeout};
 
-use super::Injector;
+use super::{Fault, Injector};
 use crate::node::{Node, NodeKind};
+use crate::world::flip_used_bit;
 
 const FILLER_PATH: &str = "/filler";
 const FILLER_CHUNK_BYTES: u64 = 1 << 20;
@@ -107,17 +108,18 @@ impl Injector {
         }
     }
 
-    pub(super) async fn flip_bits(&self) {
-        if !self.reserve_damage(NodeKind::Storage, Damage::Silent) {
+    /// Changes stored bits of `node`.
+    pub async fn flip_bits(&self, node: &Arc<Node>) {
+        if !self.reserve_damage(node.kind, Damage::Silent) {
             return;
         }
-        let (world, node) = (&self.cluster.world, self.cluster.draw_node(&[NodeKind::Storage]));
+        let world = &self.cluster.world;
         self.cluster.permit_error(libc::EIO);
         node.has_corrupt_disk.store(true, Ordering::Relaxed);
         for _ in 0..world.draw_option([1, 5, 30]) {
             let disk = world.draw_item(&node.machine.get_disks()).expect("a server has disks");
             if let Some(name) = world.draw_item(&disk.list_files().unwrap_or_default())
-                && disk.flip_bit(&name, world.draw_value(0..u64::MAX)).is_ok()
+                && flip_used_bit(world, &disk, &name).is_ok()
             {
                 tracing::info!("flipped a bit in {name} on {disk:?}");
                 world.record_coverage("fault: bit flip");
@@ -125,7 +127,7 @@ impl Injector {
         }
         // Without a crash, the damage lies unnoticed until a read, a copy or a scrub.
         if world.draw_bool(0.3) {
-            self.crash_node(&node).await;
+            self.crash_node(node).await;
         }
     }
 
@@ -158,12 +160,16 @@ impl Injector {
     }
 
     /// A service tolerates an old disk only as part of its failed minority, so no other fault may overlap.
-    pub(super) async fn roll_back_member(&self, node: &Arc<Node>) {
+    /// A changed bit can make a disk old by one commit.
+    pub(super) async fn damage_member(&self, node: &Arc<Node>, fault: Fault) {
         let _guard = self.exclusion.write().await;
         let settling_time = Duration::from_secs(3);
         self.cluster.permit_error(libc::EIO);
         sleep(settling_time).await;
-        self.roll_back_node(node, self.cluster.world.draw_duration(5000)).await;
+        match fault {
+            Fault::BitFlips => self.flip_bits(node).await,
+            _ => self.roll_back_node(node, self.cluster.world.draw_duration(5000)).await,
+        }
         sleep(settling_time).await;
     }
 

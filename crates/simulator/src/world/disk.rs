@@ -5,7 +5,20 @@ use std::sync::Arc;
 
 use epochfs_runtime::{Disk, DiskFile, DiskSpace, MemoryDisk};
 
-use super::{CrashTrigger, Process};
+use super::{CrashTrigger, Process, World};
+
+/// Changes a random bit of the file `name`, within 64 bytes that are not all zero. Most of a database file is unused.
+pub fn flip_used_bit(world: &World, disk: &MemoryDisk, name: &str) -> io::Result<()> {
+    const UNIT_BYTES: usize = 64;
+    let file = disk.open_file(name)?;
+    let content = file.read_to_vec(0, file.get_length()? as usize)?;
+    let units = content.chunks(UNIT_BYTES).enumerate().filter(|(_, unit)| unit.iter().any(|&byte| byte != 0));
+    let used_indexes: Vec<_> = units.map(|(index, _)| index).collect();
+    // A uniform choice would almost never hit a file's header.
+    let index_count = used_indexes.len().min(world.draw_option([8, usize::MAX, usize::MAX, usize::MAX]));
+    let unit_index = world.draw_item(&used_indexes[..index_count]).unwrap_or(0);
+    disk.flip_bit(name, (unit_index * UNIT_BYTES * 8 + world.draw_value(0..UNIT_BYTES * 8)) as u64)
+}
 
 impl std::fmt::Debug for Process {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

@@ -1,0 +1,214 @@
+//! A service whose state is a set of numbers.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use epochfs_protocol::raft::{ChangeMembers, ListMembers, MemberChangeError, MemberRole, MemberStatus};
+use epochfs_protocol::{LeaderResponse, Role, define_methods};
+use epochfs_raft::{Options, RaftError, RaftNode, StateError, StateMachine, Table};
+use epochfs_runtime::Disk;
+use epochfs_simulator::world::{CrashKind, Machine, World};
+use epochfs_transport::{Credentials, Endpoint, EndpointOptions, Router, ServerOptions, ServiceClient};
+use epochfs_types::ClusterId;
+use parking_lot::Mutex;
+use redb::{ReadTransaction, ReadableTable, TableError, WriteTransaction};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+const NUMBERS: Table = Table::new("numbers");
+/// Makes a snapshot of a few hundred numbers span several chunks.
+const PADDING: [u8; 8192] = [7; 8192];
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// It records every number that it applies, in a set that all members share.
+struct NumberSet(Arc<Mutex<BTreeSet<u64>>>);
+
+/// Returns the stored numbers, and checks their values.
+fn read_numbers(transaction: &ReadTransaction) -> Result<BTreeSet<u64>, StateError> {
+    let table = match transaction.open_table(NUMBERS) {
+        Err(TableError::TableDoesNotExist(_)) => return Ok(BTreeSet::new()),
+        table => table?,
+    };
+    let mut numbers = BTreeSet::new();
+    for row in table.iter()? {
+        let (key, value) = row?;
+        assert!(value.value() == PADDING, "the database returned a value that was never stored");
+        numbers.insert(u64::from_be_bytes(key.value().try_into()?));
+    }
+    Ok(numbers)
+}
+
+impl StateMachine for NumberSet {
+    const SERVICE_NAME: &'static str = "numbers";
+    const FORMAT_VERSION: u32 = 1;
+    type Command = u64;
+    type Response = ();
+
+    fn load(&self, transaction: &ReadTransaction) -> Result<(), StateError> {
+        read_numbers(transaction).map(drop)
+    }
+
+    fn apply(&self, transaction: &WriteTransaction, numbers: Vec<u64>) -> Result<Vec<()>, StateError> {
+        let mut table = transaction.open_table(NUMBERS)?;
+        for &number in &numbers {
+            table.insert(&number.to_be_bytes()[..], &PADDING[..])?;
+            self.0.lock().insert(number);
+        }
+        Ok(vec![(); numbers.len()])
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct InsertNumber(pub u64);
+
+#[derive(Serialize, Deserialize)]
+struct ListNumbers;
+
+define_methods! {
+    1, Client: InsertNumber => LeaderResponse<()>;
+    2, Client: ListNumbers => LeaderResponse<BTreeSet<u64>>;
+}
+
+pub fn create_endpoint(role: Role) -> Endpoint {
+    Endpoint::new(Credentials::simulated(ClusterId(1), role), EndpointOptions::default())
+}
+
+pub struct Service {
+    pub world: Arc<World>,
+    pub machines: Vec<Arc<Machine>>,
+    pub initial_members: Vec<String>,
+    pub client: ServiceClient,
+    /// Every number below it was acknowledged.
+    pub next_number: u64,
+    /// The numbers that any member has applied.
+    applied_numbers: Arc<Mutex<BTreeSet<u64>>>,
+    /// Whether a member may stop without a crash.
+    pub has_corrupt_disk: Arc<AtomicBool>,
+}
+
+impl Service {
+    /// Starts `member_count` members, and has one more machine that is not started.
+    pub async fn start(world: Arc<World>, member_count: usize) -> Self {
+        let machines: Vec<_> = (0..=member_count).map(|index| Machine::new(&world, &format!("m{index}"), 1)).collect();
+        let initial_members: Vec<_> = machines[..member_count].iter().map(|machine| machine.get_address()).collect();
+        let client = ServiceClient::new(create_endpoint(Role::Administrator), initial_members.clone());
+        let mut service = Self {
+            world,
+            machines,
+            initial_members,
+            client,
+            next_number: 0,
+            applied_numbers: Arc::default(),
+            has_corrupt_disk: Arc::default(),
+        };
+        (0..member_count).for_each(|index| service.start_member(index));
+        service.insert_numbers(1).await;
+        service
+    }
+
+    pub fn start_member(&self, index: usize) {
+        let machine = &self.machines[index];
+        let options = Options {
+            name: machine.name.to_string(),
+            address: machine.get_address(),
+            initial_members: self.initial_members.clone(),
+            snapshot_entry_count: 20,
+            cache_size_bytes: self.world.draw_option([0, 1 << 20]),
+            ..Options::default()
+        };
+        let process = machine.start_process();
+        let disk = process.open_disks().remove(0);
+        let (state, has_corrupt_disk) =
+            (Arc::new(NumberSet(self.applied_numbers.clone())), self.has_corrupt_disk.clone());
+        process.clone().spawn(async move {
+            let Err(error) = run_member(options, state, disk).await;
+            if !process.has_crashed() {
+                assert!(has_corrupt_disk.load(Ordering::Relaxed), "{error}");
+                process.machine.world.record_coverage("node: exited because its disk is corrupt");
+                process.crash(CrashKind::Kill);
+            }
+        });
+    }
+
+    pub async fn insert_numbers(&mut self, count: u64) {
+        for _ in 0..count {
+            let request = InsertNumber(self.next_number);
+            let result = timeout(PROGRESS_TIMEOUT, self.client.call_leader(&request, ATTEMPT_TIMEOUT)).await;
+            result.expect("the service accepts no write").unwrap();
+            self.next_number += 1;
+        }
+    }
+
+    /// Checks that the leader has every acknowledged or applied number, and returns `false` if no leader answers.
+    pub async fn check_numbers(&self) -> bool {
+        let result = timeout(PROGRESS_TIMEOUT, self.client.call_leader(&ListNumbers, ATTEMPT_TIMEOUT)).await;
+        let expected_numbers = (0..self.next_number).chain(self.applied_numbers.lock().clone()).collect();
+        result.map(|numbers| assert_eq!(numbers.unwrap(), expected_numbers)).is_ok()
+    }
+
+    pub async fn list_members(&self) -> Vec<MemberStatus> {
+        self.client.call_leader(&ListMembers, ATTEMPT_TIMEOUT).await.unwrap()
+    }
+
+    pub async fn count_voters(&self) -> usize {
+        self.list_members().await.iter().filter(|member| member.role != MemberRole::Learner).count()
+    }
+
+    /// Returns the indexes of the machines of the members, with the leader first.
+    pub async fn list_leader_first(&self) -> Vec<usize> {
+        let mut members = self.list_members().await;
+        members.sort_by_key(|member| member.role != MemberRole::Leader);
+        members.iter().map(|member| member.name[1..].parse().unwrap()).collect()
+    }
+
+    pub async fn change_members(
+        &self,
+        added: Option<usize>,
+        removed: Option<usize>,
+    ) -> Result<usize, MemberChangeError> {
+        let request = ChangeMembers {
+            add_address: added.map(|index| self.machines[index].get_address()),
+            remove_member: removed.map(|index| self.machines[index].name.to_string()),
+        };
+        Ok(self.client.call_leader(&request, PROGRESS_TIMEOUT).await.unwrap()?.len())
+    }
+
+    /// Returns the links between the machines `first` and the machines `second`, in both directions.
+    pub fn list_links(&self, first: &[usize], second: &[usize]) -> Vec<(Arc<str>, Arc<str>)> {
+        let pairs = first.iter().flat_map(|&a| second.iter().flat_map(move |&b| [(a, b), (b, a)]));
+        pairs.map(|(a, b)| (self.machines[a].name.clone(), self.machines[b].name.clone())).collect()
+    }
+}
+
+async fn run_member(options: Options, state: Arc<NumberSet>, disk: Arc<dyn Disk>) -> Result<Infallible, RaftError> {
+    let (endpoint, mut router) = (create_endpoint(Role::Server), Router::default());
+    let listener = epochfs_runtime::listen(&options.address).await.unwrap();
+    let node = RaftNode::start(options, state, disk, &endpoint, &mut router).await?;
+    add_handlers(&node, &mut router);
+    let _server = endpoint.serve(listener, router, ServerOptions::default());
+    Err(node.wait_failed().await)
+}
+
+fn add_handlers(node: &RaftNode<NumberSet>, router: &mut Router) {
+    let writer = node.clone();
+    router.add_method(move |request: InsertNumber| {
+        let node = writer.clone();
+        async move { node.write(&request.0).await }
+    });
+    let reader = node.clone();
+    router.add_method(move |_: ListNumbers| {
+        let node = reader.clone();
+        async move {
+            node.confirm_leadership().await?;
+            match node.begin_read().and_then(|transaction| read_numbers(&transaction)) {
+                Ok(numbers) => Ok(numbers),
+                // The write fails too, which stops the member.
+                Err(_) => node.write(&0).await.and(Err(node.get_not_leader())),
+            }
+        }
+    });
+}
