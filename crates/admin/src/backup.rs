@@ -1,7 +1,8 @@
 //! Backup files of the namespace and of the map.
 //!
 //! A file has a header (the magic bytes and the cluster ID) and then the service's parts, each after its length and its
-//! checksum. A part of length 0 ends the file. Integers are little-endian.
+//! checksum. A part of length 0 ends them. A namespace backup has the parts of its survey first, which end in the same
+//! way. Integers are little-endian.
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Read, Write};
@@ -12,6 +13,7 @@ use epochfs_protocol::admin::{ReadMapBackup, RestoreMap};
 use epochfs_protocol::metadata::{MAX_BACKUP_PART_BYTES, ReadBackup, RestoreBackup};
 use epochfs_types::{ClusterId, Epoch, compute_checksum};
 
+use crate::survey::BackupSurvey;
 use crate::{AdminClient, MissingDataReport, Service};
 
 type Magic = [u8; 20];
@@ -23,6 +25,10 @@ fn write_part(writer: &mut impl Write, bytes: &[u8]) -> std::io::Result<()> {
     writer.write_all(&(bytes.len() as u32).to_le_bytes())?;
     writer.write_all(&compute_checksum(bytes).to_le_bytes())?;
     writer.write_all(bytes)
+}
+
+fn write_section(writer: &mut impl Write, bytes: &[u8]) -> std::io::Result<()> {
+    bytes.chunks(MAX_BACKUP_PART_BYTES).chain([&[][..]]).try_for_each(|part| write_part(writer, part))
 }
 
 struct PartReader(BufReader<File>);
@@ -57,15 +63,37 @@ impl PartReader {
         ensure!(compute_checksum(&bytes) == checksum, "the file is damaged: a part does not match its checksum");
         Ok((length > 0).then_some(bytes))
     }
+
+    /// Returns the bytes that [`write_section`] has written.
+    fn read_section(&mut self) -> Result<Vec<u8>> {
+        Ok(std::iter::from_fn(|| self.read_part().transpose()).collect::<Result<Vec<_>>>()?.concat())
+    }
 }
 
 impl AdminClient {
     /// Writes a consistent backup of the namespace, and returns its bytes. `path` changes only on success.
     pub async fn back_up_namespace(&self, path: &Path) -> Result<u64> {
         let backup_id = epochfs_runtime::get_random_u64();
-        self.write_backup(path, NAMESPACE_MAGIC, async |part_index| {
-            let part = self.call_metadata(&ReadBackup { backup_id, part_index }).await?;
-            Ok((part.bytes, part.is_last))
+        let read_part = async |part_index, suspends_deletions| {
+            self.call_metadata(&ReadBackup { backup_id, part_index, suspends_deletions }).await
+        };
+        let log_ends = self.read_log_ends().await?;
+        let first_part = read_part(0, true).await?;
+        // A request for part 1 keeps the backup open, and fails if it has ended.
+        let file_groups = self.read_file_groups(async || read_part(1, true).await.map(drop)).await;
+        read_part(1, false).await?;
+        let survey = BackupSurvey { log_ends, file_groups: file_groups? };
+        self.write_backup(path, NAMESPACE_MAGIC, async |writer| {
+            write_section(writer, &postcard::to_vec(&survey)?)?;
+            write_part(writer, &first_part.bytes)?;
+            for part_index in 1.. {
+                let part = read_part(part_index, false).await?;
+                write_part(writer, &part.bytes)?;
+                if part.is_last {
+                    break;
+                }
+            }
+            Ok(write_part(writer, &[])?)
         })
         .await
     }
@@ -73,40 +101,27 @@ impl AdminClient {
     /// Writes a backup of the map service, and returns its bytes. `path` changes only on success.
     pub async fn back_up_map(&self, path: &Path) -> Result<u64> {
         let backup = self.call_service(Service::Map, &ReadMapBackup).await?;
-        let parts: Vec<_> = backup.chunks(MAX_BACKUP_PART_BYTES).collect();
-        self.write_backup(path, MAP_MAGIC, async |index| {
-            Ok((parts[index as usize].to_vec(), index as usize + 1 == parts.len()))
-        })
-        .await
+        self.write_backup(path, MAP_MAGIC, async |writer| Ok(write_section(writer, &backup)?)).await
     }
 
     /// Rebuilds an empty map service, and returns its epoch.
     pub async fn restore_map(&self, path: &Path) -> Result<Epoch> {
         let mut reader = PartReader::open(path, MAP_MAGIC, self.endpoint.get_credentials().get_cluster_id())?;
-        let parts = std::iter::from_fn(|| reader.read_part().transpose()).collect::<Result<Vec<_>>>()?;
-        Ok(self.call_service(Service::Map, &RestoreMap { backup: parts.concat() }).await??)
+        Ok(self.call_service(Service::Map, &RestoreMap { backup: reader.read_section()? }).await??)
     }
 
-    /// `read_part` returns the part with an index, and whether it is the last.
     async fn write_backup(
         &self,
         path: &Path,
         magic: Magic,
-        read_part: impl AsyncFn(u64) -> Result<(Vec<u8>, bool)>,
+        write_parts: impl AsyncFnOnce(&mut BufWriter<&File>) -> Result<()>,
     ) -> Result<u64> {
         let directory = std::path::absolute(path)?.parent().context("the path is not a file name")?.to_owned();
         let temporary_file = tempfile::NamedTempFile::new_in(&directory)?;
         let mut writer = BufWriter::new(temporary_file.as_file());
         writer.write_all(&magic)?;
         writer.write_all(&self.endpoint.get_credentials().get_cluster_id().0.to_le_bytes())?;
-        for part_index in 0.. {
-            let (bytes, is_last) = read_part(part_index).await?;
-            write_part(&mut writer, &bytes)?;
-            if is_last {
-                break;
-            }
-        }
-        write_part(&mut writer, &[])?;
+        write_parts(&mut writer).await?;
         writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
         let file = temporary_file.persist(path)?;
         File::open(directory)?.sync_all()?;
@@ -117,15 +132,17 @@ impl AdminClient {
     pub async fn restore_namespace(&self, path: &Path, show_progress: impl Fn(u64, u64)) -> Result<MissingDataReport> {
         let cluster_id = self.endpoint.get_credentials().get_cluster_id();
         let (mut reader, mut part_count) = (PartReader::open(path, NAMESPACE_MAGIC, cluster_id)?, 0);
+        let survey: BackupSurvey = postcard::from_bytes(&reader.read_section()?).context("the file is damaged")?;
         while reader.read_part()?.is_some() {
             part_count += 1;
         }
         let (mut reader, mut restored_count) = (PartReader::open(path, NAMESPACE_MAGIC, cluster_id)?, 0);
+        reader.read_section()?;
         let (mut report, mut is_unfinished) = (MissingDataReport::default(), false);
         while let Some(bytes) = reader.read_part()? {
             // The last part admits clients, which must never see a file whose data is gone.
             if is_unfinished && restored_count + 1 == part_count {
-                report = self.omit_files_without_data().await?;
+                report = self.adjust_restored_files(&survey).await?;
             }
             is_unfinished = self.call_metadata(&RestoreBackup { bytes }).await?;
             restored_count += 1;

@@ -2,10 +2,12 @@
 
 mod backup;
 mod client;
+mod copies;
 mod files;
 mod members;
 mod missing_data;
 mod status;
+mod survey;
 mod verify;
 
 pub use client::{AdminClient, Service};

@@ -1,125 +1,212 @@
-//! Finds the files of a namespace backup whose data was deleted after the backup.
+//! Finds the files of a namespace backup whose data was deleted or discarded after the backup.
 //!
-//! A storage server cannot tell deleted data from a hole, so such a file would read as zeros.
+//! A storage server returns zeros for such data, as for a hole. The backup's survey tells the two apart: a group loses
+//! all extents of a file only by its deletion, and single ranges only by a tombstone above the group's recorded version.
+//! See `journal/namespace-restore.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use anyhow::{Context, Result};
-use epochfs_map::ClusterMap;
-use epochfs_protocol::admin::ListDamagedGroups;
-use epochfs_protocol::metadata::{FileCursor, ListFiles, ListedFile, RemoveRestoredFile};
-use epochfs_protocol::storage::GroupDigest;
+use anyhow::Result;
+use epochfs_map::Layout;
+use epochfs_protocol::metadata::{
+    AdjustRestoredFiles, FileAdjustment, FileCursor, ListFiles, ListedFile, MAX_PAGE_ENTRY_COUNT,
+};
+use epochfs_protocol::storage::GroupSurvey;
 use epochfs_types::{DataId, GroupIndex};
 use serde::Serialize;
 
+use crate::AdminClient;
 use crate::files::count_stripes_by_group;
-use crate::verify::{RETRY_DELAYS, get_batch_size};
-use crate::{AdminClient, Service};
+use crate::survey::{BackupSurvey, FileGroups};
 
-/// The files of a backup of which the storage servers have less data than the backup records.
+/// The files of a backup of which the storage servers no longer have all data.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct MissingDataReport {
     /// Files of which no data is left. They are not restored.
     pub omitted_paths: Vec<String>,
-    /// Restored files of which some data is left. Each was shrunk after the backup, or is sparse.
-    pub incomplete_paths: Vec<String>,
+    /// Files whose end is gone, with their new sizes.
+    pub shortened_sizes: BTreeMap<String, u64>,
+    /// Files that have data after a part that is gone, with their paths in the quarantine directory.
+    pub quarantine_paths: BTreeMap<String, String>,
 }
 
-/// What the storage servers hold.
+/// What the storage servers hold at the restore.
+#[derive(Default)]
 struct StoredData {
     group_count: u32,
     /// Groups that have lost every copy of some data. Reading that data already fails.
     lost_groups: BTreeSet<GroupIndex>,
-    bytes_by_data_id: BTreeMap<DataId, u64>,
+    /// The groups in which every complete copy has the file.
+    file_groups: FileGroups,
+    /// The groups in which only some copies have the file, because its deletion has not reached the others.
+    partial_file_groups: FileGroups,
+    data_end_offsets: BTreeMap<DataId, u64>,
+    /// The ranges of the tombstones that were written after the backup.
+    discarded_ranges: BTreeMap<DataId, Vec<(GroupIndex, Range<u64>)>>,
 }
 
 impl AdminClient {
-    /// Removes the files without data from a namespace whose restore lacks only its last part.
-    pub(crate) async fn omit_files_without_data(&self) -> Result<MissingDataReport> {
-        let stored_data = self.list_stored_data().await?;
-        let (mut report, mut next_cursor) = (MissingDataReport::default(), Some(FileCursor::default()));
+    /// Adjusts the files with missing data in a namespace whose restore lacks only its last part.
+    pub(crate) async fn adjust_restored_files(&self, backup: &BackupSurvey) -> Result<MissingDataReport> {
+        let mut data = StoredData { group_count: self.get_map().await?.groups.len() as u32, ..StoredData::default() };
+        let get_version = |group| Some(backup.log_ends.get(&group).copied().unwrap_or_default());
+        let add_group = |group, copies: &[GroupSurvey]| data.add_group(group, copies);
+        data.lost_groups = self.survey_groups(get_version, async || Ok(()), add_group).await?;
+        // The listing ends before the first change, so that all names of a file get the same adjustment.
+        let (mut adjustments, mut next_cursor) = (Vec::new(), Some(FileCursor::default()));
         while let Some(cursor) = next_cursor {
             let page = self.call_metadata(&ListFiles { cursor }).await?;
             next_cursor = page.next_cursor;
             for file in page.files {
-                let stored_bytes = stored_data.get_file_bytes(&file).filter(|bytes| *bytes < file.allocated_bytes);
-                let path = String::from_utf8_lossy(&file.path).into_owned();
-                match stored_bytes {
-                    None => {}
-                    Some(0) => {
-                        self.call_metadata(&RemoveRestoredFile { entry: file.entry }).await?;
-                        report.omitted_paths.push(path);
-                    }
-                    Some(_) => report.incomplete_paths.push(path),
-                }
+                let adjustment = data.select_adjustment(&backup.file_groups, file.layout, file.size);
+                adjustments.extend(adjustment.map(|adjustment| (file, adjustment)));
             }
+        }
+        let mut report = MissingDataReport::default();
+        for batch in adjustments.chunks(MAX_PAGE_ENTRY_COUNT as usize) {
+            let files = batch.iter().map(|(file, adjustment)| (file.entry.clone(), *adjustment)).collect();
+            let quarantine_name = String::from_utf8(self.call_metadata(&AdjustRestoredFiles { files }).await?)?;
+            batch.iter().for_each(|(file, adjustment)| report.add_file(file, *adjustment, &quarantine_name));
         }
         report.omitted_paths.sort();
-        report.incomplete_paths.sort();
         Ok(report)
     }
+}
 
-    async fn list_stored_data(&self) -> Result<StoredData> {
-        let damaged_groups = self.call_service(Service::Map, &ListDamagedGroups).await?.into_iter();
-        let lost_groups = damaged_groups.filter(|row| row.down_server_names.is_empty()).map(|row| row.group).collect();
-        let mut map = self.get_map().await?;
-        let mut data =
-            StoredData { group_count: map.groups.len() as u32, lost_groups, bytes_by_data_id: BTreeMap::new() };
-        let groups = map.iter_groups().map(|(group, _)| group);
-        let groups: Vec<_> = groups.filter(|group| !data.lost_groups.contains(group)).collect();
-        for batch in groups.chunks(get_batch_size(&map)) {
-            self.add_batch(&mut map, batch.to_vec(), &mut data).await?;
-        }
-        Ok(data)
-    }
-
-    /// Adds `pending_groups` to `data`. It retries with a newer `map`, because servers refuse an old epoch.
-    async fn add_batch(
-        &self,
-        map: &mut ClusterMap,
-        mut pending_groups: Vec<GroupIndex>,
-        data: &mut StoredData,
-    ) -> Result<()> {
-        let mut retry_delays = RETRY_DELAYS.into_iter();
-        loop {
-            for (group, copies) in self.read_batch(map, &std::mem::take(&mut pending_groups), true).await? {
-                let copies = copies.into_iter().filter_map(|(_, digest)| digest.ok());
-                let complete_copies: Vec<_> = copies.filter(|digest| digest.is_complete).collect();
-                if complete_copies.is_empty() {
-                    pending_groups.push(group);
-                } else {
-                    data.add_group(&complete_copies);
-                }
+impl MissingDataReport {
+    fn add_file(&mut self, file: &ListedFile, adjustment: FileAdjustment, quarantine_name: &str) {
+        let path = String::from_utf8_lossy(&file.path).into_owned();
+        match adjustment {
+            FileAdjustment::Remove => self.omitted_paths.push(path),
+            FileAdjustment::LimitSize(size) => self.shortened_sizes.extend((size < file.size).then_some((path, size))),
+            FileAdjustment::Quarantine => {
+                self.quarantine_paths.insert(path, format!("/{quarantine_name}/{}", file.inode_id.0));
             }
-            let Some(group) = pending_groups.first() else { return Ok(()) };
-            let delay = retry_delays.next().with_context(|| {
-                format!(
-                    "no complete copy of group {group} answered, so deleted files cannot be identified; \
-                     start the storage servers, run `epochfs migration wait`, and run the restore again"
-                )
-            })?;
-            tokio::time::sleep(delay).await;
-            *map = self.get_map().await?;
         }
     }
 }
 
 impl StoredData {
-    /// Adds the bytes that all `copies` have. A deletion may have reached only some of them.
-    fn add_group(&mut self, copies: &[GroupDigest]) {
-        for data_id in copies[0].files.iter().map(|file| file.data_id) {
-            let get_bytes = |copy: &GroupDigest| {
-                let index = copy.files.binary_search_by_key(&data_id, |file| file.data_id);
-                index.map_or(0, |index| copy.files[index].data_bytes)
-            };
-            *self.bytes_by_data_id.entry(data_id).or_default() += copies.iter().map(get_bytes).min().unwrap_or(0);
+    fn add_group(&mut self, group: GroupIndex, copies: &[GroupSurvey]) {
+        let mut copy_counts = BTreeMap::<DataId, usize>::new();
+        for file in copies.iter().flat_map(|copy| &copy.files) {
+            *copy_counts.entry(file.data_id).or_default() += 1;
+            let end_offset = self.data_end_offsets.entry(file.data_id).or_default();
+            *end_offset = file.data_end_offset.max(*end_offset);
+            for range in &file.discarded_ranges {
+                self.discarded_ranges.entry(file.data_id).or_default().push((group, range.clone()));
+            }
+        }
+        for (data_id, copy_count) in copy_counts {
+            let groups = if copy_count == copies.len() { &mut self.file_groups } else { &mut self.partial_file_groups };
+            groups.insert(data_id, group);
         }
     }
 
-    /// Returns the stored bytes of `file`, or `None` if it has a stripe in a lost group.
-    fn get_file_bytes(&self, file: &ListedFile) -> Option<u64> {
-        let mut groups = count_stripes_by_group(file.layout, file.size, self.group_count);
-        let is_known = !groups.any(|(group, _)| self.lost_groups.contains(&group));
-        is_known.then(|| self.bytes_by_data_id.get(&file.layout.data_id).copied().unwrap_or(0))
+    /// Returns what a file needs that has `size` in the backup, so that no missing byte can be read under its name.
+    fn select_adjustment(&self, backup_groups: &FileGroups, layout: Layout, size: u64) -> Option<FileAdjustment> {
+        let data_end_offset = self.data_end_offsets.get(&layout.data_id).copied().unwrap_or(0);
+        let discarded_ranges = self.discarded_ranges.get(&layout.data_id).map_or(&[][..], Vec::as_slice);
+        let discarded_offsets =
+            discarded_ranges.iter().filter_map(|(group, range)| self.find_first_offset(layout, *group, range));
+        let missing_offset = discarded_offsets.chain(self.find_deleted_offset(backup_groups, layout, size)).min();
+        match missing_offset.filter(|offset| *offset < size) {
+            // The servers' end offset of shared writes can also exceed the size if the data there was discarded.
+            None => (data_end_offset > size || missing_offset.is_some()).then_some(FileAdjustment::LimitSize(size)),
+            Some(offset) if data_end_offset > offset => Some(FileAdjustment::Quarantine),
+            Some(0) => Some(FileAdjustment::Remove),
+            Some(offset) => Some(FileAdjustment::LimitSize(offset)),
+        }
+    }
+
+    /// Returns the first offset below `size` whose group has deleted the file.
+    fn find_deleted_offset(&self, backup_groups: &FileGroups, layout: Layout, size: u64) -> Option<u64> {
+        let data_id = layout.data_id;
+        let index = count_stripes_by_group(layout, size, self.group_count).position(|(group, _)| {
+            let is_expected = backup_groups.contains(data_id, group) && !self.lost_groups.contains(&group);
+            (is_expected && !self.file_groups.contains(data_id, group))
+                || self.partial_file_groups.contains(data_id, group)
+        })?;
+        // A deleted file without any data is omitted, also if it starts with a hole.
+        Some(if self.data_end_offsets.contains_key(&data_id) {
+            index as u64 * u64::from(layout.stripe_size_bytes)
+        } else {
+            0
+        })
+    }
+
+    /// Returns the first offset of `range` that `group` stores.
+    fn find_first_offset(&self, layout: Layout, group: GroupIndex, range: &Range<u64>) -> Option<u64> {
+        let first_group = layout.get_group(range.start, self.group_count);
+        let skipped_stripe_count = u64::from((group.0 + self.group_count - first_group.0) % self.group_count);
+        let stripe_offset =
+            layout.get_stripe_range(range.start).start + skipped_stripe_count * u64::from(layout.stripe_size_bytes);
+        Some(stripe_offset.max(range.start)).filter(|offset| *offset < range.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochfs_protocol::storage::FileSurvey;
+    use epochfs_types::{MAX_FILE_SIZE_BYTES, Version};
+
+    use super::*;
+
+    const STRIPE_BYTES: u64 = 65_536;
+    const GROUP_COUNT: u32 = 3;
+    const LAYOUT: Layout = Layout { data_id: DataId(9), stripe_size_bytes: STRIPE_BYTES as u32 };
+
+    /// One copy's data end offset and discarded range, or `None` if it does not have the file.
+    type StoredCopy = Option<(u64, Option<Range<u64>>)>;
+
+    /// Returns the adjustment of a file of three stripes, given two copies of each.
+    fn select_adjustment(backup_stripes: &[u64], stripes: [[StoredCopy; 2]; 3]) -> Option<FileAdjustment> {
+        let get_group = |stripe_index| LAYOUT.get_group(stripe_index * STRIPE_BYTES, GROUP_COUNT);
+        let mut backup_groups = FileGroups::default();
+        backup_stripes.iter().for_each(|index| backup_groups.insert(LAYOUT.data_id, get_group(*index)));
+        let mut data = StoredData { group_count: GROUP_COUNT, ..StoredData::default() };
+        for (stripe_index, copies) in (0..).zip(stripes) {
+            let surveys = copies.map(|copy| GroupSurvey {
+                is_complete: true,
+                log_end: Version::ZERO,
+                files: Vec::from_iter(copy.map(|(data_end_offset, range)| FileSurvey {
+                    data_id: LAYOUT.data_id,
+                    data_end_offset,
+                    discarded_ranges: Vec::from_iter(range),
+                })),
+            });
+            data.add_group(get_group(stripe_index), &surveys);
+        }
+        data.select_adjustment(&backup_groups, LAYOUT, 3 * STRIPE_BYTES)
+    }
+
+    fn build_full_stripe(stripe_index: u64) -> [StoredCopy; 2] {
+        std::array::from_fn(|_| Some(((stripe_index + 1) * STRIPE_BYTES, None)))
+    }
+
+    #[test]
+    fn deletion_that_reached_only_some_servers_is_not_a_hole() {
+        let ([first, second, third], absent) = ([0, 1, 2].map(build_full_stripe), [None, None]);
+        let without_second = [first.clone(), absent.clone(), third.clone()];
+        assert_eq!(select_adjustment(&[0, 2], without_second.clone()), None);
+        assert_eq!(select_adjustment(&[0, 1, 2], without_second), Some(FileAdjustment::Quarantine));
+        let only_first = [first.clone(), absent.clone(), absent.clone()];
+        assert_eq!(select_adjustment(&[0, 1, 2], only_first), Some(FileAdjustment::LimitSize(STRIPE_BYTES)));
+        let one_copy_deleted = [first, [None, second[0].clone()], third];
+        assert_eq!(select_adjustment(&[0, 2], one_copy_deleted), Some(FileAdjustment::Quarantine));
+        assert_eq!(select_adjustment(&[2], [absent.clone(), absent.clone(), absent]), Some(FileAdjustment::Remove));
+    }
+
+    #[test]
+    fn tombstone_applies_only_to_the_stripes_of_its_group() {
+        let build_stripe =
+            |end_offset, range: Range<u64>| std::array::from_fn(|_| Some((end_offset, Some(range.clone()))));
+        let rewritten =
+            [1, 2, 3].map(|count| build_stripe(count * STRIPE_BYTES, count * STRIPE_BYTES..MAX_FILE_SIZE_BYTES));
+        assert_eq!(select_adjustment(&[0, 1, 2], rewritten), Some(FileAdjustment::LimitSize(3 * STRIPE_BYTES)));
+        let shrunk_tail = build_stripe(0, 5..MAX_FILE_SIZE_BYTES);
+        let partly_rewritten = [build_full_stripe(0), shrunk_tail.clone(), shrunk_tail];
+        assert_eq!(select_adjustment(&[0, 1, 2], partly_rewritten), Some(FileAdjustment::LimitSize(STRIPE_BYTES)));
     }
 }

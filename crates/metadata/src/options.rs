@@ -21,6 +21,8 @@ pub struct Options {
     pub session_timeout: Duration,
     /// Number of inodes at which creation fails with `ENOSPC`. It bounds the disk space of each member.
     pub max_inode_count: u64,
+    /// Entries that the deletion log retains. A storage server that is further behind checks all of its data instead.
+    pub max_deletion_count: u64,
 }
 
 impl Default for Options {
@@ -31,6 +33,7 @@ impl Default for Options {
             stripe_size_bytes: 4 << 20,
             session_timeout: Duration::from_secs(60),
             max_inode_count: 1_000_000_000,
+            max_deletion_count: 4 << 20,
         }
     }
 }

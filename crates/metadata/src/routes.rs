@@ -101,8 +101,8 @@ impl Routes<'_> {
         self.add_method("restore_backup", |leader, request: RestoreBackup| async move {
             leader.restore_backup(request).await
         });
-        self.add_method("remove_restored_file", |leader, request: RemoveRestoredFile| async move {
-            leader.remove_restored_file(request).await
+        self.add_method("adjust_restored_files", |leader, request: AdjustRestoredFiles| async move {
+            leader.adjust_restored_files(request).await
         });
         self.add_method("release_unreferenced_data", |leader, _: ReleaseUnreferencedData| async move {
             leader.release_unreferenced_data().await

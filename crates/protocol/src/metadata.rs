@@ -107,7 +107,7 @@ crate::define_methods! {
     553, Administrator: ReadBackup => MetadataResponse<BackupPart>;
     554, Administrator: RestoreBackup => MetadataResponse<bool>;
     555, Administrator: ReleaseUnreferencedData => MetadataResponse<()>;
-    556, Administrator: RemoveRestoredFile => MetadataResponse<()>;
+    556, Administrator: AdjustRestoredFiles => MetadataResponse<Name>;
 }
 
 /// Longest time for which the leader holds a request that waits for an event.

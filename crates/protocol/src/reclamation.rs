@@ -13,8 +13,8 @@ crate::define_methods! {
 /// Returns entries of the metadata service's deletion log. It waits up to 2 s for the first one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetDeletions {
-    /// `next_cursor` of the previous reply, or 0.
-    pub cursor: u64,
+    /// `next_cursor` of the previous reply. With `None`, the reply is immediate and has only the end of the log.
+    pub cursor: Option<u64>,
 }
 
 /// Consecutive entries of the deletion log.
@@ -24,8 +24,8 @@ pub struct Deletions {
     pub deleted: DeletedData,
     /// The cursor for the next request.
     pub next_cursor: u64,
-    /// Whether the log no longer has the entries at `cursor`. The server then checks all that it stores with
-    /// [`FindDeletedData`].
+    /// Whether the log does not have the entries at `cursor`, because it has dropped them or belongs to another
+    /// namespace. The server then checks all that it stores with [`FindDeletedData`].
     pub has_skipped_entries: bool,
 }
 
@@ -37,7 +37,7 @@ pub struct FindDeletedData {
 }
 
 /// File contents that no session can read or write any more.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DeletedData {
     /// The contents.
     pub data_ids: Vec<DataId>,

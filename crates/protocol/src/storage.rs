@@ -1,5 +1,6 @@
 //! Requests of clients to storage servers.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ crate::define_methods! {
     103, Server: Truncate => Result<(), Refusal>;
     104, Client: GetEndOffset => Result<u64, Refusal>;
     105, Administrator: VerifyGroups => Result<Vec<GroupDigest>, Refusal>;
+    150, Administrator: SurveyGroups => Result<Vec<GroupSurvey>, Refusal>;
 }
 
 /// Names the map that the sender used, and the server that it chose from that map.
@@ -213,8 +215,6 @@ pub struct VerifyGroups {
     pub fence: Fence,
     /// Groups of which the receiver is a member.
     pub groups: Vec<GroupIndex>,
-    /// Whether to read no file data. Each [`FileDigest::digest`] then covers only ranges and versions.
-    pub is_index_only: bool,
 }
 
 /// A summary of one copy of a group.
@@ -243,4 +243,37 @@ pub struct FileDigest {
     pub data_bytes: u64,
     /// Hash of the ranges, versions and bytes that a read would return.
     pub digest: u64,
+}
+
+/// Lists the files of the receiver's copies of `groups` from its index, for a namespace backup or its restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SurveyGroups {
+    /// The sender's map.
+    pub fence: Fence,
+    /// Groups of which the receiver is a member, each with the version above which its tombstones are reported.
+    /// With `None`, the reply lists no files.
+    pub groups: Vec<(GroupIndex, Option<Version>)>,
+}
+
+/// What one copy of a group stores.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupSurvey {
+    /// Whether the copy covers every version.
+    pub is_complete: bool,
+    /// Every record that the group orders later has a higher version.
+    pub log_end: Version,
+    /// The files that have an extent, ordered by `data_id`.
+    pub files: Vec<FileSurvey>,
+}
+
+/// What one copy of a group stores of one file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileSurvey {
+    /// The file's contents.
+    pub data_id: DataId,
+    /// File offset after the last byte of data that a read would return, or 0.
+    pub data_end_offset: u64,
+    /// The ranges that read as zeros because of a tombstone above the requested version, in ascending order. They can
+    /// include stripes of other groups, to which they do not apply.
+    pub discarded_ranges: Vec<Range<u64>>,
 }

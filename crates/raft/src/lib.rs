@@ -10,6 +10,8 @@ mod backend;
 mod commit_counter;
 mod database;
 mod fence;
+#[cfg(feature = "fixtures")]
+pub mod fixtures;
 mod log_store;
 mod member;
 mod membership;

@@ -164,7 +164,14 @@ impl Node {
             ..Default::default()
         };
         let Settings {
-            group_count, stripe_size_bytes, session_timeout, scrub_interval, store, write_buffer_bytes, ..
+            group_count,
+            stripe_size_bytes,
+            session_timeout,
+            scrub_interval,
+            store,
+            write_buffer_bytes,
+            max_deletion_count,
+            ..
         } = settings;
         let resources = NodeResources {
             endpoint: create_endpoint(if self.kind == NodeKind::Client { Role::Client } else { Role::Server }),
@@ -183,6 +190,7 @@ impl Node {
                     map_addresses,
                     stripe_size_bytes,
                     session_timeout,
+                    max_deletion_count,
                     ..Default::default()
                 };
                 describe_exit(epochfs_metadata::run(options, resources).await)

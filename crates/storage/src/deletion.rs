@@ -60,19 +60,21 @@ impl Server {
     async fn follow_deletion_log(&self, mut record: ServerRecord) -> Result<Infallible, Error> {
         let mut reconciliation_time = Instant::now();
         loop {
-            if Instant::now() >= reconciliation_time {
+            // A new store first needs its position in the log, so that no deletion falls between the check and the log.
+            if record.deletion_cursor.is_some() && Instant::now() >= reconciliation_time {
                 self.reconcile_stored_files().await?;
                 reconciliation_time = Instant::now() + RECONCILIATION_INTERVAL;
             }
             let request = GetDeletions { cursor: record.deletion_cursor };
             let deletions = self.metadata_service.call_leader(&request, 2 * CALL_TIMEOUT).await?;
-            self.delete_files(deletions.deleted).await?;
             if deletions.has_skipped_entries {
                 record_coverage("deletion: log entries skipped");
+                // A restored namespace can use the data ID of a deleted file again.
+                *self.recent_deletions.lock() = RecentDeletions::default();
                 reconciliation_time = Instant::now();
             }
-            if deletions.next_cursor != record.deletion_cursor {
-                record.deletion_cursor = deletions.next_cursor;
+            self.delete_files(deletions.deleted).await?;
+            if record.deletion_cursor.replace(deletions.next_cursor) != Some(deletions.next_cursor) {
                 record.save(&self.groups.store).await?;
             }
         }

@@ -8,7 +8,7 @@
 //! | Reads | `read`, `confirmation`, `end_offset` |
 //! | Configuration changes | `coordinator`, `staging` |
 //! | Copying between servers | `transfer`, `transfer_source`, `backfill`, `pacer` |
-//! | Maintenance | `deletion`, `scrub` |
+//! | Maintenance | `deletion`, `scrub`, `survey` |
 
 mod append;
 mod backfill;
@@ -31,6 +31,7 @@ mod server;
 mod space;
 mod staging;
 mod startup;
+mod survey;
 mod transfer;
 mod transfer_source;
 mod window;

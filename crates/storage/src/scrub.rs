@@ -29,8 +29,6 @@ enum VerifyMode {
     Foreground,
     /// Yields to client writes.
     Background,
-    /// Reads no file data.
-    IndexOnly,
 }
 
 impl Server {
@@ -136,8 +134,8 @@ impl Server {
         // service, the verification continues and may report one.
         let data_ids = request.groups.iter().flat_map(|group| self.groups.lock(*group).extents.list_data_ids());
         let _ = timeout(HOLD_TIMEOUT, self.reconcile_files(data_ids.collect())).await;
-        let mode = if request.is_index_only { VerifyMode::IndexOnly } else { VerifyMode::Foreground };
-        let tasks = stream::iter(request.groups).map(|group| spawn_owned(self.clone().verify_group(group, mode)));
+        let tasks = stream::iter(request.groups)
+            .map(|group| spawn_owned(self.clone().verify_group(group, VerifyMode::Foreground)));
         let digests = tasks.buffered(MAX_CONCURRENT_GROUPS).collect().await;
         self.check_fence(&request.fence).map_err(|refusal| self.attach_delta(&request.fence, refusal))?;
         Ok(digests)
@@ -178,9 +176,6 @@ impl Server {
                 continue;
             }
             file.data_bytes += range.end - range.start;
-            if mode == VerifyMode::IndexOnly {
-                continue;
-            }
             if mode == VerifyMode::Background {
                 // Scrub yields to client writes, but still advances slowly if they never pause.
                 let _ = timeout(HOLD_TIMEOUT, self.pacer.wait_until_idle()).await;

@@ -28,15 +28,15 @@ use crate::{Error, Options};
 pub struct ServerRecord {
     cluster_id: ClusterId,
     incarnation: Incarnation,
-    /// Position in the metadata service's deletion log up to which this store has deleted.
-    pub deletion_cursor: u64,
+    /// Position in the metadata service's deletion log up to which this store has deleted. `None` for a new store.
+    pub deletion_cursor: Option<u64>,
 }
 
 impl ServerRecord {
     fn load(store: &Store<StoredReplica>, cluster_id: ClusterId) -> Result<Self, Error> {
         let bytes = store.get_server_record();
         if bytes.is_empty() {
-            return Ok(Self { cluster_id, incarnation: Incarnation(0), deletion_cursor: 0 });
+            return Ok(Self { cluster_id, incarnation: Incarnation(0), deletion_cursor: None });
         }
         let record: Self = postcard::from_bytes(&bytes).map_err(|error| Error::ServerRecord(error.to_string()))?;
         if record.cluster_id != cluster_id {
@@ -154,6 +154,7 @@ fn create_router(server: &Arc<Server>) -> Router {
     routes.add_method(Server::handle_truncate);
     routes.add_method(Server::handle_get_end_offset);
     routes.add_method(Server::handle_verify_groups);
+    routes.add_method(Server::handle_survey_groups);
     routes.add_method(Server::handle_advance_durable);
     routes.add_method(Server::handle_confirm_configurations);
     routes.add_method(Server::handle_get_log_ends);

@@ -90,15 +90,16 @@ fn format_restore_result(inode_count: u64, report: &MissingDataReport) -> String
     let mut lines = vec![format!(
         "The namespace has {inode_count} inodes. The contents of newer files stay on the servers until `epochfs restore release-data`."
     )];
-    for (paths, heading) in [
-        (&report.omitted_paths, "Not restored, because their data was deleted after the backup:"),
-        (
-            &report.incomplete_paths,
-            "Restored, but shrunk after the backup or sparse. Check them; absent bytes read as zeros:",
-        ),
+    let omitted = report.omitted_paths.iter().map(|path| path.escape_debug().to_string());
+    let shortened = report.shortened_sizes.iter().map(|(path, size)| format!("{} ({size} bytes)", path.escape_debug()));
+    let moved = report.quarantine_paths.iter().map(|(path, target)| format!("{} -> {target}", path.escape_debug()));
+    for (heading, items) in [
+        ("Not restored, because their data was deleted after the backup:", Vec::from_iter(omitted)),
+        ("Shortened, because their ends were discarded after the backup:", Vec::from_iter(shortened)),
+        ("Moved, because inner parts were discarded after the backup. Those parts are zeros:", Vec::from_iter(moved)),
     ] {
-        lines.extend((!paths.is_empty()).then(|| heading.to_owned()));
-        lines.extend(paths.iter().map(|path| format!("  {}", path.escape_debug())));
+        lines.extend((!items.is_empty()).then(|| heading.to_owned()));
+        lines.extend(items.iter().map(|item| format!("  {item}")));
     }
     lines.join("\n")
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 
+use rustix::fs::FallocateFlags;
 use serde_json::json;
 
 use crate::support::{TestCluster, assert_contains, wait_until};
@@ -69,7 +70,8 @@ fn backup_restores_a_lost_namespace_and_keeps_newer_data() {
     wait_until("all servers are up", || cluster.run_json(&["status"])["health"] == "ok");
     let missing_data = json!({
         "omitted_paths": ["/deleted-link", "/run/deleted", "/run/emptied"],
-        "incomplete_paths": ["/run/shrunk"],
+        "shortened_sizes": { "/run/shrunk": 2 },
+        "quarantine_paths": {},
     });
     let result = cluster.run_json(&["restore", "namespace", backup]);
     assert_eq!(result, json!({ "inode_count": 5, "missing_data": missing_data }));
@@ -81,10 +83,66 @@ fn backup_restores_a_lost_namespace_and_keeps_newer_data() {
         assert_eq!(fs::read(root.join(path)).unwrap_err().kind(), ErrorKind::NotFound, "{path}");
     }
     assert_eq!(fs::read(root.join("run/hole")).unwrap(), vec![0; 1 << 20]);
+    assert_eq!(fs::read_to_string(root.join("run/shrunk")).unwrap(), "an");
     fs::File::options().write(true).open(root.join("run/shrunk")).unwrap().write_all_at(b"ALYSIS", 2).unwrap();
     assert_eq!(fs::read_to_string(root.join("run/shrunk")).unwrap(), "anALYSIS");
     assert!(get_stored_bytes(&cluster) >= 1 << 20);
     cluster.run_command(&["restore", "release-data"]);
     wait_until("the newer file's data is deleted", || get_stored_bytes(&cluster) < 1 << 20);
     assert_eq!(fs::read_to_string(root.join("run/kept")).unwrap(), "forecast");
+}
+
+fn punch_hole(file: &fs::File, offset: u64, length: u64) {
+    rustix::fs::fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length).unwrap();
+}
+
+#[test]
+fn restore_returns_no_zeros_for_discarded_data_and_keeps_older_holes() {
+    const SIZE: u64 = 5 << 20;
+    let cluster = TestCluster::start(3, 1);
+    let (root, backup_path) = (cluster.get_mount_point(0), cluster.get_directory().join("namespace.backup"));
+    let contents = Vec::from_iter((0..SIZE).map(|offset| (offset % 251 + 1) as u8));
+    let open_file = |name| fs::File::options().write(true).open(root.join(name)).unwrap();
+    for name in ["old-hole", "regrown", "rewritten", "punched", "punched-end", "appended", "replaced"] {
+        fs::write(root.join(name), &contents).unwrap();
+    }
+    fs::hard_link(root.join("punched"), root.join("punched-link")).unwrap();
+    punch_hole(&open_file("old-hole"), 100, 50);
+    cluster.run_command(&["backup", "namespace", backup_path.to_str().unwrap()]);
+
+    open_file("regrown").set_len(1000).unwrap();
+    open_file("regrown").set_len(SIZE).unwrap();
+    open_file("rewritten").set_len(1000).unwrap();
+    open_file("rewritten").write_all_at(&contents[1000..], 1000).unwrap();
+    punch_hole(&open_file("punched"), 100, 50);
+    punch_hole(&open_file("punched-end"), SIZE - 50, 50);
+    open_file("appended").write_all_at(b"newer", SIZE).unwrap();
+    fs::write(root.join("replacement"), "newer").unwrap();
+    wait_until("the server reports the data", || get_stored_bytes(&cluster) >= 6 * SIZE - 1000);
+    fs::rename(root.join("replacement"), root.join("replaced")).unwrap();
+    wait_until("the replaced data is deleted", || get_stored_bytes(&cluster) < 6 * SIZE - 1000);
+    MEMBER_NAMES.iter().for_each(|name| cluster.destroy_node(name));
+    cluster.run_local("start", &MEMBER_NAMES);
+    let report = &cluster.run_json(&["restore", "namespace", backup_path.to_str().unwrap()])["missing_data"];
+
+    wait_until("the mount has a new session", || fs::File::open(root.join("old-hole")).is_ok());
+    let read_file = |name: &str| fs::read(root.join(name.trim_start_matches('/')));
+    let punched_contents = [&contents[..100], &[0; 50], &contents[150..]].concat();
+    assert!(read_file("old-hole").unwrap() == punched_contents);
+    for (name, size) in [("regrown", 1000), ("rewritten", SIZE), ("punched-end", SIZE - 50), ("appended", SIZE)] {
+        assert!(read_file(name).unwrap() == contents[..size as usize], "{name}");
+    }
+    for name in ["punched", "punched-link", "replaced"] {
+        assert_eq!(read_file(name).unwrap_err().kind(), ErrorKind::NotFound, "{name}");
+    }
+    let quarantine_path = report["quarantine_paths"]["/punched"].as_str().unwrap();
+    assert!(read_file(quarantine_path).unwrap() == punched_contents);
+    let expected_report = json!({
+        "omitted_paths": ["/replaced"],
+        "shortened_sizes": { "/regrown": 1000, "/punched-end": SIZE - 50 },
+        "quarantine_paths": { "/punched": quarantine_path, "/punched-link": quarantine_path },
+    });
+    assert_eq!(*report, expected_report);
+    open_file("appended").set_len(SIZE + 5).unwrap();
+    assert_eq!(read_file("appended").unwrap()[SIZE as usize..], [0; 5]);
 }

@@ -95,8 +95,11 @@ impl Leader {
 
     async fn serve(self: &Arc<Self>) -> RequestResult<()> {
         let options = &self.service.options;
-        let settings =
-            Settings { stripe_size_bytes: options.stripe_size_bytes, max_inode_count: options.max_inode_count };
+        let settings = Settings {
+            stripe_size_bytes: options.stripe_size_bytes,
+            max_inode_count: options.max_inode_count,
+            max_deletion_count: options.max_deletion_count,
+        };
         self.propose_small(Change::Configure { settings, name_hash: NameHash::new(get_random_u64()) }).await?;
         self.load_range_holders()?;
         let _publication = Publication(&self.service);

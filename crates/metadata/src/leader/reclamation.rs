@@ -12,13 +12,14 @@ const CHECKED_ID_COUNT: usize = 512;
 impl Leader {
     pub async fn get_deletions(&self, GetDeletions { cursor }: GetDeletions) -> RequestResult<Deletions> {
         self.confirm_leadership().await?;
+        let Some(cursor) = cursor else { return self.read_state(|state| state.get_deletions(None)) };
         let wait = self.wait_for_state(&[Topic::Deletions], |state| {
-            Ok(Some(state.get_deletions(cursor)?).filter(|deletions| deletions.next_cursor != cursor))
+            let deletions = state.get_deletions(Some(cursor))?;
+            Ok((deletions.next_cursor != cursor && !self.open_backup.are_deletions_suspended()).then_some(deletions))
         });
-        match tokio::time::timeout(MAX_WAIT, wait).await {
-            Ok(result) => result,
-            Err(_) => self.read_state(|state| state.get_deletions(cursor)),
-        }
+        let no_deletions =
+            Deletions { deleted: DeletedData::default(), next_cursor: cursor, has_skipped_entries: false };
+        tokio::time::timeout(MAX_WAIT, wait).await.unwrap_or(Ok(no_deletions))
     }
 
     pub async fn find_deleted_data(&self, request: FindDeletedData) -> RequestResult<DeletedData> {
@@ -29,6 +30,7 @@ impl Leader {
             deleted.minimum_epoch = part.minimum_epoch;
             tokio::task::yield_now().await;
         }
-        Ok(deleted)
+        // The server checks again after its reconciliation interval.
+        Ok(if self.open_backup.are_deletions_suspended() { DeletedData::default() } else { deleted })
     }
 }

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use epochfs_protocol::metadata::{EntryName, InodeId, MetadataError};
+use epochfs_protocol::metadata::{InodeId, MetadataError, Name};
 use epochfs_raft::StateError;
 use epochfs_types::Generation;
 use serde::{Deserialize, Serialize};
@@ -156,12 +156,9 @@ impl State {
         self.header.check_not_restoring().is_err()
     }
 
-    pub(super) fn remove_restored_file(&mut self, entry: &EntryName) -> StateResult<()> {
-        if !self.is_restoring() {
-            return Err(MetadataError::Invalid("another command has finished the restore".to_owned()).into());
-        }
-        let (_, bucket) = self.locate_entry(entry)?;
-        if bucket.get_target().is_some() { self.remove_entry(entry, false) } else { Ok(()) }
+    /// Returns the name of the quarantine directory. It has the backup's random ID, so the backup cannot contain it.
+    pub fn get_quarantine_name(&self) -> Name {
+        format!("lost+found-{:016x}", self.header.restore.map_or(0, |restore| restore.backup_id)).into_bytes()
     }
 
     pub(super) fn restore_part(&mut self, Part { backup_id, index, content }: Part) -> StateResult<()> {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    CloseSession, Contents, EntryName, InodeId, MetadataError, Mutate, Notification, OpenSession, Outcome, Timestamp,
+    CloseSession, Contents, EntryName, FileAdjustment, InodeId, MetadataError, Mutate, Notification, OpenSession,
+    Outcome, Timestamp,
 };
 use epochfs_types::{Epoch, SessionId};
 use serde::{Deserialize, Serialize};
@@ -57,7 +58,7 @@ pub enum Change {
     },
     RestorePart(Box<Part>),
     ReleaseUnreferencedData,
-    RemoveRestoredFile(EntryName),
+    AdjustRestoredFiles(Vec<(EntryName, FileAdjustment)>),
 }
 
 /// The leader's options that affect the results of changes.
@@ -65,6 +66,7 @@ pub enum Change {
 pub struct Settings {
     pub stripe_size_bytes: u32,
     pub max_inode_count: u64,
+    pub max_deletion_count: u64,
 }
 
 /// The storage servers' highest end offset of shared writes to `contents`.

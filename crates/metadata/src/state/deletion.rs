@@ -11,16 +11,18 @@ use super::inode::{Body, FileData, Inode};
 use super::keys::{RowKind, get_inode_key, get_replacement_data_key};
 use super::{State, StateResult, Topic};
 
-/// Entries that the deletion log retains. A storage server that is further behind checks all of its data instead.
-const MAX_DELETION_COUNT: u64 = if cfg!(test) { 64 } else { 4 << 20 };
-
 /// Upper limit of the entries in one reply.
 const MAX_REPLY_DELETION_COUNT: usize = 16_384;
 
 impl State {
     pub(super) fn build_empty_data(&self, data_id: DataId) -> FileData {
         let layout = Layout { data_id, stripe_size_bytes: self.header.settings.stripe_size_bytes };
-        FileData { contents: Contents { layout, generation: Generation(0) }, allocated_bytes: 0, is_written: false }
+        FileData {
+            contents: Contents { layout, generation: Generation(0) },
+            allocated_bytes: 0,
+            is_written: false,
+            has_excess_bytes: false,
+        }
     }
 
     /// Empties a file by giving it a new data ID. No client may be using the old one.
@@ -52,16 +54,17 @@ impl State {
         let positions = &mut self.header.deletion_positions;
         self.rows.put(RowKind::Deletion.get_key(positions.end, 0), &data_id);
         positions.end += 1;
-        if positions.end - positions.start > MAX_DELETION_COUNT {
+        if positions.end - positions.start > self.header.settings.max_deletion_count {
             self.rows.remove(RowKind::Deletion.get_key(positions.start, 0));
             positions.start += 1;
         }
         self.emit_change(Topic::Deletions);
     }
 
-    /// Returns the entries of the deletion log from `cursor` on.
-    pub fn get_deletions(&self, cursor: u64) -> StateResult<Deletions> {
+    /// Returns the entries of the deletion log from `cursor` on, or from its end.
+    pub fn get_deletions(&self, cursor: Option<u64>) -> StateResult<Deletions> {
         let positions = &self.header.deletion_positions;
+        let cursor = cursor.unwrap_or(positions.end);
         let is_in_log = (positions.start..=positions.end).contains(&cursor);
         let start = if is_in_log { cursor } else { positions.end };
         let entries =

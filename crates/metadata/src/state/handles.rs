@@ -155,7 +155,11 @@ impl State {
             inode.mark_modified(self.now);
             self.put_inode(inode_id, &inode);
         }
-        Ok(Opened { needs_truncation, ..self.add_handle(caller, inode_id, &inode, access)? })
+        let opened = self.add_handle(caller, inode_id, &inode, access)?;
+        if access != Access::Read {
+            self.trim_excess_bytes(inode_id, &mut inode)?;
+        }
+        Ok(Opened { needs_truncation, ..opened })
     }
 
     fn check_open_file_limit(&self, session_id: SessionId) -> StateResult<()> {

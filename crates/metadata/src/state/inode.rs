@@ -42,6 +42,8 @@ pub struct FileData {
     pub allocated_bytes: u64,
     /// Whether a storage server may have an extent of `contents`.
     pub is_written: bool,
+    /// Whether a restore has left bytes after the size, which growing the file must not reveal.
+    pub has_excess_bytes: bool,
 }
 
 impl Inode {

@@ -17,6 +17,7 @@ mod namespace;
 mod open_file;
 mod queries;
 mod rename;
+mod restored_files;
 mod sessions;
 mod size;
 #[cfg(test)]
@@ -152,7 +153,7 @@ impl State {
             Change::StartEviction(session_id) => self.end_session(session_id, SessionPhase::Evicting),
             Change::RemoveSessions { session_ids, epoch } => self.remove_sessions(&session_ids, epoch)?,
             Change::RestorePart(part) => self.restore_part(*part)?,
-            Change::RemoveRestoredFile(entry) => self.remove_restored_file(&entry)?,
+            Change::AdjustRestoredFiles(files) => self.adjust_restored_files(&files)?,
             Change::ReleaseUnreferencedData => self.release_unreferenced_data(),
             Change::FinishTruncation { inode_id, contents } => self.finish_truncation(inode_id, contents)?,
             Change::FinishSizeRecovery { inode_id, eviction_epoch, end_offset } => {

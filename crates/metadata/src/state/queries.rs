@@ -153,7 +153,6 @@ impl State {
                     entry: EntryName { parent_id: scanned.directory_id, name: scanned.entry.name },
                     inode_id,
                     size: inode.size,
-                    allocated_bytes: data.allocated_bytes,
                     layout: data.contents.layout,
                 });
             }

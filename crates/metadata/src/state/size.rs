@@ -184,7 +184,13 @@ impl State {
         self.start_truncation(inode_id, inode, size, used_size)
     }
 
-    fn start_truncation(&mut self, inode_id: InodeId, inode: &mut Inode, size: u64, used_size: u64) -> StateResult<()> {
+    pub(super) fn start_truncation(
+        &mut self,
+        inode_id: InodeId,
+        inode: &mut Inode,
+        size: u64,
+        used_size: u64,
+    ) -> StateResult<()> {
         let mut data = inode.get_data()?;
         let mut contents = data.contents;
         contents.generation.0 += 1;

@@ -76,8 +76,6 @@ pub struct ListedFile {
     pub inode_id: InodeId,
     /// The committed size.
     pub size: u64,
-    /// Upper limit of the bytes that committed writes have stored.
-    pub allocated_bytes: u64,
     /// The placement.
     pub layout: Layout,
 }
@@ -92,6 +90,8 @@ pub struct ReadBackup {
     pub backup_id: u64,
     /// 0, or the index of the last part that was received plus 1.
     pub part_index: u64,
+    /// Whether the storage servers learn of no deletion until the next request, or the end of the backup.
+    pub suspends_deletions: bool,
 }
 
 /// The reply to a [`ReadBackup`].
@@ -116,11 +116,24 @@ pub struct RestoreBackup {
     pub bytes: Vec<u8>,
 }
 
-/// Unlinks a file during an unfinished restore. Repeating it has no effect.
+/// Adapts files to the data that the storage servers still have, during an unfinished restore. Repeating it has no effect.
+///
+/// The reply is the name that the quarantine directory has in the root directory, if it is needed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RemoveRestoredFile {
-    /// The file's name.
-    pub entry: EntryName,
+pub struct AdjustRestoredFiles {
+    /// At most [`super::MAX_PAGE_ENTRY_COUNT`] names.
+    pub files: Vec<(EntryName, FileAdjustment)>,
+}
+
+/// What [`AdjustRestoredFiles`] does with one name of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileAdjustment {
+    /// Unlinks it.
+    Remove,
+    /// Reduces the size to at most this value. The bytes after it are discarded when the file is opened for writing.
+    LimitSize(u64),
+    /// Moves it into the backup's quarantine directory, under the number of its inode.
+    Quarantine,
 }
 
 /// Lets the storage servers delete the contents that a lost namespace created after its backup.

@@ -1,14 +1,10 @@
 //! The stored formats.
-//!
-//! `fixtures/` has a state database, log entries and a backup of format 1. To add those of a new format, change
-//! `FIXTURE_DIRECTORY` and run the tests with `EPOCHFS_WRITE_FIXTURES=1`.
-
-use std::path::Path;
 
 use epochfs_map::ServerState;
 use epochfs_protocol::admin::{Health, ServerChange, SetMigration};
 use epochfs_protocol::map::EndSessions;
 use epochfs_raft::StateMachine;
+use epochfs_raft::fixtures::FormatFixtures;
 use epochfs_types::SessionId;
 use redb::{Database, ReadableDatabase};
 
@@ -56,33 +52,20 @@ fn load_state(database: &Database) -> MapState {
     replica.get_view().state.clone()
 }
 
-fn write_fixtures(directory: &Path) {
+fn store_sample(database: &Database) -> (Vec<Command>, Vec<u8>) {
     let sample = build_sample();
-    std::fs::create_dir_all(directory).unwrap();
-    std::fs::write(directory.join("log"), postcard::to_vec(&sample.commands).unwrap()).unwrap();
-    std::fs::write(directory.join("backup"), encode_backup(&sample.state)).unwrap();
-    let mut database = Database::create(directory.join("state")).unwrap();
-    store_commands(&database, &sample.commands);
-    database.compact(redb::CompactionMode::Maximum).unwrap();
+    store_commands(database, &sample.commands);
+    (sample.commands, encode_backup(&sample.state))
 }
 
 #[test]
 fn stored_formats_are_readable() {
-    let directory = Path::new(FIXTURE_DIRECTORY);
-    if std::env::var_os("EPOCHFS_WRITE_FIXTURES").is_some() && !directory.exists() {
-        write_fixtures(directory);
-    }
-    let read_file = |name| std::fs::read(directory.join(name)).unwrap();
-    let state_copy = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&state_copy, read_file("state")).unwrap();
-    assert_is_sample(load_state(&Database::open(&state_copy).unwrap()));
-    assert_is_sample(decode_backup(&read_file("backup")).unwrap());
+    let FormatFixtures { database, commands, backup } = FormatFixtures::load(FIXTURE_DIRECTORY, store_sample).unwrap();
+    assert_is_sample(load_state(&database));
+    assert_is_sample(decode_backup(&backup).unwrap());
 
     let mut state = MapState::default();
-    postcard::from_bytes::<Vec<Command>>(&read_file("log"))
-        .unwrap()
-        .into_iter()
-        .for_each(|command| _ = state.apply_command(command));
+    commands.into_iter().for_each(|command| _ = state.apply_command(command));
     assert_is_sample(state);
 }
 

@@ -1,10 +1,6 @@
 //! Backups, and the stored formats.
-//!
-//! `fixtures/` has a state database, log entries and a backup of format 1. To add those of a new format, change
-//! `FIXTURE_DIRECTORY` and run the tests with `EPOCHFS_WRITE_FIXTURES=1`.
 
-use std::path::Path;
-
+use epochfs_raft::fixtures::FormatFixtures;
 use epochfs_types::DataId;
 
 use super::*;
@@ -83,36 +79,25 @@ fn restore_parts(fixture: &mut Fixture, parts: &[Vec<u8>]) -> Result<(), Metadat
     parts.iter().try_for_each(|bytes| fixture.apply(Change::RestorePart(Box::new(Part::decode(bytes)?))).map(drop))
 }
 
-fn write_fixtures(directory: &Path) {
+fn store_sample(database: &Database) -> (Vec<Command>, Vec<u8>) {
     let mut sample = build_sample();
-    std::fs::create_dir_all(directory).unwrap();
-    std::fs::write(directory.join("log"), postcard::to_vec(&sample.commands).unwrap()).unwrap();
-    std::fs::write(directory.join("backup"), postcard::to_vec(&read_backup(&sample.database, 1)).unwrap()).unwrap();
-    let mut database = Database::create(directory.join("state")).unwrap();
-    flush_rows(&mut sample.state.rows, &database);
-    drop(sample);
-    database.compact(redb::CompactionMode::Maximum).unwrap();
+    flush_rows(&mut sample.state.rows, database);
+    (sample.commands, postcard::to_vec(&read_backup(&sample.database, 1)).unwrap())
 }
 
 #[test]
 fn stored_formats_are_readable() {
-    let directory = Path::new(FIXTURE_DIRECTORY);
-    if std::env::var_os("EPOCHFS_WRITE_FIXTURES").is_some() && !directory.exists() {
-        write_fixtures(directory);
-    }
-    let read_file = |name| std::fs::read(directory.join(name)).unwrap();
-    let state_copy = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&state_copy, read_file("state")).unwrap();
-    assert_is_sample(&State::load(load_rows(&Database::open(&state_copy).unwrap())).unwrap());
+    let FormatFixtures { database, commands, backup } = FormatFixtures::load(FIXTURE_DIRECTORY, store_sample).unwrap();
+    assert_is_sample(&State::load(load_rows(&database)).unwrap());
 
     let mut state = State::default();
-    for command in postcard::from_bytes::<Vec<Command>>(&read_file("log")).unwrap() {
+    for command in commands {
         state.apply_command(command).unwrap();
     }
     assert_is_sample(&state);
 
     let mut restored = create_production_fixture(1);
-    restore_parts(&mut restored, &postcard::from_bytes::<Vec<Vec<u8>>>(&read_file("backup")).unwrap()).unwrap();
+    restore_parts(&mut restored, &postcard::from_bytes::<Vec<Vec<u8>>>(&backup).unwrap()).unwrap();
     assert_has_sample_files(&restored.state);
 }
 
@@ -155,4 +140,30 @@ fn interrupted_restore_admits_no_client_and_can_be_repeated() {
     restore_parts(&mut restored, &parts).unwrap();
     assert!(restore_parts(&mut restored, &read_backup(&sample.database, 2)).is_err());
     assert_eq!(restored.state.get_sizes().inode_count, 4);
+}
+
+#[test]
+fn repeated_adjustments_of_restored_files_have_one_effect() {
+    let (parts, mut restored) = (read_backup(&build_sample().database, 1), create_production_fixture(1));
+    let (last_part, first_parts) = parts.split_last().unwrap();
+    restore_parts(&mut restored, first_parts).unwrap();
+    let entry = build_entry(InodeId::ROOT, "forecast.nc");
+    let inode_id = restored.state.lookup(InodeId::ROOT, &entry.name).unwrap().inode_id;
+    let files = vec![(entry.clone(), FileAdjustment::LimitSize(100)), (entry, FileAdjustment::Quarantine)];
+    for _ in 0..2 {
+        restored.apply(Change::AdjustRestoredFiles(files.clone())).unwrap();
+    }
+    let directory = restored.state.lookup(InodeId::ROOT, &restored.state.get_quarantine_name()).unwrap();
+    let moved_entry = build_entry(directory.inode_id, &inode_id.0.to_string());
+    restored.apply(Change::AdjustRestoredFiles(vec![(moved_entry.clone(), FileAdjustment::Quarantine)])).unwrap();
+    let file = restored.state.lookup(directory.inode_id, &moved_entry.name).unwrap();
+    assert_eq!((directory.mode, file.inode_id, file.size, file.link_count), (0o700, inode_id, 100, 1));
+
+    restore_parts(&mut restored, std::slice::from_ref(last_part)).unwrap();
+    assert!(restored.apply(Change::AdjustRestoredFiles(files)).is_err());
+    let session_id = restored.open_session();
+    restored.mutate(session_id, Operation::Open { inode_id, access: Access::Read }).unwrap();
+    assert_eq!(restored.state.get_repair(inode_id).unwrap(), None);
+    restored.mutate(session_id, Operation::Open { inode_id, access: Access::Write }).unwrap();
+    assert!(matches!(restored.state.get_repair(inode_id).unwrap(), Some(Repair::Truncate { size: 100, .. })));
 }

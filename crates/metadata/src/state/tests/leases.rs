@@ -108,7 +108,7 @@ fn unlinked_file_is_deleted_when_its_last_holder_is_evicted() {
     assert_eq!(fixture.mutate(writer.session_id, commit_operation), Err(MetadataError::SessionEnded));
 
     fixture.evict_session(writer.session_id, Epoch(9));
-    let deleted = fixture.state.get_deletions(1).unwrap().deleted;
+    let deleted = fixture.state.get_deletions(Some(1)).unwrap().deleted;
     assert_eq!((deleted.data_ids, deleted.minimum_epoch), (vec![data_id], Epoch(9)));
     let remaining_rows =
         fixture.state.rows.scan::<()>(crate::rows::Key::default()..=crate::rows::Key(255, 0, 0), 100).unwrap();
@@ -131,8 +131,10 @@ fn deletion_log_reports_skipped_entries_and_only_deleted_data_is_found() {
         data_ids.push(commit.contents.layout.data_id);
         fixture.close_file(writer, Some(commit));
     }
-    assert!(fixture.state.get_deletions(5).unwrap().has_skipped_entries);
-    let deletions = fixture.state.get_deletions(6).unwrap();
+    let start = fixture.state.get_deletions(None).unwrap();
+    assert_eq!((start.has_skipped_entries, start.next_cursor, start.deleted.data_ids), (false, 70, Vec::new()));
+    assert!(fixture.state.get_deletions(Some(5)).unwrap().has_skipped_entries);
+    let deletions = fixture.state.get_deletions(Some(6)).unwrap();
     assert_eq!((&deletions.deleted.data_ids[..], deletions.next_cursor), (&data_ids[5..69], 70));
     let candidates = [&data_ids[..], &[epochfs_types::DataId(data_ids[69].0 + 1)]].concat();
     assert_eq!(fixture.state.find_deleted_data(&candidates).unwrap().data_ids, data_ids[..69]);

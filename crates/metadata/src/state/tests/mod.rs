@@ -94,7 +94,7 @@ impl Fixture {
     }
 
     fn configure(&mut self, max_inode_count: u64, name_hash: NameHash) {
-        let settings = Settings { stripe_size_bytes: 1 << 20, max_inode_count };
+        let settings = Settings { stripe_size_bytes: 1 << 20, max_inode_count, max_deletion_count: 64 };
         self.apply(Change::Configure { settings, name_hash }).unwrap();
     }
 

@@ -76,7 +76,7 @@ fn only_writer_truncates_its_used_groups_or_replaces_the_data() {
     let old_contents = fixture.get_attributes(writer.inode_id).contents.unwrap();
     resize_file(&mut fixture, writer, 0, None).unwrap();
     assert!(fixture.get_attributes(writer.inode_id).contents.unwrap().layout.data_id > old_contents.layout.data_id);
-    assert_eq!(fixture.state.get_deletions(1).unwrap().deleted.data_ids, [old_contents.layout.data_id]);
+    assert_eq!(fixture.state.get_deletions(Some(1)).unwrap().deleted.data_ids, [old_contents.layout.data_id]);
 }
 
 #[test]

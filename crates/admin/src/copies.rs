@@ -1,0 +1,93 @@
+//! Sends a request about a batch of groups to each of their members.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use epochfs_map::ClusterMap;
+use epochfs_protocol::Method;
+use epochfs_protocol::storage::{Fence, Refusal};
+use epochfs_types::{GroupIndex, ServerId};
+use futures::future::join_all;
+
+use crate::AdminClient;
+use crate::files::get_server_name;
+
+/// Groups that are read together, per server of the cluster. Their copies are read at about the same time.
+const BATCH_GROUPS_PER_SERVER: usize = 32;
+/// Copies differ while a file is written or deleted, so a group with a problem is read again after each of these.
+pub(crate) const RETRY_DELAYS: [Duration; 4] =
+    [Duration::from_millis(100), Duration::from_millis(500), Duration::from_secs(2), Duration::from_secs(4)];
+/// Interval at which a pending request checks whether the map shows its server as down.
+const LIVENESS_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A server's name, and its summary of its copy or the reason why there is none.
+pub(crate) type CopyResult<T> = (String, Result<T, String>);
+
+/// Returns the number of groups that are read together.
+pub(crate) fn get_batch_size(map: &ClusterMap) -> usize {
+    BATCH_GROUPS_PER_SERVER * map.servers.len().max(1)
+}
+
+impl AdminClient {
+    /// Returns each member's summary of each of `groups`. It updates `map` if a server refuses the epoch.
+    ///
+    /// The reply to a request of `build_request` has one summary for each of its groups, in their order.
+    pub(crate) async fn call_members<T, M: Method<Response = Result<Vec<T>, Refusal>>>(
+        &self,
+        map: &mut ClusterMap,
+        groups: &[GroupIndex],
+        build_request: impl Fn(Fence, Vec<GroupIndex>) -> M,
+    ) -> Result<BTreeMap<GroupIndex, Vec<CopyResult<T>>>> {
+        let mut groups_by_server = BTreeMap::<ServerId, Vec<GroupIndex>>::new();
+        for group in groups {
+            for member in
+                map.groups[group.to_usize()].configuration.iter().flat_map(|configuration| configuration.members)
+            {
+                groups_by_server.entry(member.server_id).or_default().push(*group);
+            }
+        }
+        let calls = groups_by_server.iter().map(|(&server_id, groups)| {
+            let fence = Fence { epoch: map.epoch, server_id, session_id: None };
+            self.call_server(map, server_id, build_request(fence, groups.clone()))
+        });
+        let results = join_all(calls).await;
+        let is_stale = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Refusal::StaleEpoch { .. }));
+        let is_map_stale = results.iter().any(|result| result.as_ref().is_err_and(is_stale));
+        let mut copies: BTreeMap<_, _> = groups.iter().map(|group| (*group, Vec::new())).collect();
+        for ((server_id, groups), result) in groups_by_server.iter().zip(results) {
+            let (name, mut summaries) = (get_server_name(map, *server_id), result.map(Vec::into_iter));
+            for group in groups {
+                let summary = match &mut summaries {
+                    Ok(summaries) => summaries.next().ok_or_else(|| "it has no copy".to_owned()),
+                    Err(error) => Err(error.to_string()),
+                };
+                copies.entry(*group).or_default().push((name.clone(), summary));
+            }
+        }
+        if is_map_stale {
+            *map = self.get_map().await?;
+        }
+        Ok(copies)
+    }
+
+    async fn call_server<T, M: Method<Response = Result<T, Refusal>>>(
+        &self,
+        map: &ClusterMap,
+        server_id: ServerId,
+        request: M,
+    ) -> Result<T> {
+        let server = map.servers.get(&server_id).filter(|server| server.down_since.is_none()).context("it is down")?;
+        let mut call = self.endpoint.get_channel(&server.address, 0).start_call(&request, Default::default());
+        // The time of the read grows with the stored bytes, so the request has no fixed timeout.
+        loop {
+            if let Ok(reply) = tokio::time::timeout(LIVENESS_INTERVAL, call.receive_reply()).await {
+                return Ok(reply?.response?);
+            }
+            let servers = self.get_status().await?.servers;
+            let is_up =
+                servers.iter().any(|status| status.server_id == server_id && status.server.down_since.is_none());
+            ensure!(is_up, "it is down");
+        }
+    }
+}

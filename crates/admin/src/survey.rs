@@ -1,0 +1,125 @@
+//! Surveys of what the storage servers hold, at a namespace backup and at its restore.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result};
+use epochfs_protocol::admin::ListDamagedGroups;
+use epochfs_protocol::storage::{GroupSurvey, SurveyGroups};
+use epochfs_types::{DataId, GroupIndex, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::copies::{RETRY_DELAYS, get_batch_size};
+use crate::{AdminClient, Service};
+
+/// The groups in which each file has an extent. Consecutive stripes use consecutive groups, so most files need one run.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct FileGroups {
+    /// The last group of each run, by its file and its first group.
+    runs: BTreeMap<(DataId, GroupIndex), GroupIndex>,
+}
+
+impl FileGroups {
+    pub fn insert(&mut self, data_id: DataId, group: GroupIndex) {
+        match self.runs.range_mut((data_id, GroupIndex(0))..=(data_id, group)).next_back() {
+            Some((_, last_group)) if last_group.0 + 1 >= group.0 => *last_group = group.max(*last_group),
+            _ => drop(self.runs.insert((data_id, group), group)),
+        }
+    }
+
+    pub fn contains(&self, data_id: DataId, group: GroupIndex) -> bool {
+        let run = self.runs.range((data_id, GroupIndex(0))..=(data_id, group)).next_back();
+        run.is_some_and(|(_, last_group)| *last_group >= group)
+    }
+}
+
+/// What the storage servers held at a backup. It is a stored format.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct BackupSurvey {
+    /// Each group's last version before the snapshot of the namespace. Only a later tombstone can have discarded data.
+    pub log_ends: BTreeMap<GroupIndex, Version>,
+    /// As of a time after the snapshot, and before any of its files was deleted.
+    pub file_groups: FileGroups,
+}
+
+impl AdminClient {
+    /// Calls `add_group` with the complete copies of each group. Returns the groups that have lost all copies instead.
+    ///
+    /// `get_version` returns a group's value for [`SurveyGroups::groups`]. `on_batch` runs before each batch of groups.
+    pub(crate) async fn survey_groups(
+        &self,
+        get_version: impl Fn(GroupIndex) -> Option<Version>,
+        on_batch: impl AsyncFn() -> Result<()>,
+        mut add_group: impl FnMut(GroupIndex, &[GroupSurvey]),
+    ) -> Result<BTreeSet<GroupIndex>> {
+        let damaged_groups = self.call_service(Service::Map, &ListDamagedGroups).await?.into_iter();
+        let lost_groups: BTreeSet<_> =
+            damaged_groups.filter(|row| row.down_server_names.is_empty()).map(|row| row.group).collect();
+        let mut map = self.get_map().await?;
+        let groups =
+            map.iter_groups().filter(|(group, row)| row.configuration.is_some() && !lost_groups.contains(group));
+        let build_request = |fence, groups: Vec<GroupIndex>| SurveyGroups {
+            fence,
+            groups: groups.into_iter().map(|group| (group, get_version(group))).collect(),
+        };
+        for batch in Vec::from_iter(groups.map(|(group, _)| group)).chunks(get_batch_size(&map)) {
+            let (mut pending_groups, mut retry_delays) = (batch.to_vec(), RETRY_DELAYS.into_iter());
+            loop {
+                on_batch().await?;
+                let results = self.call_members(&mut map, &std::mem::take(&mut pending_groups), build_request).await?;
+                for (group, copies) in results {
+                    let copies = copies.into_iter().filter_map(|(_, survey)| survey.ok());
+                    match Vec::from_iter(copies.filter(|survey| survey.is_complete)).as_slice() {
+                        [] => pending_groups.push(group),
+                        complete_copies => add_group(group, complete_copies),
+                    }
+                }
+                let Some(group) = pending_groups.first() else { break };
+                let delay = retry_delays.next().with_context(|| {
+                    format!(
+                        "no complete copy of group {group} answered, so deleted files cannot be identified; \
+                         start the storage servers, run `epochfs migration wait`, and run this command again"
+                    )
+                })?;
+                tokio::time::sleep(delay).await;
+                map = self.get_map().await?;
+            }
+        }
+        Ok(lost_groups)
+    }
+
+    /// Returns a version of each group that is lower than those of all later records.
+    pub(crate) async fn read_log_ends(&self) -> Result<BTreeMap<GroupIndex, Version>> {
+        let mut log_ends = BTreeMap::new();
+        let add_group = |group, copies: &[GroupSurvey]| {
+            log_ends.extend(copies.iter().map(|copy| copy.log_end).max().map(|log_end| (group, log_end)));
+        };
+        self.survey_groups(|_| None, async || Ok(()), add_group).await?;
+        Ok(log_ends)
+    }
+
+    /// Returns the groups in which any copy has an extent of each file. `on_batch` runs before each batch of groups.
+    pub(crate) async fn read_file_groups(&self, on_batch: impl AsyncFn() -> Result<()>) -> Result<FileGroups> {
+        let mut file_groups = FileGroups::default();
+        let add_group = |group, copies: &[GroupSurvey]| {
+            copies.iter().flat_map(|copy| &copy.files).for_each(|file| file_groups.insert(file.data_id, group));
+        };
+        self.survey_groups(|_| Some(Version::MAX), on_batch, add_group).await?;
+        Ok(file_groups)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_groups_are_exact_in_any_order_of_insertion() {
+        let (mut file_groups, inserted) = (FileGroups::default(), [3, 4, 4, 9, 0, 8, 5, 3]);
+        inserted.into_iter().for_each(|index| file_groups.insert(DataId(7), GroupIndex(index)));
+        for index in 0..12 {
+            assert_eq!(file_groups.contains(DataId(7), GroupIndex(index)), inserted.contains(&index), "group {index}");
+            assert!(!file_groups.contains(DataId(8), GroupIndex(index)));
+        }
+        assert_eq!(file_groups.runs.len(), 4);
+    }
+}
