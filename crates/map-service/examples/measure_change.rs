@@ -59,6 +59,7 @@ async fn start_server(service: ServiceClient, index: u64) -> Result<Box<dyn List
         log_position: 0,
         statistics: Default::default(),
         unreachable_peers: Vec::new(),
+        written_bytes: 0,
         peer_latencies: Vec::new(),
     };
     spawn(async move {

@@ -120,10 +120,7 @@ impl Service {
             sleep(SAMPLE_INTERVAL).await;
             let view = self.get_view();
             let finished_rate = self.access_observations(|observations| {
-                let finished_rate =
-                    observations.traffic.take_sample(&view.state, get_wall_time(), start_time.elapsed());
-                observations.detector.latencies.record_write_rate(observations.traffic.get_write_rate());
-                finished_rate
+                observations.traffic.take_sample(&view.state, get_wall_time(), start_time.elapsed())
             })?;
             if let Some(bytes_per_second) = finished_rate {
                 self.commit_operation(Operation::RecordMigrationRate { bytes_per_second }).await?;

@@ -90,10 +90,6 @@ impl Traffic {
         Some(compute_rate(max_bytes, finished.active_time))
     }
 
-    pub fn get_write_rate(&self) -> u64 {
-        self.samples.back().map_or(0, |sample| sample.client_write_bytes_per_second)
-    }
-
     /// Returns the bytes that the current migration had moved at the last sample.
     fn get_sampled_bytes(&self) -> u64 {
         self.migration.moved_bytes.values().copied().fold(0, u64::saturating_add).saturating_sub(self.moved_bytes)

@@ -45,6 +45,17 @@ pub struct Server {
     pub incarnation: Incarnation,
     /// `None` while the server is up; otherwise the map service's wall time when it marked the server down.
     pub down_since: Option<SystemTime>,
+    /// Set while other servers substitute for it, because it is down, partitioned, slow or unstable.
+    pub exclusion: Option<Exclusion>,
+}
+
+/// A period for which a server is not healthy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exclusion {
+    /// The map service's wall time at the start.
+    pub start_time: SystemTime,
+    /// Whether other servers can fetch its data.
+    pub is_reachable: bool,
 }
 
 impl Server {
@@ -63,7 +74,7 @@ pub struct MigrationSettings {
     pub deadline: Duration,
     /// Limit on the backfill that each server receives.
     pub max_bytes_per_second: Option<u64>,
-    /// Time for which a failed server may return before its data is copied, unless only one complete copy is left.
+    /// Time for which an excluded server may return before its data is copied, unless only one complete copy is left.
     pub repair_delay: Duration,
     /// Makes backfill compete with clients on equal terms, instead of yielding to them.
     ///

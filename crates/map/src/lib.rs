@@ -8,7 +8,7 @@ mod placement;
 mod planner;
 mod routing;
 
-pub use cluster_map::{ClusterMap, MapDelta, MigrationSettings, Server, ServerState};
+pub use cluster_map::{ClusterMap, Exclusion, MapDelta, MigrationSettings, Server, ServerState};
 pub use group::{Configuration, FormerMember, Group, Member, Proposal};
 pub use placement::Layout;
 pub use planner::{Candidate, GroupPlacement, compute_replica_quotas, plan_placement};

@@ -85,8 +85,21 @@ pub struct Heartbeat {
     pub statistics: ServerStatistics,
     /// Servers that currently fail to answer the sender's requests.
     pub unreachable_peers: Vec<PeerFailure>,
-    /// For each server that synced records of the sender since the last heartbeat, the mean time that they took.
-    pub peer_latencies: Vec<(ServerId, Duration)>,
+    /// Bytes of client writes that the sender has finished storing, in any role, since the start of its incarnation.
+    pub written_bytes: u64,
+    /// The servers that have synced records of the sender since the last heartbeat, or are overdue with one.
+    pub peer_latencies: Vec<PeerLatency>,
+}
+
+/// The time that another storage server takes to sync the sender's records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerLatency {
+    /// The other server.
+    pub server_id: ServerId,
+    /// The mean since the last heartbeat. An overdue record counts with its age.
+    pub latency: Duration,
+    /// Whether it has synced a record since the last heartbeat.
+    pub has_replied: bool,
 }
 
 /// A storage server's report about another one.

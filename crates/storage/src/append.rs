@@ -69,10 +69,7 @@ impl Delivery {
                     backoff.wait_for_retry().await;
                     self.call = self.peer.replication.start_call(&self.request, self.payload.clone().into());
                 }
-                Err(_) => {
-                    self.peer.record_sync_latency(self.start_time.elapsed());
-                    self.peer.suspect_failure();
-                }
+                Err(_) => self.peer.record_overdue_record(self.start_time.elapsed()),
             }
         }
     }

@@ -12,7 +12,7 @@ use epochfs_replication::{Phase, Update};
 use epochfs_runtime::{get_wall_time, record_coverage, spawn_owned};
 use epochfs_types::{Epoch, Extent, GroupIndex, REPLICA_COUNT, VersionRange};
 use futures::{StreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::map_follower::View;
 use crate::pacer::{Fetch, Priority};
@@ -44,22 +44,45 @@ struct Job {
     unlisted_bytes: u64,
 }
 
-/// Returns the priority of a group's backfill, or `None` while a failed server may still return with its copy.
+impl Job {
+    /// A group with nothing to copy finishes at once, whatever its priority.
+    fn is_delayed(&self) -> bool {
+        self.priority.is_none() && !self.extents.is_empty()
+    }
+}
+
+/// Returns the priority of a group's backfill, or `None` while an excluded server may still return with its copy.
 fn get_priority(row: &Group, view: &View) -> Option<Priority> {
-    let (up_copies, down_copies): (Vec<_>, Vec<_>) = row
-        .iter_holders()
-        .filter(|(_, is_complete)| *is_complete)
-        .filter_map(|(server_id, _)| view.servers.get(&server_id).filter(|server| server.state != ServerState::Lost))
-        .partition(|server| server.down_since.is_none());
-    let may_return = |server: &&epochfs_map::Server| {
-        let down_time = server.down_since.and_then(|time| get_wall_time().duration_since(time).ok());
-        // A clock that is behind the map service's cannot tell the down time, and must not postpone the repair.
-        server.state == ServerState::Active && down_time.is_some_and(|time| time < view.migration.repair_delay)
-    };
-    match up_copies.len() {
+    let holders = row.iter_holders().filter(|(_, is_complete)| *is_complete);
+    let servers = holders.filter_map(|(server_id, _)| view.servers.get(&server_id));
+    let copies = servers.filter(|server| server.state != ServerState::Lost).map(|server| {
+        let Some(exclusion) = server.exclusion else { return CompleteCopy::Healthy };
+        // A clock that is behind the map service's cannot tell the duration, and must not postpone the repair.
+        let duration = get_wall_time().duration_since(exclusion.start_time);
+        let is_recent = duration.is_ok_and(|duration| duration < view.migration.repair_delay);
+        let may_return = is_recent && server.state == ServerState::Active;
+        CompleteCopy::Excluded { is_reachable: exclusion.is_reachable, may_return }
+    });
+    select_priority(&copies.collect::<Vec<_>>())
+}
+
+/// The condition of a server that has all of a group's older data.
+#[derive(Clone, Copy)]
+enum CompleteCopy {
+    Healthy,
+    Excluded { is_reachable: bool, may_return: bool },
+}
+
+fn select_priority(copies: &[CompleteCopy]) -> Option<Priority> {
+    use CompleteCopy::{Excluded, Healthy};
+    let count_copies = |is_counted: fn(&&CompleteCopy) -> bool| copies.iter().filter(is_counted).count();
+    let healthy_count = count_copies(|copy| matches!(copy, Healthy));
+    let returning_count = count_copies(|copy| matches!(copy, Excluded { may_return: true, .. }));
+    match count_copies(|copy| matches!(copy, Healthy | Excluded { is_reachable: true, .. })) {
         0 | 1 => Some(Priority::LastCopy),
+        _ if healthy_count < REPLICA_COUNT && healthy_count + returning_count >= REPLICA_COUNT => None,
         REPLICA_COUNT.. => Some(Priority::Migration),
-        _ => (!down_copies.iter().any(may_return)).then_some(Priority::Repair),
+        _ => Some(Priority::Repair),
     }
 }
 
@@ -100,6 +123,10 @@ impl Server {
             self.pacer.update_schedule(!groups.is_empty() && !self.follower.get_view().migration.is_paused);
             if groups.is_empty() {
                 self.backfill_changed.notified().await;
+            } else if jobs.len() == groups.len() && jobs.iter().all(Job::is_delayed) {
+                // Listing them again and again would load the servers that have just taken over these groups.
+                sleep(min_duration).await;
+                _ = timeout(ROUND_INTERVAL, self.backfill_changed.notified()).await;
             } else if !self.run_round(jobs, epoch, min_duration).await {
                 sleep(min_duration).await;
             }
@@ -132,8 +159,8 @@ impl Server {
     /// Returns whether a gap has shrunk.
     async fn run_round(self: &Arc<Self>, mut jobs: Vec<Job>, epoch: Epoch, min_duration: Duration) -> bool {
         let job_count = jobs.len();
-        // Groups with nothing to copy finish at once, whatever their priority. Data IDs increase with a file's age.
-        jobs.retain(|job| job.priority.is_some() || job.extents.is_empty());
+        jobs.retain(|job| !job.is_delayed());
+        // Data IDs increase with a file's age.
         jobs.sort_by_key(|job| job.extents.first().map(|extent| (job.priority, extent.data_id)));
         let round =
             Round { epoch, start_time: Instant::now(), min_duration, has_delayed_repair: jobs.len() < job_count };
@@ -220,5 +247,29 @@ impl Server {
         }
         sleep(REPORT_INTERVAL).await;
         Vec::new()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::CompleteCopy::{Excluded, Healthy};
+    use super::*;
+
+    #[test]
+    fn substitute_waits_for_any_excluded_server_that_may_return() {
+        for is_reachable in [false, true] {
+            assert_eq!(select_priority(&[Healthy, Healthy, Excluded { is_reachable, may_return: true }]), None);
+        }
+        let expired = |is_reachable| Excluded { is_reachable, may_return: false };
+        assert_eq!(select_priority(&[Healthy, Healthy, expired(false)]), Some(Priority::Repair));
+        assert_eq!(select_priority(&[Healthy, Healthy, expired(true)]), Some(Priority::Migration));
+    }
+
+    #[test]
+    fn backfill_starts_at_once_if_the_return_would_not_restore_three_copies() {
+        let recent = |is_reachable| Excluded { is_reachable, may_return: true };
+        assert_eq!(select_priority(&[Healthy, recent(false), recent(false)]), Some(Priority::LastCopy));
+        assert_eq!(select_priority(&[Healthy, recent(true)]), Some(Priority::Repair));
+        assert_eq!(select_priority(&[Healthy, Healthy, Healthy, recent(true)]), Some(Priority::Migration));
     }
 }

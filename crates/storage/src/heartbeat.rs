@@ -38,7 +38,7 @@ impl Server {
                 peer.suspect_failure();
             }
             unreachable_peers.extend(failure);
-            peer_latencies.extend(latency.map(|latency| (peer.server_id, latency)));
+            peer_latencies.extend(latency);
         }
         Heartbeat {
             member: self.identity,
@@ -56,6 +56,7 @@ impl Server {
                 repaired_extent_count: metrics.repaired_extents.get(),
             },
             unreachable_peers,
+            written_bytes: self.pacer.get_written_bytes(),
             peer_latencies,
         }
     }

@@ -64,6 +64,8 @@ enum Admission {
 #[derive(Default)]
 struct State {
     unsynced_write_bytes: u64,
+    /// Bytes of all client writes that have ended.
+    written_bytes: u64,
     busy_end_time: Option<Instant>,
     last_read_time: Option<Instant>,
     /// Client bytes against which backfill has not yet claimed its share.
@@ -154,6 +156,7 @@ impl Drop for ClientWrite<'_> {
             state.busy_end_time = Some(Instant::now() + BUSY_INTERVAL);
         }
         state.unsynced_write_bytes -= self.bytes;
+        state.written_bytes += self.bytes;
     }
 }
 
@@ -185,6 +188,10 @@ impl Pacer {
         state.unsynced_write_bytes += bytes;
         state.add_credit(bytes);
         ClientWrite { pacer: self, bytes }
+    }
+
+    pub fn get_written_bytes(&self) -> u64 {
+        self.state.lock().written_bytes
     }
 
     pub fn record_client_read(&self, bytes: u64) {

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use epochfs_map::Configuration;
 use epochfs_protocol::Method;
-use epochfs_protocol::map::PeerFailure;
+use epochfs_protocol::map::{PeerFailure, PeerLatency};
 use epochfs_protocol::peer::{PeerRefusal, Ping};
 use epochfs_transport::{Call, Channel, Payload, Reply, TransportError};
 use epochfs_types::{Epoch, GroupIndex, Incarnation, ServerId, Version};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::batcher::Batcher;
 use crate::server::Server;
@@ -20,6 +20,7 @@ use crate::space::PeerSpace;
 
 /// Time without a reply after which a server checks whether the peer is reachable.
 pub const OVERDUE_INTERVAL: Duration = Duration::from_millis(400);
+/// Time after which a ping without an answer is reported. A later answer withdraws the report.
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time for which a failed ping is reported, unless a later one succeeds.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(2);
@@ -49,34 +50,49 @@ struct Health {
     failure: Option<(Instant, PeerFailure)>,
     /// Sum and count of the sync latencies since the last heartbeat.
     latencies: (Duration, u32),
+    /// Whether the peer has synced a record since the last heartbeat.
+    has_replied: bool,
+}
+
+impl Health {
+    fn add_latency(&mut self, latency: Duration) {
+        self.latencies = (self.latencies.0 + latency, self.latencies.1 + 1);
+    }
 }
 
 impl Peer {
-    /// Pings the peer, which updates its health. The future returns whether it answered.
+    /// Pings the peer, which updates its health. The future returns whether it answered within [`PING_TIMEOUT`].
     ///
     /// The ping is sent even if the future is dropped.
     pub fn start_ping(self: &Arc<Self>) -> impl Future<Output = bool> + use<> {
         let peer = self.clone();
         let receiver = self.pings.submit((), move |waiters| peer.clone().send_ping(waiters));
-        async { receiver.await.is_ok() }
+        async { matches!(timeout(PING_TIMEOUT, receiver).await, Ok(Ok(()))) }
     }
 
+    /// Waits for as long as the connection lasts, so that a peer that answers every ping late is not unreachable.
     async fn send_ping(self: Arc<Self>, waiters: Vec<()>) -> Vec<()> {
-        let server_id = self.server_id;
-        let is_refused = match self.control.call(&Ping { server_id }, PING_TIMEOUT).await {
-            Ok(Ok(())) => {
-                self.health.lock().failure = None;
-                return waiters;
+        let mut call = self.control.start_call(&Ping { server_id: self.server_id }, Payload::default());
+        let reply = loop {
+            match timeout(PING_TIMEOUT, call.receive_reply()).await {
+                Ok(reply) => break reply.map(|reply| reply.response),
+                Err(_) => self.record_failure(false),
             }
-            Ok(Err(_)) | Err(TransportError::ConnectionRefused) => true,
-            Err(_) => false,
         };
-        let previous_failure =
-            self.health.lock().failure.replace((Instant::now(), PeerFailure { server_id, is_refused }));
+        if let Ok(Ok(())) = reply {
+            self.health.lock().failure = None;
+            return waiters;
+        }
+        self.record_failure(matches!(reply, Ok(Err(_)) | Err(TransportError::ConnectionRefused)));
+        Vec::new()
+    }
+
+    fn record_failure(&self, is_refused: bool) {
+        let failure = PeerFailure { server_id: self.server_id, is_refused };
+        let previous_failure = self.health.lock().failure.replace((Instant::now(), failure));
         if is_refused && !previous_failure.is_some_and(|(_, failure)| failure.is_refused) {
             self.refused.notify_one();
         }
-        Vec::new()
     }
 
     /// Starts a ping after a request has failed or is overdue. The heartbeat reports a ping that fails.
@@ -113,16 +129,26 @@ impl Peer {
     }
 
     pub fn record_sync_latency(&self, latency: Duration) {
-        let (sum, count) = &mut self.health.lock().latencies;
-        (*sum, *count) = (*sum + latency, *count + 1);
+        let mut health = self.health.lock();
+        health.add_latency(latency);
+        health.has_replied = true;
+    }
+
+    /// Counts a record that the peer has not synced after `age`, and checks whether the peer is reachable.
+    pub fn record_overdue_record(self: &Arc<Self>, age: Duration) {
+        self.health.lock().add_latency(age);
+        self.suspect_failure();
     }
 
     /// Returns the recent failure, if any, and the mean sync latency since the last call.
-    pub fn take_report(&self) -> (Option<PeerFailure>, Option<Duration>) {
+    pub fn take_report(&self) -> (Option<PeerFailure>, Option<PeerLatency>) {
         let mut health = self.health.lock();
         let failure = health.failure.filter(|(time, _)| time.elapsed() < FAILURE_LIFETIME);
-        let (sum, count) = std::mem::take(&mut health.latencies);
-        (failure.map(|(_, failure)| failure), sum.checked_div(count))
+        let ((sum, count), has_replied) =
+            (std::mem::take(&mut health.latencies), std::mem::take(&mut health.has_replied));
+        let latency =
+            sum.checked_div(count).map(|latency| PeerLatency { server_id: self.server_id, latency, has_replied });
+        (failure.map(|(_, failure)| failure), latency)
     }
 }
 

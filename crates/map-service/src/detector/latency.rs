@@ -1,98 +1,131 @@
-//! Finds servers that persistently take much longer than the others to sync records.
+//! Finds servers that persistently move much less data than the others, although records wait for them.
 //!
 //! Latency alone misleads: the busiest server holds all queued writes, even if it is only a little slower than the
-//! rest. So an outlier is replaced quickly only while the pool writes at less than half of its peak rate.
+//! rest, and at the end of a checkpoint a new server may work alone. The rate at which it works tells them apart.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use epochfs_protocol::map::Heartbeat;
 use epochfs_types::{REPLICA_COUNT, ServerId};
 
 use crate::state::{Liveness, MapState};
 
-/// Latencies are compared in windows of this length.
+/// Servers are compared in windows of this length.
 const WINDOW: Duration = Duration::from_millis(500);
-/// A server is slow at this score. Each window as an outlier adds 1, unless it is receiving backfill.
+/// A server is slow at this score.
 const SLOW_SCORE: u32 = 120;
-/// Is added instead while the pool's rate is low, and is subtracted for a window as a normal server.
-const SCORE_STEP: u32 = 24;
+/// Is subtracted for a window in which a server is no outlier.
+const RECOVERY_SCORE: u32 = 30;
 /// An outlier's latency is at least this multiple of the pool's median, and at least [`MIN_OUTLIER_LATENCY`].
 const OUTLIER_FACTOR: u32 = 5;
 const MIN_OUTLIER_LATENCY: Duration = Duration::from_millis(100);
-/// At most one in this many servers is slow. Beyond that, the others would gain less than they take over.
-const SERVERS_PER_SLOW_SERVER: usize = 5;
+
+/// A server's counters at the time of a heartbeat.
+#[derive(Clone, Copy)]
+struct Counters {
+    time: Duration,
+    written_bytes: u64,
+    /// Bytes of reads and backfill, which also occupy its disk.
+    other_bytes: u64,
+}
+
+/// A server's bytes per second and unit of weight in one window.
+struct Rates {
+    written: u64,
+    total: u64,
+}
 
 #[derive(Default)]
 pub struct Latencies {
     window_start: Duration,
     /// For each server, each peer's last report in this window.
     reports: BTreeMap<ServerId, BTreeMap<ServerId, Duration>>,
+    /// Each server's last counters before this window, and in it.
+    previous_counters: BTreeMap<ServerId, Counters>,
+    counters: BTreeMap<ServerId, Counters>,
     scores: BTreeMap<ServerId, u32>,
     pool_latency: Option<Duration>,
-    write_rate: u64,
-    peak_write_rate: u64,
+    /// The highest median of the servers' write rates.
+    peak_rate: u64,
 }
 
 impl Latencies {
-    pub fn record_write_rate(&mut self, bytes_per_second: u64) {
-        (self.write_rate, self.peak_write_rate) = (bytes_per_second, self.peak_write_rate.max(bytes_per_second));
-    }
-
-    pub fn record_latencies(&mut self, reporter_id: ServerId, latencies: impl Iterator<Item = (ServerId, Duration)>) {
-        latencies.for_each(|(server_id, latency)| {
-            _ = self.reports.entry(server_id).or_default().insert(reporter_id, latency)
-        });
+    pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat, now: Duration) {
+        let Heartbeat { member, statistics, written_bytes, peer_latencies, .. } = heartbeat;
+        for peer in peer_latencies {
+            self.reports.entry(peer.server_id).or_default().insert(member.server_id, peer.latency);
+        }
+        let other_bytes = statistics.client_read_bytes.saturating_add(statistics.backfill_moved_bytes);
+        self.counters.insert(member.server_id, Counters { time: now, written_bytes: *written_bytes, other_bytes });
     }
 
     /// Returns the healthy servers that have now become slow.
-    pub fn find_slow_servers(&mut self, state: &MapState, now: Duration) -> BTreeSet<ServerId> {
+    pub fn find_slow_servers(&mut self, state: &MapState, now: Duration) -> Vec<ServerId> {
         if now - self.window_start < WINDOW {
-            return BTreeSet::new();
+            return Vec::new();
         }
         self.window_start = now;
         self.score_outliers(state);
-        let get_liveness = |server_id: &ServerId| state.server_records.get(server_id).map(|record| record.liveness);
-        self.scores.retain(|server_id, score| *score > 0 && get_liveness(server_id) == Some(Liveness::Healthy));
-
-        let count_servers = |liveness| {
-            state
-                .iter_servers()
-                .filter(|(_, server, record)| server.is_in_service() && record.liveness == liveness)
-                .count()
-        };
-        let (healthy_count, slow_count) = (count_servers(Liveness::Healthy), count_servers(Liveness::Slow));
-        let max_slow_count = ((healthy_count + slow_count) / SERVERS_PER_SLOW_SERVER).max(1);
-        let max_new_count = max_slow_count.saturating_sub(slow_count).min(healthy_count.saturating_sub(REPLICA_COUNT));
-        let slow_servers = self.scores.iter().filter(|(_, score)| **score >= SLOW_SCORE);
-        slow_servers.map(|(server_id, _)| *server_id).take(max_new_count).collect()
+        self.scores.retain(|server_id, score| *score > 0 && is_healthy_member(state, server_id));
+        self.scores.iter().filter(|(_, score)| **score >= SLOW_SCORE).map(|(server_id, _)| *server_id).collect()
     }
 
-    /// Uses the lower median of at least two peers' reports, so that one slow reporter accuses nobody.
     fn score_outliers(&mut self, state: &MapState) {
-        let reports = std::mem::take(&mut self.reports).into_iter().filter(|(_, reports)| reports.len() >= 2);
-        let latencies: Vec<_> = reports.map(|(id, reports)| (id, compute_median(reports.into_values()))).collect();
+        let (latencies, rates) = (self.take_latencies(), self.take_rates(state));
         // At the end of a checkpoint, only the slow server may have writes left.
         if latencies.len() >= REPLICA_COUNT {
-            self.pool_latency = Some(compute_median(latencies.iter().map(|(_, latency)| *latency)));
+            self.pool_latency = compute_median(latencies.iter().map(|(_, latency)| *latency));
         }
+        let pool_rate = compute_median(rates.values().map(|rates| rates.written)).unwrap_or(0);
+        self.peak_rate = self.peak_rate.max(pool_rate);
         let Some(threshold) = self.pool_latency.map(|latency| latency.saturating_mul(OUTLIER_FACTOR)) else { return };
         for (server_id, latency) in latencies {
+            let Some(rates) = rates.get(&server_id) else { continue };
+            let is_outlier = latency >= threshold.max(MIN_OUTLIER_LATENCY);
             let score = self.scores.entry(server_id).or_default();
-            let record = state.server_records.get(&server_id);
-            *score = if latency < threshold.max(MIN_OUTLIER_LATENCY) {
-                score.saturating_sub(SCORE_STEP)
-            } else if self.write_rate < self.peak_write_rate / 2 {
-                (*score + SCORE_STEP).min(SLOW_SCORE)
-            } else {
-                let has_backfill = record.is_some_and(|record| record.statistics.backfill_remaining_bytes > 0);
-                (*score + u32::from(!has_backfill)).min(SLOW_SCORE)
+            *score = match get_outlier_score(rates.total, pool_rate, self.peak_rate).filter(|_| is_outlier) {
+                Some(increase) => (*score + increase).min(SLOW_SCORE),
+                None => score.saturating_sub(RECOVERY_SCORE),
             };
         }
     }
+
+    /// Uses the lower median of at least two peers' reports, so that one slow reporter accuses nobody.
+    fn take_latencies(&mut self) -> Vec<(ServerId, Duration)> {
+        let reports = std::mem::take(&mut self.reports).into_iter().filter(|(_, reports)| reports.len() >= 2);
+        reports.filter_map(|(server_id, reports)| Some((server_id, compute_median(reports.into_values())?))).collect()
+    }
+
+    /// Omits the servers that sent no heartbeat in this window or the previous one, or have restarted.
+    fn take_rates(&mut self, state: &MapState) -> BTreeMap<ServerId, Rates> {
+        let start_counters = std::mem::replace(&mut self.previous_counters, std::mem::take(&mut self.counters));
+        let compute_rates = |(server_id, start): (ServerId, Counters)| {
+            let end = self.previous_counters.get(&server_id).filter(|_| is_healthy_member(state, &server_id))?;
+            let divisor = (end.time - start.time).as_secs_f64() * f64::from(state.map.servers[&server_id].weight);
+            let written = end.written_bytes.checked_sub(start.written_bytes)? as f64 / divisor;
+            let other = end.other_bytes.checked_sub(start.other_bytes)? as f64 / divisor;
+            let is_representative = end.time - start.time >= WINDOW / 4;
+            is_representative.then_some((server_id, Rates { written: written as u64, total: (written + other) as u64 }))
+        };
+        start_counters.into_iter().filter_map(compute_rates).collect()
+    }
 }
 
-fn compute_median(latencies: impl Iterator<Item = Duration>) -> Duration {
-    let mut latencies: Vec<_> = latencies.collect();
-    let index = (latencies.len() - 1) / 2;
-    *latencies.select_nth_unstable(index).1
+/// Returns the score of one window for a latency outlier that works at `rate`, or `None` if that rate is normal.
+fn get_outlier_score(rate: u64, pool_rate: u64, peak_rate: u64) -> Option<u32> {
+    // The verdict takes 2 s, 4 s or 60 s.
+    let tiers = [(pool_rate / 3, SLOW_SCORE / 4), (peak_rate / 4, SLOW_SCORE / 8), (peak_rate / 3 * 2, 1)];
+    tiers.into_iter().find(|(limit, _)| rate < *limit).map(|(_, score)| score)
+}
+
+fn is_healthy_member(state: &MapState, server_id: &ServerId) -> bool {
+    state.map.servers.get(server_id).is_some_and(|server| server.is_in_service())
+        && state.server_records[server_id].liveness == Liveness::Healthy
+}
+
+fn compute_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    let index = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(index).1)
 }

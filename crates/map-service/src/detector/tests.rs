@@ -1,6 +1,6 @@
 //! Tests of the detector, on a simulated clock.
 
-use epochfs_protocol::map::{PeerFailure, ServerStatistics};
+use epochfs_protocol::map::{HEARTBEAT_INTERVAL, PeerFailure, PeerLatency, ServerStatistics};
 use epochfs_types::Revision;
 
 use super::*;
@@ -19,23 +19,37 @@ struct Faults {
     redirecting: Vec<u32>,
     /// Pairs that cannot reach each other.
     broken_links: Vec<[u32; 2]>,
+    /// Servers that only the leader cannot reach.
+    cut_from_leader: Vec<u32>,
+    /// Servers with a long queue.
     slow: Vec<u32>,
+    /// The rates of the slow servers and of the others, in percent of the normal one.
+    rate_percentages: Option<[u64; 2]>,
 }
 
 struct Leader {
     cluster: Cluster,
     detector: Detector,
+    written_bytes: BTreeMap<u32, u64>,
 }
 
 impl Leader {
     fn new() -> Self {
-        let mut leader = Self { cluster: Cluster::new(SERVER_COUNT, 8), detector: Detector::default() };
+        Self::with_servers(SERVER_COUNT)
+    }
+
+    fn with_servers(server_count: u32) -> Self {
+        let cluster = Cluster::new(server_count, 8);
+        let mut leader = Self { cluster, detector: Detector::default(), written_bytes: BTreeMap::new() };
         assert_eq!(leader.run(1000, &Faults::default()), []);
         leader
     }
 
     fn send_heartbeat(&mut self, index: u32, faults: &Faults) {
-        let peers = || (0..SERVER_COUNT).filter(move |peer| *peer != index);
+        let server_count = self.get_server_count();
+        let written_bytes = self.written_bytes.entry(index).or_default();
+        *written_bytes += faults.rate_percentages.unwrap_or([100; 2])[usize::from(!faults.slow.contains(&index))] << 20;
+        let peers = || (0..server_count).filter(move |peer| *peer != index);
         let is_cut = |peer: &u32| faults.broken_links.iter().any(|link| link.contains(&index) && link.contains(peer));
         let get_latency = |peer| if faults.slow.contains(&peer) || faults.slow.contains(&index) { 400 } else { 30 };
         self.detector.record_heartbeat(Heartbeat {
@@ -47,8 +61,19 @@ impl Leader {
                 .filter(is_cut)
                 .map(|id| PeerFailure { server_id: ServerId(id), is_refused: false })
                 .collect(),
-            peer_latencies: peers().map(|peer| (ServerId(peer), Duration::from_millis(get_latency(peer)))).collect(),
+            written_bytes: *written_bytes,
+            peer_latencies: peers()
+                .map(|peer| PeerLatency {
+                    server_id: ServerId(peer),
+                    latency: Duration::from_millis(get_latency(peer)),
+                    has_replied: !faults.killed.contains(&peer) && !faults.frozen.contains(&peer),
+                })
+                .collect(),
         });
+    }
+
+    fn get_server_count(&self) -> u32 {
+        self.cluster.state.map.servers.len() as u32
     }
 
     /// Returns each verdict with its server and its time in milliseconds. Faults start just after a heartbeat.
@@ -62,16 +87,20 @@ impl Leader {
             for member in probes {
                 let result = match member.server_id.0 {
                     index if faults.killed.contains(&index) => ProbeResult::Refused,
-                    index if faults.frozen.contains(&index) => ProbeResult::Unanswered,
+                    index if faults.frozen.contains(&index) || faults.cut_from_leader.contains(&index) => {
+                        ProbeResult::Unanswered
+                    }
                     _ => ProbeResult::Answered,
                 };
                 self.detector.record_probe(member, result);
             }
             let is_silent = |index: &u32| {
-                [&faults.killed, &faults.frozen, &faults.redirecting].iter().any(|list| list.contains(index))
+                [&faults.killed, &faults.frozen, &faults.redirecting, &faults.cut_from_leader]
+                    .iter()
+                    .any(|list| list.contains(index))
             };
             if time % HEARTBEAT_INTERVAL.as_millis() as u64 == 0 {
-                (0..SERVER_COUNT)
+                (0..self.get_server_count())
                     .filter(|index| !is_silent(index))
                     .for_each(|index| self.send_heartbeat(index, faults));
             }
@@ -122,22 +151,75 @@ fn many_unreachable_pairs_are_taken_for_overload_at_first() {
 }
 
 #[test]
-fn flapping_server_returns_later_each_time() {
-    let mut leader = Leader::new();
-    let return_times = [(); 4].map(|()| {
-        assert_eq!(leader.run(2000, &Faults { frozen: vec![3], ..Faults::default() }).len(), 1);
-        leader.run(6000, &Faults::default())[0].2
-    });
-    assert_eq!(return_times, [550, 1050, 2050, 4050]);
+fn withdrawn_complaints_among_other_servers_lengthen_the_partition_timeout() {
+    let mut leader = Leader::with_servers(60);
+    let late_pings = Faults { broken_links: vec![[0, 1], [2, 3], [4, 5]], ..Faults::default() };
+    assert_eq!(leader.run(500, &late_pings), []);
+    let partition = Faults { broken_links: vec![[10, 11]], ..Faults::default() };
+    assert_eq!(leader.run(9000, &partition), [(11, Liveness::Partitioned, 8300)]);
+    leader.run(31_000, &Faults::default());
+    assert_eq!(leader.run(3000, &partition), [(11, Liveness::Partitioned, 2300)]);
 }
 
 #[test]
-fn slow_server_is_excluded_quickly_only_if_it_slows_the_pool() {
-    for (write_rate, expected_time) in [(10, 2500), (70, 60_000)] {
+fn late_heartbeats_lengthen_the_silence_timeout_until_they_are_regular_again() {
+    let (mut leader, frozen) = (Leader::new(), Faults { frozen: vec![3], ..Faults::default() });
+    for pause_milliseconds in [750, 2000, 5000] {
+        assert_eq!(leader.run(pause_milliseconds, &frozen), []);
+        assert_eq!(leader.run(1000, &Faults::default()), []);
+    }
+    assert_eq!(leader.run(2000, &Faults { frozen: vec![4], ..Faults::default() }), [(4, Liveness::Down, 1600)]);
+    leader.run(60_000, &Faults::default());
+    assert_eq!(leader.run(2000, &frozen), [(3, Liveness::Down, 1600)]);
+}
+
+#[test]
+fn server_that_replies_to_its_peers_gets_the_longest_timeout() {
+    let verdicts = Leader::new().run(11_000, &Faults { cut_from_leader: vec![2], ..Faults::default() });
+    assert_eq!(verdicts, [(2, Liveness::Down, 10_000)]);
+}
+
+#[test]
+fn flapping_server_returns_later_each_time() {
+    let mut leader = Leader::new();
+    let return_times = [(); 4].map(|()| {
+        assert_eq!(leader.run(11_000, &Faults { frozen: vec![3], ..Faults::default() }).len(), 1);
+        leader.run(90_000, &Faults::default()).pop().unwrap()
+    });
+    assert_eq!(return_times, [300, 5550, 20_550, 80_550].map(|time| (3, Liveness::Healthy, time)));
+}
+
+#[test]
+fn server_that_keeps_pausing_stays_excluded() {
+    let (mut leader, mut verdicts) = (Leader::new(), Vec::new());
+    for _ in 0..30 {
+        verdicts.extend(leader.run(2000, &Faults { frozen: vec![3], ..Faults::default() }));
+        verdicts.extend(leader.run(2000, &Faults::default()));
+    }
+    let livenesses = Vec::from_iter(verdicts.into_iter().map(|(_, liveness, _)| liveness));
+    assert_eq!(livenesses, [Liveness::Down, Liveness::Healthy, Liveness::Down, Liveness::Unstable]);
+}
+
+#[test]
+fn server_with_a_long_queue_is_slow_only_if_its_rate_is_low() {
+    let cases = [
+        ([10, 100], Some(2500)),
+        ([10, 10], Some(4500)),
+        ([50, 50], Some(60_500)),
+        ([90, 100], None),
+        ([100, 5], None),
+    ];
+    for (percentages, expected_time) in cases {
         let mut leader = Leader::new();
-        [100, write_rate].into_iter().for_each(|rate| leader.detector.latencies.record_write_rate(rate));
-        let verdicts = leader.run(70_000, &Faults { slow: vec![5], ..Faults::default() });
-        assert_eq!(verdicts[0], (5, Liveness::Slow, expected_time));
+        let verdicts =
+            leader.run(70_000, &Faults { slow: vec![5], rate_percentages: Some(percentages), ..Faults::default() });
+        assert_eq!(verdicts.first().copied(), expected_time.map(|time| (5, Liveness::Slow, time)), "{percentages:?}");
         assert!(verdicts.iter().all(|(index, ..)| *index == 5), "the slow server's own reports accused another");
     }
+}
+
+#[test]
+fn at_most_a_fifth_of_the_servers_is_slow() {
+    let faults = Faults { slow: (0..6).collect(), rate_percentages: Some([10, 100]), ..Faults::default() };
+    assert_eq!(Leader::with_servers(20).run(20_000, &faults).len(), 4);
 }

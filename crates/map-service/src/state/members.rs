@@ -7,14 +7,14 @@ use epochfs_runtime::record_coverage;
 use epochfs_types::{REPLICA_COUNT, ServerId};
 use rustc_hash::FxHashMap;
 
-use super::{Liveness, MapState, is_full};
+use super::{MapState, is_full};
 
 /// A server that can be a member.
 struct UsableServer {
     member: Member,
     domain_index: usize,
     weight: u64,
-    is_slow: bool,
+    is_avoided: bool,
     is_draining: bool,
     is_full: bool,
     /// Groups that target the server, plus those for which this pool has chosen it as a substitute.
@@ -34,7 +34,7 @@ impl UsableServer {
 struct Drawbacks {
     shares_domain: bool,
     is_full_new_member: bool,
-    is_slow: bool,
+    is_avoided: bool,
     is_draining: bool,
 }
 
@@ -49,14 +49,14 @@ impl ServerPool {
         let mut domain_indexes = BTreeMap::new();
         let mut pool = Self { servers: Vec::new(), indexes: FxHashMap::default() };
         for (server_id, server, record) in state.iter_servers() {
-            if server.is_in_service() && matches!(record.liveness, Liveness::Healthy | Liveness::Slow) {
+            if server.is_in_service() && record.liveness.is_usable() {
                 let domain_count = domain_indexes.len();
                 pool.indexes.insert(server_id, pool.servers.len());
                 pool.servers.push(UsableServer {
                     member: Member { server_id, incarnation: server.incarnation },
                     domain_index: *domain_indexes.entry(&server.failure_domain).or_insert(domain_count),
                     weight: server.weight.into(),
-                    is_slow: record.liveness == Liveness::Slow,
+                    is_avoided: record.liveness.is_avoided(),
                     is_draining: server.state == ServerState::Draining,
                     is_full: is_full(server, &record.statistics),
                     load: 0,
@@ -75,7 +75,7 @@ impl ServerPool {
             return None;
         }
         let is_preferred = |index: &usize| {
-            !self.servers[*index].is_slow
+            !self.servers[*index].is_avoided
                 && !self.servers[*index].is_draining
                 && !self.servers[*index].is_full_new_member(group)
         };
@@ -97,12 +97,12 @@ impl ServerPool {
     /// Prefers, among equally suitable servers, one that has data of the group, and then the least loaded.
     fn select_substitute(&self, group: &Group, target_id: ServerId, chosen: &[Option<usize>]) -> Option<usize> {
         let get_drawbacks = |index: usize| {
-            let UsableServer { domain_index, is_slow, is_draining, .. } = self.servers[index];
+            let UsableServer { domain_index, is_avoided, is_draining, .. } = self.servers[index];
             let shares_domain = chosen.iter().flatten().any(|other| self.servers[*other].domain_index == domain_index);
             Drawbacks {
                 shares_domain,
                 is_full_new_member: self.servers[index].is_full_new_member(group),
-                is_slow,
+                is_avoided,
                 is_draining,
             }
         };
@@ -130,7 +130,7 @@ impl ServerPool {
         if complete_indexes.clone().any(|index| chosen.contains(index)) {
             return;
         }
-        let Some(kept_index) = complete_indexes.find(|index| !self.servers[**index].is_slow) else { return };
+        let Some(kept_index) = complete_indexes.find(|index| !self.servers[**index].is_avoided) else { return };
         record_coverage("map: a group moves in two steps");
         let get_rank = |index: &&mut usize| {
             let server = &self.servers[**index];

@@ -114,9 +114,23 @@ pub enum Liveness {
     Healthy,
     /// Is running, and is a member only where no healthy server can be.
     Slow,
+    /// Is running again after repeated failures, and is treated like a slow server.
+    Unstable,
     /// Sends heartbeats, but cannot exchange records with other servers. It is never proposed as a member.
     Partitioned,
     Down,
+}
+
+impl Liveness {
+    /// Returns whether the server can be a member.
+    pub fn is_usable(self) -> bool {
+        self == Self::Healthy || self.is_avoided()
+    }
+
+    /// Returns whether the server is a member only where no healthy server can be.
+    pub fn is_avoided(self) -> bool {
+        matches!(self, Self::Slow | Self::Unstable)
+    }
 }
 
 /// What the map service knows about a server, beyond its row of the map.

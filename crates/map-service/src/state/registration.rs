@@ -1,6 +1,6 @@
 //! Incarnations, liveness, and the detection of old and empty disks.
 
-use epochfs_map::{Member, Server, ServerState};
+use epochfs_map::{Exclusion, Member, Server, ServerState};
 use epochfs_protocol::map::{RegisterServer, RegistrationRefusal, ServerStatistics};
 use epochfs_runtime::record_coverage;
 use epochfs_types::{Incarnation, ServerId};
@@ -96,6 +96,7 @@ impl MapState {
             state: ServerState::Standby,
             incarnation: Incarnation(0),
             down_since: None,
+            exclusion: None,
         };
         let configured_failure_domain =
             namesake_id.and_then(|id| self.server_records[&id].configured_failure_domain.clone());
@@ -131,7 +132,7 @@ impl MapState {
         (record.start_id, record.is_superseded) = (request.start_id, false);
         // A server that is down stays so until its first heartbeat. Its groups would otherwise be sealed while it starts.
         if record.liveness != Liveness::Down {
-            record.liveness = Liveness::Healthy;
+            (record.liveness, server.exclusion) = (Liveness::Healthy, None);
         }
         self.retired_totals.add_statistics(&record.statistics);
         let stored_bytes = record.statistics.stored_bytes;
@@ -183,6 +184,9 @@ impl MapState {
         }
         record.liveness = liveness;
         server.down_since = (liveness == Liveness::Down).then_some(change.time);
+        let start_time = server.exclusion.map_or(change.time, |exclusion| exclusion.start_time);
+        server.exclusion =
+            (liveness != Liveness::Healthy).then_some(Exclusion { start_time, is_reachable: liveness.is_usable() });
         if server.is_in_service() {
             change.start_epoch(format!("{} is {}", server.name, format!("{liveness:?}").to_lowercase()));
         }

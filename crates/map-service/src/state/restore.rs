@@ -51,7 +51,12 @@ impl MapState {
         map.revision = Revision(map.revision.max(self.map.revision).0 + u64::from(COUNTER_MARGIN));
         let records = map.servers.iter().map(|(server_id, server)| {
             let record = server_records.remove(server_id).unwrap_or_default();
-            let liveness = if server.down_since.is_some() { Liveness::Down } else { Liveness::Healthy };
+            let liveness = match server.exclusion {
+                None => Liveness::Healthy,
+                Some(_) if server.down_since.is_some() => Liveness::Down,
+                Some(exclusion) if exclusion.is_reachable => Liveness::Slow,
+                Some(_) => Liveness::Partitioned,
+            };
             (*server_id, ServerRecord { liveness, is_superseded: server.name.contains('~'), ..record })
         });
         let highest_id = map.servers.keys().copied().fold(next_server_id, ServerId::max);

@@ -69,7 +69,7 @@ fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
     );
     check(
         DiagnosisKind::ServerExcluded,
-        "Slow or cut off from other servers, and replaced for new writes",
+        "Slow, unstable or cut off from other servers, and replaced for new writes",
         "Check their disks and networks. They are tried again automatically, or at once after a restart.",
         &|entry| entry.exclusion_reason.is_some(),
     );

@@ -118,6 +118,7 @@ fn list_servers(state: &MapState) -> Vec<ServerStatus> {
         statistics: record.statistics,
         exclusion_reason: match record.liveness {
             Liveness::Slow => Some("slow".to_owned()),
+            Liveness::Unstable => Some("unstable".to_owned()),
             Liveness::Partitioned => Some("partitioned".to_owned()),
             Liveness::Healthy | Liveness::Down => None,
         },

@@ -1,0 +1,134 @@
+//! What the leader knows about one incarnation of a server. Times are on the detector's clock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochfs_map::Member;
+use epochfs_protocol::map::HEARTBEAT_INTERVAL;
+use epochfs_types::ServerId;
+
+use super::ProbeResult;
+use crate::state::{Liveness, ServerReport};
+
+pub const OVERDUE_TIME: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(50));
+/// A longer time between two heartbeats ends their series.
+const MAX_CONTINUOUS_GAP: Duration = Duration::from_secs(1);
+/// Applied to the jitter at each heartbeat, which halves it in 17 s.
+const JITTER_DECAY: f64 = 0.99;
+const MAX_JITTER: Duration = Duration::from_secs(2);
+/// A server's earlier faults are forgotten after it has been healthy for this long.
+const FAULT_MEMORY: Duration = Duration::from_secs(300);
+/// Time without a late heartbeat after which an unstable server is healthy, at its second fault.
+const UNSTABLE_TIME: Duration = Duration::from_secs(5);
+/// Time after which a slow server is tried again, at its first fault. It is below the default repair delay.
+const SLOW_TIME: Duration = Duration::from_secs(30);
+/// Each further fault multiplies these times by this factor, at most [`MAX_BACKOFF_STEPS`] times.
+const BACKOFF_FACTOR: u32 = 4;
+const MAX_BACKOFF_STEPS: u32 = 3;
+const MIN_PARTITIONED_TIME: Duration = Duration::from_secs(2);
+
+/// A server's report that a peer does not answer its pings.
+#[derive(Clone, Copy)]
+pub struct Complaint {
+    pub start_time: Duration,
+    pub is_refused: bool,
+}
+
+pub struct Evidence {
+    pub member: Member,
+    /// The committed verdict, and when the detector first saw it.
+    pub liveness: Liveness,
+    pub liveness_time: Duration,
+    /// Exclusions within [`FAULT_MEMORY`] of each other.
+    fault_count: u32,
+    pub last_report: Option<ServerReport>,
+    /// The time of the last heartbeat, or else of this entry's creation.
+    pub heartbeat_time: Duration,
+    /// The start of the current series of heartbeats.
+    pub continuous_since: Duration,
+    /// A decaying maximum of the time by which its heartbeats were late.
+    pub jitter: Duration,
+    /// The last time at which a peer reported that this server had synced one of its records.
+    pub peer_reply_time: Duration,
+    pub complaints: BTreeMap<ServerId, Complaint>,
+    /// The peers that answered after all, with no exclusion of either side, and when.
+    pub withdrawn_complaints: BTreeMap<ServerId, Duration>,
+    pub probe_time: Option<Duration>,
+    pub is_probing: bool,
+    /// The result of the last probe since the last heartbeat.
+    pub probe_result: Option<ProbeResult>,
+}
+
+impl Evidence {
+    pub fn new(member: Member, now: Duration) -> Self {
+        Self {
+            member,
+            liveness: Liveness::Healthy,
+            liveness_time: now,
+            fault_count: 0,
+            last_report: None,
+            heartbeat_time: now,
+            continuous_since: now,
+            jitter: Duration::ZERO,
+            peer_reply_time: Duration::ZERO,
+            complaints: BTreeMap::new(),
+            withdrawn_complaints: BTreeMap::new(),
+            probe_time: None,
+            is_probing: false,
+            probe_result: None,
+        }
+    }
+
+    pub fn record_report(&mut self, report: ServerReport, now: Duration) {
+        let gap = now - self.heartbeat_time;
+        if gap > MAX_CONTINUOUS_GAP {
+            self.continuous_since = now;
+        }
+        // One outage predicts no other, so it must not delay the next detection.
+        let is_first_outage = self.liveness == Liveness::Down && !self.has_failed_repeatedly();
+        if self.last_report.is_some() && !is_first_outage {
+            self.jitter = self.jitter.mul_f64(JITTER_DECAY).max(gap.saturating_sub(HEARTBEAT_INTERVAL).min(MAX_JITTER));
+        }
+        (self.last_report, self.heartbeat_time, self.probe_result) = (Some(report), now, None);
+    }
+
+    pub fn observe_liveness(&mut self, liveness: Liveness, now: Duration) {
+        let was_healthy = self.liveness == Liveness::Healthy;
+        if was_healthy && now - self.liveness_time > FAULT_MEMORY {
+            self.fault_count = 0;
+        }
+        if liveness != self.liveness {
+            // A server that is still starting has not failed.
+            self.fault_count += u32::from(was_healthy && self.last_report.is_some());
+            (self.liveness, self.liveness_time) = (liveness, now);
+        }
+    }
+
+    pub fn is_silent(&self, now: Duration) -> bool {
+        now - self.heartbeat_time > OVERDUE_TIME
+    }
+
+    pub fn is_healthy_since(&self, time: Duration) -> bool {
+        self.liveness == Liveness::Healthy && self.liveness_time <= time
+    }
+
+    fn has_failed_repeatedly(&self) -> bool {
+        self.fault_count > 1
+    }
+
+    /// Returns the liveness to which an excluded server may improve now.
+    pub fn get_improved_liveness(&self, now: Duration) -> Option<Liveness> {
+        let get_factor =
+            |first_count| BACKOFF_FACTOR.pow(self.fault_count.saturating_sub(first_count).min(MAX_BACKOFF_STEPS));
+        let running = if self.has_failed_repeatedly() { Liveness::Unstable } else { Liveness::Healthy };
+        let since = self.liveness_time;
+        let (liveness, end_time) = match self.liveness {
+            Liveness::Healthy => return None,
+            Liveness::Down => (running, since),
+            Liveness::Partitioned => (running, since + MIN_PARTITIONED_TIME),
+            Liveness::Unstable => (Liveness::Healthy, since.max(self.continuous_since) + UNSTABLE_TIME * get_factor(2)),
+            Liveness::Slow => (Liveness::Healthy, since + SLOW_TIME * get_factor(1)),
+        };
+        (self.last_report.is_some() && self.heartbeat_time > end_time && !self.is_silent(now)).then_some(liveness)
+    }
+}

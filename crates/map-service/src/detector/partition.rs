@@ -1,0 +1,119 @@
+//! Finds the servers that send heartbeats, but cannot exchange messages with other servers.
+//!
+//! Overloaded servers miss pings too, and excluding them would overload the rest. A partition has one cause, while
+//! overload produces unrelated complaints that come and go. So the timeout grows with the number of suspects.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochfs_protocol::map::PeerFailure;
+use epochfs_types::ServerId;
+
+use super::evidence::Complaint;
+use super::{Detector, Verdicts};
+use crate::state::{Liveness, MapState};
+
+/// Time for which a pair must be unreachable, for each failure domain that has a suspect.
+const PARTITION_TIMEOUT: Duration = Duration::from_secs(2);
+/// Limit on that time. It also applies if more than one in [`SERVERS_PER_SUSPECT`] servers is a suspect.
+const MAX_PARTITION_TIMEOUT: Duration = Duration::from_secs(15);
+const SERVERS_PER_SUSPECT: usize = 10;
+/// Time for which a withdrawn complaint still makes one of its servers a suspect.
+const WITHDRAWAL_MEMORY: Duration = Duration::from_secs(30);
+
+/// A sender, and a receiver that does not answer it.
+type Pair = (ServerId, ServerId);
+
+impl Detector {
+    /// Replaces the complaints of `sender_id`, which has evidence.
+    pub(super) fn record_complaints(&mut self, sender_id: ServerId, failures: &[PeerFailure]) {
+        let (sender, now) = (&self.servers[&sender_id], self.now);
+        let create_complaint = |&PeerFailure { server_id, is_refused }| {
+            let start_time = sender.complaints.get(&server_id).map_or(now, |complaint| complaint.start_time);
+            (server_id, Complaint { start_time, is_refused })
+        };
+        let complaints: BTreeMap<_, _> = failures.iter().map(create_complaint).collect();
+        let is_withdrawn = |(receiver_id, complaint): &(&ServerId, &Complaint)| {
+            !complaints.contains_key(receiver_id)
+                && sender.is_healthy_since(complaint.start_time)
+                && self.servers.get(receiver_id).is_some_and(|receiver| receiver.is_healthy_since(complaint.start_time))
+        };
+        let withdrawals: Vec<_> = sender.complaints.iter().filter(is_withdrawn).map(|(id, _)| (*id, now)).collect();
+        self.servers.entry(sender_id).and_modify(|sender| {
+            sender.complaints = complaints;
+            sender.withdrawn_complaints.retain(|_, time| now - *time < WITHDRAWAL_MEMORY);
+            sender.withdrawn_complaints.extend(withdrawals);
+        });
+    }
+
+    /// Returns each sender and receiver that both send heartbeats, while the receiver does not answer the sender.
+    pub fn list_unreachable_pairs(&self) -> Vec<Pair> {
+        self.list_pairs_unreachable_for(PARTITION_TIMEOUT)
+    }
+
+    fn list_pairs_unreachable_for(&self, duration: Duration) -> Vec<Pair> {
+        let mut pairs = Vec::new();
+        for (sender_id, sender) in self.servers.iter().filter(|(_, sender)| !sender.is_silent(self.now)) {
+            for (receiver_id, complaint) in &sender.complaints {
+                let Some(receiver) = self.servers.get(receiver_id) else { continue };
+                let start_time = complaint.start_time.max(sender.continuous_since).max(receiver.continuous_since);
+                if sender.heartbeat_time.min(receiver.heartbeat_time) >= start_time + duration {
+                    pairs.push((*sender_id, *receiver_id));
+                }
+            }
+        }
+        pairs
+    }
+
+    /// Returns the servers that become partitioned, and those that must stay so despite `verdicts`.
+    pub(super) fn find_partitioned_servers(&self, state: &MapState, verdicts: &Verdicts) -> Vec<ServerId> {
+        let current_pairs = self.list_pairs_unreachable_for(Duration::ZERO);
+        if current_pairs.is_empty() {
+            return Vec::new();
+        }
+        let timeout = self.compute_partition_timeout(state, verdicts, current_pairs.clone());
+        let mut server_ids = self.cover_pairs(verdicts, self.list_pairs_unreachable_for(timeout));
+        server_ids.extend(self.cover_pairs(verdicts, current_pairs).into_iter().filter(|id| self.is_partitioned(id)));
+        server_ids
+    }
+
+    fn compute_partition_timeout(&self, state: &MapState, verdicts: &Verdicts, mut pairs: Vec<Pair>) -> Duration {
+        for (sender_id, sender) in &self.servers {
+            pairs.extend(sender.withdrawn_complaints.keys().map(|receiver_id| (*sender_id, *receiver_id)));
+        }
+        let mut suspect_ids = BTreeSet::from_iter(self.cover_pairs(verdicts, pairs));
+        suspect_ids.extend(self.servers.keys().filter(|server_id| self.is_partitioned(server_id)));
+        if suspect_ids.len() > (self.servers.len() / SERVERS_PER_SUSPECT).max(1) {
+            return MAX_PARTITION_TIMEOUT;
+        }
+        let domains: BTreeSet<_> = suspect_ids.iter().map(|id| &state.map.servers[id].failure_domain).collect();
+        (PARTITION_TIMEOUT * domains.len() as u32).clamp(PARTITION_TIMEOUT, MAX_PARTITION_TIMEOUT)
+    }
+
+    fn is_partitioned(&self, server_id: &ServerId) -> bool {
+        self.servers[server_id].liveness == Liveness::Partitioned
+    }
+
+    /// Returns a small set of servers that includes one of each pair whose servers are both usable after `verdicts`.
+    fn cover_pairs(&self, verdicts: &Verdicts, pairs: Vec<Pair>) -> Vec<ServerId> {
+        let is_usable = |server_id: &ServerId| {
+            let evidence = self.servers.get(server_id);
+            evidence.is_some_and(|evidence| verdicts.get(server_id).unwrap_or(&evidence.liveness).is_usable())
+        };
+        let mut partners = BTreeMap::<ServerId, BTreeSet<ServerId>>::new();
+        for (sender_id, receiver_id) in pairs.into_iter().filter(|(from, to)| is_usable(from) && is_usable(to)) {
+            partners.entry(sender_id).or_default().insert(receiver_id);
+            partners.entry(receiver_id).or_default().insert(sender_id);
+        }
+        let mut server_ids = Vec::new();
+        loop {
+            let candidates = partners.iter().filter(|(_, partner_ids)| !partner_ids.is_empty());
+            let ranks = candidates.map(|(id, ids)| (self.servers[id].liveness != Liveness::Healthy, ids.len(), *id));
+            let Some((.., server_id)) = ranks.max() else { return server_ids };
+            for partner_id in partners.remove(&server_id).unwrap_or_default() {
+                partners.entry(partner_id).and_modify(|partner_ids| _ = partner_ids.remove(&server_id));
+            }
+            server_ids.push(server_id);
+        }
+    }
+}
