@@ -11,6 +11,7 @@ machine with a load average above 100.
 | A `flock` owner identifies one open file description | `fuse_lk_fill` derives it from the address of `struct file`, and `fuse_file_release` is asynchronous. The next `open` reuses the address, and the late release unlocked the new holder | Two exclusive holders in 5 of 15 rounds beside a writer, and in 8 of 8 with a delayed release | 0 of 15, 0 of 8 |
 | An `fcntl` owner needs recording only before its request | Another thread's `close` removed the record during `F_SETLKW`. Only `FLUSH` can release the lock later, because `locks_remove_posix` returns early for locks that the kernel does not store | The lock outlived its `close` | Released |
 | The kernel uses the size in the reply for `SEEK_END` | `fuse_change_attributes` drops a reply if any other was applied since its request. That other reply can be older | 292 of 1,000 calls missed a returned write beside an `fstat` loop; 0 without the loop | 0 of 1,000 |
+| A `FLUSH` ends with its caller | It continues after the reply to a killed caller. The owner is the address of the descriptor table, which the next process reuses | The late flush released a new process's lock | New requests wait for the flush |
 | A certificate is valid at any clock value | rcgen's default `not_before` is 1975, and a machine without a clock starts in 1970 | Found by reading | Valid from 1970 |
 | openraft's `allow_log_reversion` makes an old disk safe | It adds no quorum check, so a leader keeps counting an acknowledgement that the member has lost. See [raft.md](raft.md#lost-acknowledgements) | A committed entry was lost in the simulator | Fenced |
 | redb detects a changed bit | Only when it opens a file, and in the last commit it then falls back to the one before. See [raft.md](raft.md#changed-bits) | Wrong values and a lost commit in the simulator | The member exits |
@@ -22,29 +23,15 @@ Each has a regression test. Two related changes have none, because their races w
 - Open file description locks have the same reused owner as `flock`, but FUSE does not tell them from `fcntl` locks, so
   the handle cannot be their owner. A request now waits for the releases that hold range locks on its inode.
 
-### Options for `SEEK_END`
-
-| Option | Outcome |
-|---|---|
-| Delay older replies while a seek is pending | Not built. The kernel applies a reply when its caller wakes, which the mount cannot order |
-| `FUSE_NOTIFY_STORE` of no bytes at the new size | Not built. `fuse_write_update_attr` raises the size only for a positive length |
-| Store a dummy byte | Not built. A concurrent page fault could make it visible |
-| Store the real last byte | Chosen. It costs a read, only if the file has grown while another mount has it open for writing, and that read ends range leases |
-
-It does not cover a file that has shrunk, or one with cached pages, where the byte could replace a store to a mapping.
-My first version also stored the byte when the size was unchanged. `numpy.memmap` seeks to the end and then maps the
-file, so on a node with several ranks that store could have raced with another rank's first page fault.
+[kernel-size.md](kernel-size.md) has the options for `SEEK_END`, and the later fixes of `sendfile`.
 
 ## Wrong assumptions, not fixed
 
 | Finding | State |
 |---|---|
-| `sendfile` and `copy_file_range` end at the kernel's size and send no request that could raise it (`generic_copy_file_checks`) | In `docs/semantics.md` |
 | On Linux 6.12, page writeback ends when the page is copied, so `munmap` does not wait for the mount. The test of visibility after `munmap` relies on a newer kernel | `docs/semantics.md` corrected |
-| `fuse_write_flags` passes the descriptor's `O_APPEND` and not `RWF_NOAPPEND`, so such a write is appended | `docs/semantics.md` corrected |
 | The two copies of a small journal frame are 512 bytes apart, and so usually share a 4 KiB physical sector. Losing it loses both | Needs a new stored format. The other two servers have the data |
 | Only the last component of a new data directory is synced into its parent | Matters only if several levels were created just before a power loss |
-| A killed process's `FLUSH` continues after its reply, and a new process can reuse its `fcntl` owner meanwhile | Not reproduced |
 
 ## Assumptions that held
 

@@ -12,14 +12,14 @@ use epochfs_client::metadata::{InodeId, LockKind, NewNode, RenameMode};
 use fuser::*;
 
 use crate::attributes::{build_node, build_permissions};
-use crate::caller::SystemCall;
 use crate::dispatcher::{Dispatcher, send_ok};
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::replies::{send_attributes, send_chunks, send_created, send_statistics};
-use crate::write_joiner::RequestLimit;
+use crate::request_limit::RequestLimit;
+use crate::split_read::ReadRequest;
 use crate::write_request::WriteRequest;
-use crate::{convert_error, directory, extended_attributes, kernel_settings, locks};
+use crate::{convert_error, directory, extended_attributes, kernel_settings, locks, seek_end};
 
 pub struct FileSystem {
     state: Arc<MountState>,
@@ -53,12 +53,14 @@ impl Filesystem for FileSystem {
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         let thread_id = request.pid();
-        // With direct I/O, only `SEEK_END` names the handle of a regular file.
-        let operation =
-            async move |state: Arc<MountState>| match handle.and_then(|handle| state.files.get_file(handle).ok()) {
-                Some(file) => state.get_attributes_for_seek(&file, thread_id).await,
-                None => state.get_attributes(InodeId(inode.0), thread_id).await,
-            };
+        let operation = async move |state: Arc<MountState>| {
+            let attributes = state.get_attributes(InodeId(inode.0), thread_id).await?;
+            // With direct I/O, only `SEEK_END` names the handle of a regular file.
+            if handle.is_some() {
+                seek_end::lower_kernel_size(&state.inspector, thread_id, attributes.attributes.size).await?;
+            }
+            Ok(attributes)
+        };
         self.run(request, reply, operation, send_attributes);
     }
 
@@ -71,8 +73,9 @@ impl Filesystem for FileSystem {
         should_clear_set_id_bits: bool,
         reply: ReplyAttr,
     ) {
+        let thread_id = request.pid();
         let operation = async move |state: Arc<MountState>| {
-            state.set_attributes(InodeId(inode.0), handle, changes, should_clear_set_id_bits).await
+            state.set_attributes(InodeId(inode.0), handle, changes, should_clear_set_id_bits, thread_id).await
         };
         self.run(request, reply, operation, send_attributes);
     }
@@ -229,15 +232,17 @@ impl Filesystem for FileSystem {
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        // Only direct I/O names its lock owner.
-        let (state, is_for_page_cache) = (self.state.clone(), owner.is_none());
-        let may_continue = !is_for_page_cache && self.request_limit.may_split(length.into(), 1);
-        let call = may_continue.then(|| state.inspector.find_system_call(request.pid())).flatten();
-        let call_bytes = call.and_then(SystemCall::get_read_bytes).unwrap_or(length.into());
-        let operation = async move |file: Arc<OpenFile>| {
-            state.read_file(&file, offset, length, call_bytes, is_for_page_cache).await
+        let (thread_id, length, limit) = (request.pid(), u64::from(length), self.request_limit);
+        let operation = async move |state: Arc<MountState>| {
+            let file = state.files.get_file(handle)?;
+            // Only direct I/O names its lock owner.
+            if owner.is_some() {
+                return ReadRequest { thread_id, offset, length }.read(&state, &file, limit).await;
+            }
+            file.get_inode().complete_returned_calls(&state.inspector, thread_id).await;
+            state.read_pages(&file, offset, length).await
         };
-        self.run_on_file(request, reply, handle, operation, send_chunks);
+        self.run(request, reply, operation, send_chunks);
     }
 
     fn write(
@@ -453,6 +458,11 @@ impl Filesystem for FileSystem {
         let (state, thread_id) = (self.state.clone(), request.pid());
         let operation = async move |file: Arc<OpenFile>| {
             let source = state.get_current_file(source_handle, thread_id).await?;
+            source.record_size_dependency();
+            // The kernel has limited `length` to its size of the source, and does the same with the next call.
+            if source_offset + length >= source.get_inode().kernel_size.get_lower_bound() {
+                state.refresh_kernel_size(&source).await?;
+            }
             file.copy_from(&source, source_offset, offset, length).await
         };
         self.run_on_file(request, reply, handle, operation, ReplyCopyFileRange::copied);

@@ -6,7 +6,7 @@ use epochfs_client::File;
 use epochfs_client::metadata::InodeId;
 use fuser::{Errno, FileHandle};
 use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::open_file::OpenFile;
 use crate::open_inode::OpenInode;
@@ -18,17 +18,18 @@ pub struct FileTable(RwLock<Entries>);
 struct Entries {
     last_handle: u64,
     files: FxHashMap<FileHandle, Arc<OpenFile>>,
-    /// Each inode with the number of its entries in `files`.
-    inodes: FxHashMap<InodeId, (Arc<OpenInode>, usize)>,
+    /// Each inode with its entries in `files`.
+    inodes: FxHashMap<InodeId, (Arc<OpenInode>, FxHashSet<FileHandle>)>,
 }
 
 impl FileTable {
-    pub fn insert_file(&self, file: File, is_writable: bool) -> FileHandle {
+    pub fn insert_file(&self, file: File, is_writable: bool, kernel_size: u64) -> FileHandle {
         let mut entries = self.0.write();
         entries.last_handle += 1;
         let handle = FileHandle(entries.last_handle);
-        let (inode, file_count) = entries.inodes.entry(file.get_inode()).or_default();
-        *file_count += 1;
+        let (inode, handles) = entries.inodes.entry(file.get_inode()).or_default();
+        handles.insert(handle);
+        inode.kernel_size.record_growth(kernel_size);
         let open_file = Arc::new(OpenFile::new(handle, file, inode.clone(), is_writable));
         entries.files.insert(handle, open_file);
         handle
@@ -38,9 +39,9 @@ impl FileTable {
         let mut entries = self.0.write();
         let file = entries.files.remove(&handle)?;
         let inode_id = file.get_file().get_inode();
-        let (_, file_count) = entries.inodes.get_mut(&inode_id).expect("every open file has an inode entry");
-        *file_count -= 1;
-        if *file_count == 0 {
+        let (_, handles) = entries.inodes.get_mut(&inode_id).expect("every open file has an inode entry");
+        handles.remove(&handle);
+        if handles.is_empty() {
             entries.inodes.remove(&inode_id);
         }
         Some(file)
@@ -55,7 +56,24 @@ impl FileTable {
     }
 
     pub fn count_files(&self, inode_id: InodeId) -> usize {
-        self.0.read().inodes.get(&inode_id).map_or(0, |(_, file_count)| *file_count)
+        self.0.read().inodes.get(&inode_id).map_or(0, |(_, handles)| handles.len())
+    }
+
+    /// Returns an open file of `inode_id` that `is_suitable` accepts.
+    pub fn find_file(&self, inode_id: InodeId, is_suitable: impl Fn(&OpenFile) -> bool) -> Option<Arc<OpenFile>> {
+        let entries = self.0.read();
+        entries
+            .inodes
+            .get(&inode_id)?
+            .1
+            .iter()
+            .map(|handle| &entries.files[handle])
+            .find(|file| is_suitable(file))
+            .cloned()
+    }
+
+    pub fn list_inodes(&self) -> Vec<InodeId> {
+        self.0.read().inodes.keys().copied().collect()
     }
 
     pub fn list_files(&self) -> Vec<Arc<OpenFile>> {

@@ -4,7 +4,7 @@ use std::io;
 
 use fuser::{InitFlags, KernelConfig};
 
-use crate::write_joiner::RequestLimit;
+use crate::request_limit::RequestLimit;
 
 /// Without these, locks would hold on one machine only, or `O_TRUNC` would not be atomic with its open.
 const REQUIRED_FEATURES: InitFlags = InitFlags::FUSE_POSIX_LOCKS

@@ -9,6 +9,7 @@
 mod attribute_cache;
 mod attributes;
 mod caller;
+mod data_call;
 mod directory;
 mod dispatcher;
 mod extended_attributes;
@@ -16,6 +17,7 @@ mod fatal_signal;
 mod file_system;
 mod file_table;
 mod kernel_settings;
+mod kernel_size;
 mod locks;
 mod mount;
 mod mount_state;
@@ -24,6 +26,9 @@ mod open_inode;
 mod page_cache;
 mod path_prefetch;
 mod replies;
+mod request_limit;
+mod seek_end;
+mod split_read;
 mod write_joiner;
 mod write_request;
 

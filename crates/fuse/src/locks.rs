@@ -44,7 +44,7 @@ pub async fn set_lock(open_file: &OpenFile, lock: Lock, should_wait: bool) -> Re
         return file.set_lock(lock, should_wait).await;
     }
     if lock.kind == LockKind::Range {
-        // A new open file description can have the owner of a closed one, whose locks must end first.
+        // A new process or open file description can have the owner of an earlier one, whose locks must end first.
         drop(open_file.get_inode().range_release_mutex.lock().await);
         open_file.record_range_lock_owner(LockOwner(lock.owner));
     }

@@ -1,6 +1,7 @@
 //! Mounting and unmounting.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -63,7 +64,7 @@ pub struct Mount {
     state: Arc<MountState>,
     unmounter: SessionUnmounter,
     session_result: oneshot::Receiver<io::Result<()>>,
-    _tasks: [Task; 2],
+    _tasks: [Task; 3],
 }
 
 impl Mount {
@@ -74,10 +75,13 @@ impl Mount {
         let state = Arc::new(MountState::new(client, options.thread_count.max(1)));
         let mut session = Session::new(FileSystem::new(state.clone()), &mount_point, &build_config(options))
             .map_err(|error| MountError::Refused(mount_point.clone(), error))?;
-        state.page_cache.set_notifier(session.notifier());
+        let device = session.as_fd().try_clone_to_owned();
+        let device = device.map_err(|error| MountError::Failed(mount_point.clone(), error))?;
+        state.page_cache.set_connection(session.notifier(), device);
         let tasks = [
             spawn_owned(state.page_cache.clone().send_invalidations()),
             spawn_owned(state.clone().forward_invalidations()),
+            spawn_owned(state.clone().poll_sizes()),
         ];
         let unmounter = session.unmount_callable();
         let (result_sender, session_result) = oneshot::channel();

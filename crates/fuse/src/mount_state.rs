@@ -1,10 +1,8 @@
 //! The state that all requests share, and the operations that involve several parts of it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use epochfs_client::metadata::{Attributes, FileType, InodeId, MetadataError, Permissions};
 use epochfs_client::{Client, Error, OpenOptions};
 use fuser::{Errno, FileHandle, OpenAccMode, OpenFlags, SetAttr};
@@ -33,6 +31,8 @@ pub struct MountState {
 pub struct NewFile {
     file: epochfs_client::File,
     is_writable: bool,
+    /// A lower bound of the kernel's size of the file.
+    kernel_size: u64,
 }
 
 impl MountState {
@@ -53,14 +53,12 @@ impl MountState {
         loop {
             let inode_ids = match lease_losses.recv().await {
                 Ok(inode_id) => vec![inode_id],
-                Err(RecvError::Lagged(_)) => {
-                    self.files.list_files().iter().map(|file| file.get_file().get_inode()).collect()
-                }
+                Err(RecvError::Lagged(_)) => self.files.list_inodes(),
                 Err(RecvError::Closed) => return,
             };
             // An invalidation makes the kernel ignore the size in a concurrent reply, so none is sent without need.
             for inode_id in inode_ids {
-                if self.files.find_inode(inode_id).is_some_and(|inode| inode.has_cached_pages.load(Ordering::SeqCst)) {
+                if self.files.find_inode(inode_id).is_some_and(|inode| inode.kernel_size.has_cached_pages()) {
                     self.page_cache.schedule_invalidation(inode_id);
                 }
             }
@@ -125,32 +123,11 @@ impl MountState {
             return Ok(KernelAttributes { attributes: convert_attributes(&attributes), lifetime: Duration::ZERO });
         }
         self.complete_returned_calls(inode_id, thread_id).await;
-        Ok(self.publish_attributes(&self.client.get_attributes(inode_id).await.map_err(convert_error)?))
-    }
-
-    /// Returns the attributes for `SEEK_END`, and raises the kernel's size of a file that another client may have extended.
-    ///
-    /// The call uses the kernel's size, and the kernel ignores this reply if it applies another one first, which can be
-    /// older. A file that has cached pages or has not grown is exempt, because the stored byte could replace one that
-    /// a mapping has changed.
-    pub async fn get_attributes_for_seek(&self, file: &OpenFile, thread_id: u32) -> Result<KernelAttributes, Errno> {
-        let (inode_id, was_cacheable) = (file.get_file().get_inode(), file.get_file().is_cacheable());
-        let reply = self.get_attributes(inode_id, thread_id).await?;
-        let has_cached_pages = || file.get_inode().has_cached_pages.load(Ordering::SeqCst);
-        if file.record_seek_size(reply.attributes.size)
-            && !was_cacheable
-            && !has_cached_pages()
-            && let Some(offset) = reply.attributes.size.checked_sub(1)
-            && let Ok(chunks) = file.get_file().read(offset, 1).await
-            && let Some(last_byte) = chunks.into_iter().find(|chunk| !chunk.is_empty())
-            && !has_cached_pages()
-        {
-            self.page_cache.store_last_byte(inode_id, offset, last_byte).await;
-            if has_cached_pages() {
-                self.page_cache.schedule_invalidation(inode_id);
-            }
+        let attributes = self.client.get_attributes(inode_id).await.map_err(convert_error)?;
+        if let Some(file) = self.files.find_file(inode_id, |_| true) {
+            self.raise_kernel_size(file.get_file(), &file.get_inode().kernel_size, attributes.size).await;
         }
-        Ok(reply)
+        Ok(self.publish_attributes(&attributes))
     }
 
     /// Records current `attributes`, and prepares them for the kernel.
@@ -158,6 +135,7 @@ impl MountState {
         self.attribute_cache.record_directory(attributes);
         if let Some(inode) = self.files.find_inode(attributes.inode_id) {
             inode.record_set_id_bits(remove_set_id_bits(attributes.mode) != attributes.mode);
+            inode.kernel_size.record_reply(attributes.size);
         }
         KernelAttributes { attributes: convert_attributes(attributes), lifetime: get_kernel_lifetime(attributes) }
     }
@@ -168,8 +146,15 @@ impl MountState {
         handle: Option<FileHandle>,
         request: SetAttr,
         should_clear_set_id_bits: bool,
+        thread_id: u32,
     ) -> Result<KernelAttributes, Errno> {
-        let inode = self.files.find_inode(inode_id);
+        let (inode, file) =
+            (self.files.find_inode(inode_id), handle.and_then(|handle| self.files.get_file(handle).ok()));
+        if let (Some(file), Some(size)) = (&file, request.size)
+            && self.may_be_write_rollback(file, size, thread_id)
+        {
+            return Err(Errno::EOPNOTSUPP);
+        }
         if let Some(inode) = &inode {
             // The kernel holds the inode lock, so no write call is running.
             inode.complete_calls_if(|_, _| true).await;
@@ -177,8 +162,11 @@ impl MountState {
         if should_clear_set_id_bits && inode.as_ref().is_none_or(|inode| inode.may_have_set_id_bits()) {
             clear_set_id_bits(&self.client, inode_id).await.map_err(convert_error)?;
         }
-        let file = handle.and_then(|handle| self.files.get_file(handle).ok());
         let attributes = change_attributes(&self.client, inode_id, file, request).await.map_err(convert_error)?;
+        if let Some(inode) = inode {
+            // The kernel never ignores this reply.
+            inode.kernel_size.record_growth(attributes.size);
+        }
         Ok(self.publish_attributes(&attributes))
     }
 
@@ -202,7 +190,9 @@ impl MountState {
         if should_clear_set_id_bits {
             clear_set_id_bits(&self.client, inode_id).await.map_err(convert_error)?;
         }
-        Ok(NewFile { file, is_writable: options.write })
+        let (inode, kernel_size) = (self.files.find_inode(inode_id).unwrap_or_default(), file.get_known_size());
+        self.raise_kernel_size(&file, &inode.kernel_size, kernel_size).await;
+        Ok(NewFile { file, is_writable: options.write, kernel_size })
     }
 
     /// Handles `O_CREAT` for a name that the kernel has just failed to look up.
@@ -216,7 +206,9 @@ impl MountState {
         let options = OpenOptions { create: true, exclusive: true, ..convert_open_flags(flags) };
         loop {
             match self.change_entries(&[name], self.client.create_file(parent_id, name, permissions, options)).await {
-                Ok((file, attributes)) => return Ok((NewFile { file, is_writable: options.write }, attributes)),
+                Ok((file, attributes)) => {
+                    return Ok((NewFile { file, is_writable: options.write, kernel_size: 0 }, attributes));
+                }
                 Err(error) if error.get_errno() == libc::EEXIST && flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(convert_error(error)),
             }
@@ -231,34 +223,18 @@ impl MountState {
             }
             match self.open_file(attributes.inode_id, flags, false).await {
                 Err(errno) if errno == Errno::ESTALE => {}
-                result => return Ok((result?, attributes)),
+                // The kernel may have no copy of the inode before this reply.
+                result => {
+                    let file = result?;
+                    let size = file.kernel_size;
+                    return Ok((file, Attributes { size, ..attributes }));
+                }
             }
         }
     }
 
     pub fn register_file(&self, new_file: NewFile) -> FileHandle {
-        self.files.insert_file(new_file.file, new_file.is_writable)
-    }
-
-    /// Reads for a system call of `call_bytes` or, if `is_for_page_cache`, for the page cache.
-    pub async fn read_file(
-        &self,
-        file: &OpenFile,
-        offset: u64,
-        length: u32,
-        call_bytes: u64,
-        is_for_page_cache: bool,
-    ) -> Result<Vec<Bytes>, Errno> {
-        if is_for_page_cache {
-            file.get_inode().has_cached_pages.store(true, Ordering::SeqCst);
-        }
-        let file = file.get_file();
-        let was_cacheable = is_for_page_cache && file.is_cacheable();
-        let chunks = file.read_part(offset, length.into(), call_bytes).await.map_err(convert_error)?;
-        if is_for_page_cache && !was_cacheable {
-            self.page_cache.schedule_invalidation(file.get_inode());
-        }
-        Ok(chunks)
+        self.files.insert_file(new_file.file, new_file.is_writable, new_file.kernel_size)
     }
 
     /// `syncfs`. An error also stays on its descriptor, whose `close` must report it.

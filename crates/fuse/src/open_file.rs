@@ -1,7 +1,7 @@
 //! The operations on one open file description.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochfs_client::metadata::LockKind;
 use epochfs_client::{Error, File};
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use crate::convert_error;
 use crate::locks::{get_flock_owner, release_locks};
 use crate::open_inode::OpenInode;
+use crate::split_read::{SplitReads, count_bytes};
 use crate::write_joiner::JoinedWrite;
 
 /// Upper limit of one `copy_file_range`, which holds the target's inode lock.
@@ -23,22 +24,23 @@ pub struct OpenFile {
     inode: Arc<OpenInode>,
     is_writable: bool,
     is_released: AtomicBool,
-    /// The size at the last `SEEK_END`, or else at the open.
-    last_seek_size: AtomicU64,
+    /// Whether a call that ends at the kernel's size has read from it.
+    depends_on_size: AtomicBool,
+    pub split_reads: SplitReads,
     /// The failure of bytes that a `write` had reported as written. The next `fsync` or `close` returns it.
     deferred_error: Mutex<Option<Errno>>,
 }
 
 impl OpenFile {
     pub fn new(handle: FileHandle, file: File, inode: Arc<OpenInode>, is_writable: bool) -> Self {
-        let last_seek_size = AtomicU64::new(file.get_known_size());
         Self {
             handle,
             file,
             inode,
             is_writable,
             is_released: AtomicBool::new(false),
-            last_seek_size,
+            depends_on_size: AtomicBool::new(false),
+            split_reads: SplitReads::default(),
             deferred_error: Mutex::default(),
         }
     }
@@ -55,9 +57,13 @@ impl OpenFile {
         self.is_released.load(Ordering::SeqCst)
     }
 
-    /// Records the `size` that a `SEEK_END` has found, and returns whether the file has grown.
-    pub fn record_seek_size(&self, size: u64) -> bool {
-        self.last_seek_size.swap(size, Ordering::Relaxed) < size
+    pub fn record_size_dependency(&self) {
+        self.depends_on_size.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether a call that ends at the kernel's size is likely to read from this descriptor.
+    pub fn may_depend_on_size(&self) -> bool {
+        !self.is_writable || self.depends_on_size.load(Ordering::Relaxed)
     }
 
     pub async fn apply_write(&self, write: JoinedWrite) -> Result<(), Errno> {
@@ -84,8 +90,11 @@ impl OpenFile {
 
     /// Handles the `close` of one descriptor: saves, and then releases the `fcntl` locks of `owner`.
     pub async fn flush(&self, owner: LockOwner) -> Result<(), Errno> {
+        // The flush continues after its caller is killed, and the next process can then have the same owner.
+        let has_range_locks = self.inode.range_lock_owners.lock().contains_key(&owner.0);
+        let _release_guard = if has_range_locks { Some(self.inode.range_release_mutex.lock().await) } else { None };
         let sync_result = if self.is_writable { self.sync().await } else { Ok(()) };
-        if self.inode.range_lock_owners.lock().remove(&owner.0).is_some() {
+        if has_range_locks && self.inode.range_lock_owners.lock().remove(&owner.0).is_some() {
             let unlock_result = release_locks(&self.file, LockKind::Range, owner).await;
             return sync_result.and(unlock_result.map_err(convert_error));
         }
@@ -143,7 +152,7 @@ impl OpenFile {
             let step_bytes = (MAX_EXTENT_BYTES - step_offset % MAX_EXTENT_BYTES).min(length - copied_bytes);
             let step = async {
                 let chunks = source.file.read(source_offset + copied_bytes, step_bytes).await?;
-                let read_bytes: u64 = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+                let read_bytes = count_bytes(&chunks);
                 self.file.write_chunks(step_offset, chunks).await.map(|()| read_bytes)
             };
             match step.await {

@@ -8,8 +8,10 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::caller::CallInspector;
+use crate::kernel_size::KernelSize;
 use crate::open_file::OpenFile;
-use crate::write_joiner::{JoinedPiece, Piece, RequestLimit, UnfinishedCall, join_piece};
+use crate::split_read::count_bytes;
+use crate::write_joiner::{JoinedPiece, Piece, UnfinishedCall};
 
 #[derive(Default)]
 pub struct OpenInode {
@@ -19,20 +21,18 @@ pub struct OpenInode {
     completion_mutex: tokio::sync::Mutex<()>,
     /// Whether the file is known to have no setuid or setgid bit that a write must clear.
     has_no_set_id_bits: AtomicBool,
-    /// Whether the kernel has read any of the file into its page cache.
-    pub has_cached_pages: AtomicBool,
+    pub kernel_size: KernelSize,
     /// The owners that may hold `fcntl` locks, each with the descriptor of its last request.
     pub range_lock_owners: Mutex<FxHashMap<u64, FileHandle>>,
-    /// Held during the release of a descriptor that is in `range_lock_owners`.
+    /// Held during the flush of an owner, and the release of a descriptor, that is in `range_lock_owners`.
     pub range_release_mutex: tokio::sync::Mutex<()>,
 }
 
 impl OpenInode {
-    /// Joins one FUSE write request with the retained bytes of its call. [`Self::apply_piece`] must follow.
-    pub fn join_piece(&self, piece: Piece, data: &[u8], limit: RequestLimit) -> JoinedPiece {
-        let continued_call =
-            self.unfinished_calls.lock().extract_if(.., |(call, _)| call.is_continued_by(&piece)).next();
-        join_piece(continued_call.map(|(call, _)| call), piece, data, limit)
+    /// Removes and returns the call that `piece` continues. [`Self::apply_piece`] must follow.
+    pub fn take_continued_call(&self, piece: &Piece) -> Option<UnfinishedCall> {
+        let mut calls = self.unfinished_calls.lock();
+        calls.extract_if(.., |(call, _)| call.get_awaited_piece() == piece).next().map(|(call, _)| call)
     }
 
     pub async fn apply_piece(
@@ -44,11 +44,10 @@ impl OpenInode {
     ) -> Result<(), Errno> {
         if let Some(write) = joined.write {
             // Inspecting every concurrent writer would be slow, and only the order of overlapping writes matters.
-            let range = write.offset.map_or(0..u64::MAX, |offset| offset..offset + write.get_length());
+            let range = write.offset.map_or(0..u64::MAX, |offset| offset..offset + count_bytes(&write.chunks));
             self.complete_calls_if(|call, _| {
                 let (awaited, retained_range) = (call.get_awaited_piece(), call.get_retained_range());
-                let is_independent = awaited.call.is_some()
-                    && awaited.thread_id != piece.thread_id
+                let is_independent = awaited.thread_id != piece.thread_id
                     && (retained_range.end <= range.start || range.end <= retained_range.start);
                 !is_independent && has_returned(call, inspector, piece.thread_id)
             })
@@ -68,8 +67,8 @@ impl OpenInode {
         Ok(())
     }
 
-    /// Writes the retained bytes of calls that have returned without their awaited piece. That happens when a call
-    /// could not be inspected, or failed in the kernel. `thread_id` is the thread that needs the bytes.
+    /// Writes the retained bytes of calls that have returned without their awaited piece. That happens when the
+    /// caller is killed, or its buffer is unmapped during the call. `thread_id` is the thread that needs the bytes.
     pub async fn complete_returned_calls(&self, inspector: &CallInspector, thread_id: u32) {
         self.complete_calls_if(|call, _| has_returned(call, inspector, thread_id)).await;
     }
@@ -101,6 +100,5 @@ impl OpenInode {
 /// Returns whether `call` must be treated as finished by a request of `thread_id` that is not part of it.
 fn has_returned(call: &UnfinishedCall, inspector: &CallInspector, thread_id: u32) -> bool {
     let awaited = call.get_awaited_piece();
-    awaited.thread_id == thread_id
-        || awaited.call.is_none_or(|call| !inspector.may_be_in_call(awaited.thread_id, call.system_call))
+    awaited.thread_id == thread_id || awaited.call.is_none_or(|call| !inspector.may_be_in_call(awaited.thread_id, call))
 }

@@ -2,10 +2,11 @@
 //!
 //! Pages stay cached while the client library may cache the file. Otherwise they are dropped shortly after each read.
 
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
 use epochfs_client::metadata::InodeId;
 use fuser::{INodeNo, Notifier};
 use parking_lot::Mutex;
@@ -15,34 +16,43 @@ use tokio::sync::Notify;
 /// Lifetime of the pages of a file that another client may be writing. Without it, each page fault could discard the
 /// pages that the previous one read ahead.
 const INVALIDATION_DELAY: Duration = Duration::from_millis(50);
+const FUSE_NOTIFY_STORE: u32 = 4;
 
 #[derive(Default)]
 pub struct PageCache {
     stale_inodes: Mutex<FxHashSet<InodeId>>,
     has_stale_inodes: Notify,
-    notifier: OnceLock<Notifier>,
+    connection: OnceLock<(Notifier, OwnedFd)>,
 }
 
 impl PageCache {
     /// Must be called before the mount serves requests.
-    pub fn set_notifier(&self, notifier: Notifier) {
-        self.notifier.get_or_init(|| notifier);
+    pub fn set_connection(&self, notifier: Notifier, device: OwnedFd) {
+        self.connection.get_or_init(|| (notifier, device));
     }
 
-    fn get_notifier(&self) -> Notifier {
-        self.notifier.get().expect("the notifier is set before the first request").clone()
+    fn get_connection(&self) -> &(Notifier, OwnedFd) {
+        self.connection.get().expect("the connection is set before the first request")
     }
 
-    /// Stores a file's `last_byte`, which is at `offset`. That raises the kernel's size of the file unconditionally.
-    pub async fn store_last_byte(&self, inode_id: InodeId, offset: u64, last_byte: Bytes) {
-        let notifier = self.get_notifier();
-        let store = move || notifier.store(INodeNo(inode_id.0), offset, &last_byte);
-        if let Err(error) = epochfs_runtime::run_blocking(store).await {
-            tracing::debug!(%inode_id, %error, "cannot raise the kernel's file size");
-        }
-        // Only a page that starts with the byte becomes valid.
-        if offset.is_multiple_of(rustix::param::page_size() as u64) {
-            self.schedule_invalidation(inode_id);
+    /// Raises the kernel's size of a file to at least `size`. It blocks while the last page is locked.
+    ///
+    /// It sends `FUSE_NOTIFY_STORE` for the last byte, with a null pointer as the data. The kernel raises the size
+    /// first, and then fails to copy the byte, so no page changes. fuser can only send valid data.
+    #[allow(unsafe_code)]
+    pub fn raise_size(&self, inode_id: InodeId, size: u64) {
+        let Some(offset) = size.checked_sub(1) else { return };
+        let header = encode_store_header(inode_id, offset);
+        let segments = [
+            libc::iovec { iov_base: header.as_ptr().cast_mut().cast(), iov_len: header.len() },
+            libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+        ];
+        // SAFETY: the kernel only reads the segments, and reports an unmapped one as `EFAULT`.
+        let result = unsafe { libc::writev(self.get_connection().1.as_raw_fd(), segments.as_ptr(), 2) };
+        let error = io::Error::last_os_error();
+        // `ENOENT` means that the kernel has no copy of the inode.
+        if result < 0 && !matches!(error.raw_os_error(), Some(libc::EFAULT | libc::ENOENT)) {
+            tracing::warn!(%inode_id, size, %error, "cannot raise the kernel's file size");
         }
     }
 
@@ -51,21 +61,41 @@ impl PageCache {
         self.has_stale_inodes.notify_one();
     }
 
-    /// Sends the scheduled invalidations. Each one can block until the kernel's reads and writes of the inode's pages
-    /// are answered, so no reply may wait for it.
+    /// Sends the scheduled invalidations.
     pub async fn send_invalidations(self: Arc<Self>) {
         loop {
             self.has_stale_inodes.notified().await;
             tokio::time::sleep(INVALIDATION_DELAY).await;
-            let (inode_ids, notifier) = (std::mem::take(&mut *self.stale_inodes.lock()), self.get_notifier());
-            epochfs_runtime::run_blocking(move || {
-                for inode_id in inode_ids {
-                    if let Err(error) = notifier.inval_inode(INodeNo(inode_id.0), 0, 0) {
-                        tracing::debug!(%inode_id, %error, "cannot invalidate the page cache");
-                    }
-                }
-            })
-            .await;
+            let inode_ids = Vec::from_iter(self.stale_inodes.lock().drain());
+            self.invalidate_inodes(inode_ids).await;
         }
     }
+
+    /// Drops cached pages. It waits until the kernel's reads and writes of these pages are answered.
+    pub async fn invalidate_inodes(&self, inode_ids: Vec<InodeId>) {
+        let notifier = self.get_connection().0.clone();
+        epochfs_runtime::run_blocking(move || {
+            for inode_id in inode_ids {
+                if let Err(error) = notifier.inval_inode(INodeNo(inode_id.0), 0, 0) {
+                    tracing::debug!(%inode_id, %error, "cannot invalidate the page cache");
+                }
+            }
+        })
+        .await;
+    }
+}
+
+/// Returns the `fuse_out_header` and `fuse_notify_store_out` of a store of one byte at `offset`.
+fn encode_store_header(inode_id: InodeId, offset: u64) -> Vec<u8> {
+    let (message_length, request_id, data_length, padding) = (41u32, 0u64, 1u32, 0u32);
+    [
+        message_length.to_ne_bytes().as_slice(),
+        &FUSE_NOTIFY_STORE.to_ne_bytes(),
+        &request_id.to_ne_bytes(),
+        &inode_id.0.to_ne_bytes(),
+        &offset.to_ne_bytes(),
+        &data_length.to_ne_bytes(),
+        &padding.to_ne_bytes(),
+    ]
+    .concat()
 }

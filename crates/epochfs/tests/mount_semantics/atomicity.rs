@@ -1,24 +1,26 @@
 //! Concurrent writes and appends that the kernel splits into several requests.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{IoSlice, Write};
+use std::io::{IoSlice, IoSliceMut, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::Barrier;
+
+use rustix::io::ReadWriteFlags;
 
 use crate::directory::{MOUNT_COUNT, SharedDirectory};
 
 const BLOCK_BYTES: usize = 64 * 1024;
-const PAGE_BYTES: usize = 4096;
+pub const PAGE_BYTES: usize = 4096;
 
 /// Returns `length` bytes of `storage` that start `page_offset` bytes after a page boundary.
-fn align_buffer(storage: &mut [u8], page_offset: usize, length: usize) -> &mut [u8] {
+pub fn align_buffer(storage: &mut [u8], page_offset: usize, length: usize) -> &mut [u8] {
     let start_index = storage.as_ptr().align_offset(PAGE_BYTES) + page_offset;
     &mut storage[start_index..start_index + length]
 }
 
 /// Every mount but the first fills `block_count` blocks with its own value by `write_call`, all at the same time.
 /// Each block must have one value during and after each round. The first mount only reads.
-fn check_blocks_never_mix(block_count: usize, open_flags: i32, write_call: impl Fn(&File, &[u8]) + Sync) {
+pub fn check_blocks_never_mix(block_count: usize, open_flags: i32, write_call: impl Fn(&File, &[u8]) + Sync) {
     let directory = SharedDirectory::create();
     let length = block_count * BLOCK_BYTES;
     directory.open_file(0, "file").set_len(length as u64).unwrap();
@@ -35,8 +37,7 @@ fn check_blocks_never_mix(block_count: usize, open_flags: i32, write_call: impl 
                 data.fill((round * MOUNT_COUNT + mount_index) as u8);
                 write_call(&file, data);
             }
-            // The kernel splits reads too, but with an aligned buffer only at block boundaries.
-            let data = align_buffer(&mut storage, 0, length);
+            let data = align_buffer(&mut storage, round % 2 * 2048, length);
             file.read_exact_at(data, 0).unwrap();
             let blocks = data.chunks(BLOCK_BYTES).enumerate();
             mixed_blocks.extend(
@@ -110,4 +111,38 @@ fn appends_from_all_mounts_are_whole_and_ordered() {
         record_counts[mount_index] += 1;
     }
     assert_eq!(record_counts, [RECORD_COUNT; MOUNT_COUNT]);
+}
+
+#[test]
+fn vectored_read_returns_one_version_of_a_block() {
+    let directory = SharedDirectory::create();
+    let [writer, reader] = [0, 1].map(|mount_index| directory.open_file(mount_index, "file"));
+    writer.set_len(BLOCK_BYTES as u64).unwrap();
+    std::thread::scope(|scope| {
+        let writing_thread =
+            scope.spawn(|| (0..=255).for_each(|value| writer.write_all_at(&[value; BLOCK_BYTES], 0).unwrap()));
+        let mut block = vec![0; BLOCK_BYTES];
+        while !writing_thread.is_finished() {
+            let mut segments: Vec<_> = block.chunks_mut(BLOCK_BYTES / 1024).map(IoSliceMut::new).collect();
+            assert_eq!(rustix::io::preadv(&reader, &mut segments, 0), Ok(BLOCK_BYTES));
+            assert!(block.iter().all(|value| *value == block[0]), "values {} to {}", block[0], block[BLOCK_BYTES - 1]);
+        }
+    });
+}
+
+#[test]
+fn flags_of_one_call_override_the_append_mode_of_its_descriptor() {
+    let directory = SharedDirectory::create();
+    let [first_file, second_file] = [0, 1].map(|mount_index| directory.open_file(mount_index, "file"));
+    let appending_file = OpenOptions::new().append(true).open(directory.get_path(2, "file")).unwrap();
+    let write_with_flags = |file: &File, data: &[u8], flags: i32| {
+        rustix::io::pwritev2(file, &[IoSlice::new(data)], 0, ReadWriteFlags::from_bits_retain(flags as u32))
+    };
+    for (file, data) in [(&first_file, b"ab"), (&second_file, b"cd"), (&first_file, b"ef")] {
+        assert_eq!(write_with_flags(file, data, libc::RWF_APPEND), Ok(2));
+    }
+    // Kernels before 6.9 refuse the flag.
+    let expected =
+        if write_with_flags(&appending_file, b"X", libc::RWF_NOAPPEND).is_ok() { b"Xbcdef" } else { b"abcdef" };
+    assert_eq!(fs::read(directory.get_path(3, "file")).unwrap(), expected);
 }

@@ -1,6 +1,7 @@
 //! Blocked calls and locks while nodes fail.
 
 use std::fs::TryLockError;
+use std::io::{BufRead, BufReader};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -47,6 +48,45 @@ fn process_blocked_on_an_unavailable_cluster_can_be_killed() {
     signal_nodes("storage", Signal::CONT);
     signal_nodes("metadata", Signal::CONT);
     assert_eq!(std::fs::read(directory.get_path(0, "file")).unwrap(), [0; 512]);
+}
+
+#[test]
+fn close_of_a_killed_process_keeps_the_locks_of_later_processes() {
+    // One CPU makes the kernel reuse the killed process's descriptor table, whose address is the lock owner.
+    const PROGRAM: &str = "import fcntl, os, signal, sys
+os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+if os.fork() == 0:
+    fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 0)
+    os.write(descriptor, b'unsaved')
+    os.kill(os.getpid(), signal.SIGKILL)
+os.wait()
+for offset in range(1, 9):
+    if os.fork() == 0:
+        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, offset)
+        os.write(1, b'locked\\n')
+        os.read(0, 1)
+        os._exit(0)
+os.write(1, b'started\\n')
+os.read(0, 1)";
+    let cluster = Arc::new(TestCluster::start(3, 1));
+    let directory = SharedDirectory::create_on(cluster.clone());
+    let (file, names) = (directory.open_file(0, "file"), list_node_names(&cluster, "storage"));
+    names.iter().for_each(|name| cluster.send_signal(name, Signal::STOP));
+    let mut command = Command::new("python3");
+    command.args(["-c", PROGRAM]).arg(directory.get_path(0, "file")).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let early_lock_count = lines.by_ref().take_while(|line| line != "started").count();
+    // The assertions also hold if the lock requests arrive later.
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    names.iter().for_each(|name| cluster.send_signal(name, Signal::CONT));
+    assert_eq!(lines.take(8 - early_lock_count).count(), 8 - early_lock_count);
+
+    wait_until("the killed process's lock has ended", || try_lock_range(&file, libc::F_WRLCK, 0, 1).is_ok());
+    let results = Vec::from_iter((1..9).map(|offset| try_lock_range(&file, libc::F_WRLCK, offset, 1)));
+    assert!(child.wait().unwrap().success());
+    assert_eq!(results, [Err(Errno::EAGAIN); 8]);
 }
 
 #[test]

@@ -15,11 +15,11 @@ use crate::support::{generate_random_bytes, wait_until};
 
 #[allow(unsafe_code)]
 pub fn map_file(file: &File) -> MmapMut {
-    // SAFETY: the tests do not shrink a mapped file, and hold no reference into a mapping while its file changes.
+    // SAFETY: the tests access no page beyond the end of a file, and hold no reference into a mapping while it changes.
     unsafe { MmapMut::map_mut(file) }.unwrap()
 }
 
-fn read_with_sendfile(file: &File, length: usize) -> Vec<u8> {
+pub fn read_with_sendfile(file: &File, length: usize) -> Vec<u8> {
     let (mut reader, writer) = std::io::pipe().unwrap();
     rustix::fs::sendfile(writer, file, Some(&mut 0), length).unwrap();
     let mut data = Vec::new();
@@ -59,7 +59,7 @@ fn mapping_and_sendfile_follow_the_writes_of_another_mount() {
         assert_eq!(read_with_sendfile(&reader, 10), [value]);
     }
     writer.write_all_at(b"3 and more", 0).unwrap();
-    assert_eq!(reader.metadata().unwrap().len(), 10);
+    assert_eq!(read_with_sendfile(&reader, reader.metadata().unwrap().len() as usize), b"3 and more");
 }
 
 #[test]

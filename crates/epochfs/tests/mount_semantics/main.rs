@@ -1,10 +1,13 @@
 //! The semantics of system calls across mounts, as `docs/semantics.md` states them.
 
+mod asynchronous_io;
 mod atomicity;
 mod directory;
 mod failures;
 mod file_operations;
+mod kernel_size;
 mod locks;
+mod short_writes;
 #[path = "../support/mod.rs"]
 mod support;
 mod visibility;
