@@ -10,7 +10,7 @@ use epochfs_protocol::admin::{
 };
 use epochfs_protocol::map::{
     Capacity, EndSessions, GetCapacity, GetRevision, Heartbeat, HeartbeatResponse, RegisterServer, Registration,
-    RegistrationRefusal, WatchMap,
+    RegistrationRefusal, ReportCorruptTail, WatchMap,
 };
 use epochfs_protocol::storage::GetRouting;
 use epochfs_protocol::{LeaderResponse, Method};
@@ -35,6 +35,7 @@ impl Service {
         self.add_method(router, Self::record_heartbeat);
         self.add_method(router, Self::activate_proposals);
         self.add_method(router, Self::report_complete);
+        self.add_method(router, Self::report_corrupt_tail);
         self.add_method(router, Self::get_revision);
         self.add_method(router, Self::end_sessions);
         self.add_method(router, Self::get_capacity);
@@ -101,6 +102,10 @@ impl Service {
             self.failure_suspected.notify_one();
         }
         Ok(HeartbeatResponse { revision: view.state.map.revision })
+    }
+
+    async fn report_corrupt_tail(self: Arc<Self>, report: ReportCorruptTail) -> LeaderResponse<()> {
+        self.commit_operation(Operation::ReportCorruptTail(report)).await.map(drop)
     }
 
     async fn get_revision(self: Arc<Self>, _: GetRevision) -> LeaderResponse<Revision> {

@@ -18,6 +18,7 @@ crate::define_methods! {
     305, Server: GetRevision => LeaderResponse<Revision>;
     306, Server: EndSessions => LeaderResponse<Epoch>;
     307, Client: GetCapacity => LeaderResponse<Capacity>;
+    308, Server: ReportCorruptTail => LeaderResponse<()>;
 }
 
 /// Time between two heartbeats of a storage server.
@@ -130,7 +131,7 @@ pub struct ServerStatistics {
     pub stale_request_count: u64,
     /// Extents that failed their checksums.
     pub corrupt_extent_count: u64,
-    /// Corrupt extents that were replaced with a valid copy.
+    /// Corrupt extents that were replaced with a valid copy, or are no longer stored.
     pub repaired_extent_count: u64,
 }
 
@@ -161,6 +162,17 @@ pub struct Activation {
     pub base_version: Version,
     /// For each proposed member, whether it durably covers everything up to `base_version`.
     pub is_complete: [bool; REPLICA_COUNT],
+}
+
+/// Reports that a coordinator cannot read a record of its tail, and that no reachable server has a valid copy.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReportCorruptTail {
+    /// The coordinator.
+    pub coordinator: Member,
+    /// The group.
+    pub group: GroupIndex,
+    /// Identifies the proposal. The report is ignored if that is no longer current.
+    pub proposal_revision: Revision,
 }
 
 /// Reports that a member has finished its backfill. Entries that name another configuration are ignored.

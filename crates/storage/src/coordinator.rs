@@ -1,22 +1,28 @@
 //! The coordinator's side of configuration changes. All groups of one map revision share their messages and syncs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochfs_map::Member;
-use epochfs_protocol::map::{ActivateProposals, Activation};
+use epochfs_protocol::map::{ActivateProposals, Activation, ReportCorruptTail};
 use epochfs_protocol::peer::{GetLogEnds, PeerRefusal, StageTails, StagedCopy, Tail};
 use epochfs_replication::select_coordinator;
 use epochfs_runtime::{Backoff, record_coverage};
 use epochfs_types::{Epoch, GroupIndex, REPLICA_COUNT, Revision, Version};
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use futures::stream::FuturesUnordered;
+use tokio::time::sleep;
 
 use crate::server::{CALL_TIMEOUT, DISK_CALL_TIMEOUT, Server, create_backoff};
 
 /// Limit on the table entries in one request, which keeps it below the transport's message limit.
 const MAX_BATCH_TABLE_ENTRIES: usize = 65_536;
+
+/// Another coordinator may drop records that are not saved, so a read error has to last for this long first.
+const TAIL_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
 /// A group with the revision of its proposal.
 type ProposalKey = (GroupIndex, Revision);
@@ -40,9 +46,28 @@ impl Server {
         }
         let server = &self;
         join_all(elections.into_iter().map(|(candidates, proposals)| async move {
-            server.transfer_tails(server.elect_coordinator(&candidates, proposals).await).await;
+            let proposals = server.elect_coordinator(&candidates, proposals).await;
+            select(pin!(server.transfer_tails(&proposals)), pin!(server.report_corrupt_tails(&proposals))).await;
         }))
         .await;
+    }
+
+    /// Asks for another coordinator wherever two consecutive checks cannot read the tail. It never returns.
+    async fn report_corrupt_tails(&self, proposals: &[ProposalKey]) {
+        let mut failed_groups = BTreeSet::new();
+        loop {
+            sleep(TAIL_CHECK_INTERVAL).await;
+            for &(group, proposal_revision) in proposals.iter().filter(|key| self.is_proposal_current(**key)) {
+                let tail_extents = self.groups.lock(group).list_tail_extents(usize::MAX);
+                if self.check_extents(group, tail_extents).await {
+                    failed_groups.remove(&group);
+                } else if !failed_groups.insert(group) {
+                    let report = ReportCorruptTail { coordinator: self.identity, group, proposal_revision };
+                    // The next check repeats a report that fails.
+                    let _ = self.map_service.call_leader(&report, CALL_TIMEOUT).await;
+                }
+            }
+        }
     }
 
     /// Returns the proposals for which this server has the longest log among `candidates`.
@@ -106,9 +131,9 @@ impl Server {
     }
 
     /// Stages each group's tail on its proposed members, and asks for its activation once all three have it.
-    async fn transfer_tails(self: &Arc<Self>, proposals: Vec<ProposalKey>) {
+    async fn transfer_tails(self: &Arc<Self>, proposals: &[ProposalKey]) {
         let mut transfers: BTreeMap<_, _> =
-            proposals.into_iter().filter_map(|proposal| Some((proposal.0, self.create_transfer(proposal)?))).collect();
+            proposals.iter().filter_map(|proposal| Some((proposal.0, self.create_transfer(*proposal)?))).collect();
         let mut requests: FuturesUnordered<_> = create_batches(&transfers)
             .into_iter()
             .map(|(member, tails)| self.send_tails(member, tails, None))

@@ -5,8 +5,8 @@ use std::pin::pin;
 
 use epochfs_protocol::peer::Record;
 use epochfs_replication::{Phase, Replica, Update};
-use epochfs_store::{GroupGuard, GroupMetadata, LogPosition, Operation, Store, StoreError};
-use epochfs_types::{DataId, GroupIndex, Version, VersionRange};
+use epochfs_store::{GroupGuard, GroupMetadata, LogPosition, Operation, Store, StoreError, StoredExtent};
+use epochfs_types::{DataId, Extent, GroupIndex, Version, VersionRange};
 use futures::future::select;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -169,8 +169,19 @@ impl LockedGroup<'_> {
 
     /// Returns whether the store has an extent above the durable version.
     pub fn has_tail_extents(&self) -> bool {
-        let versions = VersionRange { after: self.get_durable_version(), until: Version::MAX };
-        !self.extents.list_extents(versions, None, 1).is_empty()
+        !self.list_tail_extents(1).is_empty()
+    }
+
+    /// Returns the lowest extents above the durable version.
+    pub fn list_tail_extents(&self, limit: usize) -> Vec<StoredExtent> {
+        self.extents.list_extents(VersionRange { after: self.get_durable_version(), until: Version::MAX }, None, limit)
+    }
+
+    /// Returns the stored extents that have the version of `extent` and overlap it. Its sequence number is not 0.
+    pub fn list_fragments(&self, extent: &Extent) -> Vec<StoredExtent> {
+        let after = Version { sequence: extent.version.sequence - 1, ..extent.version };
+        let file_range = (extent.data_id, extent.get_range());
+        self.extents.list_extents(VersionRange { after, until: extent.version }, Some(file_range), usize::MAX)
     }
 
     /// Wakes the tasks in [`Groups::wait_for_progress`]. They run after this lock is released.

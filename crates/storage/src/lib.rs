@@ -25,6 +25,7 @@ mod metrics;
 mod pacer;
 mod peer;
 mod read;
+mod repair;
 mod retention;
 mod scrub;
 mod server;

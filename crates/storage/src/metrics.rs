@@ -34,5 +34,5 @@ define_metrics! {
     backfill_moved_bytes: Counter = "Bytes received by backfill",
     backfill_remaining_bytes: Gauge = "Estimate of the bytes that backfill has yet to receive",
     corrupt_extents: Counter = "Extents that failed their checksums",
-    repaired_extents: Counter = "Corrupt extents that were replaced with a valid copy",
+    repaired_extents: Counter = "Corrupt extents that were replaced with a valid copy, or are no longer stored",
 }

@@ -1,24 +1,16 @@
-//! Finds corrupt extents, and replaces them with another server's copy.
+//! Verifies this server's copies, in the background and on an operator's request.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
-use epochfs_protocol::peer::PeerRefusal;
 use epochfs_protocol::storage::{FileDigest, GroupDigest, Refusal, VerifyGroups};
-use epochfs_runtime::{get_random_u64, record_coverage, spawn_owned};
-use epochfs_store::{NewExtent, Operation, StoreError, StoredExtent};
-use epochfs_types::{
-    DataId, Extent, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, Version, compute_checksums, split_into_blocks,
-};
+use epochfs_runtime::{get_random_u64, spawn_owned};
+use epochfs_types::{DataId, Extent, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, Version};
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
-use crate::group::LockedGroup;
 use crate::server::{HOLD_TIMEOUT, Server};
-use crate::transfer::Source;
 
 /// Limit on the groups of one request that are verified at the same time.
 const MAX_CONCURRENT_GROUPS: usize = 8;
@@ -32,87 +24,6 @@ enum VerifyMode {
 }
 
 impl Server {
-    /// Reads `range` of a data extent. If this copy is corrupt, it returns another server's, and stores that.
-    pub async fn read_or_repair(&self, group: GroupIndex, stored: &StoredExtent, range: Range<u64>) -> Option<Bytes> {
-        match self.groups.store.read_extent(stored, range.clone()).await {
-            Ok(data) => Some(data),
-            Err(error) => self.repair_extent(group, stored, range, &error).await,
-        }
-    }
-
-    /// Repairs `stored` in the background, and returns the refusal for the request that could not read it.
-    pub fn start_repair(self: &Arc<Self>, group: GroupIndex, stored: StoredExtent, error: &StoreError) -> PeerRefusal {
-        let (server, error) = (self.clone(), error.clone());
-        // Two servers with a corrupt copy of one extent would otherwise keep starting each other's repair.
-        if self.repairs.lock().insert((group, stored.get_extent())) {
-            epochfs_runtime::spawn(async move {
-                server.repair_extent(group, &stored, stored.get_extent().get_range(), &error).await;
-                sleep(HOLD_TIMEOUT).await;
-                server.repairs.lock().remove(&(group, stored.get_extent()));
-            });
-        }
-        PeerRefusal::Corrupt
-    }
-
-    /// Replaces the unreadable blocks of `stored`, and returns its bytes in `range`.
-    async fn repair_extent(
-        &self,
-        group: GroupIndex,
-        stored: &StoredExtent,
-        range: Range<u64>,
-        error: &StoreError,
-    ) -> Option<Bytes> {
-        let extent = stored.get_extent();
-        tracing::warn!(%group, data_id = %extent.data_id, offset = extent.offset, %error, "cannot read an extent");
-        self.metrics.corrupt_extents.inc();
-        let phase = self.groups.lock(group).get_phase();
-        let sources = self.list_sources(group, phase);
-        // Each block is repaired by itself. The extent then survives even if every copy has a corrupt block, or if the
-        // other copies have reclaimed a superseded one.
-        let (mut data, mut replacements) = (Some(Vec::new()), Vec::new());
-        for block in split_into_blocks(extent.get_range()) {
-            let mut payload = self.groups.store.read_extent(stored, block.clone()).await.ok();
-            if payload.is_none() {
-                let fragment = Extent { offset: block.start, length: block.end - block.start, ..extent };
-                let fetched = self.fetch_block(&sources, fragment).await;
-                payload = fetched.as_ref().map(|new| new.payload.clone());
-                replacements.extend(fetched);
-            }
-            let part = block.start.max(range.start)..block.end.min(range.end);
-            match (&mut data, payload) {
-                _ if part.is_empty() => {}
-                (Some(data), Some(payload)) => {
-                    data.extend_from_slice(
-                        &payload[(part.start - block.start) as usize..(part.end - block.start) as usize],
-                    );
-                }
-                _ => data = None,
-            }
-        }
-        let is_current = |locked: &LockedGroup<'_>| extent.version <= locked.get_log_end() && !replacements.is_empty();
-        if let Some(mut locked) = self.lock_in_phase(group, phase).filter(is_current) {
-            let operations = self.remove_deleted_extents(replacements).into_iter().map(Operation::Put).collect();
-            if locked.extents.commit(operations, None).is_ok() {
-                record_coverage("scrub: extent repaired");
-                self.metrics.repaired_extents.inc();
-            }
-        }
-        data.map(Bytes::from)
-    }
-
-    /// Returns `fragment`, which lies within one block, from the first of `sources` that has all of it.
-    async fn fetch_block(&self, sources: &[Source], fragment: Extent) -> Option<NewExtent> {
-        for source in sources {
-            let fetched = self.fetch_extents(source, vec![fragment], true).await.unwrap_or_default();
-            let payload = Bytes::from(Vec::from_iter(fetched.into_iter().map(|new| new.payload)).concat());
-            if payload.len() as u64 == fragment.length {
-                let checksums = compute_checksums(fragment.offset, &payload);
-                return Some(NewExtent { extent: fragment, checksums, payload });
-            }
-        }
-        None
-    }
-
     /// Reads every group once per `scrub_interval`. It starts at a random group, so that restarts do not starve any.
     pub async fn run_scrub(self: Arc<Self>, scrub_interval: Duration) {
         let group_count = self.groups.get_group_count();

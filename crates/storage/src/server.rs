@@ -1,6 +1,6 @@
 //! The state that all tasks of a storage server share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use epochfs_protocol::map::Activation;
 use epochfs_replication::SessionState;
 use epochfs_runtime::Backoff;
 use epochfs_transport::{Endpoint, ServiceClient};
-use epochfs_types::{Epoch, Extent, GroupIndex, Revision, ServerId, SessionId};
+use epochfs_types::{Epoch, GroupIndex, Revision, ServerId, SessionId};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore};
@@ -22,6 +22,7 @@ use crate::map_follower::MapFollower;
 use crate::metrics::Metrics;
 use crate::pacer::Pacer;
 use crate::peer::Peer;
+use crate::repair::CorruptExtents;
 use crate::retention::RetainedPayloads;
 use crate::space::SpaceHolds;
 use crate::window::Window;
@@ -61,8 +62,7 @@ pub struct Server {
     pub backfill_changed: Notify,
     /// Signals that a peer has begun to refuse connections, which the next heartbeat should report at once.
     pub peer_refused: Arc<Notify>,
-    /// Extents whose repair is running in the background.
-    pub repairs: Mutex<BTreeSet<(GroupIndex, Extent)>>,
+    pub corrupt_extents: CorruptExtents,
     pub retained_payloads: RetainedPayloads,
     pub shared_files: SharedFiles,
     pub space_holds: SpaceHolds,

@@ -81,7 +81,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         fetch_budget: Arc::new(Semaphore::new(budget_bytes)),
         backfill_changed: Default::default(),
         peer_refused: Default::default(),
-        repairs: Default::default(),
+        corrupt_extents: Default::default(),
         retained_payloads: RetainedPayloads::new(budget_bytes),
         shared_files: Default::default(),
         space_holds: Default::default(),
@@ -96,6 +96,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let _listener = endpoint.serve(listener, create_router(&server), server_options);
     let _heartbeats = spawn_isolated("heartbeat", server.clone().send_heartbeats());
     let _backfill = spawn_owned(server.clone().run_backfill());
+    let _repairs = spawn_owned(server.clone().run_repairs());
     let _scrub = spawn_owned(server.clone().run_scrub(options.scrub_interval));
     tokio::select! {
         error = server.groups.store.wait_failed() => Err(error.into()),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use epochfs_protocol::peer::{ExtentList, FetchExtents, GroupFence, ListExtents, PeerRefusal};
 use epochfs_store::StoredExtent;
 use epochfs_transport::{Request, Responder};
-use epochfs_types::{Checksums, Extent, ExtentKind, MAX_EXTENT_BYTES, Version, VersionRange, compute_checksums};
+use epochfs_types::{Checksums, Extent, ExtentKind, MAX_EXTENT_BYTES, compute_checksums};
 use tokio::time::timeout;
 
 use crate::group::LockedGroup;
@@ -79,7 +79,7 @@ impl Server {
             if fragment.kind == ExtentKind::Data {
                 let result = self.groups.store.read_extent_once(&stored, fragment.get_range()).await;
                 // The reply does not wait for the repair, which could otherwise wait for this server in turn.
-                payload = result.map_err(|error| self.start_repair(fence.group, stored, &error))?;
+                payload = result.map_err(|error| self.start_repair(fence.group, &stored, &error))?;
             }
             fragments.push((fragment, compute_checksums(fragment.offset, &payload)));
             payloads.push(payload);
@@ -100,10 +100,7 @@ impl Server {
             if !locked.covers(extent.version) {
                 return Err(PeerRefusal::NotCovered);
             }
-            let after = Version { sequence: extent.version.sequence - 1, ..extent.version };
-            let (versions, mut remaining) = (VersionRange { after, until: extent.version }, extent.get_range());
-            let mut stored =
-                locked.extents.list_extents(versions, Some((extent.data_id, extent.get_range())), usize::MAX);
+            let (mut stored, mut remaining) = (locked.list_fragments(extent), extent.get_range());
             stored.sort_by_key(|stored| stored.get_extent().offset);
             for stored in stored {
                 let range = stored.get_extent().get_range();

@@ -70,6 +70,7 @@ impl MapState {
         for (member, _) in configuration.members.iter().zip(configuration.is_complete).filter(|(_, flag)| *flag) {
             self.group_records[index].copies.add_complete_holder(member.server_id);
         }
+        self.group_records[index].corrupt_tail_holder = None;
         let group = &mut self.map.groups[index];
         group.former_members.retain(|former| configuration.find_member(former.server_id).is_none());
         (group.configuration, group.proposal) = (Some(configuration), None);

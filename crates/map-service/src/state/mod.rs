@@ -21,7 +21,8 @@ use std::time::{Duration, SystemTime};
 use epochfs_map::{ClusterMap, Group, GroupPlacement, Member, MigrationSettings, Server};
 use epochfs_protocol::admin::{AdminRefusal, ChangeReport, EpochRecord, ServerChange, SetMigration};
 use epochfs_protocol::map::{
-    ActivateProposals, EndSessions, RegisterServer, Registration, RegistrationRefusal, ReportComplete, ServerStatistics,
+    ActivateProposals, EndSessions, RegisterServer, Registration, RegistrationRefusal, ReportComplete,
+    ReportCorruptTail, ServerStatistics,
 };
 use epochfs_raft::MAX_COMMAND_BYTES;
 use epochfs_types::{Epoch, Incarnation, Revision, ServerId};
@@ -87,6 +88,7 @@ pub enum Operation {
     /// Does nothing but record the command's reports.
     RecordReports,
     Restore(Box<Restoration>),
+    ReportCorruptTail(ReportCorruptTail),
 }
 
 /// The result of a [`Command`].
@@ -158,6 +160,8 @@ pub struct GroupRecord {
     /// The planner's members. `None` until three failure domains have an active server.
     pub target: Option<GroupPlacement>,
     pub copies: CopyHistory,
+    /// The member of the active configuration that last reported a corrupt tail.
+    pub corrupt_tail_holder: Option<ServerId>,
 }
 
 /// Counters since the cluster was formatted.
@@ -224,6 +228,7 @@ impl MapState {
                 return Outcome::MigrationSet(result);
             }
             Operation::RecordReports => {}
+            Operation::ReportCorruptTail(report) => self.record_corrupt_tail(report, &mut change),
             Operation::Restore(restoration) => return Outcome::Restored(self.restore_backup(*restoration, change)),
             Operation::RecordMigrationRate { bytes_per_second } => {
                 self.migration_rate_per_server = Some(bytes_per_second).filter(|rate| *rate > 0);

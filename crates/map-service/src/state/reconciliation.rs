@@ -34,7 +34,7 @@ impl MapState {
         let coordinator_candidates = match &group.configuration {
             // Once a group has had a proposal it may be sealed, so only an activation ends the change.
             Some(configuration) if group.proposal.is_none() && Some(configuration.members) == members => return,
-            Some(configuration) => self.select_coordinator_candidates(configuration),
+            Some(_) => self.select_coordinator_candidates(index),
             None => members.map(|members| smallvec![members[0]]),
         };
         let Some(coordinator_candidates) = coordinator_candidates else { return };

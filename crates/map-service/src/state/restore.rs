@@ -90,5 +90,9 @@ fn create_group_record(group: &epochfs_map::Group) -> GroupRecord {
     let Some(configuration) = &group.configuration else { return GroupRecord::default() };
     let mut copies = CopyHistory::default();
     copies.add_range(group.iter_holders().filter(|(_, is_complete)| *is_complete).map(|(id, _)| id).collect());
-    GroupRecord { target: Some(configuration.members.map(|member| member.server_id)), copies }
+    GroupRecord {
+        target: Some(configuration.members.map(|member| member.server_id)),
+        copies,
+        corrupt_tail_holder: None,
+    }
 }

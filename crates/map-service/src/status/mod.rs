@@ -35,7 +35,7 @@ fn get_availability(state: &MapState, index: GroupIndex) -> Availability {
         return Availability { is_writable: true, copy_count: Some(REPLICA_COUNT) };
     }
     let has_coordinator =
-        group.configuration.as_ref().is_none_or(|active| state.select_coordinator_candidates(active).is_some());
+        group.configuration.is_none() || state.select_coordinator_candidates(index.to_usize()).is_some();
     let has_members =
         group.proposal.as_ref().map_or(group.configuration.is_some(), |proposal| proposal.members.is_some());
     let copy_count = if has_coordinator { state.count_live_copies(index) } else { Some(0) };

@@ -2,7 +2,7 @@
 
 use epochfs_protocol::admin::Health;
 use epochfs_protocol::admin::ServerChange::{Drain, RemoveLost};
-use epochfs_protocol::map::RegisterServer;
+use epochfs_protocol::map::{RegisterServer, ReportCorruptTail};
 use epochfs_types::{GroupIndex, Incarnation, ServerId};
 
 use super::{Cluster, get_name};
@@ -122,6 +122,40 @@ fn last_member_coordinates_after_the_others_are_declared_lost() {
 
     let request = RegisterServer { stored_incarnation: Incarnation(1), ..cluster.create_registration(first) };
     assert!(cluster.register(request).unwrap_err().contains("declared lost"));
+}
+
+/// Returns a cluster whose group has a corrupt tail on its first member. The second has failed, and the third is down.
+fn create_cluster_with_corrupt_tail() -> (Cluster, [u32; 3]) {
+    let mut cluster = Cluster::new(6, 1);
+    let members = cluster.list_member_ids()[0];
+    cluster.set_liveness(&members[1..], Liveness::Down);
+    let proposal_revision = cluster.state.map.groups[0].proposal.as_ref().unwrap().revision;
+    let coordinator = cluster.get_member(members[0]);
+    cluster.apply(Operation::ReportCorruptTail(ReportCorruptTail {
+        coordinator,
+        group: GroupIndex(0),
+        proposal_revision,
+    }));
+    (cluster, members)
+}
+
+#[test]
+fn corrupt_tail_counts_as_one_of_the_two_failures() {
+    let (mut cluster, [first, second, third]) = create_cluster_with_corrupt_tail();
+    cluster.start_server(third);
+    assert_eq!(cluster.list_candidate_ids(), Some(vec![first]));
+    cluster.change_server(second, RemoveLost).unwrap();
+    assert_eq!(cluster.list_candidate_ids(), Some(vec![third]));
+    cluster.activate_proposals();
+    assert_eq!(cluster.state.group_records[0].corrupt_tail_holder, None);
+}
+
+#[test]
+fn old_disk_does_not_replace_a_corrupt_tail() {
+    let (mut cluster, [first, second, third]) = create_cluster_with_corrupt_tail();
+    cluster.start_server_on_old_disk(third);
+    cluster.change_server(second, RemoveLost).unwrap();
+    assert_eq!(cluster.list_candidate_ids(), Some(vec![first]));
 }
 
 #[test]

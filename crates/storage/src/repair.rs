@@ -1,0 +1,137 @@
+//! Replaces the corrupt blocks of extents with another server's copy.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_protocol::peer::PeerRefusal;
+use epochfs_runtime::record_coverage;
+use epochfs_store::{NewExtent, Operation, StoreError, StoredExtent};
+use epochfs_types::{Extent, ExtentKind, GroupIndex, compute_checksums, split_into_blocks};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::group::LockedGroup;
+use crate::server::Server;
+use crate::transfer::Source;
+
+/// Further corrupt extents are repaired only by reads and by scrub.
+const MAX_CORRUPT_EXTENTS: usize = 65_536;
+const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// The extents that a read has found corrupt, and that are not known to be readable again.
+#[derive(Default)]
+pub struct CorruptExtents {
+    extents: Mutex<BTreeSet<(GroupIndex, Extent)>>,
+    inserted: Notify,
+}
+
+impl Server {
+    /// Reads `range` of a data extent. If this copy is corrupt, it returns another server's, and stores that.
+    pub async fn read_or_repair(&self, group: GroupIndex, stored: &StoredExtent, range: Range<u64>) -> Option<Bytes> {
+        match self.groups.store.read_extent(stored, range.clone()).await {
+            Ok(data) => Some(data),
+            Err(error) => self.repair_extent(group, stored, range, &error).await,
+        }
+    }
+
+    /// Repairs `stored` in the background, and returns the refusal for the request that could not read it.
+    pub fn start_repair(&self, group: GroupIndex, stored: &StoredExtent, error: &StoreError) -> PeerRefusal {
+        let (extent, mut extents) = (stored.get_extent(), self.corrupt_extents.extents.lock());
+        if extents.len() < MAX_CORRUPT_EXTENTS && extents.insert((group, extent)) {
+            tracing::warn!(%group, data_id = %extent.data_id, offset = extent.offset, %error, "cannot read an extent");
+            self.metrics.corrupt_extents.inc();
+            self.corrupt_extents.inserted.notify_one();
+        }
+        PeerRefusal::Corrupt
+    }
+
+    /// Retries the repair of each corrupt extent until it is readable, or is no longer stored.
+    pub async fn run_repairs(self: Arc<Self>) {
+        let CorruptExtents { extents, inserted } = &self.corrupt_extents;
+        loop {
+            let pending_extents = extents.lock().clone();
+            for (group, extent) in pending_extents {
+                let fragments = self.groups.lock(group).list_fragments(&extent);
+                if self.check_extents(group, fragments).await {
+                    extents.lock().remove(&(group, extent));
+                    self.metrics.repaired_extents.inc();
+                }
+            }
+            let delay = if extents.lock().is_empty() { Duration::MAX } else { REPAIR_RETRY_DELAY };
+            let _ = timeout(delay, inserted.notified()).await;
+        }
+    }
+
+    /// Returns whether all data of `extents` was readable, and tries to repair what was not.
+    pub async fn check_extents(&self, group: GroupIndex, extents: Vec<StoredExtent>) -> bool {
+        let mut is_readable = true;
+        for stored in extents.iter().filter(|stored| stored.get_extent().kind == ExtentKind::Data) {
+            if let Err(error) = self.groups.store.read_extent_once(stored, stored.get_extent().get_range()).await {
+                self.repair_extent(group, stored, 0..0, &error).await;
+                is_readable = false;
+            }
+        }
+        is_readable
+    }
+
+    /// Replaces the unreadable blocks of `stored`, and returns its bytes in `range`.
+    pub async fn repair_extent(
+        &self,
+        group: GroupIndex,
+        stored: &StoredExtent,
+        range: Range<u64>,
+        error: &StoreError,
+    ) -> Option<Bytes> {
+        self.start_repair(group, stored, error);
+        let extent = stored.get_extent();
+        let phase = self.groups.lock(group).get_phase();
+        let sources = self.list_sources(group, phase);
+        // Each block is repaired by itself. The extent then survives even if every copy has a corrupt block, or if the
+        // other copies have reclaimed a superseded one.
+        let (mut data, mut replacements) = (Some(Vec::new()), Vec::new());
+        for block in split_into_blocks(extent.get_range()) {
+            let mut payload = self.groups.store.read_extent(stored, block.clone()).await.ok();
+            if payload.is_none() {
+                let fragment = Extent { offset: block.start, length: block.end - block.start, ..extent };
+                let fetched = self.fetch_block(&sources, fragment).await;
+                payload = fetched.as_ref().map(|new| new.payload.clone());
+                replacements.extend(fetched);
+            }
+            let part = block.start.max(range.start)..block.end.min(range.end);
+            match (&mut data, payload) {
+                _ if part.is_empty() => {}
+                (Some(data), Some(payload)) => {
+                    data.extend_from_slice(
+                        &payload[(part.start - block.start) as usize..(part.end - block.start) as usize],
+                    );
+                }
+                _ => data = None,
+            }
+        }
+        let is_current = |locked: &LockedGroup<'_>| extent.version <= locked.get_log_end() && !replacements.is_empty();
+        if let Some(mut locked) = self.lock_in_phase(group, phase).filter(is_current) {
+            let operations = self.remove_deleted_extents(replacements).into_iter().map(Operation::Put).collect();
+            if locked.extents.commit(operations, None).is_ok() {
+                record_coverage("scrub: extent repaired");
+            }
+        }
+        data.map(Bytes::from)
+    }
+
+    /// Returns `fragment`, which lies within one block, from the first of `sources` that has all of it.
+    async fn fetch_block(&self, sources: &[Source], fragment: Extent) -> Option<NewExtent> {
+        for source in sources {
+            let fetched = self.fetch_extents(source, vec![fragment], true).await.unwrap_or_default();
+            let payload = Bytes::from(Vec::from_iter(fetched.into_iter().map(|new| new.payload)).concat());
+            if payload.len() as u64 == fragment.length {
+                let checksums = compute_checksums(fragment.offset, &payload);
+                return Some(NewExtent { extent: fragment, checksums, payload });
+            }
+        }
+        None
+    }
+}
