@@ -17,6 +17,6 @@ mod write;
 
 pub use client::StorageClient;
 pub use error::DataError;
-pub use read::{ReadResult, split_into_requests};
+pub use read::{ReadResult, Reader, split_into_requests};
 pub use statistics::Statistics;
 pub use write::{WriteData, WriteEvent, WriteTarget, Writer};

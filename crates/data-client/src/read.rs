@@ -48,18 +48,27 @@ pub fn split_into_requests(layout: Layout, range: Range<u64>) -> impl Iterator<I
     })
 }
 
+/// The client on whose behalf a read is sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reader {
+    /// Servers refuse the read once this session has ended.
+    pub session_id: Option<SessionId>,
+    /// See [`Read::is_file_saved`].
+    pub is_file_saved: bool,
+}
+
 #[derive(Clone, Copy)]
 struct ReadTarget {
     layout: Layout,
     offset: u64,
     length: u64,
-    session_id: Option<SessionId>,
+    reader: Reader,
     omit_payload: bool,
 }
 
 impl ReadTarget {
-    fn new(layout: Layout, range: Range<u64>, session_id: Option<SessionId>) -> Self {
-        Self { layout, offset: range.start, length: range.end - range.start, session_id, omit_payload: false }
+    fn new(layout: Layout, range: Range<u64>, reader: Reader) -> Self {
+        Self { layout, offset: range.start, length: range.end - range.start, reader, omit_payload: false }
     }
 }
 
@@ -73,23 +82,13 @@ enum RoundOutcome {
 
 impl StorageClient {
     /// Reads `range`, which must be one of the ranges that [`split_into_requests`] returns, and verifies its checksums.
-    pub async fn read(
-        &self,
-        layout: Layout,
-        range: Range<u64>,
-        session_id: Option<SessionId>,
-    ) -> Result<ReadResult, DataError> {
-        self.read_target(ReadTarget::new(layout, range, session_id)).await
+    pub async fn read(&self, layout: Layout, range: Range<u64>, reader: Reader) -> Result<ReadResult, DataError> {
+        self.read_target(ReadTarget::new(layout, range, reader)).await
     }
 
     /// Returns the [`ReadResult::data_end_offset`] of a read of `range`, without transferring its bytes.
-    pub async fn find_data_end(
-        &self,
-        layout: Layout,
-        range: Range<u64>,
-        session_id: Option<SessionId>,
-    ) -> Result<u64, DataError> {
-        let target = ReadTarget { omit_payload: true, ..ReadTarget::new(layout, range, session_id) };
+    pub async fn find_data_end(&self, layout: Layout, range: Range<u64>, reader: Reader) -> Result<u64, DataError> {
+        let target = ReadTarget { omit_payload: true, ..ReadTarget::new(layout, range, reader) };
         Ok(self.read_target(target).await?.data_end_offset)
     }
 
@@ -174,11 +173,11 @@ impl StorageClient {
     async fn read_from_member(
         &self,
         destination: Destination<'_>,
-        ReadTarget { layout, offset, length, session_id, omit_payload }: ReadTarget,
+        ReadTarget { layout, offset, length, reader: Reader { session_id, is_file_saved }, omit_payload }: ReadTarget,
         may_redirect: bool,
     ) -> Result<ReadResult, Failure> {
         let fence = destination.build_fence(session_id);
-        let request = Read { fence, layout, offset, length: length as u32, may_redirect, omit_payload };
+        let request = Read { fence, layout, offset, length: length as u32, may_redirect, omit_payload, is_file_saved };
         let reservation = self.get_load(destination.server_id).reserve_lane(length);
         let mut call = self.start_call(destination, reservation.lane, &request, Payload::default())?;
         let Reply { response, payload } = self.receive_reply(&mut call, REPLY_TIMEOUT).await?;

@@ -106,11 +106,14 @@ impl State {
         let (version, number) = (copy.extents[read.byte].get_highest(), read.phase.0);
         let is_replicated = version.configuration < number || version <= self.get_replicated_version(number);
         self.rules.enforce_rule(Rule::ReadReplication, is_replicated || read.is_degraded)?;
+        let members = self.get_view(read.reader.server_index).configuration.members;
+        let is_final = members.contains(&read.reader) && version <= copy.durable_version;
         self.read = None;
         if version < read.minimum_version {
             self.violation = Some(Violation::StaleRead);
         }
-        if !read.is_degraded {
+        // Any other degraded read stands for one of a file without unsaved writes.
+        if !read.is_degraded || is_final || !self.rules.contains(Rule::DegradedSelection) {
             self.returned_versions.insert(version);
             self.has_successor_read |= read.is_after_eviction;
         }

@@ -53,6 +53,8 @@ pub enum Rule {
     ConfirmationEpoch,
     /// A read returns a record only when all members have received it.
     ReadReplication,
+    /// A server that answers alone returns a file with unsaved writes only from durable records, and not after a restart.
+    DegradedSelection,
     /// An incomplete member pulls its gaps before it answers a read.
     PullBeforeRead,
 }

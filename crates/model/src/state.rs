@@ -69,7 +69,7 @@ pub(crate) struct State {
     // Only the checks use the remaining fields.
     /// The records that no activation has dropped.
     pub history: VersionSet,
-    /// The versions that reads have returned, except degraded ones.
+    /// The versions that reads have returned, except the degraded ones that need a saved file.
     pub returned_versions: VersionSet,
     pub fault_count: usize,
     pub has_undetected_old_disk: bool,

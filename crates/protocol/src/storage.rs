@@ -148,6 +148,8 @@ pub struct Read {
     pub may_redirect: bool,
     /// Whether the reply has no payload, because the sender only looks for holes.
     pub omit_payload: bool,
+    /// Whether every returned write to the file is saved: the sender's lease excludes other writers, and it has none.
+    pub is_file_saved: bool,
 }
 
 /// Describes the payload of the reply to a [`Read`].

@@ -83,6 +83,16 @@ impl Replica {
         proposal.is_some_and(|proposal| proposal.members.is_none()) && self.get_installed_configuration().is_some()
     }
 
+    /// Returns whether every later configuration agrees with this degraded reader that no returned write is newer than
+    /// `version`, its highest one in a range, and that `version` has taken effect.
+    ///
+    /// A restart may have lost an acknowledged record, and the other members may lack one above the durable version.
+    pub fn is_degraded_selection_final(&self, version: Version) -> bool {
+        let membership = self.get_installed_configuration().zip(self.identity);
+        let has_restarted = membership.is_none_or(|(active, identity)| !active.members.contains(&identity));
+        !has_restarted && version <= self.history.durable_version
+    }
+
     /// Returns the versions of `tail` that this proposed member must fetch, or `None` if the proposal was replaced.
     ///
     /// The logs of one configuration's members are prefixes of each other, so a member keeps what it has.

@@ -51,8 +51,6 @@ pub struct Read {
     pub first_cell: usize,
     /// The returned cells.
     pub values: Vec<CellValue>,
-    /// Whether a server may have answered alone. Its log can hold a write that has not taken effect yet.
-    pub is_degraded: bool,
     /// From the call to its return.
     pub ticks: Range<Tick>,
 }
@@ -125,19 +123,13 @@ impl FileHistory {
     }
 
     /// Records a read of `cells` that returned `data`, and fails if a cell is not exactly what some write stored.
-    pub fn add_read(
-        &mut self,
-        cells: Range<usize>,
-        data: &[u8],
-        ticks: Range<Tick>,
-        is_degraded: bool,
-    ) -> Result<(), String> {
+    pub fn add_read(&mut self, cells: Range<usize>, data: &[u8], ticks: Range<Tick>) -> Result<(), String> {
         let values = self.layout.decode_cells(cells.clone(), data)?;
         let end_cell = cells.start + values.len();
         let min_cell_count = if values.is_empty() { 0 } else { end_cell };
         let max_cell_count = if end_cell < cells.end { end_cell } else { usize::MAX };
         self.sizes.push(SizeObservation { min_cell_count, max_cell_count, ticks: ticks.clone() });
-        self.reads.push(Read { first_cell: cells.start, values, is_degraded, ticks });
+        self.reads.push(Read { first_cell: cells.start, values, ticks });
         Ok(())
     }
 

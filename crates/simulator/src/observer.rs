@@ -102,8 +102,15 @@ fn probe_old_owner(cluster: &Arc<Cluster>, old_map: &ClusterMap, map: &ClusterMa
             let reply = timeout(ATTEMPT_TIMEOUT, channel.start_call(&request, payload.into()).receive_reply()).await;
             reply.ok().and_then(Result::ok).map(|reply| reply.response.is_ok())
         } else {
-            let request =
-                Read { fence, layout: PROBE_LAYOUT, offset, length: 8, may_redirect: false, omit_payload: false };
+            let request = Read {
+                fence,
+                layout: PROBE_LAYOUT,
+                offset,
+                length: 8,
+                may_redirect: false,
+                omit_payload: false,
+                is_file_saved: false,
+            };
             channel.call(&request, ATTEMPT_TIMEOUT).await.ok().map(|response| response.is_ok())
         };
         let Some(is_accepted) = is_accepted else { return };

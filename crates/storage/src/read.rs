@@ -30,6 +30,7 @@ struct Query {
     range: Range<u64>,
     may_redirect: bool,
     omit_payload: bool,
+    is_file_saved: bool,
     /// The other members, of which the first is the primary unless this server is. `None` for a degraded read.
     peers: Option<[Arc<Peer>; 2]>,
 }
@@ -58,6 +59,10 @@ impl Selection {
             stored.and_then(|(_, stored)| stored.find_checksum(&block)).unwrap_or_else(|| compute_checksum(block_data))
         };
         split_into_blocks(offset..offset + data.len() as u64).map(get_checksum).collect()
+    }
+
+    fn get_highest_version(&self) -> Version {
+        self.iter_versions().map(|(_, version)| version).max().unwrap_or(Version::ZERO)
     }
 
     /// Returns the version below which no missing extent can change the result.
@@ -117,6 +122,7 @@ impl Server {
             range,
             may_redirect: read.may_redirect,
             omit_payload: read.omit_payload,
+            is_file_saved: read.is_file_saved,
             peers,
         }))
     }
@@ -174,17 +180,13 @@ impl Server {
         if !is_safeguard_enabled(Safeguard::ReadConfirmation) {
             return self.select_extents(query);
         }
-        let Some(peers) = &query.peers else {
-            record_coverage("read: degraded");
-            self.confirm_with_map_service().await?;
-            return self.select_extents(query);
-        };
+        let Some(peers) = &query.peers else { return self.confirm_degraded_selection(query).await };
         let mut log_ends = self.confirm_with_members(peers, group, phase.epoch).await?;
         // The primary's log is the longest, so this waits for its last assigned version.
         let last_version = log_ends[0].max(log_ends[1]);
         self.groups.wait_for_progress(group, |locked| (locked.get_log_end() >= last_version).then_some(())).await;
         let selection = self.select_extents(query)?;
-        let highest_version = selection.iter_versions().map(|(_, version)| version).max().unwrap_or(Version::ZERO);
+        let highest_version = selection.get_highest_version();
         let mut backoff = None::<Backoff>;
         while log_ends.iter().any(|log_end| *log_end < highest_version) {
             record_coverage("read: waited for replication");
@@ -195,6 +197,20 @@ impl Server {
             log_ends = self.confirm_with_members(peers, group, phase.epoch).await?;
         }
         Ok(selection)
+    }
+
+    /// Selects without the other members. This log has every saved write, but may differ from theirs in unsaved ones.
+    async fn confirm_degraded_selection(self: &Arc<Self>, query: &Query) -> Result<Selection, Refusal> {
+        record_coverage("read: degraded");
+        self.confirm_with_map_service().await?;
+        let selection = self.select_extents(query)?;
+        if query.is_file_saved
+            || self.groups.lock(query.group).is_degraded_selection_final(selection.get_highest_version())
+        {
+            return Ok(selection);
+        }
+        record_coverage("read: degraded and refused");
+        Err(Refusal::Unavailable)
     }
 
     /// Returns the bytes of the query's range, with zeros for holes and tombstones.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochfs_data_client::{ReadResult, split_into_requests};
+use epochfs_data_client::{ReadResult, Reader, split_into_requests};
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::Lease;
 use epochfs_runtime::{record_coverage, spawn_owned};
@@ -65,6 +65,10 @@ impl Inode {
         Ok(extents.into_chunks())
     }
 
+    pub(super) fn get_reader(&self) -> Reader {
+        Reader { session_id: Some(self.session.id), is_file_saved: self.get_lease() >= Lease::Read && self.is_clean() }
+    }
+
     async fn read_cached(
         &self,
         layout: Layout,
@@ -85,14 +89,15 @@ impl Inode {
         let window = range.start..range.end.max(plan.prefetch_end);
         let aligned_window =
             window.start - window.start % CACHE_ALIGNMENT_BYTES..window.end.next_multiple_of(CACHE_ALIGNMENT_BYTES);
+        let reader = self.get_reader();
         let mut entries = self.session.resources.read_cache.lock_entries();
         let mut gaps = entries.list_gaps(self.id, aligned_window.start..aligned_window.end.min(size));
         // The alignment only widens a request that is needed anyway.
         gaps.retain(|gap| gap.start < window.end && gap.end > window.start);
-        self.fill_gaps(&mut entries, layout, gaps);
+        self.fill_gaps(&mut entries, layout, reader, gaps);
         for record in plan.records.iter().filter(|record| record.start < size) {
             let gaps = entries.list_gaps(self.id, record.start..record.end.min(size));
-            self.fill_gaps(&mut entries, layout, gaps);
+            self.fill_gaps(&mut entries, layout, reader, gaps);
         }
         let fetches = entries.use_range(self.id, range.clone());
         if plan.is_scan {
@@ -102,11 +107,11 @@ impl Inode {
         fetches
     }
 
-    fn fill_gaps(&self, entries: &mut Entries<Fetch>, layout: Layout, gaps: Vec<Range<u64>>) {
+    fn fill_gaps(&self, entries: &mut Entries<Fetch>, layout: Layout, reader: Reader, gaps: Vec<Range<u64>>) {
         for piece in gaps.into_iter().flat_map(|gap| split_into_requests(layout, gap)).flat_map(split_into_fetches) {
             let (session, request_range) = (self.session.clone(), piece.clone());
             let fetch = spawn_owned(async move {
-                let result = session.resources.storage.read(layout, request_range, Some(session.id)).await;
+                let result = session.resources.storage.read(layout, request_range, reader).await;
                 Ok(session.observe_result(result)?.data)
             });
             entries.insert_entry(self.id, piece, fetch.shared());
@@ -144,7 +149,8 @@ impl Inode {
     }
 
     async fn read_pieces(&self, layout: Layout, range: Range<u64>) -> Result<Vec<ReadResult>, Error> {
-        let read_piece = |piece| self.session.resources.storage.read(layout, piece, Some(self.session.id));
+        let reader = self.get_reader();
+        let read_piece = |piece| self.session.resources.storage.read(layout, piece, reader);
         let reads = stream::iter(split_into_requests(layout, range)).map(read_piece);
         self.session.observe_result(reads.buffered(MAX_CONCURRENT_REQUEST_COUNT).try_collect().await)
     }

@@ -52,9 +52,9 @@ impl Inode {
         drop(self.enter_shared().await?);
         let error_count = self.get_error_count();
         self.sync(error_count).await?;
-        let (layout, session) = (self.get_layout(), &self.session);
+        let (layout, session, reader) = (self.get_layout(), &self.session, self.get_reader());
         let probe_piece = |piece: Range<u64>| async move {
-            let result = session.resources.storage.find_data_end(layout, piece.clone(), Some(session.id)).await;
+            let result = session.resources.storage.find_data_end(layout, piece.clone(), reader).await;
             session.observe_result(result).map(|data_end_offset| (piece, data_end_offset))
         };
         let mut searched_end_offset = range.start;

@@ -10,7 +10,7 @@ const DATA: &[u8] = b"data";
 
 fn start_read(servers: &Servers) -> Task<Result<ReadResult, DataError>> {
     let client = servers.client.clone();
-    spawn_owned(async move { client.read(LAYOUT, 0..DATA.len() as u64, None).await })
+    spawn_owned(async move { client.read(LAYOUT, 0..DATA.len() as u64, Default::default()).await })
 }
 
 /// Replies with `payload` and the checksums of `DATA`.

@@ -94,4 +94,8 @@ fn block_that_is_corrupt_in_every_copy_gives_an_error_and_fails_verify() {
     let error = fs::read(cluster.get_mount_point(1).join("file")).map(|data| data.len()).unwrap_err();
     assert_eq!(error.raw_os_error(), Some(libc::EIO));
     cluster.run_refused(&["verify"]);
+    let has_diagnosis = || cluster.run_command(&["status"]).contains("Corrupt extents");
+    wait_until("the status names the corrupt copies", has_diagnosis);
+    fs::remove_file(cluster.get_mount_point(0).join("file")).unwrap();
+    wait_until("the deletion has ended the diagnosis", || !has_diagnosis());
 }

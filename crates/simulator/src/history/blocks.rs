@@ -41,9 +41,7 @@ impl<'a> BlockOrder<'a> {
             let ticks = self.effect_ticks.get_mut(&id).filter(|_| is_possible);
             let ticks =
                 ticks.ok_or_else(|| format!("wrong bytes: mutation {id} did not write cell {cell} of {read:?}"))?;
-            if !read.is_degraded {
-                ticks.end = ticks.end.min(read.ticks.end);
-            }
+            ticks.end = ticks.end.min(read.ticks.end);
         }
         Ok(())
     }

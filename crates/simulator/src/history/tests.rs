@@ -13,7 +13,7 @@ fn check_history(mutations: &[(Effect, Range<usize>, Range<Tick>)], reads: &[(&[
             history.layout.encode_cells(id, cell..cell + 1).into_iter().map(move |byte| if id == 0 { 0 } else { byte })
         };
         let data: Vec<_> = ids.iter().enumerate().flat_map(encode_cell).collect();
-        history.add_read(0..3, &data, ticks.clone(), false).unwrap();
+        history.add_read(0..3, &data, ticks.clone()).unwrap();
     }
     history
         .check()
@@ -68,7 +68,7 @@ fn flipped_bit_is_detected() {
     let mut history = FileHistory::new(CellLayout::new(1, 1, []));
     let mut data = history.layout.encode_cells(1, 0..1);
     data[777] ^= 1;
-    assert!(history.add_read(0..1, &data, 1..2, false).unwrap_err().starts_with("wrong bytes"));
+    assert!(history.add_read(0..1, &data, 1..2).unwrap_err().starts_with("wrong bytes"));
 }
 
 #[test]

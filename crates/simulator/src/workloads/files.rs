@@ -236,13 +236,10 @@ impl<'a> Handle<'a> {
             "{}: read of cells {cells:?} (offsets {offsets:?}) starts at tick {start_tick}",
             self.tracked_file.path
         );
-        let count_degraded_reads = || self.cluster.world.get_coverage_count("read: degraded");
-        let degraded_read_count = count_degraded_reads();
         if let Some(data) = read_bytes(self.cluster, &self.file, offsets.start, offsets.end - offsets.start).await {
             let mut history = self.tracked_file.history.lock();
-            let (ticks, is_degraded) =
-                (start_tick..self.cluster.take_tick(), count_degraded_reads() > degraded_read_count);
-            self.tracked_file.require_valid(history.add_read(cells, &data, ticks, is_degraded));
+            let ticks = start_tick..self.cluster.take_tick();
+            self.tracked_file.require_valid(history.add_read(cells, &data, ticks));
             tracing::info!("{}: {:?}", self.tracked_file.path, history.reads.last());
             self.cluster.world.record_coverage("workload: read checked");
         }
