@@ -136,7 +136,7 @@ fn diagnose_clients(clients: &[ClientStatus]) -> Option<Diagnosis> {
         example.recalled_lease_count
     );
     let remedy = format!(
-        "It is evicted when its session times out; if its process has ended, `epochfs client evict --force {}` does so now.",
+        "It is evicted when its session times out; `epochfs client evict {}` does so sooner, and fails its unsaved writes.",
         example.session_id
     );
     Some(Diagnosis { kind: DiagnosisKind::ClientSilent, server_names: Vec::new(), message, remedy })

@@ -11,8 +11,8 @@ use std::time::Duration;
 use epochfs_data_client::Writer;
 use epochfs_protocol::Method;
 use epochfs_protocol::metadata::{
-    Attributes, CloseSession, InodeId, MetadataResponse, Mutate, OpenSession, Operation, Outcome, SLOT_COUNT,
-    SessionGrant, Timestamp,
+    Attributes, CloseSession, InodeId, MAX_LEASE_TIME, MetadataResponse, Mutate, OpenSession, Operation, Outcome,
+    SLOT_COUNT, SessionGrant, Timestamp,
 };
 use epochfs_runtime::{get_boot_time, get_random_u64, record_coverage, spawn};
 use epochfs_types::{RequestId, SessionId};
@@ -85,7 +85,7 @@ impl Session {
             id: session_id,
             writer: Writer::new(resources.storage.clone(), session_id).await,
             resources,
-            clock: Mutex::new(SessionClock::new(timeout)),
+            clock: Mutex::new(SessionClock::new(timeout.min(MAX_LEASE_TIME))),
             renewed: Notify::new(),
             requests: Mutex::default(),
             slot_permits: Semaphore::new(SLOT_COUNT.into()),

@@ -113,6 +113,9 @@ crate::define_methods! {
 /// Longest time for which the leader holds a request that waits for an event.
 pub const MAX_WAIT: Duration = Duration::from_secs(2);
 
+/// Longest time after a renewal for which a client uses its leases. An operator's eviction has to wait for this long.
+pub const MAX_LEASE_TIME: Duration = Duration::from_secs(20);
+
 /// Timeout for one attempt of any metadata method.
 pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 

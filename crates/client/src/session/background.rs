@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::metadata::{Notification, NotificationCursor, PollSession, ReportSize};
+use epochfs_protocol::metadata::{CloseSession, Notification, NotificationCursor, PollSession, ReportSize};
 use epochfs_runtime::{get_boot_time, record_coverage, spawn};
 use epochfs_types::RequestId;
 use futures::StreamExt;
@@ -55,10 +55,12 @@ impl Session {
 
     /// Polls until the session has ended, and then invalidates what it has cached.
     async fn run_renewals(self: &Arc<Self>) {
-        let mut cursor = NotificationCursor::default();
+        let (mut cursor, mut is_refused) = (NotificationCursor::default(), false);
         while self.check_active().is_ok() {
             let sent_at = get_boot_time();
-            match self.call_metadata(&PollSession { session_id: self.id, cursor }).await {
+            let request = PollSession { session_id: self.id, cursor, is_urgent: !self.is_valid() };
+            let Ok(result) = self.run_until_ended(self.resources.call_metadata(&request)).await else { break };
+            match self.observe_result(result) {
                 Ok(renewal) => {
                     self.record_renewal(sent_at, renewal.service_time);
                     cursor = renewal.cursor;
@@ -66,17 +68,22 @@ impl Session {
                         spawn(self.clone().handle_notification(notification));
                     }
                 }
-                Err(Error::SessionEnded) => record_coverage("session: ended"),
+                Err(Error::SessionEnded) => is_refused = true,
                 Err(error) => {
                     tracing::warn!(session_id = %self.id, %error, "cannot renew the session");
                     tokio::time::sleep(POLL_RETRY_DELAY).await;
                 }
             }
         }
+        record_coverage("session: ended");
         tracing::info!(session_id = %self.id, "the session has ended");
         for inode in self.list_inodes() {
             inode.discard_cached_data();
             self.resources.report_lease_loss(inode.id);
+        }
+        if is_refused {
+            // Without this confirmation, an operator's eviction waits until the leases have run out.
+            let _ = self.resources.call_metadata(&CloseSession { session_id: self.id, has_unsaved_writes: true }).await;
         }
     }
 
@@ -119,16 +126,20 @@ async fn release_dropped_handles(mut dropped_handles: mpsc::UnboundedReceiver<(A
     let mut releases = FuturesUnordered::new();
     loop {
         tokio::select! {
-                    biased;
-                    Some(_) = releases.next() => {}
-                    Some((inode, handle_id)) = dropped_handles.recv() => releases.push(spawn(async move {
-                        let result = inode.release_handle(handle_id, inode.get_error_count()).await;
-        // Closing the client saves the file and ends the session, possibly before the handle is closed.
-        if let Err(error) = result && (error != Error::SessionEnded || !inode.is_clean()) {
-                            tracing::warn!(inode_id = %inode.id, %error, "cannot save a file that was dropped without close");
-                        }
-                    })),
-                    else => return,
-                }
+            biased;
+            Some(_) = releases.next() => {}
+            Some((inode, handle_id)) = dropped_handles.recv() => releases.push(spawn(release_handle(inode, handle_id))),
+            else => return,
+        }
+    }
+}
+
+async fn release_handle(inode: Arc<Inode>, handle_id: RequestId) {
+    let result = inode.release_handle(handle_id, inode.get_error_count()).await;
+    // Closing the client saves the file and ends the session, possibly before the handle is closed.
+    if let Err(error) = result
+        && (error != Error::SessionEnded || !inode.is_clean())
+    {
+        tracing::warn!(inode_id = %inode.id, %error, "cannot save a file that was dropped without close");
     }
 }

@@ -171,8 +171,9 @@ impl Cluster {
     pub async fn evict_all_clients(&self) {
         let addresses = &self.options.metadata_addresses;
         for client in self.call_service(addresses, &ListClients).await.unwrap() {
-            let request = EvictClient { session_id: client.session_id, is_forced: true };
+            let request = EvictClient { session_id: client.session_id };
             wait_until(async || self.call_service(addresses, &request).await.is_ok()).await;
         }
+        wait_until(async || self.list_open_file_counts().await.is_empty()).await;
     }
 }

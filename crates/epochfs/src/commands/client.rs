@@ -15,13 +15,10 @@ const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(250)
 pub enum ClientCommand {
     /// List the sessions of mounts and library clients
     List,
-    /// End a session when its lease has run out, and release its files and locks. Its unsaved writes fail with EIO
+    /// End a session within 20 s, and release its files and locks. Its unsaved writes fail with EIO
     Evict {
         /// A session ID, or the name of exactly one client
         client: String,
-        /// Do not wait for the lease. If the client still runs, it can return outdated data until its session timeout
-        #[arg(long)]
-        force: bool,
     },
 }
 
@@ -54,7 +51,7 @@ impl ClientCommand {
     pub async fn run(self, global: &GlobalArguments) -> Result<()> {
         let admin = global.create_admin_client()?;
         let mut clients: Vec<_> = admin.list_clients().await?.into_iter().map(ClientView::from).collect();
-        let Self::Evict { client: key, force } = self else {
+        let Self::Evict { client: key } = self else {
             return global.print_result(&clients, |clients| format_clients(clients));
         };
         clients.retain(|client| client.name == key || client.session_id.to_string() == key);
@@ -66,10 +63,8 @@ impl ClientCommand {
             "no client is named {key:?}; see `epochfs client list`"
         );
         for client in &clients {
-            let request = EvictClient { session_id: client.session_id, is_forced: force };
-            if !force {
-                print_message(format_args!("Waiting for the lease of session {} to run out.", request.session_id));
-            }
+            let request = EvictClient { session_id: client.session_id };
+            print_message(format_args!("Waiting until session {} no longer uses its cache.", request.session_id));
             // A new leader does not know of an earlier request.
             while admin.list_clients().await?.iter().any(|other| other.session_id == request.session_id) {
                 admin.call_service(Service::Metadata, &request).await??;

@@ -1,7 +1,7 @@
 //! The commands with which an operator finds out what is wrong.
 
 use std::collections::BTreeSet;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
@@ -78,7 +78,7 @@ fn evicting_a_paused_client_releases_its_file() {
     wait_until("the status names the client", || cluster.run_command(&["status"]).contains("mount-0 (session"));
     assert!(!second_writer.is_finished());
     assert_contains(&cluster.run_refused(&["client", "evict", "mount-9"]), "no client is named");
-    let session_id = cluster.run_json(&["client", "evict", "--force", "mount-0"])[0]["session_id"].to_string();
+    let session_id = cluster.run_json(&["client", "evict", "mount-0"])[0]["session_id"].to_string();
     cluster.run_command(&["client", "evict", &session_id]);
     second_writer.join().unwrap().unwrap();
     assert_eq!(find_client("mount-0"), None);
@@ -136,18 +136,26 @@ fn benchmark_fails_on_a_wrong_byte() {
 }
 
 #[test]
-fn eviction_of_a_running_client_waits_for_its_lease() {
-    let cluster = TestCluster::start_with_options(3, 1, &["--session-timeout", "20s"]);
-    let list_clients = || cluster.run_json(&["client", "list"]).as_array().unwrap().clone();
-    let session_id = list_clients()[0]["session_id"].clone();
-    let mut command = cluster.create_command(&["client", "evict", &session_id.to_string()]);
-    let mut eviction = ChildGuard(command.stdout(Stdio::null()).spawn().unwrap());
-    wait_until("the session still exists, and is not renewed", || {
-        list_clients()
-            .iter()
-            .any(|client| client["session_id"] == session_id && client["idle_seconds"].as_u64() > Some(8))
-    });
-    assert!(eviction.0.wait().unwrap().success());
-    assert!(list_clients().iter().all(|client| client["session_id"] != session_id));
-    std::fs::write(cluster.get_mount_point(0).join("file"), "written in a new session").unwrap();
+fn evicted_client_does_not_read_from_its_cache() {
+    let cluster = TestCluster::start_with_options(3, 2, &["--session-timeout", "1h"]);
+    let [path, other_path] = [0, 1].map(|index| cluster.get_mount_point(index).join("file"));
+    std::fs::write(&other_path, "old").unwrap();
+    for is_paused in [false, true] {
+        let script = r#"exec 3<"$0" 4<"$0"; cat <&3; read -r; cat <&4"#;
+        let mut command = Command::new("bash");
+        command.args(["-c", script]).arg(&path).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+        let mut reader = ChildGuard(command.spawn().unwrap());
+        let mut output = reader.0.stdout.take().unwrap();
+        output.read_exact(&mut [0; 3]).unwrap();
+        if is_paused {
+            cluster.send_signal("mount-0", Signal::STOP);
+        }
+        cluster.run_command(&["client", "evict", "mount-0"]);
+        std::fs::write(&other_path, "new").unwrap();
+        drop(reader.0.stdin.take());
+        cluster.send_signal("mount-0", Signal::CONT);
+        assert_eq!(std::io::read_to_string(output).unwrap(), "");
+        assert!(!reader.0.wait().unwrap().success());
+        assert_file_equals(&path, b"new");
+    }
 }

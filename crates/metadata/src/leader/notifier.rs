@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use epochfs_protocol::metadata::{MetadataError, Notification, NotificationCursor};
+use epochfs_protocol::metadata::{MAX_LEASE_TIME, MetadataError, Notification, NotificationCursor};
 use epochfs_runtime::get_random_u64;
 use epochfs_types::SessionId;
 use parking_lot::Mutex;
@@ -95,9 +95,11 @@ impl Notifier {
         Ok(link.timeout)
     }
 
-    /// Lets the session time out. By then its client no longer trusts its cache, even if it is paused or cut off.
+    /// Lets the session time out with its leases. By then its client no longer trusts its cache, even if it is paused or cut off.
     pub fn refuse_renewals(&self, session_id: SessionId) {
-        self.links.lock().entry(session_id).and_modify(|link| link.is_renewable = false);
+        if let Some(link) = self.links.lock().get_mut(&session_id) {
+            (link.is_renewable, link.timeout) = (false, link.timeout.min(MAX_LEASE_TIME));
+        }
     }
 
     /// Returns the first unacknowledged notifications, and the cursor that acknowledges them.

@@ -38,14 +38,15 @@ impl Leader {
         Ok(SessionGrant { session_id, timeout, service_time: get_wall_time().into() })
     }
 
-    pub async fn poll_session(&self, PollSession { session_id, cursor }: PollSession) -> RequestResult<SessionRenewal> {
+    pub async fn poll_session(&self, request: PollSession) -> RequestResult<SessionRenewal> {
+        let PollSession { session_id, cursor, is_urgent } = request;
         // Any later leader starts its timeouts after this confirmation, and so after the client sent the request.
         self.confirm_leadership().await?;
         let session_timeout = self.notifier.renew_session(session_id, cursor)?;
         let topics = [Topic::Notifications(session_id)];
         let notified = self.notifier.topics.wait_until(&topics, || {
             let is_idle = self.notifier.get_notifications(session_id).is_ok_and(|(queued, _)| queued.is_empty());
-            (!is_idle).then_some(())
+            (is_urgent || !is_idle).then_some(())
         });
         // After the timeout, the reply has no notifications.
         timeout(MAX_WAIT.min(session_timeout / 4), notified).await.ok();
@@ -58,15 +59,10 @@ impl Leader {
         self.propose_small(Change::CloseSession(request)).await.map(drop)
     }
 
-    pub async fn evict_client(&self, EvictClient { session_id, is_forced }: EvictClient) -> RequestResult<()> {
-        if !is_forced {
-            self.confirm_leadership().await?;
-            self.notifier.refuse_renewals(session_id);
-            return Ok(());
-        }
-        self.propose_small(Change::StartEviction(session_id)).await?;
-        let topics = [Topic::Session(session_id)];
-        self.wait_for_state(&topics, |state| Ok(state.get_session_phase(session_id).is_none().then_some(()))).await
+    pub async fn evict_client(&self, EvictClient { session_id }: EvictClient) -> RequestResult<()> {
+        self.confirm_leadership().await?;
+        self.notifier.refuse_renewals(session_id);
+        Ok(())
     }
 
     pub async fn list_clients(&self) -> RequestResult<Vec<ClientStatus>> {

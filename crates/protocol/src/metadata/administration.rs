@@ -29,15 +29,14 @@ pub struct ClientStatus {
     pub is_evicting: bool,
 }
 
-/// Evicts a session, whose unsaved writes then fail. It also succeeds if the session has ended.
+/// Starts to evict a session, whose unsaved writes then fail. It also succeeds if the session has ended.
+///
+/// The session ends when its client confirms that it has discarded its cache, or `MAX_LEASE_TIME` after its last renewal.
+/// A new leader does not know of the request, so repeat it until then.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EvictClient {
     /// The session.
     pub session_id: SessionId,
-    /// If `false`, the leader only refuses the session's renewals, so that it times out; repeat the request until it has.
-    /// If `true`, the request returns when the session's handles and locks are released. The client can then still read
-    /// from its cache, until it learns of the eviction or its timeout passes.
-    pub is_forced: bool,
 }
 
 /// Returns the regular files of the whole namespace, one page at a time, once for each hard link.

@@ -34,6 +34,8 @@ pub struct PollSession {
     pub session_id: SessionId,
     /// `cursor` of the previous reply, or the default.
     pub cursor: NotificationCursor,
+    /// Whether the client's leases have run out, so that it needs the reply at once.
+    pub is_urgent: bool,
 }
 
 /// Acknowledges the receipt of notifications.

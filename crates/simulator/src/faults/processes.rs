@@ -76,9 +76,7 @@ impl Injector {
             self.cluster.world.record_coverage("fault: eviction");
             self.cluster.permit_error(libc::EIO);
             // The session may have ended since it was listed.
-            let _ = service
-                .call_leader(&EvictClient { session_id: client.session_id, is_forced: true }, ATTEMPT_TIMEOUT)
-                .await;
+            let _ = service.call_leader(&EvictClient { session_id: client.session_id }, ATTEMPT_TIMEOUT).await;
         }
     }
 }
