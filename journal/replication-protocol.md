@@ -54,3 +54,44 @@ binaries alternately, on a machine with a load average above 100:
 
 Resent bytes fell by about 80%. Wall time did not improve on loopback, where a resend is cheap; the gain is meant for a
 network that is the limit.
+
+## A corrupt tail
+
+Seven of 103,200 seeds ended with a group that stayed sealed. In each, the coordinator had the only copy of an unsaved
+record, that copy was corrupt, a second member was erased, and the third had restarted and so could not coordinate alone.
+
+| Option | Outcome |
+|---|---|
+| Transfer the record with its wrong checksums | Not built. The unreadable record would hide the saved data beneath it, and its request entry would tell the writer that it is saved |
+| The coordinator drops the record | Not built. It needs a rollback of the group's tables, and a delayed attempt to stage the earlier tail could bring the request entry back |
+| The map service avoids every server that has a corrupt extent | Not built. With one lost member and one undetected old disk, an unrelated corrupt extent would then discard saved writes |
+| The coordinator reports this group's tail, and counts as lost in it | Chosen. It is the existing rule for the last member, and the new proposal invalidates all earlier attempts. All seven seeds pass, in 88 to 177 s of virtual time |
+
+The report follows two checks 30 s apart, because a read error that passes must not cost acknowledged writes.
+
+While reading the repair code I found that the status compared two counters, of which one rose with each failed attempt.
+A server therefore stayed "corrupt" until its restart. It now keeps the set of unreadable extents, and retries each until
+it is repaired or gone.
+
+## Degraded reads
+
+Two seeds returned an old value although a newer write had returned. Two members had lost the write to a power failure and
+answered alone; the third came back and restored it. The checker also had an exemption for the opposite case, a write that
+one degraded read returns and the next one misses. Both have one cause: a degraded reader's log is not yet the group's history.
+
+| Option | Outcome |
+|---|---|
+| Keep the reader as the next coordinator | Not built. It fails when the reader does, and then either loses availability or has the same flaw |
+| A read-only configuration with fewer members | Not built. Every rule that relies on three members would need a second case |
+| No degraded reads after a restart | Not built. A three-server pool that loses one server in a power failure would be unreadable |
+| Refuse only if the logs can differ in this file | Chosen. Logs differ only in unsaved records, and a client's lease shows that a file has none. `stat` of the other files already waited |
+
+Both seeds pass, and the exemption is gone from the simulator.
+
+## Eviction by the operator
+
+Three seeds had an evicted client answer from its cache. My first fix made the command wait for the session timeout and
+kept the old behaviour as `--force`, which left an exception to a promise, and an hour's wait for a timeout of one hour.
+The two times need not be equal: a client now uses its leases for at most 20 s after a renewal, and a running one confirms
+its eviction. `--force` is gone. The price is that cached reads and buffered writes stop after 20 s without the metadata
+service, instead of 60 s. A client whose leases have run out asks for an immediate reply, so a pause costs it one round trip.
