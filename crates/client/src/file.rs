@@ -62,8 +62,10 @@ impl File {
                 prefetch_token: OnceLock::new(),
                 write_pattern: Mutex::default(),
             };
+            // An earlier loss must not discard this file's writes.
+            file.inode.trim_lost_writes().await?;
             if opened.needs_truncation {
-                file.inode.resize(0, false).await?;
+                file.inode.resize(0, false, initial_error_count).await?;
                 opened.attributes = file.inode.merge_attributes(opened.attributes);
             }
             Ok((file, opened.attributes))
@@ -109,21 +111,30 @@ impl File {
         if plan.prefetch_end > range.end || !plan.records.is_empty() {
             self.prefetch_token.get_or_init(|| cache.get_prefetch_token());
         }
-        self.inode.read(range, plan).await
+        loop {
+            // Between the loss of a write and the trim, its range reads as a hole.
+            let error_count = self.inode.get_error_count();
+            self.inode.trim_lost_writes().await?;
+            let result = self.inode.read(range.clone(), &plan).await;
+            if self.inode.get_error_count() == error_count {
+                return result;
+            }
+        }
     }
 
     /// Writes `data` at `offset`, and returns when every later read on any client sees it.
     ///
     /// `data` is not copied, and is kept until it is saved. The call also fails, once and without effect, if an earlier
-    /// write has failed in the background. A cancelled call may have written some of its blocks.
+    /// write has failed in the background. The file then ends before the lost write, and later calls on this `File`
+    /// fail if they would leave a hole. A cancelled call may have written some of its blocks.
     pub async fn write(&self, offset: u64, data: Bytes) -> Result<(), Error> {
         self.write_chunks(offset, vec![data]).await
     }
 
     /// Like [`Self::write`] with the concatenation of `chunks`.
     pub async fn write_chunks(&self, offset: u64, chunks: Vec<Bytes>) -> Result<(), Error> {
-        self.check_writable()?;
-        self.inode.write(offset, &chunks, &self.write_pattern).await
+        self.check_writable().await?;
+        self.inode.write(offset, &chunks, &self.write_pattern, self.initial_error_count).await
     }
 
     /// Writes `data` at the end of the file, atomically among all clients, and returns its offset.
@@ -133,7 +144,7 @@ impl File {
 
     /// Like [`Self::append`] with the concatenation of `chunks`.
     pub async fn append_chunks(&self, chunks: Vec<Bytes>) -> Result<u64, Error> {
-        self.check_writable()?;
+        self.check_writable().await?;
         self.inode.append(chunks).await
     }
 
@@ -185,7 +196,7 @@ impl File {
 
     /// Makes a range read as zeros and frees its space. The size stays the same.
     pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<(), Error> {
-        self.check_writable()?;
+        self.check_writable().await?;
         let (inode, range) = (self.inode.clone(), check_range(offset, length)?);
         run_to_completion(async move { inode.punch_hole(range).await }).await
     }
@@ -213,18 +224,21 @@ impl File {
         if !self.is_writable {
             return Err(Error::NotWritable);
         }
-        let inode = self.inode.clone();
-        run_to_completion(async move { inode.resize(size, is_grow_only).await }).await
+        let (inode, known_error_count) = (self.inode.clone(), self.initial_error_count);
+        run_to_completion(async move { inode.resize(size, is_grow_only, known_error_count).await }).await
     }
 
-    fn check_writable(&self) -> Result<(), Error> {
+    async fn check_writable(&self) -> Result<(), Error> {
         if !self.is_writable {
             return Err(Error::NotWritable);
         }
         self.session_handle.session.check_active()?;
-        self.inode.check_errors(self.reported_error_count.load(Ordering::Relaxed)).inspect_err(|_| {
+        let result = self.inode.check_errors(self.reported_error_count.load(Ordering::Relaxed));
+        if result.is_err() {
+            self.inode.trim_lost_writes().await?;
             self.reported_error_count.store(self.inode.get_error_count(), Ordering::Relaxed);
-        })
+        }
+        result
     }
 }
 

@@ -4,6 +4,7 @@ mod attributes;
 mod buffer;
 mod lease;
 mod locks;
+mod losses;
 mod ranges;
 mod read;
 mod resize;
@@ -90,16 +91,6 @@ impl Inode {
         self.state.lock().lease
     }
 
-    pub fn get_error_count(&self) -> u64 {
-        self.state.lock().error_count
-    }
-
-    /// Fails if more than `known_error_count` writes have failed in the background.
-    pub fn check_errors(&self, known_error_count: u64) -> Result<(), Error> {
-        let state = self.state.lock();
-        state.last_error.as_ref().filter(|_| state.error_count > known_error_count).cloned().map_or(Ok(()), Err)
-    }
-
     /// Returns whether all changes are saved and committed.
     pub fn is_clean(&self) -> bool {
         let state = self.state.lock();
@@ -126,7 +117,7 @@ impl Inode {
 
     pub fn get_known_size(&self) -> (Contents, u64) {
         let state = self.state.lock();
-        (state.size.contents, state.size.size)
+        (state.size.contents, state.size.get_size())
     }
 
     /// Returns the current contents and size. It asks the service unless a lease covers them. The gate must be held.

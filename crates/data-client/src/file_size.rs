@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_map::{Layout, RoutingMap};
-use epochfs_protocol::storage::{GetEndOffset, Truncate};
+use epochfs_protocol::storage::{GetEndOffset, Truncate, WriteSummary};
 use epochfs_types::{DataId, Epoch, Generation, GroupIndex, ServerId};
 use futures::future::{join_all, try_join_all};
 
@@ -57,18 +57,20 @@ impl StorageClient {
         }
     }
 
-    /// Returns an offset at least as high as the end of every shared write that was acknowledged before the call.
-    pub async fn get_end_offset(&self, data_id: DataId) -> Result<u64, DataError> {
+    /// Returns a summary that includes every shared write that was acknowledged before the call.
+    ///
+    /// With `should_save`, all shared writes that have a version are also saved when it returns.
+    pub async fn get_end_offset(&self, data_id: DataId, should_save: bool) -> Result<WriteSummary, DataError> {
         let mut backoff = create_backoff();
         loop {
             let (map, member_ids) = self.wait_for_members().await;
             let attempts = member_ids.iter().map(|server_id| {
                 let destination = Destination { map: &map, server_id: *server_id };
-                let request = GetEndOffset { fence: destination.build_fence(None), data_id };
+                let request = GetEndOffset { fence: destination.build_fence(None), data_id, should_save };
                 async move { self.call_server(destination, &request, ATTEMPT_TIMEOUT).await }
             });
             match try_join_all(attempts).await {
-                Ok(end_offsets) => return Ok(end_offsets.into_iter().max().unwrap_or(0)),
+                Ok(summaries) => return Ok(summaries.into_iter().fold(WriteSummary::default(), WriteSummary::merge)),
                 Err(failure) => failure.check_retryable()?,
             }
             self.wait_before_retry(map.epoch, &mut backoff).await;

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochfs_map::{Layout, Route};
+use epochfs_protocol::metadata::Timestamp;
 use epochfs_protocol::storage::{Refusal, Write, WriteContent, WriteStage};
 use epochfs_runtime::{record_coverage, spawn};
 use epochfs_transport::Payload;
@@ -30,9 +31,9 @@ pub struct WriteTarget {
     pub layout: Layout,
     /// The generation that the metadata service issued.
     pub generation: Generation,
-    /// If `false`, the caller must keep its exclusive lease until the write has finished. The write is then applied
-    /// again if all members lose it.
-    pub is_shared: bool,
+    /// The stamp of a shared write. If it is `None`, the caller must keep its exclusive lease or its claim until the
+    /// write has finished. The write is then applied again if all members lose it.
+    pub shared_write_time: Option<Timestamp>,
 }
 
 /// The progress of a write.
@@ -85,7 +86,7 @@ impl Writer {
         let writer = self.clone();
         spawn(async move {
             let (content, payload) = data.encode_content(offset);
-            let retry_state = RetryState::new(target.is_shared, payload.len() as u64);
+            let retry_state = RetryState::new(target.shared_write_time.is_some(), payload.len() as u64);
             let write = PendingWrite { request_id, target, group, offset, content, payload };
             let mut task = WriteTask { shared: &writer.shared, write, retry_state, observer, is_acknowledged: false };
             let result = tokio::select! {
@@ -198,7 +199,8 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
     /// Sends the write to the primary of `route`, and returns when it is saved.
     async fn make_attempt(&mut self, route: Route) -> Result<(), Failure> {
         let client = &self.shared.client;
-        let PendingWrite { request_id, target: WriteTarget { layout, generation, is_shared }, offset, .. } = self.write;
+        let PendingWrite { request_id, target: WriteTarget { layout, generation, shared_write_time }, offset, .. } =
+            self.write;
         let (content, payload) = match self.retry_state.get_query() {
             Some(content) => (content, Payload::default()),
             None => (self.write.content.clone(), self.write.payload.clone()),
@@ -216,8 +218,16 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
             let destination = Destination { map: &map, server_id };
             let fence = destination.build_fence(Some(self.shared.session_id));
             let lowest_unsaved_request_id = self.shared.order.lock().get_lowest_unsaved_request_id();
-            let request =
-                Write { fence, request_id, lowest_unsaved_request_id, layout, generation, is_shared, offset, content };
+            let request = Write {
+                fence,
+                request_id,
+                lowest_unsaved_request_id,
+                layout,
+                generation,
+                shared_write_time,
+                offset,
+                content,
+            };
             client.start_call(destination, reservation.lane, &request, payload)?
         };
         let mut stage = client.receive_reply(&mut call, REPLY_TIMEOUT).await?.response;
@@ -235,7 +245,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
             return;
         }
         // An acknowledged shared write is never applied again. An exclusive one can be, until it is saved.
-        if self.write.target.is_shared {
+        if self.write.target.shared_write_time.is_some() {
             send_start_signals(self.shared.order.lock().settle_write(self.write.request_id));
         }
         (self.observer)(WriteEvent::Acknowledged(self.write.target.generation));

@@ -44,10 +44,13 @@
 //!
 //! # Size and times
 //!
-//! A writer sends a [`SizeCommit`] once its writes are saved: at `fsync`, at `close`, and when it returns an `Exclusive`
-//! lease. Except in directory listings, the service returns current [`Attributes`]: it asks another session's
-//! `Exclusive` holder with [`Notification::QuerySize`], or else the storage servers and the sessions that have
-//! claims. A client that is itself `Exclusive` merges its own uncommitted state into them.
+//! A writer sends a [`SizeCommit`] once its writes are saved: at `fsync`, at `close`, and when it returns a lease.
+//! Except in directory listings, the service returns current [`Attributes`]. It asks another session's `Exclusive`
+//! holder or the sessions that have had claims with [`Notification::QuerySize`], and the storage servers about `Uncached`
+//! writers. A client that is itself `Exclusive` merges its own uncommitted state into them.
+//!
+//! Writes under a lease are sent concurrently, so a later one can be stored although an earlier one is lost. After such
+//! a loss, or the writer's eviction, the service *trims* the file: it truncates it at the committed size.
 //!
 //! All times come from the service's clock. A client estimates that clock as the latest `service_time` or `change_time`
 //! that it has received plus the `CLOCK_BOOTTIME` since, and stamps each write with the estimate. The modification time

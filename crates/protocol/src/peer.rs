@@ -10,6 +10,9 @@ use epochfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::metadata::Timestamp;
+use crate::storage::WriteSummary;
+
 crate::define_methods! {
     200, Server: Append => Result<AppendResponse, PeerRefusal>;
     201, Server: AdvanceDurable => ();
@@ -87,8 +90,8 @@ pub enum RecordOrigin {
         request_id: RequestId,
         /// The session's lower requests need no deduplication entry.
         lowest_unsaved_request_id: RequestId,
-        /// Whether the group records the end offset.
-        is_shared: bool,
+        /// The stamp of a shared write, which the group adds to its [`FileState`].
+        shared_write_time: Option<Timestamp>,
     },
     /// A truncation to the extent's offset.
     Truncate {
@@ -152,9 +155,9 @@ pub struct GetLogEnds {
 pub struct FileState {
     /// Writes of an older generation are refused.
     pub generation: Generation,
-    /// Highest end offset of a shared write since the last truncation.
-    pub end_offset: u64,
-    /// Version of the last record that changed this state.
+    /// The file's shared writes.
+    pub shared_writes: WriteSummary,
+    /// Version of the last record that changed the generation or the end offset.
     pub version: Version,
 }
 

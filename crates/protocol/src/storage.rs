@@ -8,12 +8,14 @@ use epochfs_map::{Layout, RoutingDelta};
 use epochfs_types::{Checksums, DataId, Epoch, Generation, GroupIndex, RequestId, ServerId, SessionId, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::metadata::Timestamp;
+
 crate::define_methods! {
     100, Client: Write => Result<WriteStage, Refusal>;
     101, Client: Read => Result<ReadResponse, Refusal>;
     102, Client: GetRouting => Arc<RoutingDelta>;
     103, Server: Truncate => Result<(), Refusal>;
-    104, Client: GetEndOffset => Result<u64, Refusal>;
+    104, Client: GetEndOffset => Result<WriteSummary, Refusal>;
     105, Administrator: VerifyGroups => Result<Vec<GroupDigest>, Refusal>;
     150, Administrator: SurveyGroups => Result<Vec<GroupSurvey>, Refusal>;
 }
@@ -96,8 +98,9 @@ pub struct Write {
     pub layout: Layout,
     /// The file's generation, as the metadata service issued it.
     pub generation: Generation,
-    /// Whether the writer has no exclusive lease. The group then records the end offset, for [`GetEndOffset`].
-    pub is_shared: bool,
+    /// The stamp of a *shared* write, which no lease or claim covers. The group records it, and the end offset, for
+    /// [`GetEndOffset`].
+    pub shared_write_time: Option<Timestamp>,
     /// File offset of the first byte.
     pub offset: u64,
     /// What to write.
@@ -198,7 +201,7 @@ pub struct Truncate {
     pub size: u64,
 }
 
-/// Returns the highest end offset of the file's shared writes, over the groups whose primary is the receiver.
+/// Summarizes the file's shared writes, over the groups whose primary is the receiver.
 ///
 /// A server refuses while any of its groups is sealed. The maximum is therefore confirmed once *every* server that is a
 /// member of any group has answered for the same epoch.
@@ -208,6 +211,27 @@ pub struct GetEndOffset {
     pub fence: Fence,
     /// The file's contents.
     pub data_id: DataId,
+    /// Whether the reply waits until the writes that those groups have ordered are saved.
+    pub should_save: bool,
+}
+
+/// The effect of some writes on a file's attributes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteSummary {
+    /// Highest end offset of the data that they stored since the last truncation.
+    pub end_offset: u64,
+    /// Their latest stamp, or `None` if there are no writes.
+    pub last_write_time: Option<Timestamp>,
+}
+
+impl WriteSummary {
+    /// Returns the summary of both sets of writes.
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            end_offset: self.end_offset.max(other.end_offset),
+            last_write_time: self.last_write_time.max(other.last_write_time),
+        }
+    }
 }
 
 /// Reads the receiver's copies of `groups`, verifies their checksums, and repairs corrupt extents.

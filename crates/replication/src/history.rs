@@ -2,7 +2,7 @@
 //!
 //! Both are part of the store's format: fields and variants may only be appended under a new format version.
 
-use epochfs_protocol::peer::{GroupTables, Record, RecordOrigin, Tail};
+use epochfs_protocol::peer::{FileState, GroupTables, Record, RecordOrigin, Tail};
 use epochfs_types::{Epoch, ExtentKind, RequestId, Revision, Version, VersionRange};
 use serde::{Deserialize, Serialize};
 
@@ -101,14 +101,15 @@ impl History {
     fn append_record(&mut self, Record { extent, origin }: &Record) {
         self.log_end = extent.version;
         match *origin {
-            RecordOrigin::Write { session_id, request_id, lowest_unsaved_request_id, is_shared } => {
+            RecordOrigin::Write { session_id, request_id, lowest_unsaved_request_id, shared_write_time } => {
                 let saved_requests = (session_id, RequestId(0))..(session_id, lowest_unsaved_request_id);
                 self.tables.requests.extract_if(saved_requests, |_, _| true).for_each(drop);
                 self.tables.requests.insert((session_id, request_id), extent.version);
-                if is_shared && extent.kind == ExtentKind::Data {
-                    let file = self.tables.files.entry(extent.data_id).or_default();
-                    if extent.get_range().end > file.end_offset {
-                        (file.end_offset, file.version) = (extent.get_range().end, extent.version);
+                if shared_write_time.is_some() {
+                    let FileState { shared_writes, version, .. } = self.tables.files.entry(extent.data_id).or_default();
+                    shared_writes.last_write_time = shared_writes.last_write_time.max(shared_write_time);
+                    if extent.kind == ExtentKind::Data && extent.get_range().end > shared_writes.end_offset {
+                        (shared_writes.end_offset, *version) = (extent.get_range().end, extent.version);
                     }
                 }
             }
@@ -116,7 +117,7 @@ impl History {
                 let file = self.tables.files.entry(extent.data_id).or_default();
                 file.generation = generation;
                 // The truncation commits the size. A remainder would outlive a later one that skips this group.
-                file.end_offset = 0;
+                file.shared_writes.end_offset = 0;
                 file.version = extent.version;
             }
         }

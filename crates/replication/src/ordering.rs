@@ -37,7 +37,7 @@ impl Replica {
         has_space: bool,
     ) -> Result<Assignment, Refusal> {
         self.check_primary(write.fence.epoch)?;
-        let Write { request_id, lowest_unsaved_request_id, is_shared, .. } = *write;
+        let Write { request_id, lowest_unsaved_request_id, shared_write_time, .. } = *write;
         let data_id = write.layout.data_id;
         session.raise_bound(lowest_unsaved_request_id);
         let is_query = matches!(write.content, WriteContent::Acknowledged | WriteContent::Resent);
@@ -73,7 +73,7 @@ impl Replica {
         let version = self.history.log_end.get_successor();
         Ok(Assignment::New(Record {
             extent: Extent { version, data_id, offset: write.offset, length, kind },
-            origin: RecordOrigin::Write { session_id, request_id, lowest_unsaved_request_id, is_shared },
+            origin: RecordOrigin::Write { session_id, request_id, lowest_unsaved_request_id, shared_write_time },
         }))
     }
 

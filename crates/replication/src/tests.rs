@@ -1,8 +1,9 @@
 //! Scripted histories of one group. The simulator checks the same code under random faults.
 
 use epochfs_map::{Configuration, FormerMember, Group, Layout, Member, Proposal};
+use epochfs_protocol::metadata::Timestamp;
 use epochfs_protocol::peer::{PeerRefusal, Tail};
-use epochfs_protocol::storage::{Fence, Refusal, Truncate, Write, WriteContent};
+use epochfs_protocol::storage::{Fence, Refusal, Truncate, Write, WriteContent, WriteSummary};
 use epochfs_types::*;
 
 use crate::*;
@@ -91,7 +92,7 @@ impl TestGroup {
             lowest_unsaved_request_id: RequestId(0),
             layout: Layout { data_id: DATA_ID, stripe_size_bytes: 1 << 20 },
             generation: Generation(0),
-            is_shared: true,
+            shared_write_time: Some(Timestamp(request_id as i64)),
             offset: request_id * 100,
             content: WriteContent::Data(Checksums::new()),
         }
@@ -183,13 +184,14 @@ fn generation_and_end_offset_reach_a_new_member() {
     let (fence, generation) = (group.create_fence(), Generation(1));
     let truncate = Truncate { fence, groups: Vec::new(), data_id: DATA_ID, generation, size: 550 };
     group.append_assignment(group.replicas[0].assign_truncate(&truncate).unwrap(), &[0, 1, 2]);
-    assert_eq!(group.replicas[0].get_file_state(DATA_ID).end_offset, 0);
+    assert_eq!(group.replicas[0].get_file_state(DATA_ID).shared_writes.end_offset, 0);
     let write = Write { generation, request_id: RequestId(9), ..group.create_write(2) };
     let assignment = group.assign_write(0, &write, true).unwrap();
     group.append_assignment(assignment, &[0, 1, 2]);
     group.advance_durable(create_version(1, 3));
     group.change_members(0, [3, 0, 1]);
-    assert_eq!(group.replicas[3].get_file_state(DATA_ID).end_offset, 300);
+    let expected_summary = WriteSummary { end_offset: 300, last_write_time: Some(Timestamp(5)) };
+    assert_eq!(group.replicas[3].get_file_state(DATA_ID).shared_writes, expected_summary);
     assert_eq!(group.assign_write(3, &group.create_write(6), true), Err(Refusal::StaleGeneration { generation }));
 }
 

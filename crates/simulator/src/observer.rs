@@ -132,7 +132,7 @@ fn create_write(fence: Fence, offset: u64, request_id: RequestId) -> (Write, Byt
         lowest_unsaved_request_id: RequestId(0),
         layout: PROBE_LAYOUT,
         generation: Generation(0),
-        is_shared: false,
+        shared_write_time: None,
         offset,
         content: WriteContent::Data(compute_checksums(offset, &payload)),
     };

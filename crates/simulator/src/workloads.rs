@@ -4,6 +4,7 @@ mod appends;
 mod files;
 mod locks;
 mod namespace;
+mod streams;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -33,6 +34,7 @@ pub struct ActorCounts {
     pub appends: usize,
     pub locks: usize,
     pub namespace: usize,
+    pub streams: usize,
 }
 
 impl ActorCounts {
@@ -44,6 +46,7 @@ impl ActorCounts {
             appends: draw_count(2),
             locks: draw_count(2),
             namespace: draw_count(1),
+            streams: draw_count(4),
         }
     }
 }
@@ -65,6 +68,7 @@ impl Workloads {
         this.add_workload(Arc::new(appends::AppendWorkload::new(cluster)), counts.appends);
         this.add_workload(Arc::new(locks::LockWorkload::new(cluster)), counts.locks);
         this.add_workload(Arc::new(namespace::NamespaceWorkload::new(cluster)), counts.namespace.min(1));
+        this.add_workload(Arc::new(streams::StreamWorkload::new(cluster)), counts.streams);
         this
     }
 

@@ -1,19 +1,20 @@
-//! The highest end offset of a file's shared writes, over the groups whose primary is this server.
+//! The highest end offset and stamp of a file's shared writes, over the groups whose primary is this server.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use epochfs_protocol::storage::{GetEndOffset, Refusal};
+use epochfs_protocol::storage::{GetEndOffset, Refusal, WriteSummary};
+use epochfs_replication::Assignment;
 use epochfs_types::{DataId, GroupIndex};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::server::Server;
 
-/// For each file, a superset of the groups in which this server is the primary and the file has an end offset.
+/// For each file, a superset of the groups in which this server is the primary and the file has shared writes.
 ///
-/// A group is added under its lock, before its end offset can be read.
+/// A group is added under its lock, before their summary can be read.
 #[derive(Default)]
 pub struct SharedFiles(Mutex<FxHashMap<DataId, BTreeSet<GroupIndex>>>);
 
@@ -38,22 +39,26 @@ impl SharedFiles {
 }
 
 impl Server {
-    pub async fn handle_get_end_offset(self: Arc<Self>, request: GetEndOffset) -> Result<u64, Refusal> {
+    pub async fn handle_get_end_offset(self: Arc<Self>, request: GetEndOffset) -> Result<WriteSummary, Refusal> {
         let result = self.find_end_offset(&request).await;
         self.complete_refusal(&request.fence, result).await
     }
 
-    async fn find_end_offset(&self, request: &GetEndOffset) -> Result<u64, Refusal> {
+    async fn find_end_offset(&self, request: &GetEndOffset) -> Result<WriteSummary, Refusal> {
         self.admit_request(&request.fence).await?;
-        let (mut end_offset, mut replications) = (0, Vec::new());
+        let (mut summary, mut replications, mut saves) = (WriteSummary::default(), Vec::new(), Vec::new());
         for group in self.shared_files.list_groups(request.data_id) {
-            let locked = self.groups.lock(group);
+            let mut locked = self.groups.lock(group);
             if locked.get_primary_configuration().is_none() {
                 continue;
             }
             let (phase, file) = (locked.get_phase(), locked.get_file_state(request.data_id));
-            end_offset = end_offset.max(file.end_offset);
-            if !locked.is_replicated(file.version) {
+            summary = summary.merge(file.shared_writes);
+            if request.should_save {
+                let assignment = Assignment::Existing(locked.get_log_end());
+                let result = self.start_replication(group, &mut locked, assignment, Default::default(), [None, None]);
+                saves.push(self.finish_replication(result.ok().flatten().ok_or(Refusal::Unavailable)?, || ()));
+            } else if !locked.is_replicated(file.version) {
                 let replication = self
                     .groups
                     .wait_for_progress(group, move |locked| locked.is_replicated(file.version).then_some(()));
@@ -62,13 +67,13 @@ impl Server {
                 });
             }
         }
-        try_join_all(replications).await?;
+        try_join(try_join_all(replications), try_join_all(saves)).await?;
         // A group that has changed since the request's epoch is either sealed, or has raised this server's epoch. That
         // covers the groups skipped above, and the configurations that this server has sealed as their coordinator.
         if self.follower.has_sealed_group() {
             return Err(Refusal::Unavailable);
         }
         self.check_fence(&request.fence)?;
-        Ok(end_offset)
+        Ok(summary)
     }
 }

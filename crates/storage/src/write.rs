@@ -94,7 +94,9 @@ impl Server {
         };
         let has_space = reservations.is_some() && payload_bytes <= self.get_available_bytes();
         let assignment = assign_write(&locked, has_space)?;
-        if write.is_shared && locked.get_file_state(write.layout.data_id).end_offset == 0 {
+        if write.shared_write_time.is_some()
+            && locked.get_file_state(write.layout.data_id).shared_writes.end_offset == 0
+        {
             self.shared_files.add_group([write.layout.data_id], group);
         }
         let reservations = reservations.unwrap_or_default();

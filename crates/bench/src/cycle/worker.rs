@@ -181,8 +181,8 @@ async fn handle_request(
         }
         Request::SchedulePause { delay, duration } => schedule_pause(delay, duration).map(|()| Vec::new()),
         Request::ContactServers => {
-            let queries =
-                iter_library_clients(file_systems).map(|client| client.get_storage_client().get_end_offset(DataId(0)));
+            let queries = iter_library_clients(file_systems)
+                .map(|client| client.get_storage_client().get_end_offset(DataId(0), false));
             stream::iter(queries).buffer_unordered(2).try_for_each(async |_| Ok(())).await?;
             Ok(Vec::new())
         }

@@ -20,9 +20,6 @@ impl Inode {
         if state.lease == Lease::Exclusive && !state.size.is_committed(state.size.get_cursor()) {
             return Ok(state.size.defer_changes(changes, time));
         }
-        if changes.modification_time.is_some() {
-            state.size.override_modification_time();
-        }
         Ok(None)
     }
 }

@@ -41,7 +41,7 @@ impl Drop for OverlayGuard<'_> {
 
 impl Inode {
     /// Returns the bytes of `range` that lie before the end of the file. `range` is not empty.
-    pub async fn read(self: &Arc<Self>, range: Range<u64>, plan: ReadPlan) -> Result<Vec<Bytes>, Error> {
+    pub async fn read(self: &Arc<Self>, range: Range<u64>, plan: &ReadPlan) -> Result<Vec<Bytes>, Error> {
         let _gate = self.enter_shared().await?;
         if self.get_lease() == Lease::Uncached {
             self.publish_shared_writes().await;
@@ -56,7 +56,7 @@ impl Inode {
             Ok(unsaved_chunks) => return Ok(unsaved_chunks),
             Err(read_index) => OverlayGuard { inode: self, read_index },
         };
-        let mut extents = match self.read_cached(contents.layout, size, &range, &plan).await {
+        let mut extents = match self.read_cached(contents.layout, size, &range, plan).await {
             Ok(extents) => extents,
             // The cache may have held the error of an earlier read.
             Err(_) => self.read_cached(contents.layout, size, &range, &ReadPlan::default()).await?,

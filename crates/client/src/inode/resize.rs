@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochfs_data_client::WriteData;
-use epochfs_protocol::metadata::{Lease, Operation};
+use epochfs_protocol::metadata::{Lease, MetadataError, Operation};
 use futures::future::join_all;
 
 use super::Inode;
@@ -12,30 +12,36 @@ use super::write::remove_written_pieces;
 use crate::Error;
 
 impl Inode {
-    /// Sets the size. With `is_grow_only`, a larger size is kept.
-    pub async fn resize(self: &Arc<Self>, size: u64, is_grow_only: bool) -> Result<(), Error> {
+    /// Sets the size. With `is_grow_only`, a larger size is kept. `known_error_count` is for [`Self::check_hole`].
+    pub async fn resize(self: &Arc<Self>, size: u64, is_grow_only: bool, known_error_count: u64) -> Result<(), Error> {
         // Ranks often all set the size before they write, which must not cost them their `Range` leases.
         let keeps_ranges = self.get_lease() == Lease::Range && (is_grow_only || size >= self.get_size().await?);
         if keeps_ranges {
             let _gate = self.gate.write().await;
             let (contents, time) = (self.get_known_size().0, self.session.estimate_service_time());
             self.state.lock().size.record_change(contents, 0, 0, time);
-            return self.send_resize(size, true).await;
+            match self.send_resize(size, true, known_error_count).await {
+                Err(Error::Metadata(MetadataError::LeaseHeld)) => {}
+                result => return result,
+            }
         }
         let _gate = self.enter_exclusively().await?;
         if self.get_lease() == Lease::Exclusive {
             let (contents, old_size) = self.resolve_size().await?;
             if size >= old_size || is_grow_only {
+                self.check_hole(size, known_error_count).await?;
                 let time = self.session.estimate_service_time();
                 self.state.lock().size.record_change(contents, size, 0, time);
                 return Ok(());
             }
         }
-        self.send_resize(size, is_grow_only).await
+        self.send_resize(size, is_grow_only, known_error_count).await
     }
 
     /// The gate must be held exclusively.
-    async fn send_resize(self: &Arc<Self>, size: u64, is_grow_only: bool) -> Result<(), Error> {
+    async fn send_resize(self: &Arc<Self>, size: u64, is_grow_only: bool, known_error_count: u64) -> Result<(), Error> {
+        self.save_or_discard_writes().await?;
+        self.check_hole(size, known_error_count).await?;
         let result =
             self.save_and_commit(|commit| Operation::Resize { inode_id: self.id, size, is_grow_only, commit }).await;
         self.discard_cached_data();

@@ -16,13 +16,17 @@ pub(super) struct ChangeCursor {
 pub(super) struct SizeState {
     /// The newest contents that the client has seen.
     pub contents: Contents,
-    /// The size of `contents` under a lease, and otherwise a lower bound.
-    pub size: u64,
+    /// The highest size of `contents` that the service has reported.
+    reported_size: u64,
     /// Highest end offset of this client's changes to `contents`.
     end_offset: u64,
+    /// Highest end offset of its saved writes to `contents`.
+    saved_end_offset: u64,
+    /// Lowest offset of the writes under a lease that are lost, until the service has been told.
+    lost_offset: Option<u64>,
+    /// Whether the service has been told, and `contents` is still the one that it trims.
+    awaits_trim: bool,
     last_change_time: Timestamp,
-    /// Whether the application has set the modification time after the last change.
-    is_time_overridden: bool,
     changed: ChangeCursor,
     committed: ChangeCursor,
     /// The newest attributes that the client has seen, with its own changes.
@@ -36,10 +40,12 @@ impl SizeState {
         let (last_change_time, changed, committed, attributes, deferred) = Default::default();
         Self {
             contents,
-            size: 0,
+            reported_size: 0,
             end_offset: 0,
+            saved_end_offset: 0,
+            lost_offset: None,
+            awaits_trim: false,
             last_change_time,
-            is_time_overridden: false,
             changed,
             committed,
             attributes,
@@ -47,35 +53,95 @@ impl SizeState {
         }
     }
 
-    /// Records a change to `contents` that extends them to at least `end_offset`.
-    pub fn record_change(&mut self, contents: Contents, end_offset: u64, written_bytes: u64, time: Timestamp) {
-        self.record_end_offset(contents, end_offset);
-        self.last_change_time = self.last_change_time.max(time);
-        self.is_time_overridden = false;
+    /// Returns the size of `contents` under a `Read` or `Exclusive` lease, and otherwise a lower bound.
+    pub fn get_size(&self) -> u64 {
+        self.reported_size.max(self.end_offset)
+    }
+
+    pub fn get_last_change_time(&self) -> Timestamp {
+        self.last_change_time
+    }
+
+    /// Records a change to `contents` that extends them to at least `end_offset`, and returns its stamp.
+    pub fn record_change(
+        &mut self,
+        contents: Contents,
+        end_offset: u64,
+        written_bytes: u64,
+        time: Timestamp,
+    ) -> Timestamp {
+        self.record_written_bytes(contents, end_offset, written_bytes);
+        self.last_change_time = self.choose_stamp(time);
         if let Some((changes, _)) = &mut self.deferred {
             changes.modification_time = None;
         }
+        self.last_change_time
+    }
+
+    /// Records the effect of a change that has its stamp already.
+    pub fn record_written_bytes(&mut self, contents: Contents, end_offset: u64, written_bytes: u64) {
+        self.record_end_offset(contents, end_offset);
         self.changed.change_count += 1;
         self.changed.written_bytes += written_bytes;
+    }
+
+    /// Returns `time`, or a later one if that is needed to follow every change of the file that this client knows.
+    fn choose_stamp(&self, time: Timestamp) -> Timestamp {
+        let known_time = self.attributes.map_or(self.last_change_time, |known| known.change_time);
+        time.max(Timestamp(known_time.max(self.last_change_time).0.saturating_add(1)))
     }
 
     /// Records that this client has extended `contents` to at least `end_offset`.
     pub fn record_end_offset(&mut self, contents: Contents, end_offset: u64) {
         if contents == self.contents && end_offset > self.end_offset {
             self.end_offset = end_offset;
-            self.size = self.size.max(end_offset);
             self.changed.change_count += 1;
         }
     }
 
-    pub fn override_modification_time(&mut self) {
-        self.is_time_overridden = true;
+    pub fn record_saved_write(&mut self, contents: Contents, end_offset: u64) {
+        self.record_end_offset(contents, end_offset);
+        if contents == self.contents {
+            self.saved_end_offset = self.saved_end_offset.max(end_offset);
+        }
+    }
+
+    /// Forgets the end offsets of the shared writes that are not saved. Those that will be saved record theirs again.
+    pub fn record_lost_shared_write(&mut self) {
+        self.end_offset = self.saved_end_offset;
+    }
+
+    /// Records the loss of a write under a lease, and returns whether it is the first that the service must be told of.
+    pub fn record_lost_leased_write(&mut self, offset: u64) -> bool {
+        self.changed.change_count += 1;
+        self.lost_offset.replace(self.lost_offset.map_or(offset, |lost_offset| lost_offset.min(offset))).is_none()
+    }
+
+    pub fn has_uncommitted_loss(&self) -> bool {
+        self.lost_offset.is_some()
+    }
+
+    /// Returns whether the size may still cover a lost write.
+    pub fn needs_trim(&self) -> bool {
+        self.has_uncommitted_loss() || self.awaits_trim
+    }
+
+    /// Returns `commit` without the end offsets of the writes that are known to be lost by now.
+    pub fn exclude_lost_writes(&self, commit: SizeCommit) -> SizeCommit {
+        let limit = self.end_offset.min(self.lost_offset.unwrap_or(u64::MAX));
+        SizeCommit { end_offset: commit.end_offset.min(limit), ..commit }
+    }
+
+    /// Records that the service will trim the file.
+    pub fn record_discard(&mut self) {
+        self.end_offset = self.end_offset.min(self.lost_offset.take().unwrap_or(u64::MAX));
+        self.awaits_trim = true;
     }
 
     /// Adds `changes` to the next commit, and returns the resulting attributes.
     pub fn defer_changes(&mut self, changes: AttributeChanges, time: Timestamp) -> Option<Attributes> {
         let attributes = self.merge_attributes(self.attributes?);
-        let change_time = time.max(Timestamp(attributes.change_time.0.saturating_add(1)));
+        let change_time = self.choose_stamp(time);
         let combined = self.get_uncommitted_changes().unwrap_or_default().add_changes(changes, change_time);
         self.changed.change_count += 1;
         self.deferred = Some((combined, self.changed));
@@ -116,22 +182,25 @@ impl SizeState {
     pub fn merge_attributes(&mut self, mut attributes: Attributes) -> Attributes {
         let Some(contents) = attributes.contents else { return attributes };
         if contents.get_order_key() > self.contents.get_order_key() {
-            (self.contents, self.size, self.end_offset) = (contents, 0, 0);
+            (self.contents, self.awaits_trim) = (contents, false);
+            (self.reported_size, self.end_offset, self.saved_end_offset) = (0, 0, 0);
         }
         if contents == self.contents {
-            self.size = self.size.max(attributes.size);
+            self.reported_size = self.reported_size.max(attributes.size);
         }
         let uncommitted_bytes = self.changed.written_bytes - self.committed.written_bytes;
         let reply_time = attributes.change_time;
         let predates_last_change = reply_time < self.last_change_time;
         // A reply that predates the last change may also predate commits that have been confirmed since.
         let missing_bytes = if predates_last_change { self.changed.written_bytes } else { uncommitted_bytes };
-        if predates_last_change || (!self.is_committed(self.changed) && !self.is_time_overridden) {
+        let is_last_write = !self.is_committed(self.changed) && self.last_change_time >= attributes.minimum_write_stamp;
+        if predates_last_change || is_last_write {
             attributes.modification_time = self.last_change_time;
             attributes.change_time = attributes.change_time.max(self.last_change_time);
         }
-        let allocated_bytes = attributes.allocated_bytes.saturating_add(missing_bytes).min(self.size);
-        attributes = Attributes { contents: Some(self.contents), size: self.size, allocated_bytes, ..attributes };
+        let size = self.get_size();
+        let allocated_bytes = attributes.allocated_bytes.saturating_add(missing_bytes).min(size);
+        attributes = Attributes { contents: Some(self.contents), size, allocated_bytes, ..attributes };
         if let Some((changes, cursor)) = &self.deferred
             && (!self.is_committed(*cursor) || reply_time < changes.change_time)
         {
@@ -174,6 +243,7 @@ mod tests {
             modification_time: Timestamp(1),
             change_time: Timestamp(change_time),
             contents: Some(build_contents(generation)),
+            minimum_write_stamp: Timestamp(1),
             has_writers: true,
         }
     }
@@ -222,9 +292,21 @@ mod tests {
         let mut state = SizeState::new(build_contents(0));
         state.record_change(build_contents(0), 1, 1, Timestamp(50));
         assert_eq!(state.merge_attributes(build_attributes(0, 0, 60)).modification_time, Timestamp(50));
-        state.override_modification_time();
-        assert_eq!(state.merge_attributes(build_attributes(0, 0, 60)).modification_time, Timestamp(1));
+        let explicit_attributes = Attributes { minimum_write_stamp: Timestamp(60), ..build_attributes(0, 0, 60) };
+        assert_eq!(state.merge_attributes(explicit_attributes).modification_time, Timestamp(1));
         state.record_change(build_contents(0), 1, 1, Timestamp(70));
-        assert_eq!(state.merge_attributes(build_attributes(0, 0, 60)).modification_time, Timestamp(70));
+        assert_eq!(state.merge_attributes(explicit_attributes).modification_time, Timestamp(70));
+    }
+
+    #[test]
+    fn commit_covers_only_the_shared_writes_that_are_saved() {
+        let (mut state, contents) = (SizeState::new(build_contents(0)), build_contents(0));
+        state.record_change(contents, 300, 300, Timestamp(50));
+        let commit = state.build_commit(Epoch(1)).unwrap();
+        state.record_saved_write(contents, 100);
+        state.record_lost_shared_write();
+        assert_eq!((state.exclude_lost_writes(commit).end_offset, state.get_size()), (100, 100));
+        state.record_saved_write(contents, 200);
+        assert_eq!((state.exclude_lost_writes(commit).end_offset, state.get_size()), (200, 200));
     }
 }

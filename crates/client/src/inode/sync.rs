@@ -17,7 +17,8 @@ impl Inode {
             let inode = self.clone();
             run_to_completion(async move { inode.commit_changes().await }).await?;
         }
-        self.check_errors(known_error_count)
+        let result = self.check_errors(known_error_count);
+        self.trim_lost_writes().await.and(result)
     }
 
     async fn commit_changes(self: &Arc<Self>) -> Result<(), Error> {
@@ -33,7 +34,8 @@ impl Inode {
         }
 
         let (commit, cursor) = self.save_writes().await;
-        let Some(commit) = commit else { return Ok(()) };
+        // After a loss, the trim makes the commit.
+        let Some(commit) = commit.filter(|_| !self.state.lock().size.has_uncommitted_loss()) else { return Ok(()) };
         self.session.send_mutation(Operation::Commit { inode_id: self.id, commit }).await?;
         self.state.lock().size.record_commit(cursor);
         Ok(())
@@ -56,6 +58,7 @@ impl Inode {
         };
         let mut receiver = self.unfinished_write_index.subscribe();
         receiver.wait_for(|index| *index >= end_index).await.map(drop).expect("self is the sender");
+        let commit = commit.map(|commit| self.state.lock().size.exclude_lost_writes(commit));
         (commit.map(|commit| SizeCommit { epoch: storage.get_epoch(), ..commit }), cursor)
     }
 
@@ -65,7 +68,7 @@ impl Inode {
         build_operation: impl FnOnce(Option<SizeCommit>) -> Operation,
     ) -> Result<(Outcome, RequestId), Error> {
         // A shared write whose caller was cancelled changes the size when it is acknowledged, so after the first wait.
-        self.save_writes().await;
+        self.save_or_discard_writes().await?;
         let (commit, cursor) = self.save_writes().await;
         let (outcome, request_guard) = self.session.send_mutation(build_operation(commit)).await?;
         self.state.lock().size.record_commit(cursor);

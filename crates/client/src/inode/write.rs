@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_data_client::{DataError, WriteData, WriteEvent, WriteTarget, split_into_requests};
-use epochfs_protocol::metadata::{Contents, Lease, MetadataError};
+use epochfs_protocol::metadata::{Contents, Lease, MetadataError, Timestamp};
 use epochfs_runtime::{record_coverage, spawn};
 use epochfs_types::{Generation, MAX_FILE_SIZE_BYTES};
 use futures::future::join_all;
@@ -25,13 +25,24 @@ const FLUSH_DELAY: Duration = Duration::from_millis(100);
 /// The share of the write buffer that each write takes besides its data, which limits the number of tiny writes.
 const WRITE_OVERHEAD_BYTES: u64 = 512;
 
+/// How a request has ended.
+enum WriteOutcome {
+    /// Its data is saved in these contents.
+    Saved(Contents),
+    /// It has failed, and its call cannot report that any more.
+    Lost(DataError),
+    /// It has punched a hole, or its call reports its failure.
+    SizeUnchanged,
+}
+
 fn get_write_range(offset: u64, chunks: &[Bytes]) -> Result<Range<u64>, Error> {
     let end = offset.checked_add(get_total_length(chunks)).filter(|end| *end <= MAX_FILE_SIZE_BYTES);
     Ok(offset..end.ok_or(MetadataError::FileTooLarge)?)
 }
 
-fn build_target(Contents { layout, generation }: Contents, lease: Lease) -> WriteTarget {
-    WriteTarget { layout, generation, is_shared: lease != Lease::Exclusive }
+fn build_target(Contents { layout, generation }: Contents, lease: Lease, time: Timestamp) -> WriteTarget {
+    let is_shared = !matches!(lease, Lease::Exclusive | Lease::Range);
+    WriteTarget { layout, generation, shared_write_time: is_shared.then_some(time) }
 }
 
 /// Removes those of the first `pieces` whose `results` are successes, and returns the first error.
@@ -46,11 +57,14 @@ pub(super) fn remove_written_pieces(
 
 impl Inode {
     /// Writes `chunks` at `offset`, and returns when every later read sees them.
+    ///
+    /// `known_error_count` is for [`Self::check_hole`].
     pub async fn write(
         self: &Arc<Self>,
         offset: u64,
         chunks: &[Bytes],
         pattern: &Mutex<WritePattern>,
+        known_error_count: u64,
     ) -> Result<(), Error> {
         let range = get_write_range(offset, chunks)?;
         if range.is_empty() {
@@ -59,6 +73,7 @@ impl Inode {
         let prediction = pattern.lock().record_write(range.clone());
         loop {
             let gate = self.gate.read().await;
+            self.check_hole(offset, known_error_count).await?;
             match self.get_lease() {
                 Lease::Range if !self.state.lock().claims.contains_range(&range) => drop(gate),
                 Lease::Uncached | Lease::Read if !self.session.resources.options.buffer_shared_writes => {
@@ -179,28 +194,26 @@ impl Inode {
     /// Sends the buffered writes. Adjacent ones share a request, and no request ends inside a write's block.
     pub(super) fn flush_dirty(self: &Arc<Self>, state: &mut State) {
         let Some((dirty, mut permit)) = state.buffer.take_dirty() else { return };
-        let target = build_target(state.size.contents, state.lease);
+        let target = build_target(state.size.contents, state.lease, state.size.get_last_change_time());
         for (run, chunks) in dirty.into_runs() {
             for piece in split_into_requests(target.layout, run.clone()) {
                 let chunks = consolidate_chunks(slice_chunks(run.start, &chunks, &piece));
                 let share = permit.num_permits().min((piece.end - piece.start + WRITE_OVERHEAD_BYTES) as usize);
                 let mut piece_permit = permit.split(share);
                 let write_index = state.buffer.begin_write(piece.clone(), chunks.clone());
-                let inode = self.clone();
+                let (inode, mut contents) = (self.clone(), state.size.contents);
                 self.session.writer.start_write(target, piece.start, WriteData::Chunks(chunks), move |event| {
                     match event {
                         WriteEvent::GenerationRequired(sender) => drop(spawn(inode.clone().supply_generation(sender))),
                         // The write may have been ordered after a truncation that discarded its recorded end offset.
-                        WriteEvent::Acknowledged(generation) if target.is_shared => {
-                            inode
-                                .state
-                                .lock()
-                                .size
-                                .record_end_offset(Contents { layout: target.layout, generation }, piece.end);
+                        WriteEvent::Acknowledged(generation) if generation != contents.generation => {
+                            contents.generation = generation;
+                            inode.state.lock().size.record_end_offset(contents, piece.end);
                         }
                         WriteEvent::Acknowledged(_) => {}
                         WriteEvent::Finished(result) => {
-                            inode.finish_write(write_index, piece.clone(), result.err());
+                            let outcome = result.map_or_else(WriteOutcome::Lost, |()| WriteOutcome::Saved(contents));
+                            inode.finish_write(write_index, target, piece.clone(), outcome);
                             piece_permit.take();
                         }
                     }
@@ -261,21 +274,27 @@ impl Inode {
         let (mut sender, inode, time) = (Some(sender), self.clone(), self.session.estimate_service_time());
         let mut state = self.state.lock();
         // The service must learn of the contents even if the write fails.
-        state.size.record_change(contents, 0, 0, time);
+        let time = state.size.record_change(contents, 0, 0, time);
         let write_index = state.buffer.begin_write(range.clone(), Vec::new());
-        self.session.writer.start_write(build_target(contents, state.lease), offset, data, move |event| {
+        let target = build_target(contents, state.lease, time);
+        self.session.writer.start_write(target, offset, data, move |event| {
             let result = match event {
                 // The caller retries, with a new size.
                 WriteEvent::GenerationRequired(_) => return,
                 WriteEvent::Acknowledged(_) => {
                     // A hole keeps the size.
                     let end_offset = if written_bytes > 0 { range.end } else { 0 };
-                    inode.state.lock().size.record_change(contents, end_offset, written_bytes, time);
+                    inode.state.lock().size.record_written_bytes(contents, end_offset, written_bytes);
                     Ok(())
                 }
                 WriteEvent::Finished(result) => {
                     // An error before the acknowledgement goes to the caller, and a later one to the next sync.
-                    inode.finish_write(write_index, range.clone(), result.clone().err().filter(|_| sender.is_none()));
+                    let outcome = match &result {
+                        Ok(()) if written_bytes > 0 => WriteOutcome::Saved(contents),
+                        Err(error) if sender.is_none() => WriteOutcome::Lost(error.clone()),
+                        _ => WriteOutcome::SizeUnchanged,
+                    };
+                    inode.finish_write(write_index, target, range.clone(), outcome);
                     permit.take();
                     result
                 }
@@ -286,19 +305,19 @@ impl Inode {
         async { Ok(receiver.await.map_err(|_| Error::SessionEnded)??) }
     }
 
-    fn finish_write(&self, write_index: u64, range: Range<u64>, background_error: Option<DataError>) {
+    fn finish_write(self: &Arc<Self>, write_index: u64, target: WriteTarget, range: Range<u64>, outcome: WriteOutcome) {
         let mut state = self.state.lock();
         state.buffer.finish_write(write_index);
         // Reads stop overlaying the write now, and the cache may hold older bytes.
         if state.lease >= Lease::Read {
-            self.session.resources.read_cache.lock_entries().invalidate_range(self.id, range);
+            self.session.resources.read_cache.lock_entries().invalidate_range(self.id, range.clone());
         }
-        if let Some(error) = background_error {
-            if state.last_error.is_none() {
-                tracing::warn!(inode_id = %self.id, %error, "a write failed after it had returned");
+        match outcome {
+            WriteOutcome::Saved(contents) => state.size.record_saved_write(contents, range.end),
+            WriteOutcome::Lost(error) => {
+                self.record_loss(&mut state, range.start, target.shared_write_time.is_some(), error);
             }
-            state.error_count += 1;
-            state.last_error = Some(error.into());
+            WriteOutcome::SizeUnchanged => {}
         }
         let lowest_index = state.buffer.get_lowest_unfinished_index();
         self.unfinished_write_index.send_if_modified(|index| std::mem::replace(index, lowest_index) != lowest_index);

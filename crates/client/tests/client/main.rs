@@ -3,6 +3,7 @@
 mod cluster;
 mod data;
 mod locks;
+mod losses;
 mod paths;
 mod sessions;
 mod sharing;

@@ -5,6 +5,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochfs_client::metadata::{AttributeChanges, NewTime, Timestamp};
 use epochfs_client::{File, OpenOptions};
 use epochfs_types::BLOCK_SIZE_BYTES;
 use futures::future::join_all;
@@ -168,5 +169,41 @@ fn write_into_the_claim_of_another_client_is_ordered_after_its_buffered_writes()
             }
         }
         assert!(read_all(&files[1]).await == model);
+    });
+}
+
+#[test]
+fn every_client_sees_the_modification_time_of_each_shared_write_and_of_utimensat() {
+    run_with_cluster(async |cluster| {
+        let (writer, observer) = (cluster.connect_client().await, cluster.connect_client().await);
+        let get_time = async || {
+            let time = observer.resolve_path(PATH).await.unwrap().modification_time;
+            assert_eq!(writer.resolve_path(PATH).await.unwrap().modification_time, time);
+            time
+        };
+        let changes = AttributeChanges { modification_time: Some(NewTime::At(Timestamp(7))), ..Default::default() };
+        // The writer has a `Range` lease, and then none. The last round must ignore the stamps that the servers keep.
+        for options in [OpenOptions::WRITE, OpenOptions::READ, OpenOptions::READ] {
+            let file = writer.open_path(PATH, OpenOptions::CREATE).await.unwrap();
+            let initial_time = get_time().await;
+            let other_file = observer.open_path(PATH, options).await.unwrap();
+            assert_eq!(get_time().await, initial_time);
+            let mut previous_time = initial_time;
+            for has_explicit_time in [false, false, true, false] {
+                file.write(0, "overwritten".into()).await.unwrap();
+                let time = get_time().await;
+                assert!(time > previous_time, "{time:?} after a write, and {previous_time:?} before it");
+                previous_time = time;
+                if has_explicit_time {
+                    observer.set_attributes(file.get_inode(), changes).await.unwrap();
+                    assert_eq!(get_time().await, Timestamp(7));
+                }
+            }
+            let inode_id = file.get_inode();
+            file.close().await.unwrap();
+            other_file.close().await.unwrap();
+            assert_eq!(get_time().await, previous_time);
+            observer.set_attributes(inode_id, changes).await.unwrap();
+        }
     });
 }

@@ -15,7 +15,8 @@ async fn start_writer() -> (Servers, Writer) {
 
 fn start_write(writer: &Writer, is_shared: bool, offset: u64, text: &'static str) -> Events {
     let (sender, events) = mpsc::unbounded_channel();
-    let target = WriteTarget { layout: LAYOUT, generation: Generation(0), is_shared };
+    let target =
+        WriteTarget { layout: LAYOUT, generation: Generation(0), shared_write_time: is_shared.then(Default::default) };
     writer.start_write(target, offset, WriteData::Chunks(vec![text.into()]), move |event| drop(sender.send(event)));
     events
 }

@@ -25,7 +25,7 @@ pub type ClaimTables = Mutex<BTreeMap<InodeId, ClaimTable>>;
 #[derive(Default)]
 pub struct ClaimTable {
     claims: Vec<(SessionId, RangePattern)>,
-    /// The sessions that may have buffered writes.
+    /// The sessions that have had claims, and so may have uncommitted writes.
     session_ids: BTreeSet<SessionId>,
     /// Whether an earlier leader may have granted claims.
     is_incomplete: bool,
@@ -66,7 +66,6 @@ impl ClaimTable {
 
     fn remove_claims(&mut self, session_id: SessionId) {
         self.claims.retain(|(holder_id, _)| *holder_id != session_id);
-        self.session_ids.remove(&session_id);
         self.recalls.remove(&session_id);
     }
 }
@@ -95,7 +94,7 @@ impl Leader {
         }
     }
 
-    /// Returns the sessions that may have buffered writes to the file under a claim.
+    /// Returns the sessions that may have uncommitted writes to the file under a claim.
     pub(super) fn list_claim_holders(&self, inode_id: InodeId) -> BTreeSet<SessionId> {
         self.claim_tables.lock().get(&inode_id).map(|table| table.session_ids.clone()).unwrap_or_default()
     }

@@ -46,16 +46,18 @@ impl Leader {
             Some(Repair::RecoverSize { contents, eviction_epoch }) => Change::FinishSizeRecovery {
                 inode_id,
                 eviction_epoch,
-                end_offset: self.query_end_offset(contents).await?,
+                // Nobody would notice the loss of an evicted session's write, so it is saved before its size.
+                end_offset: self.query_end_offset(contents, true).await?,
             },
         };
         self.propose_small(change).await?;
         Ok(inode_id)
     }
 
-    pub(super) async fn query_end_offset(&self, contents: Contents) -> RequestResult<EndOffset> {
-        let offset = self.call_storage(|| self.service.storage.get_end_offset(contents.layout.data_id)).await?;
-        Ok(EndOffset { contents, offset })
+    pub(super) async fn query_end_offset(&self, contents: Contents, should_save: bool) -> RequestResult<EndOffset> {
+        let writes =
+            self.call_storage(|| self.service.storage.get_end_offset(contents.layout.data_id, should_save)).await?;
+        Ok(EndOffset { contents, writes })
     }
 
     /// Repeats `call` until it succeeds, with a map at which evicted sessions are refused.

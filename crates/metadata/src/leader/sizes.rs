@@ -6,10 +6,11 @@
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use epochfs_protocol::metadata::{Attributes, InodeId, Notification, ReportSize, SizeCommit};
+use epochfs_protocol::metadata::{Attributes, Contents, InodeId, Notification, ReportSize, SizeCommit};
+use epochfs_protocol::storage::WriteSummary;
 use epochfs_runtime::{get_random_u64, spawn};
 use epochfs_types::{MAX_FILE_SIZE_BYTES, SessionId};
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
@@ -64,7 +65,7 @@ impl Leader {
         });
         if source.await? == SizeSource::Storage
             && !is_grow_only
-            && let Some(SizeReport::Storage(end_offset)) = self.join_size_query(inode_id).await
+            && let Some(SizeReport::Shared(end_offset)) = self.join_size_query(inode_id).await
         {
             return Ok(Some(end_offset));
         }
@@ -116,18 +117,11 @@ impl Leader {
         self.service.metrics.size_queries.inc();
         match (source, attributes.contents) {
             (SizeSource::Holder(session_id), _) => self.query_holder(inode_id, session_id).await,
+            (SizeSource::Claims, Some(contents)) => {
+                Ok(Some(SizeReport::Shared(self.query_claim_holders(inode_id, contents).await?)))
+            }
             (SizeSource::Storage, Some(contents)) => {
-                // A session leaves the list only after the storage servers have its writes, so the list is read first.
-                let holder_ids = self.list_claim_holders(inode_id);
-                let build_query = |query_id| Notification::QuerySize { inode_id, query_id };
-                let reports =
-                    holder_ids.into_iter().map(|holder_id| self.query_range_holder(inode_id, holder_id, build_query));
-                let (mut end_offset, commits) =
-                    try_join(self.query_end_offset(contents), try_join_all(reports)).await?;
-                for commit in commits.into_iter().flatten().filter(|commit| commit.contents == contents) {
-                    end_offset.offset = end_offset.offset.max(commit.end_offset.min(MAX_FILE_SIZE_BYTES));
-                }
-                Ok(Some(SizeReport::Storage(end_offset)))
+                Ok(Some(SizeReport::Shared(self.query_end_offset(contents, false).await?)))
             }
             (SizeSource::Repair, _) => self.wait_for_source_change(inode_id, source).await.map(|()| None),
             _ => Ok(None),
@@ -139,6 +133,19 @@ impl Leader {
         let report =
             self.request_report(session_id, |query_id| Notification::QuerySize { inode_id, query_id }, source_change);
         Ok(report.await?.map(SizeReport::Holder))
+    }
+
+    /// Summarizes the uncommitted writes under claims. A session commits its writes before its `Range` lease ends.
+    async fn query_claim_holders(&self, inode_id: InodeId, contents: Contents) -> RequestResult<EndOffset> {
+        let build_query = |query_id| Notification::QuerySize { inode_id, query_id };
+        let holder_ids = self.list_claim_holders(inode_id).into_iter();
+        let reports = try_join_all(holder_ids.map(|id| self.query_range_holder(inode_id, id, build_query))).await?;
+        let commits = reports.into_iter().flatten().filter(|commit| commit.contents == contents);
+        let summaries = commits.map(|commit| WriteSummary {
+            end_offset: commit.end_offset.min(MAX_FILE_SIZE_BYTES),
+            last_write_time: Some(commit.modification_time),
+        });
+        Ok(EndOffset { contents, writes: summaries.fold(WriteSummary::default(), WriteSummary::merge) })
     }
 
     /// Returns a session's answer to a notification, or `None` once the session has no `Range` handle of the file.

@@ -6,6 +6,7 @@ use epochfs_protocol::metadata::{
     CloseSession, Contents, EntryName, FileAdjustment, InodeId, MetadataError, Mutate, Notification, OpenSession,
     Outcome, Timestamp,
 };
+use epochfs_protocol::storage::WriteSummary;
 use epochfs_types::{Epoch, SessionId};
 use serde::{Deserialize, Serialize};
 
@@ -69,11 +70,11 @@ pub struct Settings {
     pub max_deletion_count: u64,
 }
 
-/// The storage servers' highest end offset of shared writes to `contents`.
+/// What the storage servers, or the sessions with claims, know about the writes to `contents`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EndOffset {
     pub contents: Contents,
-    pub offset: u64,
+    pub writes: WriteSummary,
 }
 
 /// The result of a [`Change`].

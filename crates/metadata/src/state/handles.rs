@@ -171,6 +171,9 @@ impl State {
         let lease = self.open_files.entry(inode_id).or_default().select_lease(caller.session_id, is_writer);
         let handle = Handle { id: caller.request_id, is_writer, lease, granted_by: caller.request_id };
         self.update_holder(inode_id, caller.session_id, |holder| holder.handles.push(handle))?;
+        if is_writer {
+            self.supersede_stored_stamps(inode_id, inode);
+        }
         Ok(self.build_opened(inode_id, inode, handle))
     }
 
@@ -269,7 +272,11 @@ impl State {
         }
         let old_summary = file.summary;
         file.update_summary();
+        let is_trim_due = file.status.has_deferred_trim && !file.summary.has_range_lease;
         self.emit_lease_events(inode_id, old_summary);
+        if is_trim_due {
+            self.start_trim(inode_id)?;
+        }
         if has_released_locks || has_lost_range_lease {
             self.emit_change(Topic::Session(session_id));
         }
@@ -301,8 +308,14 @@ impl State {
     /// Changes the status of a file, if it is open.
     pub(super) fn update_status(&mut self, inode_id: InodeId, update: impl FnOnce(&mut FileStatus)) {
         let Some(file) = self.open_files.get_mut(&inode_id) else { return };
-        let had_row = file.status != FileStatus::default();
+        let (old_status, old_summary) = (file.status, file.summary);
+        let had_row = old_status != FileStatus::default();
         update(&mut file.status);
+        if file.status.has_deferred_trim != old_status.has_deferred_trim {
+            file.update_summary();
+            self.emit_lease_events(inode_id, old_summary);
+        }
+        let file = &self.open_files[&inode_id];
         let key = RowKind::FileStatus.get_key(inode_id.0, 0);
         match file.status == FileStatus::default() {
             true => self.rows.remove(key),

@@ -101,7 +101,7 @@ impl State {
             Body::SymbolicLink(_) => (FileType::SymbolicLink, 0),
             Body::Special { file_type, device } => (file_type, device),
         };
-        let data = inode.get_data().ok();
+        let (data, open_file) = (inode.get_data().ok(), self.open_files.get(&inode_id));
         Attributes {
             inode_id,
             file_type,
@@ -115,8 +115,9 @@ impl State {
             access_time: inode.access_time,
             modification_time: inode.modification_time,
             change_time: inode.change_time,
+            minimum_write_stamp: open_file.map_or(inode.change_time, |file| file.status.minimum_write_stamp),
             contents: data.map(|data| data.contents),
-            has_writers: self.open_files.get(&inode_id).is_some_and(|file| file.summary.has_writer),
+            has_writers: open_file.is_some_and(|file| file.summary.has_writer),
         }
     }
 }

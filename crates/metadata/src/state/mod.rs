@@ -17,6 +17,7 @@ mod namespace;
 mod open_file;
 mod queries;
 mod rename;
+mod repairs;
 mod restored_files;
 mod sessions;
 mod size;
@@ -36,11 +37,12 @@ use epochfs_types::{Epoch, SessionId};
 use keys::HEADER_KEY;
 pub use mutation::check_request_limits;
 use open_file::OpenFile;
+pub use repairs::Repair;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sessions::Session;
 pub use sessions::SessionPhase;
-pub use size::{Repair, SizeReport, SizeSource};
+pub use size::{SizeReport, SizeSource};
 
 use crate::rows::Rows;
 

@@ -90,6 +90,9 @@ impl State {
             }
             Operation::Open { inode_id, access } => self.open_inode(caller, inode_id, access).map(Outcome::Opened),
             Operation::Commit { inode_id, commit } => finish(self.commit_size(inode_id, session_id, Some(commit))),
+            Operation::DiscardWrites { inode_id, commit } => {
+                self.discard_writes(inode_id, session_id, commit).map(Outcome::Attributes)
+            }
             Operation::Close { inode_id, handle_id, commit } => {
                 finish(self.close_handle(inode_id, session_id, handle_id, commit))
             }

@@ -18,11 +18,6 @@ impl Handle {
     pub fn is_uncached_writer(&self) -> bool {
         self.is_writer && self.lease == Lease::Uncached
     }
-
-    /// Returns whether the storage servers record the end offsets of the handle's writes.
-    pub fn is_shared_writer(&self) -> bool {
-        self.is_uncached_writer() || self.lease == Lease::Range
-    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -70,8 +65,10 @@ pub struct FileStatus {
     pub truncation: Option<Truncation>,
     /// Epoch of the eviction of an `Uncached` writer whose end offset is not committed yet.
     pub size_recovery: Option<Epoch>,
-    /// Whether an evicted `Exclusive` holder may have stored bytes after the committed size.
+    /// Whether bytes may be stored after the committed size, by a lease holder that was evicted or has lost a write.
     pub needs_trim: bool,
+    /// Whether `needs_trim` will be set when the last `Range` lease ends, and so all other writes are committed.
+    pub has_deferred_trim: bool,
 }
 
 impl FileStatus {
@@ -86,7 +83,7 @@ pub struct Summary {
     pub exclusive_session_id: Option<SessionId>,
     pub has_read_lease: bool,
     pub has_range_lease: bool,
-    /// Whether a handle is for reading or `Uncached`, which rules out `Range` leases.
+    /// Whether a handle is for reading or `Uncached`, or a trim is deferred. Each rules out `Range` leases.
     pub has_unclaimed_access: bool,
     pub has_writer: bool,
     pub has_uncached_writer: bool,
@@ -114,7 +111,7 @@ pub struct OpenFile {
     /// Ordered by session.
     pub holders: SmallVec<[Holder; 1]>,
     pub status: FileStatus,
-    /// Derived from `holders`.
+    /// Derived from `holders` and `status`.
     pub summary: Summary,
 }
 
@@ -138,6 +135,7 @@ impl OpenFile {
 
     pub fn update_summary(&mut self) {
         let mut summary = Summary { has_several_sessions: self.holders.len() > 1, ..Summary::default() };
+        summary.has_unclaimed_access = self.status.has_deferred_trim;
         for (session_id, handle) in self.iter_handles() {
             summary.has_read_lease |= handle.lease == Lease::Read;
             summary.has_range_lease |= handle.lease == Lease::Range;
@@ -154,6 +152,7 @@ impl OpenFile {
     /// Returns the lease that a handle of `session_id` would get now.
     pub fn select_lease(&self, session_id: SessionId, is_writer: bool) -> Lease {
         match is_writer {
+            _ if self.status.has_deferred_trim => Lease::Uncached,
             true if !self.has_other_session(session_id) => Lease::Exclusive,
             true if !self.summary.has_unclaimed_access => Lease::Range,
             false if self.summary.has_range_lease => Lease::Uncached,

@@ -1,12 +1,11 @@
-//! Size commits, truncation, and the repairs that a file needs after an eviction.
+//! The size and modification time of an open file: commits, reports and truncation.
 
-use epochfs_protocol::metadata::{Attributes, Contents, InodeId, Lease, MetadataError, SizeCommit};
-use epochfs_runtime::record_coverage;
-use epochfs_types::{Epoch, MAX_FILE_SIZE_BYTES, SessionId};
+use epochfs_protocol::metadata::{Attributes, InodeId, MetadataError, SizeCommit, Timestamp};
+use epochfs_types::{MAX_FILE_SIZE_BYTES, SessionId};
 
 use super::attributes::apply_changes;
 use super::inode::{Body, Inode};
-use super::open_file::{FileStatus, Handle, Truncation};
+use super::open_file::{FileStatus, Truncation};
 use super::{EndOffset, State, StateResult, require};
 
 /// Where the current size of a file is known.
@@ -16,7 +15,9 @@ pub enum SizeSource {
     Committed,
     /// At this `Exclusive` holder.
     Holder(SessionId),
-    /// On the storage servers, and at the sessions that have claims.
+    /// At the sessions that have had claims.
+    Claims,
+    /// On the storage servers.
     Storage,
     /// Nowhere, until a repair has finished.
     Repair,
@@ -26,50 +27,49 @@ pub enum SizeSource {
 #[derive(Clone, Copy, Debug)]
 pub enum SizeReport {
     Holder(Option<SizeCommit>),
-    Storage(EndOffset),
+    Shared(EndOffset),
 }
 
-/// Work on the storage servers that must finish before a file's size or generation is returned again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Repair {
-    /// Ends with `Change::FinishTruncation`.
-    Truncate { contents: Contents, size: u64, used_size: u64 },
-    /// Ends with `Change::FinishSizeRecovery`.
-    RecoverSize { contents: Contents, eviction_epoch: Epoch },
+/// Applies the stamp of a write to `inode`, unless a later write or call has set the modification time.
+fn merge_write_time(inode: &mut Inode, status: &mut FileStatus, write_time: Timestamp) {
+    if write_time >= status.minimum_write_stamp {
+        (inode.modification_time, status.minimum_write_stamp) = (write_time, write_time);
+        inode.change_time = inode.change_time.max(write_time);
+    }
 }
 
-/// Applies `commit` to `inode`, and returns whether it has set the modification time.
-fn merge_commit(inode: &mut Inode, status: &FileStatus, commit: &SizeCommit) -> bool {
-    let Body::Regular(data) = &mut inode.body else { return false };
+fn merge_commit(inode: &mut Inode, status: &mut FileStatus, commit: &SizeCommit) {
+    let Body::Regular(data) = &mut inode.body else { return };
     data.is_written |= data.contents.layout == commit.contents.layout;
     if data.contents == commit.contents && status.truncation.is_none() {
         inode.size = inode.size.max(commit.end_offset.min(MAX_FILE_SIZE_BYTES));
     }
     data.allocated_bytes = data.allocated_bytes.saturating_add(commit.written_bytes).min(inode.size);
-    let is_latest = commit.modification_time >= status.minimum_write_stamp;
-    if is_latest {
-        inode.modification_time = commit.modification_time;
-        inode.change_time = inode.change_time.max(commit.modification_time);
-    }
+    merge_write_time(inode, status, commit.modification_time);
     if let Some(changes) = &commit.deferred_changes {
         apply_changes(inode, changes);
+        if changes.modification_time.is_some() {
+            status.minimum_write_stamp = status.minimum_write_stamp.max(changes.change_time);
+        }
     }
-    is_latest
 }
 
-/// Extends `inode` to `end_offset`. The number of written bytes is unknown, so the whole file counts as allocated.
-fn merge_end_offset(inode: &mut Inode, end_offset: EndOffset) {
+/// Applies `end_offset` to `inode`. The number of written bytes is unknown, so the whole file counts as allocated.
+pub(super) fn merge_end_offset(inode: &mut Inode, status: &mut FileStatus, EndOffset { contents, writes }: EndOffset) {
     if let Body::Regular(data) = &mut inode.body
-        && data.contents == end_offset.contents
+        && data.contents == contents
     {
-        data.is_written |= end_offset.offset > 0;
-        inode.size = inode.size.max(end_offset.offset);
-        data.allocated_bytes = data.allocated_bytes.max(end_offset.offset);
+        data.is_written |= writes.end_offset > 0;
+        inode.size = inode.size.max(writes.end_offset);
+        data.allocated_bytes = data.allocated_bytes.max(writes.end_offset);
+        if let Some(write_time) = writes.last_write_time {
+            merge_write_time(inode, status, write_time);
+        }
     }
 }
 
 impl State {
-    fn get_status(&self, inode_id: InodeId) -> FileStatus {
+    pub(super) fn get_status(&self, inode_id: InodeId) -> FileStatus {
         self.open_files.get(&inode_id).map(|file| file.status).unwrap_or_default()
     }
 
@@ -79,7 +79,9 @@ impl State {
         match file.summary.exclusive_session_id {
             _ if file.status.needs_repair() => SizeSource::Repair,
             Some(holder_id) if Some(holder_id) != session_id => SizeSource::Holder(holder_id),
-            None if file.summary.has_uncached_writer || file.summary.has_range_lease => SizeSource::Storage,
+            // An `Uncached` handle waits until no `Range` lease is left.
+            None if file.summary.has_range_lease => SizeSource::Claims,
+            None if file.summary.has_uncached_writer => SizeSource::Storage,
             _ => SizeSource::Committed,
         }
     }
@@ -91,15 +93,27 @@ impl State {
 
     /// Returns the attributes with `report` merged in, or `None` if a truncation has made it obsolete.
     pub fn merge_size_report(&self, inode_id: InodeId, report: SizeReport) -> StateResult<Option<Attributes>> {
-        let (mut inode, status) = (self.get_inode(inode_id)?, self.get_status(inode_id));
+        let (mut inode, mut status) = (self.get_inode(inode_id)?, self.get_status(inode_id));
         match report {
             _ if status.needs_repair() => return Ok(None),
-            SizeReport::Storage(end_offset) if end_offset.contents != inode.get_data()?.contents => return Ok(None),
-            SizeReport::Storage(end_offset) => merge_end_offset(&mut inode, end_offset),
-            SizeReport::Holder(Some(commit)) => drop(merge_commit(&mut inode, &status, &commit)),
+            SizeReport::Shared(end_offset) if end_offset.contents != inode.get_data()?.contents => return Ok(None),
+            // With the last handle, all writes were committed, and the status that outdates their stamps was removed.
+            _ if !self.open_files.contains_key(&inode_id) => {}
+            SizeReport::Shared(end_offset) => merge_end_offset(&mut inode, &mut status, end_offset),
+            SizeReport::Holder(Some(commit)) => merge_commit(&mut inode, &mut status, &commit),
             SizeReport::Holder(None) => {}
         }
-        Ok(Some(self.build_attributes(inode_id, &inode)))
+        let attributes = self.build_attributes(inode_id, &inode);
+        let minimum_write_stamp = attributes.minimum_write_stamp.max(status.minimum_write_stamp);
+        Ok(Some(Attributes { minimum_write_stamp, ..attributes }))
+    }
+
+    /// Keeps the stamps that the storage servers still have from earlier opens from setting the modification time.
+    pub(super) fn supersede_stored_stamps(&mut self, inode_id: InodeId, inode: &Inode) {
+        let is_written = inode.get_data().is_ok_and(|data| data.is_written);
+        if is_written && self.get_status(inode_id).minimum_write_stamp == Timestamp::default() {
+            self.update_status(inode_id, |status| status.minimum_write_stamp = inode.change_time);
+        }
     }
 
     /// Keeps writes from before the current command from setting the modification time.
@@ -122,9 +136,7 @@ impl State {
         let Some(commit) = commit else { return Ok(()) };
         self.check_writer(inode_id, session_id)?;
         let mut inode = self.get_inode(inode_id)?;
-        if merge_commit(&mut inode, &self.get_status(inode_id), &commit) {
-            self.update_status(inode_id, |status| status.minimum_write_stamp = commit.modification_time);
-        }
+        self.update_status(inode_id, |status| merge_commit(&mut inode, status, &commit));
         self.put_inode(inode_id, &inode);
         self.header.minimum_epoch = self.header.minimum_epoch.max(commit.epoch);
         Ok(())
@@ -141,10 +153,13 @@ impl State {
     ) -> StateResult<Attributes> {
         self.check_writer(inode_id, session_id)?;
         require(size <= MAX_FILE_SIZE_BYTES, MetadataError::FileTooLarge)?;
+        // Growing the file could keep bytes that the trim must remove.
+        require(!self.get_status(inode_id).has_deferred_trim, MetadataError::LeaseHeld)?;
         let contents = self.get_inode(inode_id)?.get_data()?.contents;
         let end_offset = end_offset.filter(|end_offset| end_offset.contents == contents);
         let is_size_known = match self.get_size_source(inode_id, Some(session_id)) {
             SizeSource::Committed => true,
+            SizeSource::Claims => is_grow_only,
             SizeSource::Storage => is_grow_only || end_offset.is_some(),
             SizeSource::Holder(_) | SizeSource::Repair => false,
         };
@@ -152,7 +167,7 @@ impl State {
         self.commit_size(inode_id, session_id, commit)?;
         let mut inode = self.get_inode(inode_id)?;
         if let Some(end_offset) = end_offset {
-            merge_end_offset(&mut inode, end_offset);
+            self.update_status(inode_id, |status| merge_end_offset(&mut inode, status, end_offset));
         }
         if !is_grow_only || size > inode.size {
             if size < inode.size {
@@ -198,94 +213,5 @@ impl State {
         inode.body = Body::Regular(data);
         self.update_status(inode_id, |status| status.truncation = Some(Truncation { contents, size, used_size }));
         Ok(())
-    }
-
-    /// Records what the file needs because `session_id`, which still has its handles, was evicted at `epoch`.
-    pub(super) fn schedule_eviction_repairs(
-        &mut self,
-        inode_id: InodeId,
-        session_id: SessionId,
-        epoch: Epoch,
-    ) -> StateResult<()> {
-        let handles = &self.get_holder(inode_id, session_id)?.handles;
-        let is_exclusive = handles.iter().any(|handle| handle.lease == Lease::Exclusive);
-        let is_shared_writer = handles.iter().any(Handle::is_shared_writer);
-        if !is_exclusive && !is_shared_writer {
-            return Ok(());
-        }
-        record_coverage("metadata_writer_evicted");
-        let mut inode = self.get_inode(inode_id)?;
-        if let Body::Regular(data) = &mut inode.body {
-            data.is_written = true;
-        }
-        self.update_status(inode_id, |status| {
-            status.needs_trim |= is_exclusive;
-            status.size_recovery = status.size_recovery.max(is_shared_writer.then_some(epoch));
-        });
-        self.advance_repairs(inode_id, inode)
-    }
-
-    /// Starts the trim if it is the next repair, and stores `inode`.
-    fn advance_repairs(&mut self, inode_id: InodeId, mut inode: Inode) -> StateResult<()> {
-        let status = self.get_status(inode_id);
-        if status.needs_trim && status.truncation.is_none() && status.size_recovery.is_none() {
-            // Every other handle was opened after the exclusive one, and its open is still waiting.
-            match inode.size {
-                0 => self.replace_data(inode_id, &mut inode)?,
-                size => self.start_truncation(inode_id, &mut inode, size, u64::MAX)?,
-            }
-            self.update_status(inode_id, |status| status.needs_trim = false);
-        }
-        self.put_inode(inode_id, &inode);
-        Ok(())
-    }
-
-    /// Returns the files that need a repair.
-    pub fn list_files_to_repair(&self) -> impl Iterator<Item = InodeId> {
-        self.files_to_repair.iter().copied()
-    }
-
-    /// Returns the next repair of `inode_id`.
-    pub fn get_repair(&self, inode_id: InodeId) -> StateResult<Option<Repair>> {
-        let status = self.get_status(inode_id);
-        Ok(match (status.truncation, status.size_recovery) {
-            (Some(Truncation { contents, size, used_size }), _) => Some(Repair::Truncate { contents, size, used_size }),
-            (None, Some(eviction_epoch)) => {
-                Some(Repair::RecoverSize { contents: self.get_inode(inode_id)?.get_data()?.contents, eviction_epoch })
-            }
-            (None, None) => None,
-        })
-    }
-
-    pub(super) fn finish_truncation(&mut self, inode_id: InodeId, contents: Contents) -> StateResult<()> {
-        if self.get_status(inode_id).truncation.is_none_or(|truncation| truncation.contents != contents) {
-            return Ok(());
-        }
-        let mut inode = self.get_inode(inode_id)?;
-        if let Body::Regular(data) = &mut inode.body {
-            data.contents = contents;
-        }
-        self.update_status(inode_id, |status| status.truncation = None);
-        self.advance_repairs(inode_id, inode)?;
-        self.release_unused_file(inode_id)
-    }
-
-    pub(super) fn finish_size_recovery(
-        &mut self,
-        inode_id: InodeId,
-        eviction_epoch: Epoch,
-        end_offset: EndOffset,
-    ) -> StateResult<()> {
-        if self.get_repair(inode_id)? != Some(Repair::RecoverSize { contents: end_offset.contents, eviction_epoch }) {
-            return Ok(());
-        }
-        let mut inode = self.get_inode(inode_id)?;
-        if end_offset.offset > inode.size {
-            inode.mark_modified(self.now);
-        }
-        merge_end_offset(&mut inode, end_offset);
-        self.update_status(inode_id, |status| status.size_recovery = None);
-        self.advance_repairs(inode_id, inode)?;
-        self.release_unused_file(inode_id)
     }
 }

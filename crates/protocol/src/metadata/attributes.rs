@@ -111,6 +111,8 @@ pub struct Attributes {
     pub modification_time: Timestamp,
     /// `st_ctime`.
     pub change_time: Timestamp,
+    /// An uncommitted write sets the modification time only if its stamp is at least this.
+    pub minimum_write_stamp: Timestamp,
     /// Present for a regular file.
     pub contents: Option<Contents>,
     /// Whether a handle for writing exists. In a directory listing, the size and times may then be out of date.
@@ -126,7 +128,7 @@ pub struct SizeCommit {
     /// The contents that `end_offset` refers to. If the file has been shrunk since, the truncation is ordered after
     /// those writes, and `end_offset` is ignored.
     pub contents: Contents,
-    /// The size becomes at least this. It includes failed writes that may have taken effect.
+    /// The size becomes at least this. In a commit, it covers no write that is known to be lost.
     pub end_offset: u64,
     /// Bytes written. The client may omit those that it knows to have overwritten data.
     pub written_bytes: u64,

@@ -74,7 +74,7 @@ pub enum MetadataError {
     /// `EINVAL`. The text names the values.
     #[error("invalid request: {0}")]
     Invalid(String),
-    /// Another session has an `Exclusive` lease. Open the file, which recalls it, and send the request again.
-    #[error("another client has an exclusive lease on the file")]
+    /// A lease must end first. Have it recalled, and send the request again.
+    #[error("another client has a lease on the file")]
     LeaseHeld,
 }

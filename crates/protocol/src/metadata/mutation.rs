@@ -55,6 +55,17 @@ pub enum Operation {
         /// The writes.
         commit: SizeCommit,
     },
+    /// Commits the size below a lost write, and trims the file. It needs an `Exclusive` or `Range` handle.
+    ///
+    /// The client has no write in flight, and buffers none for the same `Contents` again. An `Exclusive` holder gets
+    /// the new contents with the reply. Otherwise all `Range` leases are recalled first, so that the trim keeps what
+    /// the other sessions have written. Returns `Attributes`.
+    DiscardWrites {
+        /// The file.
+        inode_id: InodeId,
+        /// The uncommitted writes. Its `end_offset` is at most the offset of the first lost byte.
+        commit: SizeCommit,
+    },
     /// Commits, and closes a handle. Before its last `Exclusive` or writing handle closes, a client saves all writes.
     Close {
         /// The file.
@@ -89,7 +100,7 @@ pub enum Operation {
     /// The client first waits until its writes are saved, and starts no read or write until the reply. Keeping or
     /// growing the size changes no storage server, and an `Exclusive` holder may instead grow the file by a commit.
     /// Shrinking changes the file's `Contents`. A writer that a storage server then refuses with `StaleGeneration` gets
-    /// the attributes and retries.
+    /// the attributes and retries. It fails with `LeaseHeld` while a trim waits for the `Range` leases.
     Resize {
         /// The file.
         inode_id: InodeId,
@@ -200,7 +211,7 @@ pub struct Opened {
 /// What a client may cache. The order is from weakest to strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lease {
-    /// Nothing. Each write has `is_shared` set and returns when it is acknowledged.
+    /// Nothing. Each write has a `shared_write_time`, and returns when it is acknowledged.
     Uncached,
     /// Other sessions only write, and not within this session's claims, so writes within those may be buffered.
     Range,

@@ -1,8 +1,13 @@
 //! Size commits, times, truncation and repairs.
 
+use epochfs_protocol::storage::WriteSummary;
 use epochfs_types::Generation;
 
 use super::*;
+
+fn build_end_offset(contents: Contents, end_offset: u64, last_write_time: Option<Timestamp>) -> EndOffset {
+    EndOffset { contents, writes: WriteSummary { end_offset, last_write_time } }
+}
 
 fn resize_file(
     fixture: &mut Fixture,
@@ -13,7 +18,7 @@ fn resize_file(
     let contents = fixture.get_attributes(handle.inode_id).contents.unwrap();
     let operation = Operation::Resize { inode_id: handle.inode_id, size, is_grow_only: false, commit: None };
     let request = fixture.build_request(handle.session_id, operation);
-    fixture.send_request(request, observed_offset.map(|offset| EndOffset { contents, offset })).map(drop)
+    fixture.send_request(request, observed_offset.map(|offset| build_end_offset(contents, offset, None))).map(drop)
 }
 
 /// Finishes the file's truncation, and returns its `size` and `used_size`.
@@ -25,10 +30,18 @@ fn finish_truncation(fixture: &mut Fixture, inode_id: InodeId) -> (u64, u64) {
     (size, used_size)
 }
 
-fn open_shared_file(fixture: &mut Fixture) -> [TestHandle; 2] {
+fn open_with_range_leases(fixture: &mut Fixture) -> [TestHandle; 2] {
     let writers = [(); 2].map(|()| fixture.open_in_new_session("file", Access::Write));
-    fixture.return_lease(writers[0], None);
+    assert_eq!(fixture.return_lease(writers[0], None), Lease::Range);
     writers
+}
+
+/// Returns two `Uncached` handles.
+fn open_shared_file(fixture: &mut Fixture) -> [TestHandle; 2] {
+    open_with_range_leases(fixture).map(|writer| {
+        assert_eq!(fixture.return_lease(writer, None), Lease::Uncached);
+        writer
+    })
 }
 
 fn open_file_with_size(fixture: &mut Fixture, size: u64) -> TestHandle {
@@ -93,7 +106,7 @@ fn shared_truncation_counts_uncommitted_writes_and_ignores_their_late_commits() 
     fixture.close_file(second, Some(commit));
     let attributes = fixture.get_attributes(inode_id);
     assert_eq!((attributes.size, attributes.contents.unwrap().generation), (50, Generation(1)));
-    let old_report = SizeReport::Storage(EndOffset { contents: commit.contents, offset: 900 });
+    let old_report = SizeReport::Shared(build_end_offset(commit.contents, 900, None));
     assert_eq!(fixture.state.merge_size_report(inode_id, old_report).unwrap(), None);
 }
 
@@ -118,9 +131,42 @@ fn size_query_from_before_the_last_eviction_is_not_accepted() {
     fixture.evict_session(first.session_id, Epoch(8));
     fixture.evict_session(second.session_id, Epoch(9));
     for (epoch, offset, expected_size, expected_open_file_count) in [(8, 10, 0, 1), (9, 70, 70, 0)] {
-        let end_offset = EndOffset { contents, offset };
+        let end_offset = build_end_offset(contents, offset, None);
         fixture.apply(Change::FinishSizeRecovery { inode_id, eviction_epoch: Epoch(epoch), end_offset }).unwrap();
         assert_eq!(fixture.get_attributes(inode_id).size, expected_size);
         assert_eq!(fixture.state.get_sizes().open_file_count, expected_open_file_count);
+    }
+}
+
+#[test]
+fn trim_after_an_evicted_range_holder_keeps_what_the_others_commit() {
+    let mut fixture = Fixture::new();
+    let [evicted, survivor] = open_with_range_leases(&mut fixture);
+    let inode_id = evicted.inode_id;
+    fixture.evict_session(evicted.session_id, Epoch(8));
+    let [(recalled_id, Notification::Recall { .. })] = fixture.state.list_recalls()[..] else { panic!("no recall") };
+    assert_eq!((recalled_id, fixture.state.get_repair(inode_id).unwrap()), (survivor.session_id, None));
+    assert_eq!(resize_file(&mut fixture, survivor, 900, None), Err(MetadataError::LeaseHeld));
+    let second_handle = fixture.open_file(survivor.session_id, "file", Access::Write);
+    assert_eq!((second_handle.opened.lease, fixture.complete_open(second_handle)), (Lease::Uncached, None));
+
+    fixture.return_lease(survivor, Some(fixture.build_commit(survivor, 70)));
+    assert_eq!(fixture.complete_open(second_handle), None);
+    assert_eq!(finish_truncation(&mut fixture, inode_id), (70, u64::MAX));
+    assert_eq!(fixture.complete_open(second_handle).unwrap().attributes.size, 70);
+}
+
+#[test]
+fn discarded_writes_never_take_the_size_below_the_committed_one() {
+    for (lost_offset, expected_size) in [(30, 100), (150, 150)] {
+        let mut fixture = Fixture::new();
+        let writer = open_file_with_size(&mut fixture, 100);
+        let (inode_id, commit) = (writer.inode_id, fixture.build_commit(writer, lost_offset));
+        // Its `Range` lease waits for the writer's, so the trim must not wait for it.
+        let waiting_writer = fixture.open_in_new_session("file", Access::Write);
+        let operation = Operation::DiscardWrites { inode_id, commit };
+        assert_eq!(fixture.mutate(waiting_writer.session_id, operation.clone()), Err(MetadataError::BadHandle));
+        fixture.mutate(writer.session_id, operation).unwrap();
+        assert_eq!(finish_truncation(&mut fixture, inode_id), (expected_size, u64::MAX));
     }
 }

@@ -1,0 +1,150 @@
+//! The work on the storage servers that a file needs after a truncation, a lost write or an eviction.
+
+use epochfs_protocol::metadata::{Attributes, Contents, InodeId, Lease, MetadataError, SizeCommit};
+use epochfs_runtime::record_coverage;
+use epochfs_types::{Epoch, SessionId};
+
+use super::inode::{Body, Inode};
+use super::open_file::{Handle, Truncation};
+use super::size::merge_end_offset;
+use super::{EndOffset, State, StateResult, require};
+
+/// Work on the storage servers that must finish before a file's size or generation is returned again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repair {
+    /// Ends with `Change::FinishTruncation`.
+    Truncate { contents: Contents, size: u64, used_size: u64 },
+    /// Ends with `Change::FinishSizeRecovery`.
+    RecoverSize { contents: Contents, eviction_epoch: Epoch },
+}
+
+impl State {
+    /// Records what the file needs because `session_id`, which still has its handles, was evicted at `epoch`.
+    pub(super) fn schedule_eviction_repairs(
+        &mut self,
+        inode_id: InodeId,
+        session_id: SessionId,
+        epoch: Epoch,
+    ) -> StateResult<()> {
+        let handles = &self.get_holder(inode_id, session_id)?.handles;
+        let is_uncached_writer = handles.iter().any(Handle::is_uncached_writer);
+        let may_buffer = self.may_buffer_writes(inode_id, session_id)?;
+        if !is_uncached_writer && !may_buffer {
+            return Ok(());
+        }
+        record_coverage("metadata_writer_evicted");
+        let mut inode = self.get_inode(inode_id)?;
+        if let Body::Regular(data) = &mut inode.body {
+            data.is_written = true;
+        }
+        if may_buffer {
+            // Its uncommitted writes may have changed bytes below the committed size, and their stamps are unknown.
+            inode.mark_modified(self.now);
+            self.supersede_write_stamps(inode_id);
+        }
+        self.put_inode(inode_id, &inode);
+        if is_uncached_writer {
+            self.update_status(inode_id, |status| status.size_recovery = status.size_recovery.max(Some(epoch)));
+        }
+        if may_buffer { self.schedule_trim(inode_id) } else { Ok(()) }
+    }
+
+    /// Commits the writes below a lost one, and schedules the removal of those above it.
+    pub(super) fn discard_writes(
+        &mut self,
+        inode_id: InodeId,
+        session_id: SessionId,
+        commit: SizeCommit,
+    ) -> StateResult<Attributes> {
+        require(self.may_buffer_writes(inode_id, session_id)?, MetadataError::BadHandle)?;
+        self.commit_size(inode_id, session_id, Some(commit))?;
+        self.schedule_trim(inode_id)?;
+        self.get_committed_attributes(inode_id)
+    }
+
+    /// Returns whether the session has an `Exclusive` lease, or a `Range` lease that does not wait for one.
+    fn may_buffer_writes(&self, inode_id: InodeId, session_id: SessionId) -> StateResult<bool> {
+        let handles = &self.get_holder(inode_id, session_id)?.handles;
+        let has_lease = handles.iter().any(|handle| matches!(handle.lease, Lease::Exclusive | Lease::Range));
+        Ok(has_lease && !self.open_files[&inode_id].summary.is_exclusive_elsewhere(session_id))
+    }
+
+    /// Starts the trim for a session that may buffer writes, or defers it while others may do so too.
+    fn schedule_trim(&mut self, inode_id: InodeId) -> StateResult<()> {
+        if self.open_files[&inode_id].summary.exclusive_session_id.is_some() {
+            return self.start_trim(inode_id);
+        }
+        record_coverage("metadata_trim_deferred");
+        self.update_status(inode_id, |status| status.has_deferred_trim = true);
+        Ok(())
+    }
+
+    /// No session may write to the file until the trim has finished.
+    pub(super) fn start_trim(&mut self, inode_id: InodeId) -> StateResult<()> {
+        self.update_status(inode_id, |status| (status.needs_trim, status.has_deferred_trim) = (true, false));
+        self.advance_repairs(inode_id, self.get_inode(inode_id)?)
+    }
+
+    /// Starts the trim if it is the next repair, and stores `inode`.
+    fn advance_repairs(&mut self, inode_id: InodeId, mut inode: Inode) -> StateResult<()> {
+        let status = self.get_status(inode_id);
+        if status.needs_trim && status.truncation.is_none() && status.size_recovery.is_none() {
+            // Every handle gets the new contents with the reply that it is waiting for.
+            match inode.size {
+                0 => self.replace_data(inode_id, &mut inode)?,
+                size => self.start_truncation(inode_id, &mut inode, size, u64::MAX)?,
+            }
+            self.update_status(inode_id, |status| status.needs_trim = false);
+        }
+        self.put_inode(inode_id, &inode);
+        Ok(())
+    }
+
+    /// Returns the files that need a repair.
+    pub fn list_files_to_repair(&self) -> impl Iterator<Item = InodeId> {
+        self.files_to_repair.iter().copied()
+    }
+
+    /// Returns the next repair of `inode_id`.
+    pub fn get_repair(&self, inode_id: InodeId) -> StateResult<Option<Repair>> {
+        let status = self.get_status(inode_id);
+        Ok(match (status.truncation, status.size_recovery) {
+            (Some(Truncation { contents, size, used_size }), _) => Some(Repair::Truncate { contents, size, used_size }),
+            (None, Some(eviction_epoch)) => {
+                Some(Repair::RecoverSize { contents: self.get_inode(inode_id)?.get_data()?.contents, eviction_epoch })
+            }
+            (None, None) => None,
+        })
+    }
+
+    pub(super) fn finish_truncation(&mut self, inode_id: InodeId, contents: Contents) -> StateResult<()> {
+        if self.get_status(inode_id).truncation.is_none_or(|truncation| truncation.contents != contents) {
+            return Ok(());
+        }
+        let mut inode = self.get_inode(inode_id)?;
+        if let Body::Regular(data) = &mut inode.body {
+            data.contents = contents;
+        }
+        self.update_status(inode_id, |status| status.truncation = None);
+        self.advance_repairs(inode_id, inode)?;
+        self.release_unused_file(inode_id)
+    }
+
+    pub(super) fn finish_size_recovery(
+        &mut self,
+        inode_id: InodeId,
+        eviction_epoch: Epoch,
+        end_offset: EndOffset,
+    ) -> StateResult<()> {
+        if self.get_repair(inode_id)? != Some(Repair::RecoverSize { contents: end_offset.contents, eviction_epoch }) {
+            return Ok(());
+        }
+        let mut inode = self.get_inode(inode_id)?;
+        self.update_status(inode_id, |status| {
+            merge_end_offset(&mut inode, status, end_offset);
+            status.size_recovery = None;
+        });
+        self.advance_repairs(inode_id, inode)?;
+        self.release_unused_file(inode_id)
+    }
+}
