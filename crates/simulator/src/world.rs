@@ -91,6 +91,11 @@ impl World {
         *self.coverage.lock().entry(name).or_default() += 1;
     }
 
+    /// Returns how often the path `name` was reached so far.
+    pub fn get_coverage_count(&self, name: &str) -> u64 {
+        self.coverage.lock().get(name).copied().unwrap_or(0)
+    }
+
     /// Adds `event` and the current time to the hash that identifies the execution.
     fn record_trace(&self, event: impl Hash) {
         (self.get_time(), event).hash(&mut *self.trace.lock());
