@@ -46,10 +46,7 @@ impl Service {
             result => return Ok(result.map(|_| self.get_view().state.map.epoch)),
         };
         let command = self.create_informed_command(Operation::Restore(Box::new(restoration)))?;
-        if let Err(refusal) = command.check_size() {
-            return Ok(Err(refusal));
-        }
-        match self.node.write(&command).await? {
+        match self.commit_command(command).await? {
             Outcome::Restored(result) => Ok(result),
             outcome => unreachable!("a restore has the outcome {outcome:?}"),
         }

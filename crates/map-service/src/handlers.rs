@@ -26,7 +26,6 @@ use crate::state::{MapState, Operation, Outcome, validate_labels};
 use crate::status;
 
 const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_SESSIONS_PER_COMMAND: usize = 65_536;
 
 impl Service {
     pub fn add_handlers(self: &Arc<Self>, router: &mut Router) {
@@ -67,7 +66,7 @@ impl Service {
         if let Err(reason) = validate_labels(&request) {
             return Ok(Err(RegistrationRefusal::Invalid(reason)));
         }
-        match self.node.write(&self.create_informed_command(Operation::Register(request))?).await? {
+        match self.commit_command(self.create_informed_command(Operation::Register(request))?).await? {
             Outcome::Registered(result) => Ok(result),
             outcome => unreachable!("a registration has the outcome {outcome:?}"),
         }
@@ -113,22 +112,13 @@ impl Service {
         Ok(self.get_view().state.map.revision)
     }
 
-    async fn end_sessions(
-        self: Arc<Self>,
-        EndSessions { mut closed, mut evicted }: EndSessions,
-    ) -> LeaderResponse<Epoch> {
+    async fn end_sessions(self: Arc<Self>, request: EndSessions) -> LeaderResponse<Epoch> {
         if self.get_view().state.map.servers.is_empty() {
             // The service may be waiting for a restore. No running server would follow its epochs, so the caller retries.
             return Err(self.node.get_not_leader());
         }
-        let take_part = |ids: &mut Vec<_>| ids.split_off(ids.len().saturating_sub(MAX_SESSIONS_PER_COMMAND));
-        loop {
-            let part = EndSessions { closed: take_part(&mut closed), evicted: take_part(&mut evicted) };
-            self.commit_operation(Operation::EndSessions(part)).await?;
-            if closed.is_empty() && evicted.is_empty() {
-                return Ok(self.get_view().state.map.epoch);
-            }
-        }
+        self.commit_operation(Operation::EndSessions(request)).await?;
+        Ok(self.get_view().state.map.epoch)
     }
 
     /// Returns a copy of the state with the latest heartbeats.
@@ -173,9 +163,6 @@ impl Service {
         request: ChangeServers,
     ) -> LeaderResponse<Result<ChangeReport, AdminRefusal>> {
         let command = self.create_informed_command(Operation::ChangeServers(request.changes))?;
-        if let Err(refusal) = command.check_size() {
-            return Ok(Err(refusal));
-        }
         let (outcome, current_epoch) = if request.is_dry_run {
             self.node.confirm_leadership().await?;
             let mut state = self.get_view().state.clone();
@@ -186,7 +173,7 @@ impl Service {
             let epoch = state.map.epoch;
             (run_blocking(move || state.apply_command(command)).await, Some(epoch))
         } else {
-            (self.node.write(&command).await?, None)
+            (self.commit_command(command).await?, None)
         };
         let Outcome::ServersChanged(result) = outcome else { unreachable!("a change has the outcome {outcome:?}") };
         Ok(result.map(|report| ChangeReport { epoch: current_epoch.unwrap_or(report.epoch), ..report }))

@@ -88,7 +88,7 @@ impl Service {
                 probes.push(spawn_owned(self.clone().probe_server(member, address)));
             }
             if !actions.verdicts.is_empty() {
-                self.node.write(&self.create_informed_command(Operation::SetLiveness(actions.verdicts))?).await?;
+                self.commit_command(self.create_informed_command(Operation::SetLiveness(actions.verdicts))?).await?;
             }
         }
     }
@@ -109,7 +109,7 @@ impl Service {
             sleep(REPORT_INTERVAL).await;
             let command = self.create_informed_command(Operation::RecordReports)?;
             if !command.reports.is_empty() {
-                self.node.write(&command).await?;
+                self.commit_command(command).await?;
             }
         }
     }

@@ -2,14 +2,15 @@
 //!
 //! | Module | Job | I/O and clocks |
 //! |---|---|---|
-//! | `state` | The replicated state machine, with every safety rule | No |
+//! | `state` | The state, the commands with every safety rule, and the updates that the log carries | No |
 //! | `detector` | The leader's verdicts about which servers are down, partitioned or slow | No |
 //! | `traffic` | The leader's bandwidth samples and migration rate | No |
 //! | `status` | Health, diagnoses and `ok-to-stop` | No |
 //! | `replica` | The state's tables, and its published views | Disk |
-//! | `service`, `handlers`, `leader`, `progress`, `backup` | Requests, timers and Raft commands | Yes |
+//! | `service`, `handlers`, `leader`, `progress`, `committer`, `backup` | Requests, timers and Raft commands | Yes |
 
 mod backup;
+mod committer;
 mod detector;
 mod handlers;
 mod leader;

@@ -18,8 +18,7 @@ const ACTIVATION_DELAY_PER_SERVER: Duration = Duration::from_micros(600);
 const MIN_ACTIVATION_DELAY: Duration = Duration::from_millis(25);
 /// Longest wait for any other report. Each commit sends a delta to every server.
 const MAX_DELAY: Duration = Duration::from_millis(200);
-/// With [`MAX_BATCH_ENTRIES`], keeps a command below the size limit of a Raft entry.
-const MAX_REPORT_ENTRIES: usize = 16_384;
+/// A batch ends with the report that reaches this number of groups.
 const MAX_BATCH_ENTRIES: usize = 32_768;
 
 enum Progress {
@@ -35,18 +34,11 @@ pub struct QueuedProgress {
 
 impl Service {
     pub async fn activate_proposals(self: Arc<Self>, request: ActivateProposals) -> LeaderResponse<()> {
-        for activations in request.activations.chunks(MAX_REPORT_ENTRIES).map(<[_]>::to_vec) {
-            let part = ActivateProposals { coordinator: request.coordinator, activations };
-            self.submit_progress(Progress::Activations(part)).await?;
-        }
-        Ok(())
+        self.submit_progress(Progress::Activations(request)).await
     }
 
     pub async fn report_complete(self: Arc<Self>, request: ReportComplete) -> LeaderResponse<()> {
-        for groups in request.groups.chunks(MAX_REPORT_ENTRIES).map(<[_]>::to_vec) {
-            self.submit_progress(Progress::Completions(ReportComplete { member: request.member, groups })).await?;
-        }
-        Ok(())
+        self.submit_progress(Progress::Completions(request)).await
     }
 
     async fn submit_progress(&self, progress: Progress) -> LeaderResponse<()> {

@@ -8,17 +8,53 @@ use epochfs_raft::{StateError, StateMachine, Table};
 use epochfs_types::{Epoch, Revision};
 use parking_lot::Mutex;
 use redb::{ReadTransaction, ReadableTable, TableError, WriteTransaction};
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::state::{Command, GroupRecord, MapState, Outcome};
+use crate::state::{GroupRecord, MapState, StateUpdate};
 
 /// The empty key has the state without its groups. A big-endian `u32` key has that chunk of the groups.
 const TABLE: Table = Table::new("map");
+/// The parts of an update whose last part is not applied yet, by the update's ID and then the part's index.
+const PART_TABLE: Table = Table::new("update-parts");
 const GROUPS_PER_CHUNK: usize = 32;
 /// Watchers are nearly always at one of the last few revisions.
 const MAX_CACHED_DELTAS: usize = 16;
 
-/// The state after one command, with the deltas that were computed from it.
+/// One entry of the Raft log: a part of an encoded [`StateUpdate`]. Only very large updates have more than one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UpdatePart {
+    update_id: u64,
+    index: u32,
+    part_count: u32,
+    bytes: Vec<u8>,
+}
+
+/// Returns the log entries of `update`, each with at most `max_part_bytes` of it.
+pub fn split_update(update: &StateUpdate, update_id: u64, max_part_bytes: usize) -> Vec<UpdatePart> {
+    let bytes = postcard::to_vec(update).expect("an update is serializable");
+    let part_count = bytes.len().div_ceil(max_part_bytes) as u32;
+    let parts = (0..).zip(bytes.chunks(max_part_bytes));
+    parts.map(|(index, bytes)| UpdatePart { update_id, index, part_count, bytes: bytes.to_vec() }).collect()
+}
+
+/// Stores `part`, or returns the whole update if it is the last one. A last part discards all stored ones.
+fn assemble_update(transaction: &WriteTransaction, part: UpdatePart) -> Result<Option<StateUpdate>, StateError> {
+    let mut table = transaction.open_table(PART_TABLE)?;
+    let id_bytes = part.update_id.to_be_bytes();
+    if part.index + 1 < part.part_count {
+        table.insert([&id_bytes[..], &part.index.to_be_bytes()].concat().as_slice(), part.bytes.as_slice())?;
+        return Ok(None);
+    }
+    let mut parts = Vec::new();
+    while let Some((key, value)) = table.pop_first()? {
+        parts.extend(key.value().starts_with(&id_bytes).then(|| value.value().to_vec()));
+    }
+    parts.push(part.bytes);
+    Ok((parts.len() == part.part_count as usize).then(|| postcard::from_bytes(&parts.concat())).transpose()?)
+}
+
+/// The state after one update, with the deltas that were computed from it.
 #[derive(Default)]
 pub struct View {
     pub state: MapState,
@@ -73,8 +109,9 @@ impl Replica {
 impl StateMachine for Replica {
     const SERVICE_NAME: &'static str = "map";
     const FORMAT_VERSION: u32 = 1;
-    type Command = Command;
-    type Response = Outcome;
+    type Command = UpdatePart;
+    /// Whether the part has completed an update of the current state.
+    type Response = bool;
 
     fn load(&self, transaction: &ReadTransaction) -> Result<(), StateError> {
         let table = match transaction.open_table(TABLE) {
@@ -96,11 +133,12 @@ impl StateMachine for Replica {
         Ok(())
     }
 
-    /// The commands are committed, so their result is published without waiting for the transaction.
-    fn apply(&self, transaction: &WriteTransaction, commands: Vec<Command>) -> Result<Vec<Outcome>, StateError> {
+    /// The updates are committed, so their result is published without waiting for the transaction.
+    fn apply(&self, transaction: &WriteTransaction, parts: Vec<UpdatePart>) -> Result<Vec<bool>, StateError> {
         let previous = self.get_view();
         let mut state = previous.state.clone();
-        let outcomes = commands.into_iter().map(|command| state.apply_command(command)).collect();
+        let apply_part = |part| Ok(assemble_update(transaction, part)?.is_some_and(|update| update.apply(&mut state)));
+        let outcomes = parts.into_iter().map(apply_part).collect::<Result<_, StateError>>()?;
         store_changes(transaction, &previous.state, &mut state)?;
         self.publish_view(state);
         Ok(outcomes)

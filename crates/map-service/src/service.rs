@@ -11,11 +11,12 @@ use epochfs_types::MAX_GROUP_COUNT;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
+use crate::committer::{MAX_QUEUED_COMMANDS, QueuedCommand};
 use crate::leader::Observations;
 use crate::metrics::Metrics;
 use crate::progress::{MAX_QUEUED_REPORTS, QueuedProgress};
 use crate::replica::{Replica, View};
-use crate::state::{Command, Operation, Outcome, ServerReport};
+use crate::state::{Command, Operation, ServerReport};
 
 /// Settings of one member of the map service.
 #[derive(Clone, Debug)]
@@ -53,6 +54,7 @@ pub struct Service {
     pub observations: Mutex<Option<Observations>>,
     /// Makes the leader evaluate its observations before the next tick.
     pub failure_suspected: Notify,
+    pub command_queue: mpsc::Sender<QueuedCommand>,
     pub progress_queue: mpsc::Sender<QueuedProgress>,
     pub metrics: Metrics,
 }
@@ -78,10 +80,6 @@ impl Service {
     pub fn create_informed_command(&self, operation: Operation) -> LeaderResponse<Command> {
         Ok(Command { time: get_wall_time(), reports: self.list_new_reports()?, operation })
     }
-
-    pub async fn commit_operation(&self, operation: Operation) -> LeaderResponse<Outcome> {
-        self.node.write(&Command { time: get_wall_time(), reports: Vec::new(), operation }).await
-    }
 }
 
 /// Runs a member of the map service until it fails. The caller must then end the process.
@@ -95,18 +93,21 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let node = RaftNode::start(options.raft, Arc::new(Replica::default()), disk, &endpoint, &mut router).await?;
     node.register_metrics(&mut registry.lock());
 
+    let (command_queue, queued_commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
     let (progress_queue, queued_progress) = mpsc::channel(MAX_QUEUED_REPORTS);
     let service = Arc::new(Service {
         node,
         endpoint: endpoint.clone(),
         observations: Mutex::default(),
         failure_suspected: Notify::new(),
+        command_queue,
         progress_queue,
         metrics: Metrics::default(),
     });
     service.register_metrics(&mut registry.lock());
     service.add_handlers(&mut router);
     let _listener = endpoint.serve(listener, router, ServerOptions::default());
+    let _commands = spawn_owned(service.clone().commit_queued_commands(queued_commands));
     let _progress = spawn_owned(service.clone().commit_progress(queued_progress));
     tokio::select! {
         biased;

@@ -1,7 +1,7 @@
 //! The replicated state of the map service, and the commands that change it.
 //!
-//! Invariant: [`MapState::apply_command`] is deterministic, and checks every safety rule against the committed state.
-//! A command from a deposed leader or a delayed request can therefore cost time, but never data.
+//! Invariant: [`MapState::apply_command`] checks every safety rule, and its result is committed only on top of the state
+//! that it was applied to. A command from a deposed leader or a delayed request can therefore cost time, but never data.
 
 mod activation;
 mod admission;
@@ -14,6 +14,7 @@ mod registration;
 mod restore;
 #[cfg(test)]
 pub(crate) mod tests;
+mod update;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, SystemTime};
@@ -24,7 +25,6 @@ use epochfs_protocol::map::{
     ActivateProposals, EndSessions, RegisterServer, Registration, RegistrationRefusal, ReportComplete,
     ReportCorruptTail, ServerStatistics,
 };
-use epochfs_raft::MAX_COMMAND_BYTES;
 use epochfs_types::{Epoch, Incarnation, Revision, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,7 @@ use change::Change;
 use redundancy::CopyHistory;
 pub use registration::validate_labels;
 pub use restore::Restoration;
+pub use update::StateUpdate;
 
 /// Number of epochs whose causes are kept.
 const MAX_EPOCH_RECORDS: usize = 256;
@@ -47,8 +48,8 @@ pub fn is_full(server: &Server, statistics: &ServerStatistics) -> bool {
     statistics.stored_bytes > 0 && statistics.available_bytes < server.capacity_bytes / FULL_DIVISOR
 }
 
-/// One entry of the Raft log. It is part of the stored format: variants may only be appended.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A request to change the state. Only the leader applies it; see [`StateUpdate`].
+#[derive(Clone, Debug)]
 pub struct Command {
     /// The leader's wall time.
     pub time: SystemTime,
@@ -57,16 +58,7 @@ pub struct Command {
     pub operation: Operation,
 }
 
-impl Command {
-    pub fn check_size(&self) -> Result<(), AdminRefusal> {
-        match postcard::to_vec(self).map_or(usize::MAX, |bytes| bytes.len()) {
-            ..=MAX_COMMAND_BYTES => Ok(()),
-            bytes => Err(AdminRefusal(format!("the request has {bytes} bytes, and the limit is {MAX_COMMAND_BYTES}."))),
-        }
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Operation {
     /// Creates the group table, unless it exists.
     Format {
@@ -102,7 +94,7 @@ pub enum Outcome {
 }
 
 /// The durable part of a heartbeat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ServerReport {
     pub member: Member,
     pub log_position: u64,
@@ -194,6 +186,8 @@ pub struct MapState {
     pub migration_rate_per_server: Option<u64>,
     /// The revision of the backup from which this state was restored.
     pub restored_revision: Option<Revision>,
+    /// Number of [`StateUpdate`]s that changed the state. It identifies the state that the next one is based on.
+    pub update_count: u64,
 }
 
 impl MapState {

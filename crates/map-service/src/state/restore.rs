@@ -8,14 +8,13 @@ use std::collections::BTreeMap;
 use epochfs_map::{ClusterMap, Proposal};
 use epochfs_protocol::admin::AdminRefusal;
 use epochfs_types::{Epoch, Revision, ServerId};
-use serde::{Deserialize, Serialize};
 
 use super::{Change, CopyHistory, GroupRecord, Liveness, MapState, ServerRecord, Totals};
 
 /// Exceeds the epochs, revisions and server IDs that the lost service can have issued without any server seeing them.
 const COUNTER_MARGIN: u32 = 1_000_000;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Restoration {
     /// The newest map of any storage server.
     pub map: ClusterMap,

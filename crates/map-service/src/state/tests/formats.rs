@@ -10,8 +10,8 @@ use redb::{Database, ReadableDatabase};
 
 use super::Cluster;
 use crate::backup::{decode_backup, encode_backup};
-use crate::replica::Replica;
-use crate::state::{Command, Liveness, MapState, Operation};
+use crate::replica::{Replica, UpdatePart, split_update};
+use crate::state::{Liveness, MapState, Operation, StateUpdate};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/format-1");
 
@@ -36,14 +36,21 @@ fn assert_is_sample(state: MapState) {
     assert_eq!(cluster.get_server(0).state, ServerState::Drained);
 }
 
-/// Applies each command in its own transaction, so that only the changed rows are stored.
-fn store_commands(database: &Database, commands: &[Command]) {
-    let replica = Replica::default();
-    for command in commands {
-        let transaction = database.begin_write().unwrap();
-        replica.apply(&transaction, vec![command.clone()]).unwrap();
+/// Applies each entry in its own transaction after a restart, and returns whether the last one changed the state.
+fn store_entries(database: &Database, entries: &[UpdatePart]) -> bool {
+    entries.iter().fold(false, |_, entry| {
+        let (replica, transaction) = (Replica::default(), database.begin_write().unwrap());
+        replica.load(&database.begin_read().unwrap()).unwrap();
+        let responses = replica.apply(&transaction, vec![entry.clone()]).unwrap();
         transaction.commit().unwrap();
-    }
+        responses[0]
+    })
+}
+
+fn create_database(entries: &[UpdatePart]) -> Database {
+    let database = Database::create(tempfile::NamedTempFile::new().unwrap()).unwrap();
+    assert!(store_entries(&database, entries));
+    database
 }
 
 fn load_state(database: &Database) -> MapState {
@@ -52,10 +59,10 @@ fn load_state(database: &Database) -> MapState {
     replica.get_view().state.clone()
 }
 
-fn store_sample(database: &Database) -> (Vec<Command>, Vec<u8>) {
+fn store_sample(database: &Database) -> (Vec<UpdatePart>, Vec<u8>) {
     let sample = build_sample();
-    store_commands(database, &sample.commands);
-    (sample.commands, encode_backup(&sample.state))
+    store_entries(database, &sample.log);
+    (sample.log, encode_backup(&sample.state))
 }
 
 #[test]
@@ -63,16 +70,47 @@ fn stored_formats_are_readable() {
     let FormatFixtures { database, commands, backup } = FormatFixtures::load(FIXTURE_DIRECTORY, store_sample).unwrap();
     assert_is_sample(load_state(&database));
     assert_is_sample(decode_backup(&backup).unwrap());
-
-    let mut state = MapState::default();
-    commands.into_iter().for_each(|command| _ = state.apply_command(command));
-    assert_is_sample(state);
+    assert_is_sample(load_state(&create_database(&commands)));
 }
 
 #[test]
 fn tables_equal_the_state_in_memory() {
-    let (sample, file) = (build_sample(), tempfile::NamedTempFile::new().unwrap());
-    let database = Database::create(&file).unwrap();
-    store_commands(&database, &sample.commands);
+    let sample = build_sample();
+    assert_eq!(load_state(&create_database(&sample.log)), sample.state);
+}
+
+/// Returns the entries of a leader whose planner would rotate the targets of all groups by `rotation`.
+fn plan_with_other_planner(base: &MapState, rotation: usize) -> (MapState, Vec<UpdatePart>) {
+    let mut result = MapState { update_count: base.update_count + 1, ..base.clone() };
+    result
+        .group_records
+        .iter_mut()
+        .flat_map(|record| &mut record.target)
+        .for_each(|target| target.rotate_left(rotation));
+    let entries = split_update(&StateUpdate::compute(base, result.clone()), rotation as u64, 200);
+    (result, entries)
+}
+
+#[test]
+fn member_adopts_the_plan_of_a_leader_with_another_planner() {
+    let sample = build_sample();
+    let (database, (expected_state, entries)) =
+        (create_database(&sample.log), plan_with_other_planner(&sample.state, 1));
+    assert!(store_entries(&database, &entries));
+    assert_eq!(load_state(&database), expected_state);
+}
+
+#[test]
+fn unfinished_and_outdated_updates_have_no_effect() {
+    let sample = build_sample();
+    let database = create_database(&sample.log);
+    let [(_, old_entries), (expected_state, new_entries)] =
+        [1, 2].map(|rotation| plan_with_other_planner(&sample.state, rotation));
+    let (last_old_entry, first_old_entries) = old_entries.split_last().unwrap();
+    assert!(!store_entries(&database, first_old_entries));
     assert_eq!(load_state(&database), sample.state);
+    assert!(store_entries(&database, &new_entries));
+    assert!(!store_entries(&database, std::slice::from_ref(last_old_entry)));
+    assert!(!store_entries(&database, &old_entries));
+    assert_eq!(load_state(&database), expected_state);
 }

@@ -12,17 +12,21 @@ use epochfs_protocol::admin::{AdminRefusal, ChangeReport, ServerChange, Status};
 use epochfs_protocol::map::{ActivateProposals, Activation, RegisterServer, ReportComplete, ServerStatistics};
 use epochfs_types::{GroupIndex, Incarnation, ServerId, Version};
 
-use super::{Command, Liveness, MapState, Operation, Outcome, ServerReport};
+use super::{Command, Liveness, MapState, Operation, Outcome, ServerReport, StateUpdate};
+use crate::replica::{UpdatePart, split_update};
 use crate::status::{LiveFigures, create_status};
 
+const MAX_LOGGED_UPDATES: u64 = 1000;
+/// Small enough to split the updates that change many groups.
+const PART_BYTES: usize = 400;
 const CAPACITY_BYTES: u64 = 1000 << 20;
 
 #[derive(Default)]
 pub(crate) struct Cluster {
     pub state: MapState,
     next_start_id: u64,
-    /// The first commands.
-    commands: Vec<Command>,
+    /// The entries of the first [`MAX_LOGGED_UPDATES`] updates.
+    log: Vec<UpdatePart>,
 }
 
 pub(crate) fn get_name(index: u32) -> String {
@@ -41,8 +45,20 @@ impl Cluster {
 
     pub fn apply(&mut self, operation: Operation) -> Outcome {
         let command = Command { time: SystemTime::UNIX_EPOCH, reports: Vec::new(), operation };
-        self.commands.extend((self.commands.len() < 100).then(|| command.clone()));
-        self.state.apply_command(command)
+        if self.state.update_count >= MAX_LOGGED_UPDATES {
+            return self.state.apply_command(command);
+        }
+        let mut result = self.state.clone();
+        let outcome = result.apply_command(command);
+        let update = StateUpdate::compute(&self.state, result.clone());
+        self.log.extend(split_update(&update, self.state.update_count, PART_BYTES));
+        assert!(update.apply(&mut self.state));
+        assert_eq!(
+            self.state,
+            MapState { update_count: self.state.update_count, ..result },
+            "the update is incomplete"
+        );
+        outcome
     }
 
     /// Returns the request of a new process on the server's original, intact store.
