@@ -15,7 +15,7 @@ use crate::Address;
 const MAX_NAME_LENGTH: usize = 64;
 const MAX_STRIPE_SIZE: ByteSize = ByteSize::gib(1);
 const MIN_CAPACITY: ByteSize = ByteSize::mib(64);
-const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
+const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(128);
 const MAX_WORKER_THREADS: usize = 1024;
 
 /// One configuration file. A key that is `None` has the default of the component that it configures.
@@ -111,7 +111,7 @@ pub struct StorageConfig {
     pub failure_domain: Option<String>,
     /// Limit on the disk space of all directories together.
     pub capacity: Option<ByteSize>,
-    /// Limit on the server's buffers.
+    /// Limit on the server's memory, apart from its index and its connections.
     pub memory_limit: Option<ByteSize>,
     /// Whether large writes and first reads bypass the page cache.
     pub direct_io: Option<bool>,

@@ -89,7 +89,12 @@ impl Template {
         let comment = "Limit on the space of all directories together. Default: the size of their file systems.";
         self.add_optional_key(comment, "capacity", config.storage.capacity.map(format_exact_size), "\"10 TiB\"");
         let memory_limit = config.storage.memory_limit.map(format_exact_size);
-        self.add_optional_key("Limit on the server's buffers.", "memory_limit", memory_limit, "\"4 GiB\"");
+        self.add_optional_key(
+            "Limit on the server's memory, apart from its index.",
+            "memory_limit",
+            memory_limit,
+            "\"4 GiB\"",
+        );
         let comment = "Whether large writes and first reads bypass the page cache. Default: true.";
         self.add_optional_key(comment, "direct_io", config.storage.direct_io, "false");
         let comment = "For benchmarks: limit on the bytes per second of each directory. Default: none.";

@@ -52,7 +52,7 @@ impl std::fmt::Display for LocalRole {
 pub struct LocalSettings {
     /// Capacity of each storage server, in bytes.
     pub capacity_bytes: Option<u64>,
-    /// Limit on each storage server's buffers, in bytes.
+    /// Limit on each storage server's memory, in bytes.
     pub memory_limit_bytes: Option<u64>,
     /// Limit on the bandwidth of each storage server's disk.
     pub disk_bytes_per_second: Option<u64>,

@@ -3,7 +3,7 @@
 //! The allocator returns large blocks to the kernel, so each new one costs a page fault and 4 KiB of zeroing per
 //! page. The pool has no observable state besides the unspecified initial bytes, so simulations stay deterministic.
 //!
-//! Invariant: the pool grows only while at most `MAX_SPARE_BYTES` of it are unused, so its size exceeds the peak of the
+//! Invariant: the pool grows only while at most `max_spare_bytes` of it are unused, so its size exceeds the peak of the
 //! buffers in use by about that amount at most.
 
 use std::ops::{Deref, DerefMut};
@@ -18,8 +18,7 @@ const MIN_POOLED_BYTES: usize = 32 << 10;
 const MAX_POOLED_BYTES: usize = 8 << 20;
 /// Smaller buffers use small pages, so that a process that needs only a few of them stays small.
 const MIN_HUGE_PAGE_BUFFER_BYTES: usize = 256 << 10;
-/// Unused buffers beyond this size are freed when another size class needs memory.
-const MAX_SPARE_BYTES: usize = 64 << 20;
+const DEFAULT_MAX_SPARE_BYTES: usize = 64 << 20;
 /// Upper limit of the memory in unused buffers.
 const MAX_IDLE_BYTES: usize = 512 << 20;
 /// Size classes per power of two. A buffer's capacity exceeds its length by less than a quarter.
@@ -31,6 +30,13 @@ static POOL: Pool = Pool::new();
 struct Pool {
     idle_mappings: [Mutex<Vec<Mapping>>; CLASS_COUNT],
     idle_bytes: AtomicUsize,
+    /// Unused buffers beyond this size are freed when another size class needs memory.
+    max_spare_bytes: AtomicUsize,
+}
+
+/// Lowers, to `max_bytes`, the amount by which the process's buffer pool may exceed the peak of its buffers in use.
+pub fn limit_spare_buffers(max_bytes: usize) {
+    POOL.max_spare_bytes.fetch_min(max_bytes, Ordering::Relaxed);
 }
 
 /// Returns the index and the capacity of the smallest size class that holds `length` bytes.
@@ -43,7 +49,11 @@ fn get_size_class(length: usize) -> (usize, usize) {
 
 impl Pool {
     const fn new() -> Self {
-        Self { idle_mappings: [const { Mutex::new(Vec::new()) }; CLASS_COUNT], idle_bytes: AtomicUsize::new(0) }
+        Self {
+            idle_mappings: [const { Mutex::new(Vec::new()) }; CLASS_COUNT],
+            idle_bytes: AtomicUsize::new(0),
+            max_spare_bytes: AtomicUsize::new(DEFAULT_MAX_SPARE_BYTES),
+        }
     }
 
     fn take_idle_mapping(&self, class_index: usize) -> Option<Mapping> {
@@ -69,7 +79,7 @@ impl Pool {
 
     /// Frees about `byte_count` bytes, from the size classes that have the most unused memory.
     fn free_spare_mappings(&self, mut byte_count: usize) {
-        while byte_count > 0 && self.idle_bytes.load(Ordering::Relaxed) > MAX_SPARE_BYTES {
+        while byte_count > 0 && self.idle_bytes.load(Ordering::Relaxed) > self.max_spare_bytes.load(Ordering::Relaxed) {
             let get_idle_bytes = |class_index: &usize| {
                 let mappings = self.idle_mappings[*class_index].lock();
                 mappings.first().map_or(0, |mapping| mapping.len() * mappings.len())
@@ -210,7 +220,7 @@ mod tests {
         for length in [64 << 10, 1 << 20, 3 << 19, 4 << 20] {
             let mappings: Vec<_> = (0..(96 << 20) / length).map(|_| pool.acquire_mapping(length)).collect();
             mappings.into_iter().for_each(|mapping| pool.release_mapping(mapping));
-            assert!(pool.idle_bytes.load(Ordering::Relaxed) <= (100 << 20) + MAX_SPARE_BYTES);
+            assert!(pool.idle_bytes.load(Ordering::Relaxed) <= (100 << 20) + DEFAULT_MAX_SPARE_BYTES);
         }
     }
 }

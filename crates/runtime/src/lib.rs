@@ -19,7 +19,7 @@ mod zero_copy;
 
 pub use backoff::Backoff;
 pub use budgeted_bytes::attach_permit;
-pub use buffer::Buffer;
+pub use buffer::{Buffer, limit_spare_buffers};
 pub use disk::{DIRECT_ALIGNMENT_BYTES, DirectoryDisk, Disk, DiskFile, DiskSpace};
 pub use host::{Host, get_boot_time, get_random_u64, get_wall_time};
 pub use instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};

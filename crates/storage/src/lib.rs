@@ -43,8 +43,11 @@ use std::time::Duration;
 use epochfs_store::StoreError;
 pub use epochfs_store::StoreOptions;
 use epochfs_transport::TransportError;
-use epochfs_types::ClusterId;
+use epochfs_types::{ClusterId, MAX_EXTENT_BYTES};
 pub use startup::run;
+
+/// The part of the memory limit for the program, its threads, the map and the state of the groups.
+const BASE_MEMORY_BYTES: u64 = 80 << 20;
 
 /// The settings of a storage server.
 #[derive(Clone, Debug)]
@@ -61,10 +64,20 @@ pub struct Options {
     pub metadata_addresses: Vec<String>,
     /// Settings of the store.
     pub store: StoreOptions,
-    /// Limit on the buffers that hold file data.
+    /// Limit on the server's memory, apart from its index and its connections.
     pub memory_limit_bytes: u64,
     /// Time in which the background scrub reads all stored data once.
     pub scrub_interval: Duration,
+}
+
+impl Options {
+    /// Returns the size of each budget for buffers.
+    ///
+    /// Requests from clients, records from primaries, replies to reads, fetched extents and retained payloads have one
+    /// each. A sixth share covers the rounding of buffer sizes and the unused buffers of the pool.
+    fn get_budget_bytes(&self) -> usize {
+        (self.memory_limit_bytes.saturating_sub(BASE_MEMORY_BYTES) / 6).max(2 * MAX_EXTENT_BYTES) as usize
+    }
 }
 
 impl Default for Options {

@@ -10,7 +10,8 @@ use epochfs_runtime::{Backoff, Safeguard, attach_permit, is_safeguard_enabled, r
 use epochfs_store::StoredExtent;
 use epochfs_transport::{Payload, Request, Responder};
 use epochfs_types::{
-    Checksums, DataId, ExtentKind, Generation, GroupIndex, Version, compute_checksum, split_into_blocks,
+    BLOCK_SIZE_BYTES, Checksums, DataId, ExtentKind, Generation, GroupIndex, Version, compute_checksum,
+    split_into_blocks,
 };
 use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -87,7 +88,9 @@ impl Server {
         let Some(query) = self.create_query(group, read)? else {
             return Err(self.wait_for_next_epoch(&read.fence).await);
         };
-        let permit = self.read_budget.clone().acquire_many_owned(read.length).await.expect("the budget stays open");
+        // The store reads whole blocks, and the reply keeps their buffer.
+        let buffer_bytes = read.length.max(BLOCK_SIZE_BYTES as u32);
+        let permit = self.read_budget.clone().acquire_many_owned(buffer_bytes).await.expect("the budget stays open");
         self.pacer.record_client_read(read.length.into());
         let result = self.groups.run_in_phase(group, query.phase, self.read_confirmed(&query)).await;
         // An eviction is followed by deletions that no version orders, so the session is checked after the selection.

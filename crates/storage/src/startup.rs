@@ -6,7 +6,7 @@ use std::sync::Arc;
 use epochfs_map::MapDelta;
 use epochfs_protocol::Method;
 use epochfs_protocol::map::{RegisterServer, Registration, RegistrationRefusal, WatchMap};
-use epochfs_runtime::{get_random_u64, spawn_isolated, spawn_owned};
+use epochfs_runtime::{get_random_u64, limit_spare_buffers, spawn_isolated, spawn_owned};
 use epochfs_store::Store;
 use epochfs_transport::{NodeResources, Request, Responder, Router, ServerOptions, ServiceClient};
 use epochfs_types::{ClusterId, Incarnation, MAX_EXTENT_BYTES, Revision};
@@ -61,9 +61,8 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     record.save(&store).await?;
     let map = load_map(&map_service, registration.revision).await?;
 
-    // Requests from clients, records from primaries, replies to reads, fetched extents and retained payloads each get
-    // a fifth.
-    let budget_bytes = (options.memory_limit_bytes / 5).max(2 * MAX_EXTENT_BYTES) as usize;
+    let budget_bytes = options.get_budget_bytes();
+    limit_spare_buffers(budget_bytes / 2);
     let server = Arc::new(Server {
         identity: registration.member,
         follower: MapFollower::new(store.list_groups()),

@@ -230,7 +230,9 @@ impl StoredExtent {
         let result = match (mode == IoMode::Buffered).then(read_cached).flatten() {
             Some(bytes) => location.verify_bytes(bytes, range),
             None => {
+                let permit = location.segment.files.acquire_read_permit(location.segment.id).await;
                 run_blocking(move || {
+                    let _permit = permit;
                     let bytes = location.read_unverified(mode).map_err(|error| error.to_string())?;
                     location.verify_bytes(bytes, range)
                 })

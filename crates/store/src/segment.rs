@@ -9,13 +9,15 @@ use epochfs_runtime::{Buffer, DIRECT_ALIGNMENT_BYTES, Disk, DiskFile};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::StoreError;
 use crate::error::remove_file;
 
 const NAME_PREFIX: &str = "segment-";
 const MAX_OPEN_FILE_COUNT: usize = 768;
+/// Limit on the blocking reads of one directory. Each takes a thread, and writes and syncs need threads too.
+const MAX_CONCURRENT_READS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct SegmentId {
@@ -76,6 +78,8 @@ fn is_aligned(value: usize) -> bool {
 /// What all segments of a store share: the directories, the open files and the totals.
 pub(crate) struct SegmentFiles {
     pub disks: Vec<Arc<dyn Disk>>,
+    /// For each directory, one permit per blocking read.
+    read_permits: Vec<Arc<Semaphore>>,
     /// Sum of the live bytes of all segments.
     live_bytes: AtomicU64,
     /// Number of payloads in all segments.
@@ -89,6 +93,7 @@ pub(crate) struct SegmentFiles {
 impl SegmentFiles {
     pub fn new(disks: Vec<Arc<dyn Disk>>) -> Arc<Self> {
         Arc::new(Self {
+            read_permits: disks.iter().map(|_| Arc::new(Semaphore::new(MAX_CONCURRENT_READS))).collect(),
             disks,
             live_bytes: AtomicU64::new(0),
             payload_count: AtomicU64::new(0),
@@ -108,6 +113,12 @@ impl SegmentFiles {
 
     pub fn get_disk(&self, segment_id: SegmentId) -> &dyn Disk {
         &*self.disks[usize::from(segment_id.directory_index)]
+    }
+
+    /// Waits until a thread may read from the directory of `segment_id`.
+    pub async fn acquire_read_permit(&self, segment_id: SegmentId) -> OwnedSemaphorePermit {
+        let permits = self.read_permits[usize::from(segment_id.directory_index)].clone();
+        permits.acquire_owned().await.expect("the semaphore is never closed")
     }
 
     pub fn get_path(&self, segment_id: SegmentId) -> String {

@@ -39,7 +39,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Limits of a server.
 #[derive(Clone, Debug)]
 pub struct ServerOptions {
-    /// Memory for received payloads, for each role. A connection that needs more is not read until some is released.
+    /// Memory for received payloads, once for servers and once for the other roles. A connection that needs more is not read until some is released.
     pub receive_buffer_bytes: usize,
     /// A connection whose queued replies exceed this size is closed.
     pub max_queued_reply_bytes: usize,
@@ -56,7 +56,7 @@ impl Default for ServerOptions {
 /// Bodies have their own budget, so that control traffic does not wait for file data to reach the disk.
 struct RoleBudgets {
     bodies: Budget,
-    payloads: Budget,
+    payloads: Arc<Budget>,
 }
 
 /// The state that a connection's task shares with the responders.
@@ -124,9 +124,10 @@ pub(crate) async fn accept_connections(
     router: Router,
     options: ServerOptions,
 ) {
-    let budgets = ROLES.map(|_| RoleBudgets {
+    let [server_payloads, client_payloads] = [(); 2].map(|()| Arc::new(Budget::new(options.receive_buffer_bytes)));
+    let budgets = ROLES.map(|role| RoleBudgets {
         bodies: Budget::new(MAX_BODY_BYTES),
-        payloads: Budget::new(options.receive_buffer_bytes),
+        payloads: if role == Role::Server { server_payloads.clone() } else { client_payloads.clone() },
     });
     let handshake_queue = HandshakeQueue::new(MAX_RUNNABLE_HANDSHAKE_COUNT);
     let server = Arc::new(Server { settings, router, options, budgets, handshake_queue });

@@ -58,7 +58,7 @@ pub struct UpArguments {
     /// Disk space of each storage server, such as 2GiB [default: the size of the file system]
     #[arg(long, value_name = "SIZE")]
     capacity: Option<ByteSize>,
-    /// Limit on each storage server's buffers
+    /// Limit on each storage server's memory, apart from its index
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<ByteSize>,
     /// Limit on the bytes per second of each storage server's disk, for benchmarks

@@ -118,3 +118,16 @@ fn many_tiny_extents_overwrites_and_groups_survive_a_restart() {
         assert_eq!(store.lock_group(GROUP).resolve_range(DataId(1), 0..MAX_EXTENT_BYTES).len() as u64, 2 * COUNT);
     });
 }
+
+#[test]
+fn concurrent_reads_take_a_bounded_number_of_threads() {
+    run_simulation(0, async {
+        let (_, store) = create_store(16 * MIB).await;
+        put_durable_extent(&store, create_extent(1, 1, 0..100)).unwrap();
+        store.sync_all().await.unwrap();
+        let (extent, start_time) = (list_stored_extents(&store, GROUP).remove(0), tokio::time::Instant::now());
+        futures::future::try_join_all((0..6400).map(|_| store.read_extent(&extent, 0..100))).await.unwrap();
+        // A blocking operation takes at least 1 ms of virtual time, and 64 threads run 100 each.
+        assert!(start_time.elapsed().as_millis() >= 100, "the reads took {:?}", start_time.elapsed());
+    });
+}

@@ -98,7 +98,7 @@ struct ClusterArguments {
     /// Bytes per second that each server's disk reads and writes together; 0 is unlimited
     #[arg(long, default_value = "20MB", value_name = "SIZE")]
     server_bandwidth: ByteSize,
-    /// Limit on each server's buffers
+    /// Limit on each server's memory, apart from its index
     #[arg(long, default_value = "256MiB", value_name = "SIZE")]
     memory_limit: ByteSize,
     /// Stripe size of files
