@@ -58,7 +58,12 @@ built. Three of the five other failures follow from an eviction by the operator,
 - My first block repair filled the superseded block with zeros, and passed the seed. But a repair swaps the bytes under a
   read that already holds the extent, so that read could have returned the zeros. No seed showed it; reading the store did.
 - I expected complete members plus former members to number at least three. A former member that rejoins is neither, and
-  still has its data. The check now requires a former member while any member is incomplete.
+  still has its data. Requiring only one former member was too weak: it accepted a map service that kept only the first.
+  The simulator now searches the synced contents of the holders' disks for saved bytes, which fails for that mutant in 15
+  of 30 seeds.
+- I capped the workloads so that they fit in a small pool. They can really fill 8 MiB,
+  and a migration to a full server then rightly waits. The simulated operator now enlarges a server whose data
+  exceeds the guaranteed part of its capacity for 120 s. See also [space-admission.md](space-admission.md).
 - I expected full linearizability with fewer than three servers. One member cannot know whether the others received its
   last record, so a degraded read can show a write that the next one misses. It is a documented limit, and the check no
   longer infers an order from such reads.

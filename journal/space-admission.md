@@ -21,3 +21,14 @@ default reserve.
 A hold adds one round trip per member. It is needed for the first write to each member, near a full disk, and when a
 server's capacity is below about 64 × `server_count` × the write size: 19 GiB for 1 MiB writes on 300 servers. That cost
 has not been measured.
+
+## `ENOSPC` while compaction could make room
+
+The simulator's pool of 8 MiB per server gave `ENOSPC` without any fault. It was first doubled, and then the error was
+permitted in every small pool. Both hid a wrong answer: a server refused a write as soon as its free space was too
+small, although overwritten data awaited compaction, or a crashed primary's hold had not expired. One refused with
+3.1 MiB of data where 4.5 MiB fit.
+
+A refusal now distinguishes a full server from a temporary shortage. For the latter, the server compacts at once and
+the primary retries for up to 60 s. It waits without its other reservations, which could expire meanwhile. The garbage
+that compaction skips, 1/32 of a segment, does not count as reclaimable, so a full pool still refuses at once.

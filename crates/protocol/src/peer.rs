@@ -254,11 +254,20 @@ pub struct HoldSpace {
     pub bytes: u64,
 }
 
+/// Why a write does not fit on a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shortage {
+    /// It will fit once compaction has finished and the holds have ended.
+    Temporary,
+    /// The stored data leaves no room for it.
+    Full,
+}
+
 /// The reply to [`HoldSpace`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HoldResponse {
-    /// Whether the write fits.
-    pub is_held: bool,
+    /// `None` if the write fits, and its space is held.
+    pub shortage: Option<Shortage>,
     /// See [`AppendResponse::credit_bytes`].
     pub credit_bytes: u64,
 }

@@ -29,6 +29,8 @@ pub trait Host: Send + Sync {
     fn is_safeguard_enabled(&self, safeguard: Safeguard) -> bool;
     /// See [`crate::record_coverage`].
     fn record_coverage(&self, name: &'static str);
+    /// See [`crate::record_measurement`].
+    fn record_measurement(&self, _name: &'static str, _value: u64) {}
     /// See [`crate::connect`].
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>>;
     /// See [`crate::listen`].

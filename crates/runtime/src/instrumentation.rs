@@ -34,3 +34,13 @@ pub fn record_coverage(name: &'static str) {
         host.record_coverage(name);
     }
 }
+
+/// Reports, in a simulation, a `value` of the quantity `name` for the simulator's checks.
+#[inline]
+pub fn record_measurement(name: &'static str, value: u64) {
+    if cfg!(feature = "simulation")
+        && let Some(host) = crate::host::get_host()
+    {
+        host.record_measurement(name, value);
+    }
+}

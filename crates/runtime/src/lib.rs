@@ -22,7 +22,7 @@ pub use budgeted_bytes::attach_permit;
 pub use buffer::{Buffer, limit_spare_buffers};
 pub use disk::{DIRECT_ALIGNMENT_BYTES, DirectoryDisk, Disk, DiskFile, DiskSpace};
 pub use host::{Host, get_boot_time, get_random_u64, get_wall_time};
-pub use instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
+pub use instrumentation::{Safeguard, is_safeguard_enabled, record_coverage, record_measurement};
 #[cfg(feature = "simulation")]
 pub use memory_disk::{DiskFaults, MemoryDisk};
 pub use network::{Listener, Stream, connect, listen};

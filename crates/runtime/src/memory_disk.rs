@@ -157,6 +157,11 @@ impl MemoryDisk {
         Ok(())
     }
 
+    /// Returns whether `predicate` accepts the synced content of some file.
+    pub fn has_durable_content(&self, predicate: impl Fn(&[u8]) -> bool) -> bool {
+        self.state.lock().entries.values().any(|inode| predicate(&inode.lock().durable_content))
+    }
+
     /// Replaces the active faults.
     pub fn set_faults(&self, faults: DiskFaults) {
         self.state.lock().faults = faults;

@@ -43,6 +43,8 @@ pub struct Cluster {
     pub save_events: Notify,
     /// Set before the first disk of a storage server is erased, rolled back or corrupted.
     pub has_lost_copies: AtomicBool,
+    /// Set when another program first fills the file system of a storage server.
+    pub has_filled_file_system: AtomicBool,
     nodes: Mutex<Vec<Arc<Node>>>,
     /// The errors that the faults so far can cause in a client's calls.
     permitted_errors: Mutex<BTreeSet<i32>>,
@@ -62,6 +64,7 @@ impl Cluster {
             endpoint,
             save_events: Notify::new(),
             has_lost_copies: AtomicBool::new(false),
+            has_filled_file_system: AtomicBool::new(false),
             nodes: Mutex::default(),
             permitted_errors: Mutex::default(),
             last_tick: AtomicU64::new(0),
@@ -117,6 +120,17 @@ impl Cluster {
         self.permitted_errors.lock().clear();
     }
 
+    /// Checks that every server that has refused a write as full had reason to. Only one permits `ENOSPC`.
+    pub fn check_full_servers(&self) {
+        let Some(required_bytes) = self.world.take_minimum("required bytes of a full server") else { return };
+        let guaranteed_bytes = self.settings.get_guaranteed_bytes();
+        assert!(
+            required_bytes > guaranteed_bytes || self.has_filled_file_system.load(Ordering::Relaxed),
+            "spurious ENOSPC: a server needed {required_bytes} bytes for its data and a write, and {guaranteed_bytes} must fit"
+        );
+        self.permit_error(libc::ENOSPC);
+    }
+
     /// Returns the value of `result`, or `None` for an error that a fault can have caused.
     #[track_caller]
     pub fn check_result<T>(&self, result: Result<T, epochfs_client::Error>) -> Option<T> {
@@ -125,6 +139,7 @@ impl Cluster {
             Err(error) => error,
         };
         tracing::info!("a call failed: {error}");
+        self.check_full_servers();
         assert!(self.permitted_errors.lock().contains(&error.get_errno()), "unexpected error: {error} ({error:?})");
         self.world.record_coverage("workload: call failed");
         None

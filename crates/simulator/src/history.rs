@@ -133,6 +133,13 @@ impl FileHistory {
         Ok(())
     }
 
+    /// Returns the ID of the saved write that `cell` must hold, if it follows every other mutation of the cell.
+    pub fn find_last_saved_write(&self, cell: usize) -> Option<usize> {
+        let mut mutations = self.mutations.iter().enumerate().filter(|(_, mutation)| mutation.cells.contains(&cell));
+        let (id, write) = mutations.next_back().filter(|(_, last)| last.effect == Effect::Write && last.is_saved)?;
+        mutations.all(|(_, other)| precedes(&other.ticks, &write.ticks)).then_some(id)
+    }
+
     /// Returns the first violation.
     pub fn check(&self) -> Result<(), String> {
         self.layout.iter_blocks().try_for_each(|cells| blocks::check_block(self, cells))?;

@@ -7,6 +7,7 @@ pub mod world;
 
 mod campaign;
 mod cluster;
+mod copies;
 mod faults;
 mod history;
 mod node;

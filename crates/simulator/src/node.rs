@@ -10,7 +10,7 @@ use epochfs_transport::NodeResources;
 use tokio::sync::watch;
 
 use crate::cluster::{Cluster, create_endpoint};
-use crate::settings::Settings;
+use crate::settings::{LARGE_CAPACITY_BYTES, Settings};
 use crate::world::{Machine, Process};
 
 /// The program that a node runs.
@@ -46,6 +46,8 @@ pub struct Node {
     pub has_failing_disk: AtomicBool,
     /// Set when stored bytes were changed. If the program then exits, the operator erases its disks.
     pub has_corrupt_disk: AtomicBool,
+    /// Set when the operator has given a storage server the capacity [`LARGE_CAPACITY_BYTES`].
+    pub is_enlarged: AtomicBool,
     is_retired: AtomicBool,
     /// The number of [`RestartHold`]s.
     hold_count: watch::Sender<u32>,
@@ -74,6 +76,7 @@ impl Node {
             machine: Machine::new(&cluster.world, &kind.get_name(index), disk_count),
             has_failing_disk: AtomicBool::new(false),
             has_corrupt_disk: AtomicBool::new(false),
+            is_enlarged: AtomicBool::new(false),
             is_retired: AtomicBool::new(false),
             hold_count: watch::Sender::new(0),
             client: watch::Sender::new(None),
@@ -126,9 +129,12 @@ impl Node {
             .await
     }
 
-    async fn supervise(self: Arc<Self>, settings: Settings) {
+    async fn supervise(self: Arc<Self>, mut settings: Settings) {
         while !self.is_retired() {
             tracing::info!("starting {}", self.machine.name);
+            if self.is_enlarged.load(Ordering::Relaxed) {
+                settings.store.capacity_bytes = Some(LARGE_CAPACITY_BYTES);
+            }
             let process = self.machine.start_process();
             if let Some(error) = process.run(self.clone().run_program(process.clone(), settings.clone())).await {
                 self.handle_exit(&process, &error);

@@ -31,7 +31,9 @@ pub async fn observe_maps(cluster: Arc<Cluster>) {
         let map = cluster.fetch_map().await;
         check_succession(&previous_map, &map);
         if !cluster.has_lost_copies.load(Ordering::Relaxed) {
-            map.iter_groups().for_each(|(index, group)| check_release(index, group));
+            for ((index, group), old_group) in map.iter_groups().zip(&previous_map.groups) {
+                check_release(index, old_group, group);
+            }
         }
         if map.epoch > previous_map.epoch {
             old_maps.insert(0, previous_map);
@@ -55,11 +57,15 @@ fn get_configuration(group: &Group) -> Option<(Epoch, [Member; REPLICA_COUNT])> 
     group.configuration.as_ref().map(|configuration| (configuration.epoch, configuration.members))
 }
 
-/// Promise 5: while no disk is lost, the map keeps a former member until three members are complete.
-fn check_release(index: GroupIndex, group: &Group) {
+/// Promise 5: while no disk is lost, the map keeps every former member until three members are complete.
+fn check_release(index: GroupIndex, old_group: &Group, group: &Group) {
     let Some(configuration) = &group.configuration else { return };
     let is_complete = configuration.is_complete == [true; REPLICA_COUNT];
-    assert!(is_complete || !group.former_members.is_empty(), "early release: group {index} is {group:?}");
+    // With another configuration, the members may have been complete between the two maps.
+    let has_lost_former_member = get_configuration(old_group) == get_configuration(group)
+        && old_group.former_members.iter().any(|former| !group.former_members.contains(former));
+    let is_released = group.former_members.is_empty() || has_lost_former_member;
+    assert!(is_complete || !is_released, "early release: group {index} was {old_group:?} and is {group:?}");
 }
 
 /// Checks `map`, which was requested after `old_map` was returned.

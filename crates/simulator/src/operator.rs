@@ -1,6 +1,8 @@
 //! What an operator does: adds and drains servers, destroys drained ones, and replaces members of the services.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_map::ServerState;
@@ -14,6 +16,8 @@ use crate::cluster::Cluster;
 use crate::node::NodeKind;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Time after which the space of overwritten and deleted data must be free. It exceeds the session timeout.
+const RECLAMATION_TIME: Duration = Duration::from_secs(120);
 const MAX_SERVER_COUNT: usize = 9;
 
 /// The operator, who sends one change at a time.
@@ -132,8 +136,49 @@ impl Operator {
         old_node.retire();
     }
 
+    /// Restarts with a larger capacity the servers that the workloads' files have filled. Never returns.
+    async fn enlarge_full_servers(&self) -> Infallible {
+        let guaranteed_bytes = self.cluster.settings.get_guaranteed_bytes();
+        loop {
+            sleep(RECLAMATION_TIME).await;
+            for row in self.cluster.fetch_status().await.servers {
+                if row.statistics.stored_bytes + row.statistics.backfill_remaining_bytes > guaranteed_bytes
+                    && let Some(node) = self.cluster.find_node(&row.server.name)
+                    && !node.is_enlarged.swap(true, Ordering::Relaxed)
+                {
+                    // A write's whole payload is stored until every byte of it is overwritten.
+                    let file_bytes = self.sum_file_sizes().await;
+                    assert!(
+                        3 * file_bytes > guaranteed_bytes,
+                        "the files have only {file_bytes} bytes, and fill {row:?}"
+                    );
+                    self.cluster.world.record_coverage("operator: full server enlarged");
+                    node.machine.lose_power();
+                }
+            }
+        }
+    }
+
+    async fn sum_file_sizes(&self) -> u64 {
+        loop {
+            let node = self.cluster.draw_node(&[NodeKind::Client]);
+            let result = node.run_client(|client| async move { client.list_path("/").await }).await;
+            if let Some(entries) = result.and_then(|result| self.cluster.check_result(result)) {
+                return entries.iter().map(|entry| entry.attributes.size).sum();
+            }
+        }
+    }
+
     /// Returns when every running server is in service, and every group has three complete copies.
     pub async fn wait_until_clean(&self) {
+        tokio::select! {
+            biased;
+            () = self.poll_until_clean() => {}
+            never = self.enlarge_full_servers() => match never {},
+        }
+    }
+
+    async fn poll_until_clean(&self) {
         loop {
             let status = self.cluster.fetch_status().await;
             let is_in_service = list_servers(&status, ServerState::Active).len() == status.servers.len()

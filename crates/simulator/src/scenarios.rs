@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochfs_client::OpenOptions;
 use epochfs_map::ServerState;
 use futures::future::{BoxFuture, join, join_all};
 use tokio::time::sleep;
@@ -52,6 +53,11 @@ define_scenarios! {
     server_that_reaches_only_the_map_service: |_| {},
     bounded_requests_after_a_crash: |settings| settings.server_count = 6,
     full_pool: |settings| (settings.server_count, settings.store.capacity_bytes) = (4, Some(SMALL_CAPACITY_BYTES)),
+    overwrites_in_a_small_pool: |settings| {
+        (settings.server_count, settings.store.capacity_bytes) = (3, Some(SMALL_CAPACITY_BYTES));
+        (settings.store.journal_bytes, settings.store.segment_bytes) = (Some(1 << 20), Some(1 << 20));
+        settings.store.writer_count = 1;
+    },
 }
 
 /// Returns the scenario `name`.
@@ -223,4 +229,25 @@ async fn count_map_requests(cluster: &Cluster) -> u64 {
 /// Servers crash and are added while the pool is full. Deleting a file makes it writable again.
 async fn full_pool(injector: Arc<Injector>) {
     join(injector.clone().inject_fault(FullPool), injector.inject_faults(&[Crash, AddServers], FAULT_PERIOD)).await;
+}
+
+/// Overwritten data exceeds the capacity, and slow disks delay its compaction. It causes no `ENOSPC`.
+async fn overwrites_in_a_small_pool(injector: Arc<Injector>) {
+    const LENGTH: usize = 1 << 20;
+    let cluster = &injector.cluster;
+    let node = cluster.draw_node(&[NodeKind::Client]);
+    let overwrite = node.run_client(|client| async move {
+        let file = client.open_path("/overwritten", OpenOptions::CREATE).await?;
+        for index in 0..20 {
+            // The small writes are never overwritten, so only compaction frees their segments.
+            for part_index in 0..4 {
+                file.write((part_index * LENGTH / 4) as u64, vec![1; LENGTH / 4].into()).await?;
+                file.write((LENGTH + 2 * (4 * index + part_index)) as u64, vec![1].into()).await?;
+            }
+            file.sync().await?;
+        }
+        file.close().await
+    });
+    let (result, ()) = join(overwrite, injector.inject_faults(&[SlowDisk], WARM_UP_TIME)).await;
+    cluster.check_result(result.expect("no client crashes"));
 }

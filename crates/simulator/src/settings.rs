@@ -10,7 +10,9 @@ use crate::node::NodeKind;
 use crate::world::World;
 
 /// The capacity of a server in a pool that a simulation can afford to fill.
-pub const SMALL_CAPACITY_BYTES: u64 = 16 << 20;
+pub const SMALL_CAPACITY_BYTES: u64 = 8 << 20;
+/// A capacity that the workloads do not fill.
+pub const LARGE_CAPACITY_BYTES: u64 = 256 << 20;
 
 /// The size and the tunables of a cluster.
 #[derive(Clone, Debug)]
@@ -50,7 +52,7 @@ impl Settings {
             scrub_interval: draw_seconds([20, 600, 604_800]),
             write_buffer_bytes: world.draw_option([1 << 20, 64 << 20]),
             store: StoreOptions {
-                capacity_bytes: Some(if world.draw_bool(0.1) { SMALL_CAPACITY_BYTES } else { 256 << 20 }),
+                capacity_bytes: Some(if world.draw_bool(0.1) { SMALL_CAPACITY_BYTES } else { LARGE_CAPACITY_BYTES }),
                 segment_bytes: Some(world.draw_option([64 << 10, 256 << 10, 1 << 20])),
                 journal_bytes: Some(world.draw_option([4 << 10, 32 << 10, 1 << 20])),
                 writer_count: world.draw_option([1, 2, 4]),
@@ -68,6 +70,14 @@ impl Settings {
     /// Returns whether the workloads or a fault can fill the pool.
     pub fn has_small_pool(&self) -> bool {
         self.store.capacity_bytes == Some(SMALL_CAPACITY_BYTES)
+    }
+
+    /// Returns the bytes of file data that must fit on each server.
+    pub fn get_guaranteed_bytes(&self) -> u64 {
+        let (Some(capacity_bytes), Some(journal_bytes)) = (self.store.capacity_bytes, self.store.journal_bytes) else {
+            unreachable!("`draw` sets both");
+        };
+        capacity_bytes * 3 / 4 - 2 * journal_bytes
     }
 
     /// Returns the number of nodes of `kind` with which the cluster starts.

@@ -43,18 +43,18 @@ async fn run_phases(world: Arc<World>, scenario: &Scenario) {
     })
     .await;
 
-    if cluster.settings.has_small_pool() {
-        cluster.permit_error(libc::ENOSPC);
-    }
     let mut workloads = Workloads::start(&cluster, ActorCounts::draw(&cluster));
+    let copy_checks = workloads.start_copy_checks();
     run_phase(&cluster, "faults", (scenario.inject_faults)(injector.clone())).await;
     run_phase(&cluster, "pending calls", workloads.stop()).await;
     sleep(DETECTION_TIME).await;
     run_phase(&cluster, "migration", operator.wait_until_clean()).await;
+    cluster.check_full_servers();
     cluster.forbid_errors();
     run_phase(&cluster, "comparison of the copies", compare_copies(&cluster)).await;
     run_phase(&cluster, "final reads", workloads.check_final_state()).await;
     run_phase(&cluster, "migration", operator.wait_until_clean()).await;
+    drop(copy_checks);
     if cluster.world.draw_bool(0.75) {
         run_phase(&cluster, "reads after two losses", read_after_two_losses(&cluster, &workloads)).await;
     } else {

@@ -16,6 +16,7 @@ use epochfs_runtime::{Task, spawn_owned};
 use futures::future::{BoxFuture, join_all};
 
 use crate::cluster::Cluster;
+use crate::copies::check_copies;
 use crate::node::NodeKind;
 
 /// A program that several actors run concurrently, each step on a random client.
@@ -55,6 +56,7 @@ impl ActorCounts {
 pub struct Workloads {
     cluster: Arc<Cluster>,
     workloads: Vec<Arc<dyn Workload>>,
+    files: Arc<files::FileWorkload>,
     actors: Vec<Task>,
     is_stopping: Arc<AtomicBool>,
 }
@@ -62,9 +64,15 @@ pub struct Workloads {
 impl Workloads {
     /// Starts the actors.
     pub fn start(cluster: &Arc<Cluster>, counts: ActorCounts) -> Self {
-        let mut this =
-            Self { cluster: cluster.clone(), workloads: Vec::new(), actors: Vec::new(), is_stopping: Arc::default() };
-        this.add_workload(Arc::new(files::FileWorkload::new(cluster)), counts.files);
+        let files = Arc::new(files::FileWorkload::new(cluster));
+        let mut this = Self {
+            cluster: cluster.clone(),
+            files: files.clone(),
+            workloads: Vec::new(),
+            actors: Vec::new(),
+            is_stopping: Arc::default(),
+        };
+        this.add_workload(files, counts.files);
         this.add_workload(Arc::new(appends::AppendWorkload::new(cluster)), counts.appends);
         this.add_workload(Arc::new(locks::LockWorkload::new(cluster)), counts.locks);
         this.add_workload(Arc::new(namespace::NamespaceWorkload::new(cluster)), counts.namespace.min(1));
@@ -85,6 +93,12 @@ impl Workloads {
         if actor_count > 0 {
             self.workloads.push(workload);
         }
+    }
+
+    /// Checks the copies of the saved writes, until the result is dropped.
+    pub fn start_copy_checks(&self) -> Task {
+        let files = self.files.clone();
+        spawn_owned(check_copies(self.cluster.clone(), move || files.draw_saved_data()))
     }
 
     /// Lets the actors finish their steps. Returns when every call has ended.

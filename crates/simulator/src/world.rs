@@ -36,6 +36,8 @@ pub struct World {
     start_time: Instant,
     random: Mutex<SmallRng>,
     coverage: Mutex<Coverage>,
+    /// The lowest value of each measurement.
+    minimums: Mutex<BTreeMap<&'static str, u64>>,
     trace: Mutex<FxHasher>,
 }
 
@@ -47,6 +49,7 @@ impl World {
             start_time: Instant::now(),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
             coverage: Mutex::default(),
+            minimums: Mutex::default(),
             trace: Mutex::default(),
         })
     }
@@ -94,6 +97,11 @@ impl World {
     /// Returns how often the path `name` was reached so far.
     pub fn get_coverage_count(&self, name: &str) -> u64 {
         self.coverage.lock().get(name).copied().unwrap_or(0)
+    }
+
+    /// Returns the lowest value that a process has reported for the measurement `name` since the last call.
+    pub fn take_minimum(&self, name: &str) -> Option<u64> {
+        self.minimums.lock().remove(name)
     }
 
     /// Adds `event` and the current time to the hash that identifies the execution.

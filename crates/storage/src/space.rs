@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use epochfs_protocol::peer::{HoldResponse, HoldSpace, PeerRefusal, ReleaseSpace};
-use epochfs_runtime::{get_random_u64, record_coverage};
+use epochfs_protocol::peer::{HoldResponse, HoldSpace, PeerRefusal, ReleaseSpace, Shortage};
+use epochfs_runtime::{get_random_u64, record_coverage, record_measurement};
 use epochfs_types::{Epoch, MAX_EXTENT_BYTES};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -22,6 +22,8 @@ use crate::server::{CALL_TIMEOUT, Server, create_backoff};
 
 /// Time after which a member forgets a hold whose release was lost.
 const HOLD_LIFETIME: Duration = Duration::from_secs(30);
+/// Time after which a [`Shortage::Temporary`] refuses a write. It exceeds [`HOLD_LIFETIME`].
+const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The space that this server holds for writes that primaries are about to send.
 #[derive(Default)]
@@ -78,7 +80,51 @@ impl Server {
         self.admit_peer_request(request.server_id, Epoch(0), []).await?;
         let (bytes, usage) = (request.bytes.min(MAX_EXTENT_BYTES), self.groups.store.get_usage());
         let is_held = self.space_holds.try_add_hold(request.hold_id, bytes, usage.available_bytes);
-        Ok(HoldResponse { is_held, credit_bytes: self.get_credit_bytes() })
+        Ok(HoldResponse {
+            shortage: (!is_held).then(|| self.handle_shortage(bytes)),
+            credit_bytes: self.get_credit_bytes(),
+        })
+    }
+
+    /// Classifies the shortage for a write of `bytes` that does not fit now, and starts compaction if that can end it.
+    fn handle_shortage(&self, bytes: u64) -> Shortage {
+        let usage = self.groups.store.get_usage();
+        if bytes > usage.attainable_bytes {
+            record_measurement("required bytes of a full server", usage.stored_bytes + bytes);
+            return Shortage::Full;
+        }
+        self.groups.store.request_space();
+        Shortage::Temporary
+    }
+
+    /// Reserves `bytes` on `peers`, and checks that they fit here. Returns `None` if a server is full.
+    pub async fn reserve_space(&self, peers: &[Arc<Peer>; 2], bytes: u64) -> Option<[Option<Reservation>; 2]> {
+        let mut retry_state = None;
+        loop {
+            match self.try_reserve_space(peers, bytes).await {
+                Ok(reservations) => return Some(reservations),
+                Err(Shortage::Full) => return None,
+                Err(Shortage::Temporary) => record_coverage("write: waited for space"),
+            }
+            let (start_time, backoff) = retry_state.get_or_insert_with(|| (Instant::now(), create_backoff()));
+            if start_time.elapsed() > SHORTAGE_TIMEOUT {
+                return None;
+            }
+            backoff.wait_for_retry().await;
+        }
+    }
+
+    async fn try_reserve_space(
+        &self,
+        peers: &[Arc<Peer>; 2],
+        bytes: u64,
+    ) -> Result<[Option<Reservation>; 2], Shortage> {
+        let mut reservations = [None, None];
+        // Reserving in the order of the server IDs prevents two writes from waiting for each other.
+        for index in if peers[0].server_id < peers[1].server_id { [0, 1] } else { [1, 0] } {
+            reservations[index] = Some(peers[index].reserve_space(bytes).await?);
+        }
+        if bytes <= self.get_available_bytes() { Ok(reservations) } else { Err(self.handle_shortage(bytes)) }
     }
 
     pub async fn handle_release_space(self: Arc<Self>, request: ReleaseSpace) {
@@ -159,14 +205,13 @@ async fn release_holds(peer: Arc<Peer>, hold_ids: Vec<u64>) -> Vec<()> {
 }
 
 impl Peer {
-    /// Returns `None` if `bytes` do not fit.
-    pub async fn reserve_space(self: &Arc<Self>, bytes: u64) -> Option<Reservation> {
+    async fn reserve_space(self: &Arc<Self>, bytes: u64) -> Result<Reservation, Shortage> {
         loop {
             let credit_returned = pin!(self.space.credit_returned.notified());
             let decision = self.space.account.lock().try_use_credit(bytes);
             match decision {
                 Decision::UseCredit => {
-                    return Some(Reservation { peer: self.clone(), source: SpaceSource::Credit { bytes } });
+                    return Ok(Reservation { peer: self.clone(), source: SpaceSource::Credit { bytes } });
                 }
                 Decision::WaitForReply => credit_returned.await,
                 Decision::AskForHold => return self.hold_space(bytes).await,
@@ -174,7 +219,7 @@ impl Peer {
         }
     }
 
-    async fn hold_space(self: &Arc<Self>, bytes: u64) -> Option<Reservation> {
+    async fn hold_space(self: &Arc<Self>, bytes: u64) -> Result<Reservation, Shortage> {
         record_coverage("write: space held");
         let (hold_id, mut backoff) = (get_random_u64(), create_backoff());
         // Created first, so that the hold is released also if this future is abandoned.
@@ -183,7 +228,7 @@ impl Peer {
         loop {
             if let Some(Ok(response)) = self.call_watched(&request, CALL_TIMEOUT).await {
                 self.space.set_credit_bytes(response.credit_bytes);
-                return response.is_held.then_some(reservation);
+                return response.shortage.map_or(Ok(reservation), Err);
             }
             backoff.wait_for_retry().await;
         }

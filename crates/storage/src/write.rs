@@ -92,8 +92,7 @@ impl Server {
             let assign = |session: &mut _| replica.assign_write(write, (session_id, session), payload_bytes, has_space);
             self.sessions.update_session(session_id, assign)
         };
-        let has_space = reservations.is_some() && payload_bytes <= self.get_available_bytes();
-        let assignment = assign_write(&locked, has_space)?;
+        let assignment = assign_write(&locked, reservations.is_some())?;
         if write.shared_write_time.is_some()
             && locked.get_file_state(write.layout.data_id).shared_writes.end_offset == 0
         {
@@ -117,30 +116,21 @@ impl Server {
         Ok((self.locate_range(&write.layout, write.offset, length, kind)?, checksums))
     }
 
-    /// Reserves `bytes` on the other members, in their order. Returns `None` if one of them is full.
+    /// Reserves `bytes` on the other members, in their order. Returns `None` if any member is full.
     async fn reserve_member_space(
         &self,
         group: GroupIndex,
         bytes: u64,
     ) -> Result<Option<[Option<Reservation>; 2]>, Refusal> {
-        let mut reservations = [None, None];
         if bytes == 0 {
-            return Ok(Some(reservations));
+            return Ok(Some([None, None]));
         }
         let (phase, peers) = {
             let locked = self.groups.lock(group);
             (locked.get_phase(), locked.get_primary_configuration().and_then(|active| self.get_other_members(active)))
         };
         let peers = peers.ok_or(Refusal::Unavailable)?;
-        // Reserving in the order of the server IDs prevents two writes from waiting for each other.
-        let order = if peers[0].server_id < peers[1].server_id { [0, 1] } else { [1, 0] };
-        let reserve = async {
-            for index in order {
-                reservations[index] = Some(peers[index].reserve_space(bytes).await?);
-            }
-            Some(reservations)
-        };
-        self.groups.run_in_phase(group, phase, reserve).await.ok_or(Refusal::Unavailable)
+        self.groups.run_in_phase(group, phase, self.reserve_space(&peers, bytes)).await.ok_or(Refusal::Unavailable)
     }
 
     pub async fn handle_truncate(self: Arc<Self>, truncate: Truncate) -> Result<(), Refusal> {

@@ -10,6 +10,8 @@ use crate::segment::{IoMode, Segment, SegmentFiles, SegmentId};
 
 /// Space charged for each payload's index record, of which a journal and two snapshots each hold two copies.
 const INDEX_BYTES_PER_PAYLOAD: u64 = 256;
+/// Compaction skips a segment whose garbage is at most its size divided by this.
+pub(crate) const MIN_GARBAGE_DIVISOR: u64 = 32;
 /// A payload goes to the first lane whose backlog is below this, so that light load keeps few files dirty.
 const LANE_BACKLOG_BYTES: u64 = 1 << 20;
 
@@ -26,6 +28,8 @@ pub struct Usage {
     pub stored_bytes: u64,
     /// Payload bytes that fit now, without the reserve.
     pub available_bytes: u64,
+    /// Payload bytes that fit once compaction has finished, without the reserve.
+    pub attainable_bytes: u64,
     /// The part of the reserve that commits may use once `available_bytes` is 0.
     pub overrun_bytes: u64,
 }
@@ -107,6 +111,8 @@ pub(crate) struct Allocator {
     pub allocation_count: u64,
     /// Number of writes that wait because their file system is full.
     pub stalled_write_count: usize,
+    /// Whether a write has waited for compaction since that last selected segments.
+    pub is_space_requested: bool,
 }
 
 impl Allocator {
@@ -129,14 +135,18 @@ impl Allocator {
             next_segment_number: segments.iter().map(|(segment, _)| segment.id.number + 1).max().unwrap_or(0),
             allocation_count: 0,
             stalled_write_count: 0,
+            is_space_requested: false,
         }
     }
 
     pub fn get_usage(&self) -> Usage {
+        let free_bytes = self.get_free_bytes();
+        let reclaimable_bytes = self.get_garbage_bytes().saturating_sub(self.used_bytes / MIN_GARBAGE_DIVISOR);
         Usage {
             capacity_bytes: self.geometry.capacity_bytes,
             stored_bytes: self.files.get_live_bytes(),
-            available_bytes: self.get_free_bytes().saturating_sub(self.geometry.reserve_bytes),
+            available_bytes: free_bytes.saturating_sub(self.geometry.reserve_bytes),
+            attainable_bytes: (free_bytes + reclaimable_bytes).saturating_sub(self.geometry.reserve_bytes),
             overrun_bytes: self.geometry.reserve_bytes - self.geometry.compaction_reserve_bytes,
         }
     }
@@ -158,7 +168,7 @@ impl Allocator {
 
     pub fn get_pressure(&self, garbage_bytes: u64) -> Pressure {
         match self.get_usage().available_bytes {
-            bytes if bytes < garbage_bytes / 2 => Pressure::Critical,
+            bytes if bytes < garbage_bytes / 2 || self.is_space_requested => Pressure::Critical,
             bytes if bytes < garbage_bytes * 4 => Pressure::Tight,
             _ => Pressure::Plentiful,
         }

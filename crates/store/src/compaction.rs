@@ -12,7 +12,7 @@ use epochfs_runtime::{record_coverage, run_blocking};
 use epochfs_types::{GroupIndex, MAX_EXTENT_BYTES};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::allocator::{Allocator, PayloadClass, Pressure};
+use crate::allocator::{Allocator, MIN_GARBAGE_DIVISOR, PayloadClass, Pressure};
 use crate::extent::UnwrittenExtent;
 use crate::log::Log;
 use crate::segment::SegmentId;
@@ -55,7 +55,9 @@ fn list_candidates(allocator: &Allocator) -> Vec<Candidate> {
         .filter_map(|(&id, state)| {
             Some(Candidate { id, live_bytes: state.segment.upgrade()?.get_live_bytes(), used_bytes: state.used_bytes })
         })
-        .filter(|segment| (1..segment.used_bytes - segment.used_bytes / 32).contains(&segment.live_bytes))
+        .filter(|segment| {
+            (1..segment.used_bytes - segment.used_bytes / MIN_GARBAGE_DIVISOR).contains(&segment.live_bytes)
+        })
         .collect();
     candidates.sort_by_key(|segment| segment.live_bytes * 1024 / segment.used_bytes);
     candidates
@@ -80,6 +82,7 @@ impl Planner {
         let candidates = list_candidates(&state.allocator);
         let garbage_bytes: u64 = candidates.iter().map(|segment| segment.used_bytes - segment.live_bytes).sum();
         let pressure = state.allocator.get_pressure(garbage_bytes);
+        state.allocator.is_space_requested = false;
         drop(state);
 
         self.is_urgent = pressure == Pressure::Critical || (self.is_urgent && pressure == Pressure::Tight);

@@ -156,6 +156,12 @@ impl<M: GroupMetadata> Store<M> {
         self.shared.log.state.lock().allocator.get_usage()
     }
 
+    /// Starts compaction without delay, for a write that needs more than [`Usage::available_bytes`].
+    pub fn request_space(&self) {
+        self.shared.log.state.lock().allocator.is_space_requested = true;
+        self.shared.log.compaction_signal.notify_one();
+    }
+
     /// Waits until a write or a sync has failed. The store then accepts no more commits.
     pub async fn wait_failed(&self) -> StoreError {
         self.shared.log.wait_synced(u64::MAX).await.expect_err("the last position is never reached")

@@ -69,7 +69,10 @@ impl Injector {
         world.record_coverage(name);
         disk.set_faults(faults);
         if faults == DiskFaults::default() {
-            self.cluster.permit_error(libc::ENOSPC);
+            if node.kind == NodeKind::Storage {
+                self.cluster.has_filled_file_system.store(true, Ordering::Relaxed);
+                self.cluster.permit_error(libc::ENOSPC);
+            }
             disk.set_capacity(disk.get_used_bytes() + world.draw_value(0..200_000));
         }
         sleep(self.draw_outage()).await;

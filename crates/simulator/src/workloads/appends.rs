@@ -11,8 +11,6 @@ use super::{Workload, open_or_create, read_bytes, wait_between_calls};
 use crate::cluster::Cluster;
 
 const PATH: &str = "/appends";
-/// Bounds the stored bytes, so that they fit in a small pool.
-const MAX_LARGE_RECORD_COUNT: usize = 100;
 const TAIL_BYTES: u64 = 100_000;
 
 #[derive(Default)]
@@ -45,8 +43,7 @@ impl AppendWorkload {
                 self.read_tail(&file).await;
                 continue;
             }
-            let max_length = if self.records.lock().saved.len() < MAX_LARGE_RECORD_COUNT { 70_000 } else { 20 };
-            let (tick, length) = (cluster.take_tick(), world.draw_option([20, 20, 3000, 3000, max_length]));
+            let (tick, length) = (cluster.take_tick(), world.draw_option([20, 20, 3000, 3000, 70_000]));
             let record: Vec<u8> = format!("{tick},").bytes().cycle().take(length).collect();
             self.records.lock().unsaved_count += 1;
             let offset = cluster.check_result(file.append(record.clone().into()).await)?;

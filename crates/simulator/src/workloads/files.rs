@@ -1,23 +1,25 @@
 //! Overlapping writes, reads, holes and truncations of a few files, from all clients.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use epochfs_client::{Client, File, OpenOptions};
+use epochfs_map::Layout;
 use epochfs_types::BLOCK_SIZE_BYTES;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use super::{Workload, open_or_create, read_bytes, wait_between_calls};
 use crate::cluster::Cluster;
+use crate::copies::SavedData;
 use crate::history::{CellLayout, Effect, FileHistory, Mutation, NEVER, SizeObservation};
-
-/// Bounds the stored bytes, so that they fit in a small pool.
-const MAX_FILE_COUNT: usize = 20;
 
 struct TrackedFile {
     path: String,
     history: Mutex<FileHistory>,
+    /// The layout under which each write was sent, by mutation ID.
+    layouts: Mutex<BTreeMap<usize, Layout>>,
 }
 
 #[derive(Default)]
@@ -51,7 +53,7 @@ impl FileWorkload {
     fn draw_file(&self) -> Arc<TrackedFile> {
         let world = &self.cluster.world;
         let mut files = self.files.lock();
-        if files.active.len() == self.active_file_count && files.all.len() < MAX_FILE_COUNT && world.draw_bool(0.08) {
+        if files.active.len() == self.active_file_count && world.draw_bool(0.08) {
             files.active.remove(0);
         }
         if files.active.len() < self.active_file_count {
@@ -59,11 +61,23 @@ impl FileWorkload {
             let offsets: Vec<_> =
                 (0..block_count * 3).map(|_| world.draw_value(0..block_count * BLOCK_SIZE_BYTES)).collect();
             let history = FileHistory::new(CellLayout::new(file_id, block_count, offsets)).into();
-            let file = Arc::new(TrackedFile { path: format!("/file-{file_id}"), history });
+            let file = Arc::new(TrackedFile { path: format!("/file-{file_id}"), history, layouts: Mutex::default() });
             files.active.push(file.clone());
             files.all.push(file);
         }
         world.draw_item(&files.active).expect("a file was just added")
+    }
+
+    /// Returns the start of a random cell, if its last mutation is a saved write.
+    pub fn draw_saved_data(&self) -> Option<SavedData> {
+        let world = &self.cluster.world;
+        let file = world.draw_item(&self.files.lock().all)?;
+        let history = file.history.lock();
+        let cell = world.draw_value(0..history.layout.get_cell_count());
+        let id = history.find_last_saved_write(cell)?;
+        let bytes = *history.layout.encode_cells(id, cell..cell + 1).first_chunk()?;
+        let layout = file.layouts.lock()[&id];
+        Some(SavedData { layout, offset: history.layout.get_offsets(cell..cell + 1).start, bytes })
     }
 
     async fn run_session(&self, client: &Client) -> Option<()> {
@@ -213,6 +227,7 @@ impl<'a> Handle<'a> {
         };
         if self.cluster.check_result(result).is_some() {
             self.tracked_file.finish_mutation(self.cluster, id);
+            self.tracked_file.layouts.lock().insert(id, self.file.get_layout());
             self.unsaved_ids.push(id);
         }
     }

@@ -226,6 +226,12 @@ impl Host for Process {
         }
     }
 
+    fn record_measurement(&self, name: &'static str, value: u64) {
+        tracing::debug!("{name}: {value}");
+        let mut minimums = self.machine.world.minimums.lock();
+        minimums.entry(name).and_modify(|minimum| *minimum = value.min(*minimum)).or_insert(value);
+    }
+
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
         Box::pin(network::connect(self.to_shared(), address.to_owned()))
     }
