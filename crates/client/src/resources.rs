@@ -5,6 +5,7 @@ use std::sync::Arc;
 use epochfs_data_client::StorageClient;
 use epochfs_protocol::Method;
 use epochfs_protocol::metadata::{ATTEMPT_TIMEOUT, InodeId, MetadataError, MetadataResponse};
+use epochfs_runtime::{Task, spawn_owned};
 use epochfs_transport::{Endpoint, ServiceClient};
 use epochfs_types::BLOCK_SIZE_BYTES;
 use tokio::sync::{Semaphore, broadcast};
@@ -18,6 +19,7 @@ const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 pub(crate) struct Resources {
     pub options: ClientOptions,
     metadata: ServiceClient,
+    _connection_task: Task,
     pub storage: StorageClient,
     /// One permit for each byte of the write buffer.
     pub write_budget: Arc<Semaphore>,
@@ -27,8 +29,10 @@ pub(crate) struct Resources {
 
 impl Resources {
     pub fn new(endpoint: Endpoint, options: ClientOptions) -> Self {
+        let metadata = ServiceClient::new(endpoint.clone(), options.metadata_addresses.clone());
         Self {
-            metadata: ServiceClient::new(endpoint.clone(), options.metadata_addresses.clone()),
+            _connection_task: spawn_owned(metadata.clone().maintain_standby_connections()),
+            metadata,
             storage: StorageClient::new(endpoint, options.map_addresses.clone()),
             write_budget: Arc::new(Semaphore::new((options.write_buffer_bytes as usize).min(Semaphore::MAX_PERMITS))),
             read_cache: ReadCache::new(options.read_cache_bytes),

@@ -120,7 +120,7 @@ impl Routing {
             });
             let request = GetRouting { known_epoch: map.epoch, wait_milliseconds: POLL_WAIT.as_millis() as u32 };
             drop(map);
-            let outcome = self.poll_source(channel, &request, selector.get_timeout()).await;
+            let outcome = self.poll_source(channel, &request, selector.get_timeout(), is_map_service).await;
             selector.record_outcome(outcome);
             if is_map_service {
                 connection = None;
@@ -133,9 +133,20 @@ impl Routing {
         }
     }
 
-    async fn poll_source(&self, channel: &Channel, request: &GetRouting, poll_timeout: Duration) -> PollOutcome {
+    async fn poll_source(
+        &self,
+        channel: &Channel,
+        request: &GetRouting,
+        poll_timeout: Duration,
+        is_map_service: bool,
+    ) -> PollOutcome {
         let mut call = channel.start_call(request, Default::default());
-        match timeout(poll_timeout, call.receive_reply()).await {
+        let mut result = timeout(poll_timeout, call.receive_reply()).await;
+        if result.is_err() && is_map_service {
+            // When thousands of clients start together, the other members are as busy as this one.
+            result = timeout(channel.get_timeout_extension(), call.receive_reply()).await;
+        }
+        match result {
             Ok(Ok(reply)) if reply.response.epoch > request.known_epoch => {
                 self.apply_delta(&reply.response);
                 PollOutcome::NewEpoch

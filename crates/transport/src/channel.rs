@@ -4,6 +4,8 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -20,7 +22,7 @@ use crate::frame::{Frame, FrameKind, decode_body};
 use crate::liveness::{Activity, CHECK_INTERVAL, MAX_SILENT_CHECK_COUNT};
 use crate::outbox::Outbox;
 use crate::wire::{FrameReader, Wire, yield_after_large_frame};
-use crate::{Payload, TransportError, handshake};
+use crate::{Payload, TransportError, handshake, handshake_queue};
 
 /// One reply to a call.
 #[derive(Debug)]
@@ -58,6 +60,7 @@ struct ConnectionState {
     table: Mutex<CallTable>,
     outbox: Outbox,
     first_call_started: Notify,
+    is_handshaking: AtomicBool,
 }
 
 impl ConnectionState {
@@ -157,9 +160,12 @@ impl ConnectionState {
     }
 
     async fn run(&self, address: &str, settings: &Settings) -> Result<Infallible, TransportError> {
+        let stream = Box::pin(handshake::open_stream(address)).await?;
+        self.is_handshaking.store(true, Relaxed);
         // The handshake's state is large, and an established connection does not need it.
-        let Wire { mut reader, mut writer } =
-            Box::pin(handshake::connect(address, &settings.credentials, &settings.hello)).await?;
+        let result = Box::pin(handshake::connect(stream, &settings.credentials, &settings.hello)).await;
+        self.is_handshaking.store(false, Relaxed);
+        let Wire { mut reader, mut writer } = result?;
         writer.lends_payloads = true;
         let input = reader.activity.clone();
         tokio::select! {
@@ -225,6 +231,25 @@ impl Channel {
         Ok(reply.response)
     }
 
+    /// Starts to open the connection if there is none, so that a later call needs no handshake.
+    pub(crate) fn open_connection(&self) {
+        let mut current_connection = self.0.connection.lock();
+        if current_connection.as_ref().is_none_or(|connection| connection.state.table.lock().error.is_some()) {
+            *current_connection = Some(self.start_connection(Arc::default()));
+        }
+    }
+
+    /// Returns the time to add to a timeout that has just expired, before the caller turns to another server.
+    ///
+    /// It is zero unless the peer has accepted the connection and not finished the handshake. That peer probably has a
+    /// queue of handshakes, and a caller that gives up wastes its work and adds a handshake elsewhere.
+    pub fn get_timeout_extension(&self) -> Duration {
+        let connection = self.0.connection.lock();
+        let is_handshaking =
+            connection.as_ref().is_some_and(|connection| connection.state.is_handshaking.load(Relaxed));
+        if is_handshaking { 2 * handshake_queue::MAX_WAIT } else { Duration::ZERO }
+    }
+
     fn queue_request(&self, mut frame: Frame) -> (Arc<Connection>, u64) {
         let mut current_connection = self.0.connection.lock();
         if let Some(connection) = &*current_connection {
@@ -235,13 +260,17 @@ impl Channel {
         }
         let state = Arc::new(ConnectionState::default());
         let Ok(call_id) = state.add_call(frame) else { unreachable!("a connection cannot fail before it is started") };
+        (current_connection.insert(self.start_connection(state)).clone(), call_id)
+    }
+
+    fn start_connection(&self, state: Arc<ConnectionState>) -> Arc<Connection> {
         let (guard, address, settings) = (TaskGuard(state.clone()), self.0.address.clone(), self.0.settings.clone());
         let task = spawn_owned(async move {
             let Err(error) = guard.0.run(&address, &settings).await;
             tracing::debug!(%address, %error, "outgoing connection ended");
             guard.0.fail_calls(error);
         });
-        (current_connection.insert(Arc::new(Connection { state, _task: task })).clone(), call_id)
+        Arc::new(Connection { state, _task: task })
     }
 }
 

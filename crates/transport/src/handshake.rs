@@ -104,13 +104,21 @@ fn convert_tls_error(error: io::Error) -> TransportError {
     }
 }
 
-/// Opens a connection to `address`.
-pub(crate) async fn connect(address: &str, credentials: &Credentials, hello: &Hello) -> Result<Wire, TransportError> {
+/// Opens a stream to `address`.
+pub(crate) async fn open_stream(address: &str) -> Result<Box<dyn Stream>, TransportError> {
     let connection = timeout(CONNECT_TIMEOUT, epochfs_runtime::connect(address)).await;
-    let mut stream = connection.map_err(|_| TransportError::TimedOut)?.map_err(|error| match error.kind() {
+    connection.map_err(|_| TransportError::TimedOut)?.map_err(|error| match error.kind() {
         io::ErrorKind::ConnectionRefused => TransportError::ConnectionRefused,
         _ => TransportError::Unreachable(format!("{address}: {error}")),
-    })?;
+    })
+}
+
+/// Authenticates the server on `stream`.
+pub(crate) async fn connect(
+    mut stream: Box<dyn Stream>,
+    credentials: &Credentials,
+    hello: &Hello,
+) -> Result<Wire, TransportError> {
     let handshake = async {
         let Some(tls) = &credentials.tls else {
             return Ok((hello.send_then_receive(&mut stream).await?, stream, None));

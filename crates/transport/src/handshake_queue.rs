@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::TransportError;
 
 /// Longest wait for a turn. It is well below the time that a client allows for the whole handshake.
-const MAX_WAIT: Duration = Duration::from_secs(2);
+pub(crate) const MAX_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct State {

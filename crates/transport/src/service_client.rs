@@ -4,52 +4,49 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::{LeaderResponse, Method, NotLeader};
-use epochfs_runtime::Backoff;
+use epochfs_runtime::{Backoff, get_random_u64};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
-use crate::{Endpoint, TransportError};
+use crate::{Channel, Endpoint, TransportError};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Time after which the search for the leader also tries the next member. A machine that is off never answers.
 /// It is multiplied by the square of the unanswered attempts, so that overloaded members do not all get a handshake.
 const SEARCH_DELAY: Duration = Duration::from_millis(300);
+/// Mean time between two attempts to connect to the members that have no connection.
+const STANDBY_CONNECT_INTERVAL: Duration = Duration::from_secs(30);
 
 struct Members {
     /// The configured addresses. They are kept because a member's own list can be outdated.
     initial_addresses: Vec<String>,
-    /// The addresses that a member reported last.
-    reported_addresses: Vec<String>,
+    /// Those and the addresses that a member reported last, in the order in which they are tried.
+    addresses: Vec<String>,
     leader_address: Option<String>,
 }
 
 impl Members {
     /// Returns each known address once, starting with the most likely leader.
     fn list_addresses(&self) -> impl Iterator<Item = &String> {
-        let initial_addresses =
-            self.initial_addresses.iter().filter(|address| !self.reported_addresses.contains(address));
-        let followers = self
-            .reported_addresses
-            .iter()
-            .chain(initial_addresses)
-            .filter(|address| Some(*address) != self.leader_address.as_ref());
+        let followers = self.addresses.iter().filter(|address| Some(*address) != self.leader_address.as_ref());
         self.leader_address.iter().chain(followers)
     }
 
     /// Moves `address` to the end, so that a caller whose timeout allows only one attempt still reaches the others.
     fn demote_address(&mut self, address: &str) {
         self.leader_address.take_if(|leader_address| leader_address == address);
-        for addresses in [&mut self.reported_addresses, &mut self.initial_addresses] {
-            addresses.sort_by_key(|member_address| member_address == address);
-        }
+        self.addresses.sort_by_key(|member_address| member_address == address);
     }
 
-    fn apply_redirect(&mut self, redirect: NotLeader) {
-        self.leader_address = redirect.leader_address;
-        if !redirect.member_addresses.is_empty() {
-            self.reported_addresses = redirect.member_addresses;
+    fn apply_redirect(&mut self, NotLeader { leader_address, mut member_addresses }: NotLeader) {
+        self.leader_address = leader_address;
+        if !member_addresses.is_empty() {
+            self.addresses
+                .retain(|address| member_addresses.contains(address) || self.initial_addresses.contains(address));
+            member_addresses.retain(|address| !self.addresses.contains(address));
+            self.addresses.splice(..0, member_addresses);
         }
     }
 }
@@ -67,13 +64,37 @@ impl ServiceClient {
 
     /// Creates a client. One of `addresses` must belong to a member, which then reports the others.
     pub fn new(endpoint: Endpoint, addresses: Vec<String>) -> Self {
-        let members = Members { initial_addresses: addresses, reported_addresses: Vec::new(), leader_address: None };
+        let members = Members { initial_addresses: addresses.clone(), addresses, leader_address: None };
         Self { endpoint, members: Arc::new(Mutex::new(members)) }
     }
 
     /// Returns the known addresses, starting with the most likely leader.
     pub fn get_addresses(&self) -> Vec<String> {
         self.members.lock().list_addresses().cloned().collect()
+    }
+
+    /// Keeps a connection to every member, and never returns.
+    ///
+    /// Without it, a change of the leader makes all clients start their handshakes at once, which delays the election.
+    /// The intervals are random, so clients that start together do not connect together.
+    pub async fn maintain_standby_connections(self) {
+        loop {
+            let factor = 0.5 + get_random_u64() as f64 / u64::MAX as f64;
+            tokio::time::sleep(STANDBY_CONNECT_INTERVAL.mul_f64(factor)).await;
+            self.get_addresses().iter().for_each(|address| self.get_channel(address).open_connection());
+        }
+    }
+
+    fn get_channel(&self, address: &str) -> Channel {
+        self.endpoint.get_channel(address, Self::LANE)
+    }
+
+    /// Waits until the attempts at `pending_addresses` should no longer hold up the search.
+    async fn wait_for_search_delay(&self, pending_addresses: &[String]) {
+        tokio::time::sleep(SEARCH_DELAY * (pending_addresses.len() as u32).pow(2)).await;
+        if let Some(address) = pending_addresses.last() {
+            tokio::time::sleep(self.get_channel(address).get_timeout_extension()).await;
+        }
     }
 
     /// Sends `request` until a leader answers it, so the request must be idempotent.
@@ -96,6 +117,7 @@ impl ServiceClient {
     /// Tries each address at most once, and returns `None` if a later attempt may succeed.
     ///
     /// A member that is silent for [`SEARCH_DELAY`] does not hold up the search, unless it is known as the leader.
+    /// During an election, the first member that knows no other leader ends the search, and the next search tries it last.
     async fn try_each_member<T, M: Method<Response = LeaderResponse<T>>>(
         &self,
         request: &M,
@@ -114,16 +136,14 @@ impl ServiceClient {
             if let Some(address) = next_address {
                 tried_addresses.push(address.clone());
                 pending_addresses.push(address.clone());
-                attempts.push(async move {
-                    (self.endpoint.get_channel(&address, Self::LANE).call(request, attempt_timeout).await, address)
-                });
+                attempts
+                    .push(async move { (self.get_channel(&address).call(request, attempt_timeout).await, address) });
             }
             let is_leader_pending = leader_address.is_some_and(|address| pending_addresses.contains(&address));
-            let search_delay = SEARCH_DELAY * (pending_addresses.len() as u32).pow(2);
             let attempt = tokio::select! {
                 biased;
                 attempt = attempts.next() => attempt,
-                () = tokio::time::sleep(search_delay), if !is_leader_pending && (!is_exhausted || has_redirect) => {
+                () = self.wait_for_search_delay(&pending_addresses), if !is_leader_pending && (!is_exhausted || has_redirect) => {
                     if is_exhausted { return Ok(None) } else { continue }
                 }
             };
@@ -134,8 +154,16 @@ impl ServiceClient {
                     self.members.lock().leader_address = Some(address);
                     return Ok(Some(response));
                 }
-                Some((Ok(Err(redirect)), _)) => {
-                    self.members.lock().apply_redirect(redirect);
+                Some((Ok(Err(mut redirect)), address)) => {
+                    let has_failed =
+                        |leader: &mut String| tried_addresses.contains(leader) && !pending_addresses.contains(leader);
+                    redirect.leader_address.take_if(has_failed);
+                    let (is_leader_unknown, mut members) = (redirect.leader_address.is_none(), self.members.lock());
+                    members.apply_redirect(redirect);
+                    if is_leader_unknown && pending_addresses.is_empty() {
+                        members.demote_address(&address);
+                        return Ok(None);
+                    }
                     (permanent_error, has_redirect) = (None, true);
                 }
                 Some((Err(error), address)) => {

@@ -40,13 +40,17 @@ fn malformed_and_oversized_frames_close_the_connection_at_once() {
 
 #[test]
 fn peer_without_a_common_version_is_refused_with_both_ranges() {
-    run_with_server(ServerOptions::default(), async |_server| {
+    run_with_server(ServerOptions::default(), async |server| {
         let credentials = Credentials::simulated(epochfs_types::ClusterId(7), Role::Client);
         let mut hello = Hello::new(&credentials, &EndpointOptions::default());
         hello.max_version = 9.into();
-        assert!(handshake::connect("server:1", &credentials, &hello).await.is_ok());
+        assert!(handshake::connect(Box::new(server.network.open_stream()), &credentials, &hello).await.is_ok());
         hello.min_version = 8.into();
-        let message = handshake::connect("server:1", &credentials, &hello).await.err().unwrap().to_string();
+        let message = handshake::connect(Box::new(server.network.open_stream()), &credentials, &hello)
+            .await
+            .err()
+            .unwrap()
+            .to_string();
         assert!(message.contains("versions 1 to 1, and this program supports 8 to 9"), "{message}");
     });
 }

@@ -4,3 +4,4 @@ mod decoder;
 mod limits;
 mod network;
 mod partitions;
+mod service_load;

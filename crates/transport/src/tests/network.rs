@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
-use epochfs_protocol::{Method, Role, define_methods};
+use epochfs_protocol::{LeaderResponse, Method, NotLeader, Role, define_methods};
 use epochfs_runtime::{Host, Listener, Safeguard, Stream, Task, spawn, spawn_on_host};
 use epochfs_types::ClusterId;
 use futures::future::BoxFuture;
@@ -23,7 +23,11 @@ pub const CLIENT_HELLO: [u8; 14] = [1, 0, 1, 0, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 #[derive(Serialize, Deserialize)]
 pub struct Hold(pub Vec<u8>);
 
-define_methods! { 1, Client: Hold => (); }
+/// Every member answers that it knows no leader.
+#[derive(Serialize, Deserialize)]
+pub struct FindLeader;
+
+define_methods! { 1, Client: Hold => (); 2, Client: FindLeader => LeaderResponse<()>; }
 
 struct MemoryListener(Mutex<mpsc::UnboundedReceiver<DuplexStream>>);
 
@@ -42,6 +46,8 @@ pub struct Network {
     incoming_streams: mpsc::UnboundedSender<DuplexStream>,
     /// While it is `true`, connections stop forever, without an error.
     pub is_partitioned: watch::Sender<bool>,
+    /// The address of each connection that was opened. They all reach the one server.
+    pub connected_addresses: Arc<parking_lot::Mutex<Vec<String>>>,
 }
 
 impl Network {
@@ -84,7 +90,8 @@ impl Host for Network {
         Err(io::ErrorKind::Unsupported.into())
     }
 
-    fn connect(&self, _: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        self.connected_addresses.lock().push(address.to_owned());
         let mut server_side = self.open_stream();
         let (stream, mut client_side) = tokio::io::duplex(STREAM_BUFFER_BYTES);
         let mut is_partitioned = self.is_partitioned.subscribe();
@@ -106,7 +113,7 @@ pub struct Server {
     _task: Task,
 }
 
-fn create_endpoint(role: Role) -> Endpoint {
+pub fn create_endpoint(role: Role) -> Endpoint {
     Endpoint::new(Credentials::simulated(ClusterId(7), role), EndpointOptions::default())
 }
 
@@ -125,9 +132,14 @@ pub fn run_with_server<F: Future<Output = ()> + Send + 'static>(
         let (request_sender, requests) = mpsc::unbounded_channel();
         let mut router = Router::default();
         router.add_synchronous_handler(move |request, responder| drop(request_sender.send((request, responder))));
+        router.add_method(|FindLeader| std::future::ready(Err(NotLeader::default())));
         let task =
             create_endpoint(Role::Server).serve(Box::new(MemoryListener(accepted_streams.into())), router, options);
-        let network = Network { incoming_streams, is_partitioned: watch::Sender::new(false) };
+        let network = Network {
+            incoming_streams,
+            is_partitioned: watch::Sender::new(false),
+            connected_addresses: Arc::default(),
+        };
         let test = spawn_on_host(Arc::new(network.clone()), test(Server { network, requests, _task: task }));
         tokio::time::timeout(Duration::from_secs(3600), test).await.expect("the test is blocked").unwrap();
     });

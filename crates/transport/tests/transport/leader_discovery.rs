@@ -64,3 +64,18 @@ async fn silent_member_does_not_delay_the_search_by_the_attempt_timeout() {
     let call = client.call_leader(&GetLeaderName, 100 * TIMEOUT);
     assert_eq!(tokio::time::timeout(TIMEOUT, call).await.unwrap().unwrap(), "leader");
 }
+
+#[tokio::test]
+async fn client_reaches_a_configured_leader_that_the_other_members_do_not_know() {
+    let cluster = Cluster::new(1);
+    let leader = start_member(&cluster, || Ok("leader".into())).await;
+    let isolated_member = start_member(&cluster, || Err(NotLeader::default())).await;
+    let redirect = NotLeader { leader_address: None, member_addresses: vec![isolated_member.address.clone()] };
+    let outdated_member = start_member(&cluster, move || Err(redirect.clone())).await;
+    let addresses = vec![outdated_member.address.clone(), leader.address.clone()];
+    let client = ServiceClient::new(cluster.create_endpoint(Role::Client), addresses);
+    assert_eq!(
+        tokio::time::timeout(TIMEOUT, client.call_leader(&GetLeaderName, TIMEOUT)).await.unwrap().unwrap(),
+        "leader"
+    );
+}
