@@ -95,3 +95,17 @@ kept the old behaviour as `--force`, which left an exception to a promise, and a
 The two times need not be equal: a client now uses its leases for at most 20 s after a renewal, and a running one confirms
 its eviction. `--force` is gone. The price is that cached reads and buffered writes stop after 20 s without the metadata
 service, instead of 60 s. A client whose leases have run out asks for an immediate reply, so a pause costs it one round trip.
+
+## Continuing after a loss of data
+
+Three lost servers left some groups without any copy, and since every large file uses every group, the whole file system
+then stopped for good. Emptying such a group would turn its part of each file into zeros.
+
+| Option | Outcome |
+|---|---|
+| Empty the group once the operator has deleted its files | Not built. Open files without a name are not listed, and a running job can add a file between the check and the reset |
+| Keep the gap for ever | Not built. Every hole in a later file would give `EIO` |
+| Record the last version and the last data ID that the loss can concern | Chosen. Data IDs only increase, so later files are unaffected, and no step depends on the namespace |
+
+My first plan covered the gaps as soon as a member saw the record. Another member could then copy that coverage before it
+had seen the record itself, and return zeros. The gaps now end only in a later configuration.

@@ -6,9 +6,9 @@ use std::path::{Component, Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use epochfs_map::{ClusterMap, Layout};
-use epochfs_protocol::admin::ListDamagedGroups;
-use epochfs_protocol::metadata::{FileCursor, InodeId, ListFiles, ResolvePath};
-use epochfs_types::{DataId, GroupIndex, ServerId};
+use epochfs_protocol::admin::{DiscardLostData, ListDamagedGroups};
+use epochfs_protocol::metadata::{FileCursor, GetLastDataId, InodeId, ListFiles, ResolvePath};
+use epochfs_types::{DataId, GroupIndex, ServerId, Version};
 use serde::Serialize;
 
 use crate::{AdminClient, Service};
@@ -97,8 +97,9 @@ impl AdminClient {
         let damaged_groups = self.call_service(Service::Map, &ListDamagedGroups).await?;
         let damaged_groups: BTreeMap<_, _> =
             damaged_groups.into_iter().map(|row| (row.group, row.down_server_names)).collect();
-        let group_count = self.get_status().await?.groups.total;
-        let (mut files, mut next_cursor) = (Vec::new(), (!damaged_groups.is_empty()).then(FileCursor::default));
+        let rows = self.get_map().await?.groups;
+        let has_damage = !damaged_groups.is_empty() || rows.iter().any(|row| row.data_loss.is_some());
+        let (mut files, mut next_cursor) = (Vec::new(), has_damage.then(FileCursor::default));
         while let Some(cursor) = next_cursor {
             let page = self.call_service(Service::Metadata, &ListFiles { cursor }).await??;
             next_cursor = page.next_cursor;
@@ -111,17 +112,32 @@ impl AdminClient {
                     is_lost: false,
                     down_servers: BTreeSet::new(),
                 };
-                for (group, stripe_count) in count_stripes_by_group(listed.layout, listed.size, group_count) {
-                    let Some(down_servers) = damaged_groups.get(&group) else { continue };
-                    file.damaged_stripe_count += stripe_count;
-                    file.is_lost |= down_servers.is_empty();
-                    file.down_servers.extend(down_servers.iter().cloned());
+                for (group, stripe_count) in count_stripes_by_group(listed.layout, listed.size, rows.len() as u32) {
+                    let is_discarded = rows[group.to_usize()].may_have_lost(listed.layout.data_id, Version::ZERO);
+                    let down_servers = damaged_groups.get(&group);
+                    if is_discarded || down_servers.is_some() {
+                        file.damaged_stripe_count += stripe_count;
+                        file.is_lost |= is_discarded || down_servers.is_some_and(Vec::is_empty);
+                        file.down_servers.extend(down_servers.into_iter().flatten().cloned());
+                    }
                 }
                 files.extend((file.damaged_stripe_count > 0).then_some(file));
             }
         }
         files.sort_by(|left, right| left.path.cmp(&right.path));
         Ok(files)
+    }
+
+    /// Lets the groups that have lost the last copy of some data continue, and returns their number.
+    pub async fn discard_lost_data(&self) -> Result<u32> {
+        loop {
+            let epoch = self.get_status().await?.epoch;
+            let last_data_id = self.call_service(Service::Metadata, &GetLastDataId).await??;
+            if let Some(group_count) = self.call_service(Service::Map, &DiscardLostData { epoch, last_data_id }).await?
+            {
+                return Ok(group_count);
+            }
+        }
     }
 }
 

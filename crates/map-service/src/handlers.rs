@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use epochfs_map::{MapDelta, MigrationSettings, RoutingDelta};
 use epochfs_protocol::admin::{
-    AdminRefusal, ChangeReport, ChangeServers, CheckStop, DamagedGroup, GetHistory, GetMap, GetStatus, History,
-    ListDamagedGroups, SetMigration, Status,
+    AdminRefusal, ChangeReport, ChangeServers, CheckStop, DamagedGroup, DiscardLostData, GetHistory, GetMap, GetStatus,
+    History, ListDamagedGroups, SetMigration, Status,
 };
 use epochfs_protocol::map::{
     Capacity, EndSessions, GetCapacity, GetRevision, Heartbeat, HeartbeatResponse, RegisterServer, Registration,
@@ -46,6 +46,7 @@ impl Service {
         self.add_method(router, Self::check_stop);
         self.add_method(router, Self::set_migration);
         self.add_method(router, Self::list_damaged_groups);
+        self.add_method(router, Self::discard_lost_data);
         self.add_method(router, Self::read_backup);
         self.add_method(router, Self::restore_backup);
     }
@@ -196,6 +197,13 @@ impl Service {
         match self.commit_operation(Operation::SetMigration(request)).await? {
             Outcome::MigrationSet(result) => Ok(result),
             outcome => unreachable!("a migration setting has the outcome {outcome:?}"),
+        }
+    }
+
+    async fn discard_lost_data(self: Arc<Self>, request: DiscardLostData) -> LeaderResponse<Option<u32>> {
+        match self.commit_operation(Operation::DiscardLostData(request)).await? {
+            Outcome::LostDataDiscarded(group_count) => Ok(group_count),
+            outcome => unreachable!("discarding lost data has the outcome {outcome:?}"),
         }
     }
 

@@ -1,6 +1,6 @@
 //! One row of the group table.
 
-use epochfs_types::{Epoch, Incarnation, REPLICA_COUNT, Revision, ServerId, Version};
+use epochfs_types::{DataId, Epoch, Incarnation, REPLICA_COUNT, Revision, ServerId, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -60,6 +60,17 @@ pub struct FormerMember {
     pub was_complete: bool,
 }
 
+/// An operator's decision that a group continues without the data of which no copy is left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DataLoss {
+    /// Epoch of the decision. Every member of a later configuration knows of it.
+    pub epoch: Epoch,
+    /// Any record up to this version may be missing.
+    pub last_version: Version,
+    /// Files with a higher ID have no such record.
+    pub last_data_id: DataId,
+}
+
 /// The state of one placement group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Group {
@@ -71,9 +82,22 @@ pub struct Group {
     pub proposal: Option<Box<Proposal>>,
     /// Servers that hold older data and are not in `configuration`.
     pub former_members: Vec<FormerMember>,
+    /// The last loss, which includes all earlier ones.
+    pub data_loss: Option<Box<DataLoss>>,
 }
 
 impl Group {
+    /// Returns whether a lost record may supersede a byte of `data_id` that has `version`, which is zero for a hole.
+    pub fn may_have_lost(&self, data_id: DataId, version: Version) -> bool {
+        self.data_loss.as_ref().is_some_and(|loss| data_id <= loss.last_data_id && version <= loss.last_version)
+    }
+
+    /// Seals the active configuration with a proposal that nobody carries out, so that the map service replaces it.
+    pub fn require_new_configuration(&mut self, revision: Revision) {
+        let proposal = Proposal { revision, coordinator_candidates: SmallVec::new(), members: None };
+        (self.proposal, self.changed_revision) = (self.configuration.is_some().then(|| Box::new(proposal)), revision);
+    }
+
     /// Returns the members and former members, each with whether it is known to be complete.
     pub fn iter_holders(&self) -> impl Iterator<Item = (ServerId, bool)> {
         let members = self.configuration.iter().flat_map(|active| active.members.iter().zip(active.is_complete));

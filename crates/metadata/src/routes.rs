@@ -94,6 +94,9 @@ impl Routes<'_> {
         self.add_method("list_files", |leader, request: ListFiles| async move {
             leader.query_state(|state| state.list_files(request.cursor)).await
         });
+        self.add_method("get_last_data_id", |leader, _: GetLastDataId| async move {
+            leader.query_state(|state| Ok(state.get_last_data_id())).await
+        });
     }
 
     fn add_backup_methods(&mut self) {

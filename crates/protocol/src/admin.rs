@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use epochfs_map::{MapDelta, MigrationSettings, Server};
-use epochfs_types::{Epoch, GroupIndex, Revision, ServerId};
+use epochfs_types::{DataId, Epoch, GroupIndex, Revision, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::LeaderResponse;
@@ -22,6 +22,7 @@ crate::define_methods! {
     406, Administrator: ListDamagedGroups => LeaderResponse<Vec<DamagedGroup>>;
     407, Administrator: ReadMapBackup => LeaderResponse<Vec<u8>>;
     408, Administrator: RestoreMap => LeaderResponse<Result<Epoch, AdminRefusal>>;
+    409, Administrator: DiscardLostData => LeaderResponse<Option<u32>>;
 }
 
 /// The reason for a refusal. The text names the values and the remedy.
@@ -325,6 +326,17 @@ pub struct DamagedGroup {
     pub group: GroupIndex,
     /// Names of the servers that are down and may have the data. If it is empty, the data is permanently lost.
     pub down_server_names: Vec<String>,
+}
+
+/// Lets the groups in which some data has no copy at all continue without their older data.
+///
+/// Returns their number, or `None` without a change if `epoch` is no longer current.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiscardLostData {
+    /// The epoch before `last_data_id` was read.
+    pub epoch: Epoch,
+    /// The highest data ID that the metadata service had issued.
+    pub last_data_id: DataId,
 }
 
 /// Returns the map service's state, in a versioned encoding.

@@ -19,11 +19,19 @@ impl Replica {
     ///
     /// The caller applies updates until there is none, and then calls [`Replica::set_row`].
     pub fn plan_row_update(&self, server_id: ServerId, row: &Group) -> Option<Update> {
-        self.plan_membership_update(server_id, row).or_else(|| {
+        self.plan_membership_update(server_id, row).or_else(|| self.plan_loss_update(row)).or_else(|| {
             let staged_revision = self.history.staging.as_ref()?.proposal_revision;
             let is_current = row.proposal.as_ref().is_some_and(|proposal| proposal.revision == staged_revision);
             (!is_current).then_some(Update::DiscardStaged)
         })
+    }
+
+    /// Gives up the gaps that a loss includes. In an earlier configuration, a member that has not seen the loss could
+    /// copy that coverage, and return zeros.
+    fn plan_loss_update(&self, row: &Group) -> Option<Update> {
+        let loss = row.data_loss.as_ref().filter(|loss| self.history.installed_epoch >= Some(loss.epoch))?;
+        let lost_versions = VersionRange { after: Version::ZERO, until: loss.last_version };
+        self.history.gaps.iter().any(|gap| gap.after < loss.last_version).then(|| Update::Cover(vec![lost_versions]))
     }
 
     fn plan_membership_update(&self, server_id: ServerId, row: &Group) -> Option<Update> {

@@ -174,7 +174,12 @@ impl Server {
 
     fn select_extents(&self, query: &Query) -> Result<Selection, Refusal> {
         let locked = self.groups.lock(query.group);
-        if locked.get_phase() == query.phase { Ok(resolve_query(&locked, query)) } else { Err(Refusal::Unavailable) }
+        if locked.get_phase() != query.phase {
+            return Err(Refusal::Unavailable);
+        }
+        let selection = resolve_query(&locked, query);
+        let is_lost = locked.get_row().may_have_lost(query.data_id, selection.get_lowest_version(&query.range));
+        if is_lost { Err(Refusal::DataUnreadable) } else { Ok(selection) }
     }
 
     /// Returns a selection that includes every write that was ordered before the read, and only replicated ones.

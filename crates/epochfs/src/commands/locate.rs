@@ -1,4 +1,4 @@
-//! `epochfs locate`.
+//! `epochfs locate` and `epochfs discard-lost-data`.
 
 use std::path::{Path, PathBuf};
 
@@ -42,6 +42,16 @@ pub async fn locate_files(global: &GlobalArguments, arguments: LocateArguments) 
     let location =
         global.create_admin_client()?.locate_file(&path, arguments.offset.0, arguments.limit as usize).await?;
     global.print_result(&location, format_location)
+}
+
+pub async fn discard_lost_data(global: &GlobalArguments) -> Result<()> {
+    let group_count = global.create_admin_client()?.discard_lost_data().await?;
+    global.print_result(&serde_json::json!({ "group_count": group_count }), |_| match group_count {
+        0 => "No group has data without any copy.".to_owned(),
+        _ => format!(
+            "{group_count} groups continue without their older data. Delete the files that `epochfs locate --damaged` lists."
+        ),
+    })
 }
 
 /// If `path` exists in a mount, returns its path from the file system's root, and the mount's configuration file.

@@ -54,6 +54,8 @@ pub enum Command {
     Member(member::MemberCommand),
     /// Show a file's stripes, groups and servers, or the files that failed servers affect
     Locate(locate::LocateArguments),
+    /// Continue after the last copy of some data is lost. The files that `locate --damaged` lists as lost stay unreadable
+    DiscardLostData,
     /// Read all copies; exit 0 only if every extent has three equal, valid ones
     Verify,
     /// Save the state of a service to a file
@@ -94,6 +96,7 @@ impl Command {
             Self::Client(command) => run_tool(command.run(global)),
             Self::Member(command) => run_tool(command.run(global)),
             Self::Locate(arguments) => run_tool(locate::locate_files(global, arguments)),
+            Self::DiscardLostData => run_tool(locate::discard_lost_data(global)),
             Self::Web(arguments) => run_tool(web::serve_page(global, arguments)),
             Self::Generate(command) => command.run(),
             Self::Backup(command) => run_tool(command.run(global)),

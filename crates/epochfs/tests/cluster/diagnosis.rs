@@ -51,6 +51,18 @@ fn locate_names_the_servers_whose_loss_damages_a_file() {
     for (path, _) in paths.iter().zip(&servers).filter(|(_, names)| **names != servers[0]) {
         assert_file_equals(path, &data);
     }
+
+    assert!(cluster.run_json(&["discard-lost-data"])["group_count"].as_u64() > Some(0));
+    cluster.run_command(&["migration", "wait"]);
+    assert_eq!(cluster.run_json(&["discard-lost-data"])["group_count"], 0);
+    assert_eq!(list_damaged_paths(true), expected);
+    for (path, names) in paths.iter().zip(&servers) {
+        let expected_result = if *names == servers[0] { Err(Some(libc::EIO)) } else { Ok(data.clone()) };
+        assert_eq!(std::fs::read(path).map_err(|error| error.raw_os_error()), expected_result);
+        std::fs::write(path, &data).unwrap();
+        assert_file_equals(path, &data);
+    }
+    assert_eq!((list_damaged_paths(true), &cluster.get_status()["health"]), (BTreeSet::new(), &"ok".into()));
 }
 
 #[test]

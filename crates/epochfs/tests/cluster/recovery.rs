@@ -39,6 +39,31 @@ fn write_that_was_saved_while_one_server_was_down_survives_two_more_losses() {
 }
 
 #[test]
+fn pool_continues_after_the_loss_of_data_that_was_not_copied_yet() {
+    let cluster = TestCluster::start(6, 2);
+    cluster.run_command(&["server", "drain", "storage-3,storage-4,storage-5", "--wait"]);
+    save_file(&cluster, "old", 32 * MIB);
+    cluster.run_command(&["migration", "set", "--max-rate", "1KB"]);
+    cluster.run_command(&["server", "add", "storage-3,storage-4,storage-5"]);
+    for name in ["storage-0", "storage-1", "storage-2"] {
+        cluster.destroy_node(name);
+        wait_until("the server is replaced", || {
+            cluster.get_server_status(name)["is_up"] == false && cluster.get_status()["groups"]["changing"] == 0
+        });
+    }
+    cluster.run_command(&["server", "remove", "--lost", "storage-0,storage-1,storage-2"]);
+    assert!(cluster.run_json(&["discard-lost-data"])["group_count"].as_u64() > Some(0));
+    cluster.run_command(&["migration", "wait"]);
+
+    let [old_path, new_path] = ["old", "new"].map(|name| cluster.get_mount_point(1).join(name));
+    assert_eq!(fs::read(&old_path).map(|data| data.len()).unwrap_err().raw_os_error(), Some(libc::EIO));
+    fs::remove_file(old_path).unwrap();
+    File::create_new(&new_path).unwrap().set_len(64 * MIB).unwrap();
+    assert_file_equals(&new_path, &vec![0; 64 * MIB as usize]);
+    cluster.run_command(&["verify"]);
+}
+
+#[test]
 fn two_servers_serve_reads_and_hold_writes_until_a_third_returns() {
     let cluster = TestCluster::start(3, 2);
     let old_data = save_file(&cluster, "old", 8 * MIB);

@@ -223,7 +223,10 @@ impl MapState {
             total_replica_count: (self.map.groups.len() * REPLICA_COUNT) as u32,
             move_bytes: get_bytes(moved_replica_count),
             estimated_seconds: rate.map(|rate| max_gain_bytes.div_ceil(rate)).or((max_gain_bytes == 0).then_some(0)),
-            damaged_group_count: self.count_damaged_groups().saturating_sub(previous.count_damaged_groups()),
+            damaged_group_count: self
+                .list_groups_with_lost_data()
+                .len()
+                .saturating_sub(previous.list_groups_with_lost_data().len()) as u32,
             servers: forecasts.filter(|server| server.group_count + server.resulting_group_count > 0).collect(),
         }
     }

@@ -7,6 +7,7 @@ mod activation;
 mod admission;
 mod change;
 mod coordinators;
+mod data_loss;
 mod members;
 mod reconciliation;
 mod redundancy;
@@ -20,7 +21,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, SystemTime};
 
 use epochfs_map::{ClusterMap, Group, GroupPlacement, Member, MigrationSettings, Server};
-use epochfs_protocol::admin::{AdminRefusal, ChangeReport, EpochRecord, ServerChange, SetMigration};
+use epochfs_protocol::admin::{AdminRefusal, ChangeReport, DiscardLostData, EpochRecord, ServerChange, SetMigration};
 use epochfs_protocol::map::{
     ActivateProposals, EndSessions, RegisterServer, Registration, RegistrationRefusal, ReportComplete,
     ReportCorruptTail, ServerStatistics,
@@ -81,6 +82,7 @@ pub enum Operation {
     RecordReports,
     Restore(Box<Restoration>),
     ReportCorruptTail(ReportCorruptTail),
+    DiscardLostData(DiscardLostData),
 }
 
 /// The result of a [`Command`].
@@ -90,6 +92,7 @@ pub enum Outcome {
     Registered(Result<Registration, RegistrationRefusal>),
     ServersChanged(Result<ChangeReport, AdminRefusal>),
     Restored(Result<Epoch, AdminRefusal>),
+    LostDataDiscarded(Option<u32>),
     MigrationSet(Result<MigrationSettings, AdminRefusal>),
 }
 
@@ -220,6 +223,9 @@ impl MapState {
                 let result = self.set_migration(&request, &mut change);
                 self.commit_change(change);
                 return Outcome::MigrationSet(result);
+            }
+            Operation::DiscardLostData(request) => {
+                return Outcome::LostDataDiscarded(self.discard_lost_data(request, change));
             }
             Operation::RecordReports => {}
             Operation::ReportCorruptTail(report) => self.record_corrupt_tail(report, &mut change),

@@ -60,10 +60,10 @@ impl MapState {
         Some(self.find_weakest_holders(group, is_up)?.into_iter().filter(|server_id| is_up(*server_id)).count())
     }
 
-    /// Returns the number of groups that have data with no holder at all.
-    pub(super) fn count_damaged_groups(&self) -> u32 {
-        let holder_sets = self.map.iter_groups().filter_map(|(group, _)| self.find_weakest_holders(group, |_| true));
-        holder_sets.filter(Vec::is_empty).count() as u32
+    /// Returns the groups that have data with no holder at all.
+    pub(super) fn list_groups_with_lost_data(&self) -> Vec<GroupIndex> {
+        let groups = self.map.iter_groups().map(|(group, _)| group);
+        groups.filter(|group| self.find_weakest_holders(*group, |_| true).is_some_and(|ids| ids.is_empty())).collect()
     }
 
     /// Stops counting the copies of a server that is lost or has an old disk.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use epochfs_map::{ClusterMap, Proposal};
+use epochfs_map::ClusterMap;
 use epochfs_protocol::admin::AdminRefusal;
 use epochfs_types::{Epoch, Revision, ServerId};
 
@@ -73,12 +73,7 @@ impl MapState {
         change.start_epoch("restored from a backup".to_owned());
         self.mark_servers_changed(&mut change);
         // Any group may be sealed by a proposal that the source of the map had not seen.
-        for group in &mut self.map.groups {
-            group.changed_revision = change.revision;
-            let proposal =
-                Proposal { revision: change.revision, coordinator_candidates: Default::default(), members: None };
-            group.proposal = group.configuration.is_some().then(|| Box::new(proposal));
-        }
+        self.map.groups.iter_mut().for_each(|group| group.require_new_configuration(change.revision));
         self.plan_targets();
         self.commit_change(change);
         Ok(self.map.epoch)

@@ -91,7 +91,9 @@ fn diagnose_unreadable_data(state: &MapState, status: &Status) -> Option<Diagnos
     let server_names =
         Vec::from_iter(BTreeSet::from_iter(groups.into_iter().flat_map(|group| group.down_server_names)));
     let remedy = match server_names.is_empty() {
-        true => "List the affected files with `epochfs locate --damaged`, and restore them from a backup.".to_owned(),
+        true => {
+            "List the affected files with `epochfs locate --damaged`, then run `epochfs discard-lost-data`.".to_owned()
+        }
         false => format!(
             "Restart {}. Only if their disks are gone, run `epochfs server remove --lost`.",
             join_names(&server_names)

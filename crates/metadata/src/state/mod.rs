@@ -33,7 +33,7 @@ pub use command::*;
 pub use directory::NameHash;
 use epochfs_protocol::metadata::{InodeId, MetadataError, Timestamp};
 use epochfs_raft::StateError;
-use epochfs_types::{Epoch, SessionId};
+use epochfs_types::{DataId, Epoch, SessionId};
 use keys::HEADER_KEY;
 pub use mutation::check_request_limits;
 use open_file::OpenFile;
@@ -183,6 +183,10 @@ impl State {
         header.protected_ids.push(0..base + 1);
         header.deletion_positions = base..base;
         self.create_root();
+    }
+
+    pub fn get_last_data_id(&self) -> DataId {
+        DataId(self.header.last_id)
     }
 
     fn allocate_id(&mut self) -> u64 {

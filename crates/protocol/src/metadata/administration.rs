@@ -46,6 +46,10 @@ pub struct ListFiles {
     pub cursor: FileCursor,
 }
 
+/// Returns a data ID that is at least as high as that of every file so far, and lower than that of every later one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLastDataId;
+
 /// A position in the list of all directory entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileCursor {
