@@ -56,6 +56,8 @@ pub struct LocalSettings {
     pub memory_limit_bytes: Option<u64>,
     /// Limit on the bandwidth of each storage server's disk.
     pub disk_bytes_per_second: Option<u64>,
+    /// Number of data directories of each storage server.
+    pub directory_count: Option<std::num::NonZero<u8>>,
     /// Number of placement groups.
     pub group_count: Option<u32>,
     /// Stripe size of new files, in bytes.
@@ -75,6 +77,7 @@ impl LocalSettings {
                 ("--capacity", format_size(settings.capacity_bytes)),
                 ("--memory-limit", format_size(settings.memory_limit_bytes)),
                 ("--disk-bandwidth", format_size(settings.disk_bytes_per_second)),
+                ("--directories", settings.directory_count.map(|count| count.to_string())),
                 ("--stripe-size", format_size(settings.stripe_size_bytes)),
                 ("--groups", settings.group_count.map(|count| count.to_string())),
                 ("--session-timeout", settings.session_timeout.map(|timeout| format!("{timeout:?}"))),

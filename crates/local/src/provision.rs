@@ -86,6 +86,14 @@ pub(crate) fn get_node_directory(node: &LocalNode) -> PathBuf {
     }
 }
 
+fn list_data_directories(node: &LocalNode, settings: &LocalSettings) -> Vec<PathBuf> {
+    let directory = get_node_directory(node);
+    match settings.directory_count.filter(|_| node.role == LocalRole::Storage) {
+        Some(count) => (0..count.get()).map(|index| directory.join(index.to_string())).collect(),
+        None => vec![directory],
+    }
+}
+
 /// Writes the files of the nodes that have none, and then `manifest`.
 pub(crate) fn write_cluster_files(directory: &Path, manifest: &Manifest) -> Result<()> {
     let files = ClusterDirectory::open_or_generate(directory)?;
@@ -118,7 +126,7 @@ fn configure_node(mut config: Config, node: &LocalNode, settings: &LocalSettings
         name: node.name.clone(),
         address,
         listen_address: None,
-        directories: vec![get_node_directory(node)],
+        directories: list_data_directories(node, settings),
         join_existing: false,
     });
     config.process.metrics_address = Some(node.metrics_address.clone());

@@ -64,6 +64,9 @@ pub struct UpArguments {
     /// Limit on the bytes per second of each storage server's disk, for benchmarks
     #[arg(long, value_name = "SIZE")]
     disk_bandwidth: Option<ByteSize>,
+    /// Number of data directories of each storage server; --disk-bandwidth applies to each [default: 1]
+    #[arg(long, value_name = "COUNT")]
+    directories: Option<std::num::NonZero<u8>>,
     /// Number of placement groups [default: 16384]
     #[arg(long, value_name = "COUNT")]
     groups: Option<u32>,
@@ -102,6 +105,7 @@ async fn start_cluster(global: &GlobalArguments, arguments: UpArguments) -> Resu
         capacity_bytes: arguments.capacity.map(|size| size.0),
         memory_limit_bytes: arguments.memory_limit.map(|size| size.0),
         disk_bytes_per_second: arguments.disk_bandwidth.map(|size| size.0),
+        directory_count: arguments.directories,
         group_count: arguments.groups,
         stripe_size_bytes: arguments.stripe_size.map(|size| size.0),
         session_timeout: arguments.session_timeout,
