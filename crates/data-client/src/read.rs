@@ -53,8 +53,8 @@ pub fn split_into_requests(layout: Layout, range: Range<u64>) -> impl Iterator<I
 pub struct Reader {
     /// Servers refuse the read once this session has ended.
     pub session_id: Option<SessionId>,
-    /// See [`Read::is_file_saved`].
-    pub is_file_saved: bool,
+    /// See [`Read::saved_generation`].
+    pub saved_generation: Option<Generation>,
 }
 
 #[derive(Clone, Copy)]
@@ -173,11 +173,12 @@ impl StorageClient {
     async fn read_from_member(
         &self,
         destination: Destination<'_>,
-        ReadTarget { layout, offset, length, reader: Reader { session_id, is_file_saved }, omit_payload }: ReadTarget,
+        ReadTarget { layout, offset, length, reader: Reader { session_id, saved_generation }, omit_payload }: ReadTarget,
         may_redirect: bool,
     ) -> Result<ReadResult, Failure> {
         let fence = destination.build_fence(session_id);
-        let request = Read { fence, layout, offset, length: length as u32, may_redirect, omit_payload, is_file_saved };
+        let request =
+            Read { fence, layout, offset, length: length as u32, may_redirect, omit_payload, saved_generation };
         let reservation = self.get_load(destination.server_id).reserve_lane(length);
         let mut call = self.start_call(destination, reservation.lane, &request, Payload::default())?;
         let Reply { response, payload } = self.receive_reply(&mut call, REPLY_TIMEOUT).await?;

@@ -151,8 +151,9 @@ pub struct Read {
     pub may_redirect: bool,
     /// Whether the reply has no payload, because the sender only looks for holes.
     pub omit_payload: bool,
-    /// Whether every returned write to the file is saved: the sender's lease excludes other writers, and it has none.
-    pub is_file_saved: bool,
+    /// The file's generation, if every returned write to it is saved: the sender's lease excludes other writers, and it
+    /// has no unsaved write. The fence's epoch is then at least that of every save.
+    pub saved_generation: Option<Generation>,
 }
 
 /// Describes the payload of the reply to a [`Read`].

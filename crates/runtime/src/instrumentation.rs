@@ -9,6 +9,8 @@ pub enum Safeguard {
     Seal,
     /// A member confirms its configuration with the others before it answers a read.
     ReadConfirmation,
+    /// A client adopts the epoch of the latest save before it uses a lease.
+    LeaseEpoch,
     /// A write is saved only when all three members have synced it.
     ThirdSync,
     /// A group applies each request ID at most once.

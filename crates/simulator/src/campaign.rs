@@ -10,10 +10,11 @@ use parking_lot::Mutex;
 use crate::{Scenario, run_scenario};
 
 /// Every safeguard that a simulation can disable.
-pub const SAFEGUARDS: [Safeguard; 7] = [
+pub const SAFEGUARDS: [Safeguard; 8] = [
     Safeguard::EpochCheck,
     Safeguard::Seal,
     Safeguard::ReadConfirmation,
+    Safeguard::LeaseEpoch,
     Safeguard::ThirdSync,
     Safeguard::Deduplication,
     Safeguard::ReleaseRule,

@@ -115,7 +115,7 @@ fn probe_old_owner(cluster: &Arc<Cluster>, old_map: &ClusterMap, map: &ClusterMa
                 length: 8,
                 may_redirect: false,
                 omit_payload: false,
-                is_file_saved: false,
+                saved_generation: None,
             };
             channel.call(&request, ATTEMPT_TIMEOUT).await.ok().map(|response| response.is_ok())
         };

@@ -59,6 +59,11 @@ fn missing_read_confirmation_is_detected() {
 }
 
 #[test]
+fn lease_without_its_epoch_is_detected() {
+    require_detection(Safeguard::LeaseEpoch, "paused_client_and_isolated_owner");
+}
+
+#[test]
 fn missing_third_sync_is_detected() {
     require_detection(Safeguard::ThirdSync, "two_losses_after_sync");
 }

@@ -31,7 +31,7 @@ struct Query {
     range: Range<u64>,
     may_redirect: bool,
     omit_payload: bool,
-    is_file_saved: bool,
+    saved_generation: Option<Generation>,
     /// The other members, of which the first is the primary unless this server is. `None` for a degraded read.
     peers: Option<[Arc<Peer>; 2]>,
 }
@@ -66,11 +66,14 @@ impl Selection {
         self.iter_versions().map(|(_, version)| version).max().unwrap_or(Version::ZERO)
     }
 
+    fn covers_range(&self, range: &Range<u64>) -> bool {
+        self.pieces.iter().map(|(piece, _)| piece.end - piece.start).sum::<u64>() == range.end - range.start
+    }
+
     /// Returns the version below which no missing extent can change the result.
     fn get_lowest_version(&self, range: &Range<u64>) -> Version {
-        let selected_bytes: u64 = self.pieces.iter().map(|(piece, _)| piece.end - piece.start).sum();
         let lowest_version = self.iter_versions().map(|(_, version)| version).min();
-        lowest_version.filter(|_| selected_bytes == range.end - range.start).unwrap_or(Version::ZERO)
+        lowest_version.filter(|_| self.covers_range(range)).unwrap_or(Version::ZERO)
     }
 }
 
@@ -125,7 +128,7 @@ impl Server {
             range,
             may_redirect: read.may_redirect,
             omit_payload: read.omit_payload,
-            is_file_saved: read.is_file_saved,
+            saved_generation: read.saved_generation,
             peers,
         }))
     }
@@ -134,6 +137,11 @@ impl Server {
     async fn read_confirmed(self: &Arc<Self>, query: &Query) -> Result<(Selection, Bytes), Refusal> {
         self.pull_missing_extents(query).await?;
         let early_selection = self.select_extents(query)?;
+        if self.is_selection_current(query, &early_selection) {
+            record_coverage("read: needed no confirmation");
+            let data = self.assemble_data(query, &early_selection).await?;
+            return Ok((early_selection, data));
+        }
         let (selection, early_data) =
             join(self.confirm_selection(query), self.assemble_data(query, &early_selection)).await;
         let selection = selection?;
@@ -143,6 +151,19 @@ impl Server {
         record_coverage("read: selection changed during the confirmation");
         let data = self.assemble_data(query, &selection).await?;
         Ok((selection, data))
+    }
+
+    /// Returns whether `selection` is the file's content even if this configuration has been replaced.
+    ///
+    /// The configuration is at least as new as every saved write, so it has them all. It can lack a later truncation,
+    /// which the generation shows, and a hole can be a deletion that followed the reader's eviction.
+    fn is_selection_current(&self, query: &Query, selection: &Selection) -> bool {
+        let locked = self.groups.lock(query.group);
+        query.peers.is_some()
+            && query.saved_generation == Some(selection.generation)
+            && selection.covers_range(&query.range)
+            && locked.get_phase() == query.phase
+            && selection.get_highest_version() <= locked.get_durable_version()
     }
 
     /// Copies the extents of the range that this member's gaps may hide. A missing extent is never returned as zeros.
@@ -212,7 +233,7 @@ impl Server {
         record_coverage("read: degraded");
         self.confirm_with_map_service().await?;
         let selection = self.select_extents(query)?;
-        if query.is_file_saved
+        if query.saved_generation.is_some()
             || self.groups.lock(query.group).is_degraded_selection_final(selection.get_highest_version())
         {
             return Ok(selection);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochfs_protocol::metadata::{Lease, Opened, Operation, Outcome};
-use epochfs_runtime::record_coverage;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::RequestId;
 
 use super::{Inode, State};
@@ -63,7 +63,7 @@ impl Inode {
             Outcome::Opened(opened) if let Some(contents) = opened.attributes.contents => (opened, contents),
             _ => return Err(Error::from_unexpected_reply(outcome)),
         };
-        session.resources.storage.get_routing(opened.minimum_epoch).await;
+        adopt_lease_epoch(session, &opened).await;
         let inode_id = opened.attributes.inode_id;
         let inode = session.find_or_insert_inode(inode_id, || Self::new(session.clone(), inode_id, contents));
         opened.attributes = session.merge_attributes(opened.attributes);
@@ -111,7 +111,7 @@ impl Inode {
         let operation = Operation::UpgradeLease { inode_id: self.id, handle_id };
         let (outcome, request_guard) = self.session.send_mutation(operation).await?;
         let Outcome::Opened(opened) = outcome else { return Err(Error::from_unexpected_reply(outcome)) };
-        self.session.resources.storage.get_routing(opened.minimum_epoch).await;
+        adopt_lease_epoch(&self.session, &opened).await;
         self.session.merge_attributes(opened.attributes);
         self.state.lock().set_handle_lease(handle_id, opened.lease, request_guard.get_request_id());
         self.apply_grant().await;
@@ -170,5 +170,12 @@ impl Inode {
         if old_lease >= Lease::Read && new_lease < Lease::Read && !state.handles.is_empty() {
             self.session.resources.report_lease_loss(self.id);
         }
+    }
+}
+
+/// Waits for a map that is at least as new as every saved write and every eviction. Reads under a lease rely on it.
+async fn adopt_lease_epoch(session: &Session, opened: &Opened) {
+    if is_safeguard_enabled(Safeguard::LeaseEpoch) {
+        session.resources.storage.get_routing(opened.minimum_epoch).await;
     }
 }

@@ -66,7 +66,9 @@ impl Inode {
     }
 
     pub(super) fn get_reader(&self) -> Reader {
-        Reader { session_id: Some(self.session.id), is_file_saved: self.get_lease() >= Lease::Read && self.is_clean() }
+        let is_saved = self.get_lease() >= Lease::Read && self.is_clean();
+        let saved_generation = is_saved.then(|| self.get_known_size().0.generation);
+        Reader { session_id: Some(self.session.id), saved_generation }
     }
 
     async fn read_cached(

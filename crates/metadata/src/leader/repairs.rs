@@ -48,6 +48,7 @@ impl Leader {
                 eviction_epoch,
                 // Nobody would notice the loss of an evicted session's write, so it is saved before its size.
                 end_offset: self.query_end_offset(contents, true).await?,
+                save_epoch: self.service.storage.get_epoch(),
             },
         };
         self.propose_small(change).await?;

@@ -56,6 +56,8 @@ pub enum Change {
         inode_id: InodeId,
         eviction_epoch: Epoch,
         end_offset: EndOffset,
+        /// The session's last writes were saved at this epoch or before.
+        save_epoch: Epoch,
     },
     RestorePart(Box<Part>),
     ReleaseUnreferencedData,

@@ -158,7 +158,8 @@ impl State {
             Change::AdjustRestoredFiles(files) => self.adjust_restored_files(&files)?,
             Change::ReleaseUnreferencedData => self.release_unreferenced_data(),
             Change::FinishTruncation { inode_id, contents } => self.finish_truncation(inode_id, contents)?,
-            Change::FinishSizeRecovery { inode_id, eviction_epoch, end_offset } => {
+            Change::FinishSizeRecovery { inode_id, eviction_epoch, end_offset, save_epoch } => {
+                self.header.minimum_epoch = self.header.minimum_epoch.max(save_epoch);
                 self.finish_size_recovery(inode_id, eviction_epoch, end_offset)?
             }
         }

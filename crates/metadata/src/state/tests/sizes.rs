@@ -132,7 +132,9 @@ fn size_query_from_before_the_last_eviction_is_not_accepted() {
     fixture.evict_session(second.session_id, Epoch(9));
     for (epoch, offset, expected_size, expected_open_file_count) in [(8, 10, 0, 1), (9, 70, 70, 0)] {
         let end_offset = build_end_offset(contents, offset, None);
-        fixture.apply(Change::FinishSizeRecovery { inode_id, eviction_epoch: Epoch(epoch), end_offset }).unwrap();
+        let (eviction_epoch, save_epoch) = (Epoch(epoch), Epoch(epoch + 100));
+        fixture.apply(Change::FinishSizeRecovery { inode_id, eviction_epoch, end_offset, save_epoch }).unwrap();
+        assert_eq!(fixture.state.get_minimum_epoch(), save_epoch);
         assert_eq!(fixture.get_attributes(inode_id).size, expected_size);
         assert_eq!(fixture.state.get_sizes().open_file_count, expected_open_file_count);
     }
