@@ -20,16 +20,15 @@ pub async fn lower_kernel_size(inspector: &CallInspector, thread_id: u32, size: 
     if query_size(&path, AtFlags::STATX_DONT_SYNC).is_none_or(|kernel_size| kernel_size <= size) {
         return Ok(());
     }
-    let (result_sender, result) = tokio::sync::oneshot::channel();
-    std::thread::Builder::new().spawn(move || result_sender.send(adopt_current_size(&path))).map_err(Errno::from)?;
-    result.await.ok().flatten().ok_or_else(|| {
+    let run_thread = move || std::thread::Builder::new().spawn(move || adopt_current_size(&path)).ok()?.join().ok()?;
+    epochfs_runtime::run_blocking(run_thread).await.ok_or_else(|| {
         tracing::warn!(thread_id, size, "SEEK_END fails, because the kernel keeps a size from before a truncation");
         Errno::EIO
     })
 }
 
-/// It must run on a new thread, because it closes that thread's descriptors. If the mount were killed during a request
-/// to itself, the waiting thread would otherwise keep `/dev/fuse` open for ever.
+/// It must run on a new thread that wakes no task, because it closes that thread's descriptors. If the mount were
+/// killed during a request to itself, the waiting thread would otherwise keep `/dev/fuse` open for ever.
 #[allow(unsafe_code)]
 fn adopt_current_size(path: &str) -> Option<()> {
     // SAFETY: the other threads keep their descriptor table, and this thread uses no descriptor.

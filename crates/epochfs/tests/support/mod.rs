@@ -154,6 +154,11 @@ impl Drop for TestCluster {
         if let Err(error) = self.cluster.kill_all() {
             eprintln!("cannot stop the cluster in {}: {error:#}", self.directory.path().display());
         }
+        // A panic only ends a task or thread in this build, and ends the process in a release build.
+        for node in self.list_nodes() {
+            let log = std::fs::read_to_string(&node.log_path).unwrap_or_default();
+            assert!(!log.contains(" panicked at ") || std::thread::panicking(), "{} has panicked:\n{log}", node.name);
+        }
     }
 }
 
