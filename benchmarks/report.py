@@ -34,6 +34,7 @@ class Row:
     workload: str
     metric: str = "mib_per_s"
     is_charted: bool = False
+    is_compared: bool = True
 
     def get_values(self, samples: Samples, system: str) -> list[float]:
         return samples.get((system, self.workload, self.metric), [])
@@ -42,7 +43,7 @@ class Row:
         """Returns the factor by which the median of epochfs is better than the best median of `other_systems`."""
         own_values = self.get_values(samples, "epochfs")
         other_medians = [median(values) for system in other_systems if (values := self.get_values(samples, system))]
-        if not own_values or not other_medians:
+        if not self.is_compared or not own_values or not other_medians:
             return None
         if self.metric.endswith("_per_s"):
             return median(own_values) / max(other_medians)
@@ -52,6 +53,7 @@ class Row:
 ROWS = (
     Row("File per process, write (MiB/s)", "checkpoint-write", is_charted=True),
     Row("File per process, write (CPU s/GiB)", "checkpoint-write", "cpu_s_per_gib", is_charted=True),
+    Row("The disk alone, directly after that write (MiB/s)", "checkpoint-disk-probe", is_compared=False),
     Row("File per process, Rust library (MiB/s)", "library-write"),
     Row("Shared file, segments (MiB/s)", "segments-write", is_charted=True),
     Row("Shared file, 47,008 B records (MiB/s)", "interleaved-write", is_charted=True),
