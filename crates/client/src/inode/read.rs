@@ -44,7 +44,6 @@ impl Inode {
     pub async fn read(self: &Arc<Self>, range: Range<u64>, plan: &ReadPlan) -> Result<Vec<Bytes>, Error> {
         let _gate = self.enter_shared().await?;
         if self.get_lease() == Lease::Uncached {
-            self.publish_shared_writes().await;
             return self.read_uncached(range).await;
         }
         let (contents, size) = self.resolve_size().await?;
@@ -124,11 +123,13 @@ impl Inode {
     ///
     /// A hole counts as zeros only if the file was known to extend beyond it *before* the read. Otherwise a write that
     /// lands between the read and the size query would appear as zeros.
-    async fn read_uncached(&self, range: Range<u64>) -> Result<Vec<Bytes>, Error> {
+    async fn read_uncached(self: &Arc<Self>, range: Range<u64>) -> Result<Vec<Bytes>, Error> {
         let mut is_size_current = false;
         loop {
             self.session.check_active()?;
             let (contents, known_size) = self.get_known_size();
+            // `known_size` includes this client's buffered writes, also those that returned during an earlier attempt.
+            self.publish_shared_writes().await;
             // The first attempt probes one request beyond the known size, which spares a growing file the size query.
             let probe_end = split_into_requests(contents.layout, known_size.max(range.start)..range.end).next();
             let end = probe_end.filter(|_| !is_size_current).map_or(range.end.min(known_size), |probe| probe.end);

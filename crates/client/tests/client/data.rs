@@ -116,6 +116,21 @@ fn buffered_shared_writes_match_the_model_after_each_sync() {
 }
 
 #[test]
+fn read_beside_a_buffered_shared_write_returns_no_zeros() {
+    run_with_cluster(async |cluster| {
+        let options = ClientOptions { buffer_shared_writes: true, ..cluster.options.clone() };
+        let (writer, reader) = (cluster.connect_with_options(options).await, cluster.connect_client().await);
+        let file = writer.open_path(PATH, OpenOptions::CREATE).await.unwrap();
+        let _reader_file = reader.open_path(PATH, OpenOptions::READ).await.unwrap();
+        for offset in 0..10 {
+            let (chunks, result) = tokio::join!(biased; file.read(offset, 1), file.write(offset, "x".into()));
+            result.unwrap();
+            assert!(b"x".starts_with(&chunks.unwrap().concat()), "a zero was read at offset {offset}");
+        }
+    });
+}
+
+#[test]
 fn invalid_writes_fail_with_their_errno() {
     run_with_cluster(async |cluster| {
         let client = cluster.connect_client().await;
