@@ -37,6 +37,7 @@ Those in the Raft crate are in [raft.md](raft.md). Each rate is a rough one, fro
 | A group stayed sealed | 1 in 1,000 | A full server was proposed as a new member and could not stage the tail. It is now the last choice. |
 | A group stalled on a full member | 1 in 1,000 | Writes in flight exceeded the reserve. |
 | A group stayed sealed | 1 in 8,000 | The coordinator's tail had a corrupt record that no other member had. The map now prefers another coordinator; without one, the group still waits. |
+| With `buffer_shared_writes`, a read returned zeros for a concurrent write of its own client | Found by the option's first seeds | The read used a size that included the buffered write, after it had sent the buffer. It now sends the buffer after it takes the size. |
 | A client could not start | 1 in 25,000 | Its first session was evicted before the reply arrived. It now opens another. |
 
 ## The long runs

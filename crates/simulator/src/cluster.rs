@@ -100,6 +100,15 @@ impl Cluster {
         self.world.take_items(self.list_nodes(&[NodeKind::Storage]))
     }
 
+    /// Returns the storage servers of `N` different failure domains, at most three.
+    pub fn draw_domains<const N: usize>(&self) -> Vec<Arc<Node>> {
+        let mut nodes = self.list_nodes(&[NodeKind::Storage]);
+        let domains: BTreeSet<_> = nodes.iter().map(|node| node.failure_domain.clone()).collect();
+        let domains: [_; N] = self.world.take_items(Vec::from_iter(domains));
+        nodes.retain(|node| domains.contains(&node.failure_domain));
+        nodes
+    }
+
     /// Returns the node with the host name `name`.
     pub fn find_node(&self, name: &str) -> Option<Arc<Node>> {
         self.nodes.lock().iter().find(|node| *node.machine.name == *name).cloned()

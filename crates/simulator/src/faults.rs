@@ -40,6 +40,8 @@ pub enum Fault {
     TriggeredCrash,
     /// Cuts the power of all storage servers, or of all servers and services.
     PowerOutage,
+    /// Cuts the power of a failure domain, or separates it from all other nodes.
+    DomainOutage,
     /// Stops a process for up to 35 s.
     Pause,
     /// Sets a wall clock, and advances a boot clock.
@@ -76,11 +78,12 @@ impl Fault {
         [Self::AddServers, Self::DrainServers, Self::CancelDrain, Self::ChangeWeight, Self::PauseMigration];
 
     /// Everything but [`Fault::CHANGES`].
-    pub const FAILURES: [Self; 18] = [
+    pub const FAILURES: [Self; 19] = [
         Self::ReplaceMember,
         Self::Crash,
         Self::TriggeredCrash,
         Self::PowerOutage,
+        Self::DomainOutage,
         Self::Pause,
         Self::ClockJump,
         Self::Eviction,
@@ -157,6 +160,7 @@ impl Injector {
             Fault::Crash => self.crash_node(&node).await,
             Fault::TriggeredCrash => self.trigger_crash(&node).await,
             Fault::PowerOutage => self.cut_power().await,
+            Fault::DomainOutage => self.fail_domain().await,
             Fault::Pause => self.pause_node(&node, self.draw_outage()).await,
             Fault::ClockJump => self.jump_clocks(&node),
             Fault::Eviction => self.evict_client().await,

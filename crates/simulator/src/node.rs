@@ -40,6 +40,8 @@ impl NodeKind {
 pub struct Node {
     /// The program.
     pub kind: NodeKind,
+    /// The failure domain of a storage server.
+    pub failure_domain: String,
     /// The machine.
     pub machine: Arc<Machine>,
     /// Set while a disk returns errors.
@@ -73,6 +75,7 @@ impl Node {
         };
         let node = Arc::new(Self {
             kind,
+            failure_domain: format!("rack-{}", cluster.settings.domain_count.map_or(index, |count| index % count)),
             machine: Machine::new(&cluster.world, &kind.get_name(index), disk_count),
             has_failing_disk: AtomicBool::new(false),
             has_corrupt_disk: AtomicBool::new(false),
@@ -209,13 +212,20 @@ impl Node {
                     metadata_addresses,
                     store,
                     scrub_interval,
+                    failure_domain: Some(self.failure_domain.clone()),
                     ..Default::default()
                 };
                 describe_exit(epochfs_storage::run(options, resources).await)
             }
             NodeKind::Client => {
-                let options =
-                    ClientOptions { name, map_addresses, metadata_addresses, write_buffer_bytes, ..Default::default() };
+                let options = ClientOptions {
+                    name,
+                    map_addresses,
+                    metadata_addresses,
+                    write_buffer_bytes,
+                    buffer_shared_writes: settings.buffer_shared_writes,
+                    ..Default::default()
+                };
                 match Client::connect(resources.endpoint, options).await {
                     Ok(client) => {
                         // The library belongs to this process, so a crash must drop it here.

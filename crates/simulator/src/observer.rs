@@ -1,5 +1,6 @@
 //! Follows the map, checks its invariants, and sends requests with outdated maps to check promise 3.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -66,6 +67,15 @@ fn check_release(index: GroupIndex, old_group: &Group, group: &Group) {
         && old_group.former_members.iter().any(|former| !group.former_members.contains(former));
     let is_released = group.former_members.is_empty() || has_lost_former_member;
     assert!(is_complete || !is_released, "early release: group {index} was {old_group:?} and is {group:?}");
+}
+
+/// Checks that the members of each group of a clean cluster are in different failure domains.
+pub fn check_domains(map: &ClusterMap) {
+    for (index, group) in map.iter_groups() {
+        let members = group.configuration.iter().flat_map(|configuration| configuration.members);
+        let domains: BTreeSet<_> = members.map(|member| &map.servers[&member.server_id].failure_domain).collect();
+        assert_eq!(domains.len(), REPLICA_COUNT, "the members of group {index} are only in {domains:?}");
+    }
 }
 
 /// Checks `map`, which was requested after `old_map` was returned.

@@ -1,19 +1,20 @@
 //! What an operator does: adds and drains servers, destroys drained ones, and replaces members of the services.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_map::ServerState;
-use epochfs_protocol::admin::{ChangeReport, ChangeServers, Health, ServerChange, SetMigration, Status};
+use epochfs_protocol::admin::{ChangeReport, ChangeServers, Health, ServerChange, ServerStatus, SetMigration, Status};
 use epochfs_protocol::raft::ChangeMembers;
 use epochfs_types::REPLICA_COUNT;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
-use crate::node::NodeKind;
+use crate::node::{Node, NodeKind};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Time after which the space of overwritten and deleted data must be free. It exceeds the session timeout.
@@ -91,8 +92,10 @@ impl Operator {
         if self.change_servers(&names, ServerChange::Drain).await.is_none() {
             return self.cluster.world.record_coverage("operator: drain refused");
         }
-        let remaining_names = list_servers(&self.cluster.fetch_status().await, ServerState::Active);
-        assert!(remaining_names.len() >= REPLICA_COUNT, "a drain of {names:?} leaves only {remaining_names:?}");
+        let map = self.cluster.fetch_map().await;
+        let active_servers = map.servers.values().filter(|server| server.state == ServerState::Active);
+        let domains: BTreeSet<_> = active_servers.map(|server| &server.failure_domain).collect();
+        assert!(domains.len() >= REPLICA_COUNT, "a drain of {names:?} leaves only the failure domains {domains:?}");
     }
 
     /// Cancels a drain, if there is one.
@@ -136,16 +139,21 @@ impl Operator {
         old_node.retire();
     }
 
+    /// Returns the node of `row` if its data, with what it has yet to copy, exceeds what must fit.
+    fn find_full_node(&self, row: &ServerStatus) -> Option<Arc<Node>> {
+        let required_bytes = row.statistics.stored_bytes + row.statistics.backfill_remaining_bytes;
+        let node = self.cluster.find_node(&row.server.name).filter(|node| !node.is_enlarged.load(Ordering::Relaxed));
+        node.filter(|_| required_bytes > self.cluster.settings.get_guaranteed_bytes())
+    }
+
     /// Restarts with a larger capacity the servers that the workloads' files have filled. Never returns.
     async fn enlarge_full_servers(&self) -> Infallible {
         let guaranteed_bytes = self.cluster.settings.get_guaranteed_bytes();
         loop {
             sleep(RECLAMATION_TIME).await;
             for row in self.cluster.fetch_status().await.servers {
-                if row.statistics.stored_bytes + row.statistics.backfill_remaining_bytes > guaranteed_bytes
-                    && let Some(node) = self.cluster.find_node(&row.server.name)
-                    && !node.is_enlarged.swap(true, Ordering::Relaxed)
-                {
+                if let Some(node) = self.find_full_node(&row) {
+                    node.is_enlarged.store(true, Ordering::Relaxed);
                     // A write's whole payload is stored until every byte of it is overwritten.
                     let file_bytes = self.sum_file_sizes().await;
                     assert!(
@@ -169,7 +177,7 @@ impl Operator {
         }
     }
 
-    /// Returns when every running server is in service, and every group has three complete copies.
+    /// Returns when every running server is in service and not full, and every group has three complete copies.
     pub async fn wait_until_clean(&self) {
         tokio::select! {
             biased;
@@ -183,7 +191,8 @@ impl Operator {
             let status = self.cluster.fetch_status().await;
             let is_in_service = list_servers(&status, ServerState::Active).len() == status.servers.len()
                 && status.servers.len() == self.cluster.list_nodes(&[NodeKind::Storage]).len();
-            if is_in_service && status.health == Health::Ok && status.migration.is_complete {
+            let has_space = status.servers.iter().all(|row| self.find_full_node(row).is_none());
+            if is_in_service && has_space && status.health == Health::Ok && status.migration.is_complete {
                 return;
             }
             sleep(POLL_INTERVAL).await;

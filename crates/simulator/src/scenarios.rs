@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use epochfs_client::OpenOptions;
 use epochfs_map::ServerState;
+use futures::FutureExt;
 use futures::future::{BoxFuture, join, join_all};
 use tokio::time::sleep;
 
@@ -12,7 +13,7 @@ use crate::cluster::Cluster;
 use crate::faults::Fault::{self, *};
 use crate::faults::Injector;
 use crate::node::{Node, NodeKind};
-use crate::settings::{SMALL_CAPACITY_BYTES, Settings};
+use crate::settings::{LARGE_CAPACITY_BYTES, SMALL_CAPACITY_BYTES, Settings};
 
 /// A sequence of faults, whose details the seed chooses.
 #[derive(Debug)]
@@ -53,6 +54,17 @@ define_scenarios! {
     server_that_reaches_only_the_map_service: |_| {},
     bounded_requests_after_a_crash: |settings| settings.server_count = 6,
     full_pool: |settings| (settings.server_count, settings.store.capacity_bytes) = (4, Some(SMALL_CAPACITY_BYTES)),
+    corrupt_tail_on_the_coordinator: |settings| {
+        (settings.server_count, settings.group_count, settings.store.capacity_bytes) = (3, 1, Some(LARGE_CAPACITY_BYTES));
+    },
+    reads_from_restarted_members: |settings| (settings.server_count, settings.group_count) = (3, 2),
+    domain_outages: |settings| (settings.server_count, settings.domain_count) = (7, Some(4)),
+    buffered_shared_writes: |settings| settings.buffer_shared_writes = true,
+    changes_of_a_full_size_map: |settings| {
+        (settings.group_count, settings.server_count, settings.domain_count) = (16_384, 6, None);
+        (settings.store.capacity_bytes, settings.store.journal_bytes) = (Some(LARGE_CAPACITY_BYTES), Some(8 << 20));
+        (settings.scrub_interval, settings.snapshot_entry_count) = (Duration::from_secs(604_800), 5000);
+    },
     overwrites_in_a_small_pool: |settings| {
         (settings.server_count, settings.store.capacity_bytes) = (3, Some(SMALL_CAPACITY_BYTES));
         (settings.store.journal_bytes, settings.store.segment_bytes) = (Some(1 << 20), Some(1 << 20));
@@ -250,4 +262,74 @@ async fn overwrites_in_a_small_pool(injector: Arc<Injector>) {
     });
     let (result, ()) = join(overwrite, injector.inject_faults(&[SlowDisk], WARM_UP_TIME)).await;
     cluster.check_result(result.expect("no client crashes"));
+}
+
+/// A record that only the primary has is corrupt, a second member is erased, and the third restarts.
+async fn corrupt_tail_on_the_coordinator(injector: Arc<Injector>) {
+    const MARKER: &[u8] = b"a record that no other member has";
+    let cluster = &injector.cluster;
+    sleep(WARM_UP_TIME).await;
+    let map = cluster.fetch_map().await;
+    let members = map.groups[0].configuration.as_ref().expect("the cluster is clean").members;
+    let [primary, erased_node, restarted_node] =
+        members.map(|member| cluster.find_node(&map.servers[&member.server_id].name).expect("no server was erased"));
+    let (client_node, paused_nodes) =
+        (cluster.draw_node(&[NodeKind::Client]), [erased_node.clone(), restarted_node.clone()]);
+    let (has_paused, pause_event) = tokio::sync::oneshot::channel();
+    let write = client_node.run_client(|client| async move {
+        let file = client.open_path("/tail", OpenOptions::CREATE).await?;
+        paused_nodes.iter().filter_map(|node| node.machine.get_process()).for_each(|process| process.pause());
+        has_paused.send(()).expect("the scenario waits");
+        file.write(0, MARKER.repeat(500).into()).await?;
+        file.close().await
+    });
+    let inject_damage = async {
+        pause_event.await.expect("the file can be created");
+        cluster.permit_error(libc::EIO);
+        sleep(Duration::from_millis(300)).await;
+        injector.corrupt_bytes(&primary, MARKER);
+        restarted_node.machine.lose_power();
+        injector.erase_node(&erased_node).await;
+    };
+    cluster.check_result(join(write, inject_damage).await.0.expect("no client crashes"));
+}
+
+/// One of three servers is cut off, and the others restart. Each may lack a write that has returned and is not saved.
+async fn reads_from_restarted_members(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    for _ in 0..5 {
+        cluster
+            .list_nodes(&[NodeKind::Storage])
+            .iter()
+            .for_each(|node| node.machine.set_extra_disk_delay(Duration::from_millis(100)));
+        sleep(WARM_UP_TIME).await;
+        let [isolated_node, restarted_nodes @ ..] = cluster.draw_servers::<3>();
+        let restart = join(injector.power_off_nodes(&restarted_nodes, Duration::ZERO), sleep(2 * WARM_UP_TIME));
+        injector.isolate_nodes(&[isolated_node], &NodeKind::ALL, restart.map(drop)).await;
+    }
+    cluster.list_nodes(&[NodeKind::Storage]).iter().for_each(|node| node.machine.set_extra_disk_delay(Duration::ZERO));
+}
+
+/// Whole failure domains lose power or are cut off.
+async fn domain_outages(injector: Arc<Injector>) {
+    inject_during_changes(&injector, &[DomainOutage]).await;
+}
+
+/// Writes to shared files wait in the clients' buffers while others truncate the files, and while nodes fail.
+async fn buffered_shared_writes(injector: Arc<Injector>) {
+    inject_during_changes(&injector, &[Crash, PowerOutage, BrokenConnections, Eviction]).await;
+}
+
+/// At the default `group_count`, a change takes few epochs, and the map service keeps its leader.
+async fn changes_of_a_full_size_map(injector: Arc<Injector>) {
+    const MAX_EPOCH_COUNT: u64 = 20;
+    let cluster = &injector.cluster;
+    let count_elections = || cluster.world.get_coverage_count("raft: leadership changed");
+    let (old_epoch, old_election_count) = (cluster.fetch_status().await.epoch, count_elections());
+    injector.operator.start_servers(1);
+    injector.drain_random_servers(1).await;
+    injector.operator.wait_until_clean().await;
+    let epoch_count = cluster.fetch_status().await.epoch.0 - old_epoch.0;
+    assert!(epoch_count <= MAX_EPOCH_COUNT, "one addition and one drain caused {epoch_count} epochs");
+    assert_eq!(count_elections(), old_election_count, "a change of the map caused an election");
 }

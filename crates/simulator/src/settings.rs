@@ -30,6 +30,9 @@ pub struct Settings {
     pub session_timeout: Duration,
     pub scrub_interval: Duration,
     pub write_buffer_bytes: u64,
+    pub buffer_shared_writes: bool,
+    /// The number of failure domains. With `None`, each server is one.
+    pub domain_count: Option<usize>,
     pub store: StoreOptions,
     pub migration: SetMigration,
 }
@@ -51,6 +54,8 @@ impl Settings {
             session_timeout: draw_seconds([5, 10, 60]),
             scrub_interval: draw_seconds([20, 600, 604_800]),
             write_buffer_bytes: world.draw_option([1 << 20, 64 << 20]),
+            buffer_shared_writes: world.draw_bool(0.15),
+            domain_count: world.draw_option([None, None, None, Some(3), Some(4)]),
             store: StoreOptions {
                 capacity_bytes: Some(if world.draw_bool(0.1) { SMALL_CAPACITY_BYTES } else { LARGE_CAPACITY_BYTES }),
                 segment_bytes: Some(world.draw_option([64 << 10, 256 << 10, 1 << 20])),

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::Cluster;
 use crate::faults::Injector;
 use crate::node::{Node, NodeKind};
-use crate::observer::observe_maps;
+use crate::observer::{check_domains, observe_maps};
 use crate::scenarios::Scenario;
 use crate::settings::Settings;
 use crate::workloads::{ActorCounts, Workloads};
@@ -62,15 +62,15 @@ async fn run_phases(world: Arc<World>, scenario: &Scenario) {
     }
 }
 
-/// Promise 1: what is saved survives the loss of any two servers, also without a replacement.
+/// Promise 1: what is saved survives the loss of any two failure domains, also without a replacement.
 async fn read_after_two_losses(cluster: &Cluster, workloads: &Workloads) {
     // A file of which a crashed client is still a writer needs three servers to determine its size.
     while cluster.list_sessions().await.iter().any(|session| session.open_file_count > 0) {
         sleep(Duration::from_secs(1)).await;
     }
     sleep(DETECTION_TIME).await;
-    let nodes: [_; 2] = cluster.draw_servers();
-    let _holds = nodes.each_ref().map(Node::hold_restart);
+    let nodes = cluster.draw_domains::<2>();
+    let _holds: Vec<_> = nodes.iter().map(Node::hold_restart).collect();
     cluster.has_lost_copies.store(true, Ordering::Relaxed);
     nodes.iter().for_each(|node| node.machine.erase_disks());
     workloads.check_files().await;
@@ -109,6 +109,7 @@ async fn run_phase(cluster: &Cluster, name: &str, phase: impl Future<Output = ()
 }
 
 async fn compare_copies(cluster: &Cluster) {
+    check_domains(&cluster.fetch_map().await);
     let client = AdminClient::from_services(
         cluster.endpoint.clone(),
         cluster.map_service.clone(),

@@ -11,7 +11,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use disk::flip_used_bit;
+pub use disk::{flip_used_bit, read_file};
 use epochfs_runtime::Safeguard;
 pub use machine::{Machine, get_address};
 pub use network::Network;

@@ -23,7 +23,10 @@ fn random_faults_break_no_promise() {
 
 #[test]
 fn directed_scenarios_break_no_promise() {
-    SCENARIOS[1..].iter().for_each(|scenario| require_success(scenario.name, 0..2));
+    for scenario in &SCENARIOS[1..] {
+        let is_expensive = scenario.name == "changes_of_a_full_size_map";
+        require_success(scenario.name, if is_expensive { 0..1 } else { 0..2 });
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Fault, Injector};
 use crate::node::{Node, NodeKind};
-use crate::world::flip_used_bit;
+use crate::world::{flip_used_bit, read_file};
 
 const FILLER_PATH: &str = "/filler";
 const FILLER_CHUNK_BYTES: u64 = 1 << 20;
@@ -131,6 +131,19 @@ impl Injector {
         // Without a crash, the damage lies unnoticed until a read, a copy or a scrub.
         if world.draw_bool(0.3) {
             self.crash_node(node).await;
+        }
+    }
+
+    /// Changes a bit in every occurrence of `bytes` on the disks of `node`.
+    pub fn corrupt_bytes(&self, node: &Node, bytes: &[u8]) {
+        assert!(self.reserve_damage(node.kind, Damage::Silent), "the promises do not cover more damage");
+        node.has_corrupt_disk.store(true, Ordering::Relaxed);
+        for disk in node.machine.get_disks() {
+            for name in disk.list_files().expect("the disk works") {
+                for offset in memchr::memmem::find_iter(&read_file(&disk, &name).expect("the disk works"), bytes) {
+                    disk.flip_bit(&name, offset as u64 * 8).expect("the file exists");
+                }
+            }
         }
     }
 

@@ -49,9 +49,23 @@ impl Injector {
             false => &[NodeKind::Storage, NodeKind::Map, NodeKind::Metadata],
         });
         world.record_coverage("fault: power outage");
+        self.power_off_nodes(&nodes, self.draw_outage() / 4).await;
+    }
+
+    /// Cuts the power of `nodes` for `duration`.
+    pub async fn power_off_nodes(&self, nodes: &[Arc<Node>], duration: Duration) {
         let _holds: Vec<_> = nodes.iter().map(Node::hold_restart).collect();
         nodes.iter().for_each(|node| node.machine.lose_power());
-        sleep(self.draw_outage() / 4).await;
+        sleep(duration).await;
+    }
+
+    pub(super) async fn fail_domain(&self) {
+        let (nodes, outage) = (self.cluster.draw_domains::<1>(), self.draw_outage());
+        self.cluster.world.record_coverage("fault: domain outage");
+        match self.cluster.world.draw_bool(0.5) {
+            true => self.power_off_nodes(&nodes, outage).await,
+            false => self.isolate_nodes(&nodes, &NodeKind::ALL, sleep(outage)).await,
+        }
     }
 
     /// Stops the process of `node` for `duration`.

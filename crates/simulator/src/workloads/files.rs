@@ -156,7 +156,9 @@ impl TrackedFile {
     fn mark_saved(&self, cluster: &Cluster, ids: &[usize]) {
         tracing::info!("{}: mutations {ids:?} are saved", self.path);
         for &id in ids {
-            self.history.lock().mutations[id].is_saved = true;
+            // With `buffer_shared_writes`, a write takes effect at any time until it is saved.
+            let mutation = &mut self.history.lock().mutations[id];
+            (mutation.ticks.end, mutation.is_saved) = (mutation.ticks.end.min(cluster.take_tick()), true);
             cluster.world.record_coverage("workload: write saved");
             cluster.save_events.notify_waiters();
         }
@@ -226,7 +228,9 @@ impl<'a> Handle<'a> {
             Effect::SetSize => self.file.set_size(offsets.start).await,
         };
         if self.cluster.check_result(result).is_some() {
-            self.tracked_file.finish_mutation(self.cluster, id);
+            if effect == Effect::SetSize || !self.cluster.settings.buffer_shared_writes {
+                self.tracked_file.finish_mutation(self.cluster, id);
+            }
             self.tracked_file.layouts.lock().insert(id, self.file.get_layout());
             self.unsaved_ids.push(id);
         }

@@ -15,15 +15,14 @@ use crate::cluster::Cluster;
 use crate::history::Tick;
 
 const FILE_COUNT: usize = 2;
-/// From this size on, the writes are tiny, so that the files fit in a small pool.
-const LARGE_FILE_BYTES: u64 = 400_000;
 
 #[derive(Default)]
 struct Stream {
-    saved_size: u64,
+    /// The bytes of each session whose writes were saved, in ascending order.
+    saved_ranges: Vec<Range<u64>>,
     /// Whether a write may have been sent without a lease or claim.
     has_shared_writes: bool,
-    /// From the call of each saved write to its return.
+    /// From the call of each saved write until it had to be visible.
     write_ticks: Vec<Range<Tick>>,
     times: Vec<(Range<Tick>, Timestamp)>,
 }
@@ -77,11 +76,13 @@ impl StreamWorkload {
         let (cluster, world) = (&*self.cluster, &self.cluster.world);
         let file = open_or_create(cluster, client, &get_path(index)).await?;
         let (mut offset, mut write_ticks) = (cluster.check_result(file.get_size().await)?, Vec::new());
+        let start_offset = offset;
         for _ in 0..world.draw_value(1..12) {
             wait_between_calls(cluster).await;
-            let length = if offset < LARGE_FILE_BYTES { world.draw_option([20, 3000, 70_000]) } else { 20 };
+            let length = world.draw_option([20, 20, 3000, 3000, 70_000]);
             let (data, start_tick) = ((offset..offset + length).map(get_byte).collect(), cluster.take_tick());
             self.streams[index].lock().has_shared_writes |= !file.is_cacheable();
+            tracing::info!("{}: writing {length} bytes at offset {offset}", get_path(index));
             let result = cluster.check_result(file.write(offset, data).await);
             self.streams[index].lock().has_shared_writes |= !file.is_cacheable();
             // A call that fails has not written all of its bytes, so the next one repeats them.
@@ -93,9 +94,13 @@ impl StreamWorkload {
         cluster.check_result(file.close().await)?;
         let mut stream = self.streams[index].lock();
         if !write_ticks.is_empty() {
-            stream.saved_size = offset;
+            stream.saved_ranges.push(start_offset..offset);
         }
-        stream.write_ticks.append(&mut write_ticks);
+        let end_tick = cluster.take_tick();
+        let is_deferred = cluster.settings.buffer_shared_writes;
+        stream
+            .write_ticks
+            .extend(write_ticks.iter().map(|ticks| if is_deferred { ticks.start..end_tick } else { ticks.clone() }));
         Some(())
     }
 
@@ -108,14 +113,18 @@ impl StreamWorkload {
     }
 
     async fn check_contents(&self, file: &File, index: usize) -> Option<()> {
-        let (path, saved_size) = (get_path(index), self.streams[index].lock().saved_size);
+        let (path, saved_ranges) = (get_path(index), self.streams[index].lock().saved_ranges.clone());
+        let saved_size = saved_ranges.last().map_or(0, |range| range.end);
         let data = read_bytes(&self.cluster, file, 0, 1 << 30).await?;
         assert!(data.len() as u64 >= saved_size, "{path} has {} bytes, and {saved_size} are saved", data.len());
         // An acknowledged shared write is not applied again if all members of its group lose power.
+        // With `buffer_shared_writes`, a write can arrive before an earlier one.
         let may_have_holes = self.streams[index].lock().has_shared_writes
-            && self.cluster.world.get_coverage_count("coordinator: elected among restarted members") > 0;
+            && (self.cluster.settings.buffer_shared_writes
+                || self.cluster.world.get_coverage_count("coordinator: elected among restarted members") > 0);
         for (offset, byte) in (0..).zip(data) {
-            assert!(byte == get_byte(offset) || (byte == 0 && may_have_holes), "{path} has {byte} at offset {offset}");
+            let is_hole = || byte == 0 && may_have_holes && !saved_ranges.iter().any(|range| range.contains(&offset));
+            assert!(byte == get_byte(offset) || is_hole(), "{path} has {byte} at offset {offset}");
         }
         self.cluster.world.record_coverage("workload: stream checked");
         Some(())

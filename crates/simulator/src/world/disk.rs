@@ -7,11 +7,16 @@ use epochfs_runtime::{Disk, DiskFile, DiskSpace, MemoryDisk};
 
 use super::{CrashTrigger, Process, World};
 
+/// Returns the content of the file `name`.
+pub fn read_file(disk: &MemoryDisk, name: &str) -> io::Result<Vec<u8>> {
+    let file = disk.open_file(name)?;
+    file.read_to_vec(0, file.get_length()? as usize)
+}
+
 /// Changes a random bit of the file `name`, within 64 bytes that are not all zero. Most of a database file is unused.
 pub fn flip_used_bit(world: &World, disk: &MemoryDisk, name: &str) -> io::Result<()> {
     const UNIT_BYTES: usize = 64;
-    let file = disk.open_file(name)?;
-    let content = file.read_to_vec(0, file.get_length()? as usize)?;
+    let content = read_file(disk, name)?;
     let units = content.chunks(UNIT_BYTES).enumerate().filter(|(_, unit)| unit.iter().any(|&byte| byte != 0));
     let used_indexes: Vec<_> = units.map(|(index, _)| index).collect();
     // A uniform choice would almost never hit a file's header.
