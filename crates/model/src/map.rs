@@ -160,6 +160,12 @@ impl State {
         Some(())
     }
 
+    /// The map service starts an epoch that changes only other groups.
+    pub fn change_other_group(&mut self) -> Option<()> {
+        self.commit_row(|row| row.epoch += 1);
+        Some(())
+    }
+
     /// The operator declares a destroyed server lost.
     pub fn declare_lost(&mut self, server_index: usize) -> Option<()> {
         require_condition(self.servers[server_index].is_destroyed && !self.records[server_index].is_lost)?;
@@ -178,6 +184,7 @@ impl State {
         self.get_running_server(server_index)?;
         let (server, record) = (&mut self.servers[server_index], &mut self.records[server_index]);
         server.incarnation += 1;
+        server.queued_requests.clear();
         (server.disk, server.copy, server.session_bounds) = (disk, disk.copy, Default::default());
         if disk.position < record.reported_position && self.rules.contains(Rule::OldDiskDetection) {
             record.old_disk_incarnation = server.incarnation;

@@ -77,6 +77,26 @@ impl State {
         Some(())
     }
 
+    /// A member answers without confirmation from a durable record, for a file that has no unsaved write.
+    pub fn read_saved_file(&mut self, server_index: usize, byte: usize) -> Option<()> {
+        let epoch = self.rows[self.client_revisions[SUCCESSOR_SESSION]].epoch;
+        for write in &self.writes {
+            let Some(attempt) = write.last_attempt else { continue };
+            require_condition(write.stage == Stage::Saved)?;
+            self.rules.enforce_rule(Rule::LeaseEpoch, epoch >= attempt.epoch)?;
+        }
+        self.advance_to_epoch(server_index, epoch)?;
+        self.get_serving_configuration(server_index)?;
+        let copy = &self.servers[server_index].copy;
+        let version = copy.extents[byte].get_highest();
+        require_condition(version <= copy.durable_version && copy.gaps.select_from(version).is_empty())?;
+        if version < self.get_promised_version(byte, Stage::Saved) {
+            self.violation = Some(Violation::StaleRead);
+        }
+        self.returned_versions.insert(version);
+        Some(())
+    }
+
     pub fn confirm_read(&mut self, server_index: usize) -> Option<()> {
         let mut read = self.get_pending_read().filter(|read| read.unconfirmed_servers[server_index])?;
         if self.rules.contains(Rule::ConfirmationEpoch) {

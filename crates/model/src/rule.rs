@@ -3,7 +3,7 @@
 /// A rule of the protocol. Without any one of them, some walk reaches a violation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Rule {
-    /// A primary refuses a request whose epoch is below that of the group's configuration.
+    /// A primary refuses a queued request whose epoch is below that of the group's configuration.
     EpochCheck,
     /// A primary refuses the writes of an evicted session.
     EvictionCheck,
@@ -55,6 +55,8 @@ pub enum Rule {
     ReadReplication,
     /// A server that answers alone returns a file with unsaved writes only from durable records, and not after a restart.
     DegradedSelection,
+    /// A client that reads without confirmation has at least the epoch of every save of the file.
+    LeaseEpoch,
     /// An incomplete member pulls its gaps before it answers a read.
     PullBeforeRead,
 }

@@ -41,6 +41,8 @@ pub(crate) struct Server {
     pub backup: Option<Disk>,
     /// For each session, the lowest request ID that is not refused.
     pub session_bounds: [usize; SESSION_COUNT],
+    /// The requests that were current on arrival, and that wait for a version.
+    pub queued_requests: Vec<Request>,
 }
 
 /// The highest version that each server has reported to the primary of each configuration.
@@ -72,6 +74,8 @@ pub(crate) struct State {
     /// The versions that reads have returned, except the degraded ones that need a saved file.
     pub returned_versions: VersionSet,
     pub fault_count: usize,
+    /// The queued requests that passed the checks although the epoch had advanced.
+    pub outdated_request_count: u64,
     pub has_undetected_old_disk: bool,
     pub has_lost_power: bool,
     /// Whether a read that started after the eviction has returned.
@@ -113,6 +117,7 @@ impl State {
             history: VersionSet::default(),
             returned_versions: VersionSet::default(),
             fault_count: 0,
+            outdated_request_count: 0,
             has_undetected_old_disk: false,
             has_lost_power: false,
             has_successor_read: false,

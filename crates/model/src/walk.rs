@@ -23,6 +23,7 @@ pub enum Action {
     RefreshClientMap(usize),
     SendWrite(usize),
     DeliverRequest(usize),
+    OrderRequest { server_index: usize, queue_index: usize },
     ReceiveWriteReply(usize),
     ReceiveRecord(usize),
     SyncStore(usize),
@@ -38,10 +39,12 @@ pub enum Action {
     ReleaseFormerMembers,
     FinishDrain(usize),
     StartRead { server_index: usize, byte: usize },
+    ReadSavedFile { server_index: usize, byte: usize },
     ConfirmRead(usize),
     PullByte(usize),
     FinishRead,
     EvictSession,
+    ChangeOtherGroup,
     ReportPosition(usize),
     LosePower(usize),
     CreateBackup(usize),
@@ -60,6 +63,7 @@ impl State {
             }
             Action::SendWrite(index) => self.send_write(index),
             Action::DeliverRequest(index) => self.deliver_request(index),
+            Action::OrderRequest { server_index, queue_index } => self.order_request(server_index, queue_index),
             Action::ReceiveWriteReply(index) => self.receive_reply(index),
             Action::ReceiveRecord(index) => self.receive_record(index),
             Action::SyncStore(index) => {
@@ -80,10 +84,12 @@ impl State {
             Action::ReleaseFormerMembers => self.release_former_members(),
             Action::FinishDrain(index) => self.finish_drain(index),
             Action::StartRead { server_index, byte } => self.start_read(server_index, byte),
+            Action::ReadSavedFile { server_index, byte } => self.read_saved_file(server_index, byte),
             Action::ConfirmRead(index) => self.confirm_read(index),
             Action::PullByte(index) => self.pull_byte(index),
             Action::FinishRead => self.finish_read(),
             Action::EvictSession => self.evict_session(),
+            Action::ChangeOtherGroup => self.change_other_group(),
             Action::ReportPosition(index) => self.report_position(index),
             Action::LosePower(index) => self.lose_power(index),
             Action::CreateBackup(index) => self.create_backup(index),
@@ -98,9 +104,16 @@ type Generator = fn(&State, &mut SmallRng) -> Action;
 
 /// Each kind of action, with its typical weight.
 const GENERATORS: &[(f64, Generator)] = &[
-    (4.0, |_, random| Action::RefreshClientMap(random.random_range(0..SESSION_COUNT))),
-    (2.0, |state, random| Action::SendWrite(choose_write(state, random))),
+    (8.0, |_, random| Action::RefreshClientMap(random.random_range(0..SESSION_COUNT))),
+    (3.0, |state, random| Action::SendWrite(choose_write(state, random))),
     (10.0, |state, random| Action::DeliverRequest(choose_message(state.requests.len(), random))),
+    (20.0, |state, random| {
+        let server_index = choose_server(random);
+        Action::OrderRequest {
+            server_index,
+            queue_index: choose_message(state.servers[server_index].queued_requests.len(), random),
+        }
+    }),
     (10.0, |_, random| Action::ReceiveWriteReply(random.random_range(0..WRITE_COUNT))),
     (15.0, |_, random| Action::ReceiveRecord(choose_server(random))),
     (15.0, |_, random| Action::SyncStore(choose_server(random))),
@@ -135,10 +148,15 @@ const GENERATORS: &[(f64, Generator)] = &[
         server_index: choose_server(random),
         byte: random.random_range(0..BYTE_COUNT),
     }),
+    (1.0, |_, random| Action::ReadSavedFile {
+        server_index: choose_server(random),
+        byte: random.random_range(0..BYTE_COUNT),
+    }),
     (20.0, |_, random| Action::ConfirmRead(choose_server(random))),
     (6.0, |_, random| Action::PullByte(choose_server(random))),
     (6.0, |_, _| Action::FinishRead),
     (0.02, |_, _| Action::EvictSession),
+    (0.1, |_, _| Action::ChangeOtherGroup),
     (2.0, |_, random| Action::ReportPosition(choose_server(random))),
     (0.08, |_, random| Action::LosePower(choose_server(random))),
     (0.15, |_, random| Action::CreateBackup(choose_server(random))),
@@ -201,6 +219,8 @@ pub struct Statistics {
     pub activation_count: u64,
     /// Writes that a client saw saved.
     pub saved_write_count: u64,
+    /// Queued requests that were accepted after an epoch that changed only other groups.
+    pub outdated_request_count: u64,
     /// Reads that returned.
     pub read_count: u64,
     /// Destroyed servers and old disks.
@@ -220,6 +240,7 @@ pub fn run_walks(seeds: Range<u64>, removed_rule: Option<Rule>) -> Result<Statis
         statistics.activation_count += u64::from(state.get_current_row().configuration.number) - 1;
         statistics.saved_write_count += state.writes.iter().filter(|write| write.stage == Stage::Saved).count() as u64;
         statistics.read_count += actions.iter().filter(|action| matches!(action, Action::FinishRead)).count() as u64;
+        statistics.outdated_request_count += state.outdated_request_count;
         statistics.fault_count += state.fault_count as u64;
     }
     Ok(statistics)

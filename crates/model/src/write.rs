@@ -34,7 +34,7 @@ pub(crate) struct Write {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Request {
     pub write_index: usize,
-    epoch: u32,
+    pub epoch: u32,
     primary_index: usize,
     lowest_unsaved_index: usize,
     has_payload: bool,
@@ -63,15 +63,29 @@ impl State {
         Some(())
     }
 
+    /// A primary queues a request that is current on its arrival.
     pub fn deliver_request(&mut self, request_index: usize) -> Option<()> {
         let request = *self.requests.get(request_index)?;
-        let (write, primary_index) = (self.writes[request.write_index], request.primary_index);
-        self.advance_to_epoch(primary_index, request.epoch)?;
+        self.advance_to_epoch(request.primary_index, request.epoch)?;
+        require_condition(request.epoch == self.get_view(request.primary_index).epoch)?;
+        let queued_requests = &mut self.servers[request.primary_index].queued_requests;
+        require_condition(!queued_requests.contains(&request))?;
+        queued_requests.push(request);
+        Some(())
+    }
+
+    /// A primary takes a request from its queue. A later epoch refuses it only if that has changed its own group.
+    pub fn order_request(&mut self, primary_index: usize, queue_index: usize) -> Option<()> {
+        let queued_requests = &mut self.servers[primary_index].queued_requests;
+        require_condition(queue_index < queued_requests.len())?;
+        let request = queued_requests.remove(queue_index);
+        let write = self.writes[request.write_index];
         let active = self.get_serving_configuration(primary_index)?;
-        let view = self.get_view(primary_index);
+        let Row { epoch, has_eviction, .. } = *self.get_view(primary_index);
         require_condition(active.members[0].server_index == primary_index)?;
         self.rules.enforce_rule(Rule::EpochCheck, request.epoch >= self.find_activation(active.number).epoch)?;
-        self.rules.enforce_rule(Rule::EvictionCheck, !(view.has_eviction && self.is_evictable(request)))?;
+        self.rules.enforce_rule(Rule::EvictionCheck, !(has_eviction && self.is_evictable(request)))?;
+        self.outdated_request_count += u64::from(request.epoch < epoch);
         let version = match self.find_existing_version(request)? {
             // A record of an earlier configuration is saved once all members have installed this one.
             Some(version) => Some(version.max(Version::get_start(active.number))),

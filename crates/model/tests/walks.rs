@@ -8,6 +8,7 @@ fn walks_with_all_rules_find_no_violation() {
     let statistics = run_walks(0..2000, None).unwrap();
     let counts = [statistics.activation_count, statistics.saved_write_count, statistics.read_count];
     assert!(counts.iter().all(|&count| count > 4000) && statistics.fault_count > 500, "{statistics:?}");
+    assert!(statistics.outdated_request_count > 100, "{statistics:?}");
 }
 
 /// Returns where the search for a counterexample starts. Few walks depend on these rules, so a search from 0 would
