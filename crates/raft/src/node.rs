@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use epochfs_protocol::{LeaderResponse, NotLeader};
-use epochfs_runtime::{Disk, Task, spawn_owned};
+use epochfs_runtime::{Disk, Executor, Task};
 use epochfs_transport::{Endpoint, Router};
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use openraft::impls::ProgressResponder;
+use openraft::raft::AppendEntriesRequest;
 use openraft::type_config::alias::CommittedLeaderIdOf;
 use prometheus_client::registry::Registry;
 use redb::ReadTransaction;
@@ -15,6 +16,7 @@ use tokio::sync::watch;
 
 use crate::log_store::LogStore;
 use crate::member::Member;
+use crate::messages::Addressed;
 use crate::metrics::MemberCollector;
 use crate::network::Network;
 use crate::recovery::Recovery;
@@ -42,12 +44,20 @@ pub struct RaftNode<S> {
     store: StateStore,
     member: Arc<Member>,
     tasks: Arc<[Task; 2]>,
+    /// Runs openraft, whose many tasks would otherwise wake several threads for each entry.
+    executor: Arc<Executor>,
 }
 
 impl<S> Clone for RaftNode<S> {
     fn clone(&self) -> Self {
-        let Self { state, store, member, tasks } = self;
-        Self { state: state.clone(), store: store.clone(), member: member.clone(), tasks: tasks.clone() }
+        let Self { state, store, member, tasks, executor } = self;
+        Self {
+            state: state.clone(),
+            store: store.clone(),
+            member: member.clone(),
+            tasks: tasks.clone(),
+            executor: executor.clone(),
+        }
     }
 }
 
@@ -60,14 +70,24 @@ impl<S: StateMachine> RaftNode<S> {
         endpoint: &Endpoint,
         router: &mut Router,
     ) -> Result<Self, RaftError> {
-        let log = LogStore::open(disk.clone(), S::SERVICE_NAME, S::FORMAT_VERSION).await?;
-        let store =
-            StateStore::open(disk.clone(), state.clone(), options.cache_size_bytes, log.get_last_purged()).await?;
-        let member = start_member(options, S::SERVICE_NAME, disk, endpoint.new_isolated(), log, store.clone()).await?;
+        let (executor, endpoint, untyped_state) =
+            (Arc::new(Executor::start("raft")), endpoint.new_isolated(), state.clone());
+        let start = async move {
+            let log = LogStore::open(disk.clone(), S::SERVICE_NAME, S::FORMAT_VERSION).await?;
+            let store =
+                StateStore::open(disk.clone(), untyped_state, options.cache_size_bytes, log.get_last_purged()).await?;
+            Ok::<_, RaftError>((
+                start_member(options, S::SERVICE_NAME, disk, endpoint, log, store.clone()).await?,
+                store,
+            ))
+        };
+        let (member, store) = executor.spawn_owned(start).await?;
         member.add_peer_handlers(router);
         member.add_administration_handlers(router);
-        let tasks = Arc::new([spawn_owned(member.clone().track_leadership()), spawn_owned(run_member(member.clone()))]);
-        Ok(Self { state, store, member, tasks })
+        router.set_executor::<Addressed<AppendEntriesRequest<TypeConfig>>>(executor.clone());
+        let tasks =
+            [executor.spawn_owned(member.clone().track_leadership()), executor.spawn_owned(run_member(member.clone()))];
+        Ok(Self { state, store, member, tasks: Arc::new(tasks), executor })
     }
 
     /// Returns the state machine. It is current only after [`RaftNode::confirm_leadership`].
@@ -128,15 +148,7 @@ impl<S: StateMachine> RaftNode<S> {
 
     /// Returns when the member has stopped because of an error.
     pub async fn wait_failed(&self) -> RaftError {
-        let mut metrics = self.member.raft.metrics();
-        loop {
-            let is_closed = metrics.changed().await.is_err();
-            match self.member.read_metrics(|metrics| metrics.running_state.clone()) {
-                Err(error) => return RaftError::Stopped(error.to_string()),
-                Ok(()) if is_closed => return RaftError::Stopped("its task has ended".to_owned()),
-                Ok(()) => {}
-            }
-        }
+        self.executor.spawn_owned(wait_for_failure(self.member.clone())).await
     }
 
     /// Adds the member's metrics to `registry`.
@@ -180,4 +192,16 @@ async fn run_member(member: Arc<Member>) {
     member.recover().await;
     member.create_service().await;
     member.maintain_members().await;
+}
+
+async fn wait_for_failure(member: Arc<Member>) -> RaftError {
+    let mut metrics = member.raft.metrics();
+    loop {
+        let is_closed = metrics.changed().await.is_err();
+        match member.read_metrics(|metrics| metrics.running_state.clone()) {
+            Err(error) => return RaftError::Stopped(error.to_string()),
+            Ok(()) if is_closed => return RaftError::Stopped("its task has ended".to_owned()),
+            Ok(()) => {}
+        }
+    }
 }

@@ -36,11 +36,21 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     ) -> Poll<io::Result<usize>> {
         Pin::new(self).poll_write_vectored(context, slices)
     }
+
+    /// Makes the calling task's runtime wait for the stream's events, instead of the one that opened it.
+    fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 impl Stream for DuplexStream {}
 
 impl Stream for TcpStream {
+    fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        *self = TcpStream::from_std(self.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
+    }
+
     fn poll_write_by_reference(
         &mut self,
         context: &mut Context<'_>,

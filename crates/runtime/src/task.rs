@@ -4,6 +4,8 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 use crate::host::{HOST, Host, get_host};
@@ -62,22 +64,40 @@ pub fn spawn_owned<T: Send + 'static>(future: impl Future<Output = T> + Send + '
     Task(spawn(future))
 }
 
-/// Like [`spawn_owned`], but on a dedicated thread, so that bulk I/O cannot delay `future`.
+/// A dedicated thread for tasks, which ends them when it is dropped. On a simulated host, they run like any other.
 ///
-/// Tasks that `future` spawns, and sockets that it opens, use the same thread.
-pub fn spawn_isolated(thread_name: &str, future: impl Future<Output = ()> + Send + 'static) -> Task {
-    if get_host().is_some() {
-        return spawn_owned(future);
+/// Bulk I/O cannot delay its tasks, and they wake each other without a system call. Tasks that they spawn, and sockets
+/// that they open, use the same thread.
+pub struct Executor(Option<(Handle, oneshot::Sender<()>)>);
+
+impl Executor {
+    /// Starts the thread.
+    pub fn start(thread_name: &str) -> Self {
+        if get_host().is_some() {
+            return Self(None);
+        }
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_all().build().expect("cannot create a runtime");
+        let (handle, (running_guard, executor_dropped)) = (runtime.handle().clone(), oneshot::channel());
+        let thread = std::thread::Builder::new().name(thread_name.to_owned());
+        thread.spawn(move || runtime.block_on(executor_dropped)).expect("cannot create a thread");
+        Self(Some((handle, running_guard)))
     }
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().expect("cannot create a runtime");
-    let (running_guard, task_ended) = tokio::sync::oneshot::channel::<()>();
-    let handle = runtime.spawn(async move {
-        let _running_guard = running_guard;
+
+    /// Like [`spawn_owned`], on this thread.
+    pub fn spawn_owned<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> Task<T> {
+        let _runtime_context = self.0.as_ref().map(|(handle, _)| handle.enter());
+        spawn_owned(future)
+    }
+}
+
+/// Like [`spawn_owned`], but on an [`Executor`] of its own.
+pub fn spawn_isolated(thread_name: &str, future: impl Future<Output = ()> + Send + 'static) -> Task {
+    let executor = Arc::new(Executor::start(thread_name));
+    executor.clone().spawn_owned(async move {
+        let _executor = executor;
         future.await;
-    });
-    let thread = std::thread::Builder::new().name(thread_name.to_owned());
-    thread.spawn(move || runtime.block_on(task_ended)).expect("cannot create a thread");
-    Task(handle)
+    })
 }
 
 /// Runs `operation`, which may block on a disk, outside the threads that run tasks.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochfs_protocol::{Method, Role};
+use epochfs_runtime::Executor;
 use rustc_hash::FxHashMap;
 
 use crate::frame::{Frame, FrameKind, decode_body};
@@ -95,6 +96,7 @@ type Handler = Box<dyn Fn(Request<Bytes>, PendingRequest) + Send + Sync>;
 #[derive(Default)]
 pub struct Router {
     handlers: FxHashMap<u16, Handler>,
+    executors: FxHashMap<u16, Arc<Executor>>,
 }
 
 impl Router {
@@ -141,6 +143,15 @@ impl Router {
                 responder.send(&response);
             }
         });
+    }
+
+    /// Moves each connection of a server whose first request is an `M` to `executor`, with the handlers of its later requests.
+    pub fn set_executor<M: Method>(&mut self, executor: Arc<Executor>) {
+        self.executors.insert(M::ID, executor);
+    }
+
+    pub(crate) fn get_executor(&self, method_id: u16) -> Option<&Arc<Executor>> {
+        self.executors.get(&method_id)
     }
 
     pub(crate) fn dispatch_request(&self, method_id: u16, request: Request<Bytes>, pending_request: PendingRequest) {

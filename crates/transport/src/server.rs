@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_protocol::Role;
-use epochfs_runtime::{Listener, Stream, attach_permit, record_coverage, spawn_owned};
+use epochfs_runtime::{Executor, Listener, Stream, attach_permit, record_coverage, spawn_owned};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
@@ -161,13 +161,13 @@ pub(crate) async fn accept_connections(
 
 impl Server {
     async fn serve_connection(
-        &self,
+        self: Arc<Self>,
         stream: Box<dyn Stream>,
         handshake_permit: OwnedSemaphorePermit,
     ) -> Result<Infallible, TransportError> {
         // The handshake's state is large, and an established connection does not need it.
         let handshake = Box::pin(handshake::accept(stream, &self.settings.credentials, &self.settings.hello));
-        let (Wire { mut reader, mut writer }, role) = self.handshake_queue.run_handshake(handshake).await?;
+        let (mut wire, role) = self.handshake_queue.run_handshake(handshake).await?;
         drop(handshake_permit);
         let guard = CloseGuard(Arc::new(IncomingConnection {
             outbox: Outbox::default(),
@@ -177,13 +177,33 @@ impl Server {
             became_busy: Notify::new(),
             closed: Notify::new(),
         }));
-        let connection = &guard.0;
+        let executor = self.run_connection(&guard.0, &mut wire, role, true).await?;
+        let moved_connection = async move {
+            wire.reader.get_socket().move_to_current_runtime()?;
+            // The supervision starts again, and must know of the pending request.
+            guard.0.became_busy.notify_one();
+            self.run_connection(&guard.0, &mut wire, role, false).await?;
+            unreachable!("a connection moves at most once")
+        };
+        executor.spawn_owned(moved_connection).await
+    }
+
+    /// Returns the executor to which the connection must move, if `may_move`.
+    ///
+    /// Only the first request can move it, so that no reply is partly written.
+    async fn run_connection(
+        &self,
+        connection: &Arc<IncomingConnection>,
+        Wire { reader, writer }: &mut Wire,
+        role: Role,
+        may_move: bool,
+    ) -> Result<Arc<Executor>, TransportError> {
         let (input, output) = (reader.activity.clone(), writer.activity.clone());
         tokio::select! {
             biased;
-            result = connection.outbox.send_frames(&mut writer) => result,
-            result = self.receive_requests(connection, &mut reader, role) => result,
-            result = supervise_connection(connection, &input, &output, &self.budgets[role as usize]) => result,
+            Err(error) = connection.outbox.send_frames(writer) => Err(error),
+            result = self.receive_requests(connection, reader, role, may_move) => result,
+            Err(error) = supervise_connection(connection, &input, &output, &self.budgets[role as usize]) => Err(error),
         }
     }
 
@@ -192,7 +212,8 @@ impl Server {
         connection: &Arc<IncomingConnection>,
         reader: &mut FrameReader,
         role: Role,
-    ) -> Result<Infallible, TransportError> {
+        mut may_move: bool,
+    ) -> Result<Arc<Executor>, TransportError> {
         loop {
             reader.wait_for_frame().await?;
             connection.is_receiving.store(true, Relaxed);
@@ -203,6 +224,12 @@ impl Server {
             let pending_request = PendingRequest::new(connection.clone(), header.call_id.get());
             self.router.dispatch_request(header.method_id.get(), request, pending_request);
             connection.is_receiving.store(false, Relaxed);
+            if std::mem::take(&mut may_move)
+                && role.includes(Role::Server)
+                && let Some(executor) = self.router.get_executor(header.method_id.get())
+            {
+                return Ok(executor.clone());
+            }
             yield_after_large_frame(&header).await;
         }
     }

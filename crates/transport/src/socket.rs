@@ -43,6 +43,11 @@ impl Socket {
         poll_fn(|context| self.0.lock().poll_send_parts(context, parts, is_by_reference)).await
     }
 
+    /// See [`Stream::move_to_current_runtime`].
+    pub fn move_to_current_runtime(&self) -> io::Result<()> {
+        self.0.lock().stream.move_to_current_runtime()
+    }
+
     /// Records a reply to `call_id`, which shows that the peer has read that request and all earlier ones.
     pub fn release_lent_parts(&self, call_id: u64) {
         let lent_parts = &mut self.0.lock().lent_parts;
