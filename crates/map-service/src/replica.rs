@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochfs_map::{Group, MapDelta, RoutingDelta};
-use epochfs_raft::{StateError, StateMachine, Table};
+use epochfs_raft::{Changes, StateError, StateMachine, Table};
 use epochfs_types::{Epoch, Revision};
 use parking_lot::Mutex;
 use redb::{ReadTransaction, ReadableTable, TableError, WriteTransaction};
@@ -38,18 +38,18 @@ pub fn split_update(update: &StateUpdate, update_id: u64, max_part_bytes: usize)
     parts.map(|(index, bytes)| UpdatePart { update_id, index, part_count, bytes: bytes.to_vec() }).collect()
 }
 
-/// Stores `part`, or returns the whole update if it is the last one. A last part discards all stored ones.
-fn assemble_update(transaction: &WriteTransaction, part: UpdatePart) -> Result<Option<StateUpdate>, StateError> {
-    let mut table = transaction.open_table(PART_TABLE)?;
+/// The rows of [`PART_TABLE`].
+type PendingParts = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// Keeps `part`, or returns the whole update if it is the last one. A last part discards all pending ones.
+fn assemble_update(pending_parts: &mut PendingParts, part: UpdatePart) -> Result<Option<StateUpdate>, StateError> {
     let id_bytes = part.update_id.to_be_bytes();
     if part.index + 1 < part.part_count {
-        table.insert([&id_bytes[..], &part.index.to_be_bytes()].concat().as_slice(), part.bytes.as_slice())?;
+        pending_parts.insert([&id_bytes[..], &part.index.to_be_bytes()].concat(), part.bytes);
         return Ok(None);
     }
-    let mut parts = Vec::new();
-    while let Some((key, value)) = table.pop_first()? {
-        parts.extend(key.value().starts_with(&id_bytes).then(|| value.value().to_vec()));
-    }
+    let rows = std::mem::take(pending_parts).into_iter();
+    let mut parts = Vec::from_iter(rows.filter(|(key, _)| key.starts_with(&id_bytes)).map(|(_, bytes)| bytes));
     parts.push(part.bytes);
     Ok((parts.len() == part.part_count as usize).then(|| postcard::from_bytes(&parts.concat())).transpose()?)
 }
@@ -94,6 +94,9 @@ impl<K: Ord, V> DeltaCache<K, V> {
 #[derive(Default)]
 pub struct Replica {
     pub view: watch::Sender<Arc<View>>,
+    /// The view whose state the tables have, or are about to have.
+    stored_view: Mutex<Arc<View>>,
+    pending_parts: Mutex<PendingParts>,
 }
 
 impl Replica {
@@ -130,18 +133,33 @@ impl StateMachine for Replica {
             }
         }
         self.publish_view(state);
+        *self.stored_view.lock() = self.get_view();
+        let part_table = transaction.open_table(PART_TABLE)?;
+        let parts =
+            part_table.iter()?.map(|row| row.map(|(key, bytes)| (key.value().to_vec(), bytes.value().to_vec())));
+        *self.pending_parts.lock() = parts.collect::<Result<_, _>>()?;
         Ok(())
     }
 
-    /// The updates are committed, so their result is published without waiting for the transaction.
-    fn apply(&self, transaction: &WriteTransaction, parts: Vec<UpdatePart>) -> Result<Vec<bool>, StateError> {
-        let previous = self.get_view();
-        let mut state = previous.state.clone();
-        let apply_part = |part| Ok(assemble_update(transaction, part)?.is_some_and(|update| update.apply(&mut state)));
-        let outcomes = parts.into_iter().map(apply_part).collect::<Result<_, StateError>>()?;
-        store_changes(transaction, &previous.state, &mut state)?;
+    fn apply(&self, part: UpdatePart) -> Result<bool, StateError> {
+        let Some(update) = assemble_update(&mut self.pending_parts.lock(), part)? else { return Ok(false) };
+        let mut state = self.get_view().state.clone();
+        let is_applied = update.apply(&mut state);
         self.publish_view(state);
-        Ok(outcomes)
+        Ok(is_applied)
+    }
+
+    fn take_changes(&self) -> Changes {
+        let (view, pending_parts) = (self.get_view(), self.pending_parts.lock().clone());
+        let previous = std::mem::replace(&mut *self.stored_view.lock(), view.clone());
+        Box::new(move |transaction| {
+            let mut part_table = transaction.open_table(PART_TABLE)?;
+            part_table.retain(|_, _| false)?;
+            for (key, bytes) in pending_parts {
+                part_table.insert(key.as_slice(), bytes.as_slice())?;
+            }
+            store_changes(transaction, &previous.state, &mut view.state.clone())
+        })
     }
 }
 

@@ -111,7 +111,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let _progress = spawn_owned(service.clone().commit_progress(queued_progress));
     tokio::select! {
         biased;
-        error = service.node.wait_failed() => Err(error.into()),
+        error = service.node.run_until_failed() => Err(error.into()),
         never = service.lead_when_elected(options.group_count) => match never {},
     }
 }

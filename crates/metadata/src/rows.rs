@@ -64,45 +64,30 @@ struct Sweep {
     first_sequence: u64,
 }
 
-/// The part of a sweep that one transaction writes.
+/// What one transaction writes: a journal record, and a part of a sweep.
 #[derive(Default)]
-pub struct SweepStep {
-    rows: Vec<(Key, Option<Box<[u8]>>)>,
+pub struct RowChanges {
+    sequence: u64,
+    record: Vec<u8>,
+    swept_rows: Vec<(Key, Option<Box<[u8]>>)>,
     obsolete_sequence_end: Option<u64>,
 }
 
-impl SweepStep {
-    /// Returns the number of rows.
-    pub fn get_row_count(&self) -> usize {
-        self.rows.len()
-    }
-
-    /// Writes the rows, and removes the journal records that they make obsolete.
+impl RowChanges {
+    /// Writes the record and the swept rows, and removes the journal records that those make obsolete.
     pub fn write(&self, transaction: &WriteTransaction) -> Result<(), StateError> {
+        let mut journal_table = transaction.open_table(JOURNAL_TABLE)?;
+        journal_table.insert(self.sequence.to_be_bytes().as_slice(), self.record.as_slice())?;
         let mut row_table = transaction.open_table(ROW_TABLE)?;
-        for (key, value) in &self.rows {
+        for (key, value) in &self.swept_rows {
             match value {
                 Some(value) => row_table.insert(key.encode().as_slice(), &**value)?,
                 None => row_table.remove(key.encode().as_slice())?,
             };
         }
         if let Some(end) = self.obsolete_sequence_end {
-            transaction.open_table(JOURNAL_TABLE)?.retain_in(..end.to_be_bytes().as_slice(), |_, _| false)?;
+            journal_table.retain_in(..end.to_be_bytes().as_slice(), |_, _| false)?;
         }
-        Ok(())
-    }
-}
-
-/// The changes of one transaction.
-pub struct JournalRecord {
-    sequence: u64,
-    bytes: Vec<u8>,
-}
-
-impl JournalRecord {
-    /// Appends the record to the journal.
-    pub fn write(&self, transaction: &WriteTransaction) -> Result<(), StateError> {
-        transaction.open_table(JOURNAL_TABLE)?.insert(self.sequence.to_be_bytes().as_slice(), self.bytes.as_slice())?;
         Ok(())
     }
 }
@@ -115,10 +100,8 @@ pub struct Rows {
     cached_rows: BTreeMap<Key, CachedRow>,
     /// The encoded changes since the last record.
     record: Vec<u8>,
-    /// Number of cached rows at the start of the transaction.
+    /// Number of cached rows at the last transaction, without those that it has swept.
     initial_row_count: usize,
-    /// Number of rows that the next step of a sweep writes.
-    swept_row_count: usize,
     /// Keys of the cached rows that the running transaction writes to the B-tree.
     swept_keys: Vec<Key>,
     value_buffer: Vec<u8>,
@@ -148,6 +131,7 @@ impl Rows {
                 remaining_bytes = rest;
             }
         }
+        rows.initial_row_count = rows.cached_rows.len();
         Ok(rows)
     }
 
@@ -217,36 +201,36 @@ impl Rows {
         }
     }
 
-    /// Starts a transaction, and returns the rows that it must write. Rows may change while it writes them.
-    pub fn start_transaction(&mut self, sweep_threshold_bytes: usize) -> SweepStep {
+    /// Returns what the next transaction must write. Rows may change before [`Rows::finish_transaction`].
+    pub fn take_changes(&mut self, sweep_threshold_bytes: usize) -> RowChanges {
+        let (sequence, record) = (self.next_sequence, std::mem::take(&mut self.record));
         if self.sweep.is_none() && self.unswept_bytes > sweep_threshold_bytes {
-            self.sweep = Some(Sweep { next_key: Key::default(), first_sequence: self.next_sequence });
+            self.sweep = Some(Sweep { next_key: Key::default(), first_sequence: sequence });
             self.unswept_bytes = 0;
         }
-        self.initial_row_count = self.cached_rows.len();
-        let mut step = SweepStep::default();
-        let Some(sweep) = &mut self.sweep else { return step };
+        self.next_sequence += 1;
+        self.unswept_bytes += record.len();
+        // A sweep outpaces the growth of the cache, and also advances while only the journal grows.
+        let added_row_count = self.cached_rows.len().saturating_sub(self.initial_row_count);
+        let swept_row_count = 1 + (added_row_count * 3 / 2).max(record.len() / JOURNAL_BYTES_PER_SWEPT_ROW);
+        let mut changes = RowChanges { sequence, record, ..RowChanges::default() };
+        self.advance_sweep(swept_row_count, &mut changes);
+        self.initial_row_count = self.cached_rows.len() - changes.swept_rows.len();
+        changes
+    }
+
+    fn advance_sweep(&mut self, row_count: usize, changes: &mut RowChanges) {
+        let Some(sweep) = &mut self.sweep else { return };
         let mut remaining_rows = self.cached_rows.range_mut(sweep.next_key..);
-        for (key, row) in remaining_rows.by_ref().take(self.swept_row_count) {
+        for (key, row) in remaining_rows.by_ref().take(row_count) {
             (row.is_new, row.is_swept) = (false, true);
-            step.rows.push((*key, row.value.clone()));
+            changes.swept_rows.push((*key, row.value.clone()));
             self.swept_keys.push(*key);
         }
         match remaining_rows.next() {
             Some((key, _)) => sweep.next_key = *key,
-            None => step.obsolete_sequence_end = self.sweep.take().map(|sweep| sweep.first_sequence),
+            None => changes.obsolete_sequence_end = self.sweep.take().map(|sweep| sweep.first_sequence),
         }
-        step
-    }
-
-    /// Returns the changes that the transaction must write. No row may change before [`Rows::finish_transaction`].
-    pub fn take_record(&mut self) -> JournalRecord {
-        // A sweep outpaces the growth of the cache, and also advances while only the journal grows.
-        let added_row_count = self.cached_rows.len().saturating_sub(self.initial_row_count);
-        self.swept_row_count = 1 + (added_row_count * 3 / 2).max(self.record.len() / JOURNAL_BYTES_PER_SWEPT_ROW);
-        self.unswept_bytes += self.record.len();
-        self.next_sequence += 1;
-        JournalRecord { sequence: self.next_sequence - 1, bytes: std::mem::take(&mut self.record) }
     }
 
     /// Switches to `transaction`, which shows the last one, and drops the swept rows from memory.

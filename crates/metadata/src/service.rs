@@ -77,7 +77,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let _server = endpoint.serve(listener, router, ServerOptions::default());
     tokio::select! {
         biased;
-        error = service.raft.wait_failed() => Err(error.into()),
+        error = service.raft.run_until_failed() => Err(error.into()),
         Some(error) = fatal_error_receiver.recv() => Err(error),
         result = refresh_capacity(&service) => result,
         never = follow_leadership(&service) => match never {},

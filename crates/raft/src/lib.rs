@@ -31,4 +31,4 @@ mod types;
 
 pub use node::{MAX_COMMAND_BYTES, RaftError, RaftNode};
 pub use options::Options;
-pub use state_machine::{StateError, StateMachine, Table};
+pub use state_machine::{Changes, StateError, StateMachine, Table};

@@ -95,7 +95,7 @@ impl<S: StateMachine> RaftNode<S> {
         &self.state
     }
 
-    /// Returns a view of the tables as of the last applied command. Reading from it may block on the disk.
+    /// Returns a view of the tables as of the last applied command. This call and reading from it may block on the disk.
     pub fn begin_read(&self) -> Result<ReadTransaction, StateError> {
         self.store.begin_read()
     }
@@ -146,9 +146,17 @@ impl<S: StateMachine> RaftNode<S> {
         self.member.get_not_leader()
     }
 
-    /// Returns when the member has stopped because of an error.
-    pub async fn wait_failed(&self) -> RaftError {
-        self.executor.spawn_owned(wait_for_failure(self.member.clone())).await
+    /// Stores the state in the background, and returns when the member has stopped because of an error.
+    pub async fn run_until_failed(&self) -> RaftError {
+        let (member, store) = (self.member.clone(), self.store.clone());
+        let failure = async move {
+            tokio::select! {
+                biased;
+                error = wait_for_failure(member) => error,
+                error = store.run_transactions() => RaftError::Stopped(error.to_string()),
+            }
+        };
+        self.executor.spawn_owned(failure).await
     }
 
     /// Adds the member's metrics to `registry`.

@@ -14,9 +14,13 @@ pub type Table<'a> = TableDefinition<'a, &'static [u8], &'static [u8]>;
 /// A failure of the disk, or stored data that cannot be decoded. It stops the member.
 pub type StateError = Box<dyn std::error::Error + Send + Sync>;
 
+/// Writes the effect of some commands to the tables.
+pub type Changes = Box<dyn FnOnce(&WriteTransaction) -> Result<(), StateError>>;
+
 /// State that is replicated by applying the same commands on every member.
 ///
-/// The tables are the state. Anything in memory is derived from them. The methods run one at a time, and may block.
+/// Commands change the state in memory, and a background transaction stores the changes of many at once. After a restart,
+/// the log has the commands that were not stored. The methods may block. They run one at a time, except where noted.
 pub trait StateMachine: Send + Sync + 'static {
     /// Distinguishes the directories and the members of different services.
     const SERVICE_NAME: &'static str;
@@ -30,15 +34,13 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Replaces the state in memory, at the start and after a snapshot was installed. Tables may not exist yet.
     fn load(&self, transaction: &ReadTransaction) -> Result<(), StateError>;
 
-    /// Applies `commands` deterministically, and returns one response for each.
-    fn apply(
-        &self,
-        transaction: &WriteTransaction,
-        commands: Vec<Self::Command>,
-    ) -> Result<Vec<Self::Response>, StateError>;
+    /// Applies `command` deterministically.
+    fn apply(&self, command: Self::Command) -> Result<Self::Response, StateError>;
 
-    /// Runs after the transaction of [`StateMachine::apply`] is visible, and before its responses are returned.
-    /// The given transaction shows its result.
+    /// Returns the changes since the last call or [`StateMachine::load`]. Commands are applied while they are written.
+    fn take_changes(&self) -> Changes;
+
+    /// Runs when `_transaction` shows the last [`Changes`]. It can run during [`StateMachine::apply`].
     fn publish(&self, _transaction: &ReadTransaction) -> Result<(), StateError> {
         Ok(())
     }
@@ -47,7 +49,8 @@ pub trait StateMachine: Send + Sync + 'static {
 /// A [`StateMachine`] without its types, so that openraft is compiled once for all services.
 pub(crate) trait UntypedStateMachine: Send + Sync {
     fn load_state(&self, transaction: &ReadTransaction) -> Result<(), StateError>;
-    fn apply_encoded(&self, transaction: &WriteTransaction, commands: &[Command]) -> Result<Vec<Response>, StateError>;
+    fn apply_encoded(&self, command: &Command) -> Result<Response, StateError>;
+    fn take_state_changes(&self) -> Changes;
     fn publish_state(&self, transaction: &ReadTransaction) -> Result<(), StateError>;
 }
 
@@ -56,11 +59,12 @@ impl<S: StateMachine> UntypedStateMachine for S {
         self.load(transaction)
     }
 
-    fn apply_encoded(&self, transaction: &WriteTransaction, commands: &[Command]) -> Result<Vec<Response>, StateError> {
-        let decoded_commands = commands.iter().map(|command| postcard::from_bytes(&command.0));
-        let responses = self.apply(transaction, decoded_commands.collect::<Result<_, _>>()?)?;
-        assert_eq!(responses.len(), commands.len(), "apply must return one response for each command");
-        Ok(responses.into_iter().map(|value| Response { value: Some(Box::new(value)) }).collect())
+    fn apply_encoded(&self, command: &Command) -> Result<Response, StateError> {
+        Ok(Response { value: Some(Box::new(self.apply(postcard::from_bytes(&command.0)?)?)) })
+    }
+
+    fn take_state_changes(&self) -> Changes {
+        self.take_changes()
     }
 
     fn publish_state(&self, transaction: &ReadTransaction) -> Result<(), StateError> {

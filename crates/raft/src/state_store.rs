@@ -1,30 +1,53 @@
-//! Applies committed entries to the state database.
+//! Applies committed entries to the state in memory, and stores their changes in the background.
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochfs_runtime::{Disk, record_coverage};
 use futures::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
+use parking_lot::Mutex;
 use redb::{Database, Durability, ReadTransaction, ReadableDatabase};
+use tokio::sync::Notify;
 
 use crate::StateError;
 use crate::database::{open_database, read_record, run_storage_operation, write_record};
 use crate::snapshot::StateView;
 use crate::state_machine::UntypedStateMachine;
-use crate::types::{Entry, LogId, Response, Snapshot, SnapshotMeta, StoredMembership, TypeConfig};
+use crate::types::{LogId, Response, Snapshot, SnapshotMeta, StoredMembership, TypeConfig};
 
 const FILE_NAME: &str = "raft-state";
 const APPLIED_RECORD: &str = "applied";
 const MEMBERSHIP_RECORD: &str = "membership";
-/// A transaction ends with the entry that reaches this size.
-const TRANSACTION_BYTES: usize = 4 << 20;
+/// A batch ends with the entry that reaches this size.
+const BATCH_BYTES: usize = 4 << 20;
+/// Applying waits for the database while the entries that no transaction has taken exceed this size.
+const MAX_UNSTORED_BYTES: usize = 16 << 20;
+/// Time for which changes accumulate before a transaction stores them.
+const STORE_DELAY: Duration = Duration::from_millis(20);
 
+/// An entry, and the sender of its response if this member has proposed it.
+type AppliedEntry = EntryResponder<TypeConfig>;
+
+/// The position of the state in memory.
+struct Progress {
+    meta: SnapshotMeta,
+    /// Size of the entries whose changes no transaction has taken.
+    unstored_bytes: usize,
+}
+
+/// Lock order: `failure`, then `progress`.
 #[derive(Clone)]
 pub(crate) struct StateStore {
     database: Arc<Database>,
     state: Arc<dyn UntypedStateMachine>,
+    /// Locked while the state in memory changes.
+    progress: Arc<Mutex<Progress>>,
+    /// Locked during a transaction. One that has failed has lost its changes, so no later one may commit.
+    failure: Arc<Mutex<Option<String>>>,
+    entries_applied: Arc<Notify>,
 }
 
 /// Returns the position in the log that the state in `transaction` has reached.
@@ -45,48 +68,95 @@ impl StateStore {
             let database = open_database(&*disk, FILE_NAME, cache_size_bytes)?;
             let transaction = database.begin_read()?;
             // redb opens the previous commit if the last one is corrupt.
-            let last_applied = read_snapshot_meta(&transaction)?.last_log_id;
+            let meta = read_snapshot_meta(&transaction)?;
+            let last_applied = meta.last_log_id;
             if last_applied < last_purged {
                 return Err(
                     format!("{FILE_NAME} ends at {last_applied:?}, and the log starts after {last_purged:?}").into()
                 );
             }
             state.load_state(&transaction)?;
-            Ok(Self { database: Arc::new(database), state })
+            let progress = Arc::new(Mutex::new(Progress { meta, unstored_bytes: 0 }));
+            Ok(Self {
+                database: Arc::new(database),
+                state,
+                progress,
+                failure: Arc::default(),
+                entries_applied: Arc::default(),
+            })
         })
         .await
     }
 
+    /// Stores the changes so far, and returns a view that has them.
     pub fn begin_read(&self) -> Result<ReadTransaction, StateError> {
+        self.store_changes()?;
         Ok(self.database.begin_read()?)
     }
 
-    /// Applies `entries` without a sync, which the log makes unnecessary. Returns one response for each.
-    fn apply_entries(&self, entries: &[Entry]) -> Result<Vec<Response>, StateError> {
-        let mut transaction = self.database.begin_write()?;
-        transaction.set_durability(Durability::None)?;
-        let mut commands = Vec::new();
-        for entry in entries {
-            match &entry.payload {
-                EntryPayload::Blank => {}
-                EntryPayload::Normal(command) => commands.push(command.clone()),
-                EntryPayload::Membership(membership) => {
-                    let membership = StoredMembership::new(Some(entry.log_id), membership.clone());
-                    write_record(&transaction, MEMBERSHIP_RECORD, &membership)?;
-                }
+    /// Stores the changes of applied entries until that fails.
+    pub async fn run_transactions(self) -> io::Error {
+        loop {
+            self.entries_applied.notified().await;
+            tokio::time::sleep(STORE_DELAY).await;
+            let store = self.clone();
+            if let Err(error) = run_storage_operation(move || store.store_changes()).await {
+                return error;
             }
         }
-        if let Some(entry) = entries.last() {
-            write_record(&transaction, APPLIED_RECORD, &entry.log_id)?;
+    }
+
+    /// It does not sync, which the log makes unnecessary.
+    fn store_changes(&self) -> Result<(), StateError> {
+        self.run_exclusively(|| {
+            let mut transaction = self.database.begin_write()?;
+            transaction.set_durability(Durability::None)?;
+            let (write_changes, meta) = {
+                let mut progress = self.progress.lock();
+                progress.unstored_bytes = 0;
+                (self.state.take_state_changes(), progress.meta.clone())
+            };
+            write_changes(&transaction)?;
+            write_record(&transaction, MEMBERSHIP_RECORD, &meta.last_membership)?;
+            meta.last_log_id.map(|log_id| write_record(&transaction, APPLIED_RECORD, &log_id)).transpose()?;
+            transaction.commit()?;
+            self.state.publish_state(&self.database.begin_read()?)
+        })
+    }
+
+    /// Runs `write`, which changes the database, unless an earlier one has failed.
+    fn run_exclusively<T>(&self, write: impl FnOnce() -> Result<T, StateError>) -> Result<T, StateError> {
+        let mut failure = self.failure.lock();
+        match &*failure {
+            Some(message) => Err(message.clone().into()),
+            None => {
+                write().map_err(|error| failure.insert(format!("cannot write {FILE_NAME}: {error}")).clone().into())
+            }
         }
-        let mut responses = self.state.apply_encoded(&transaction, &commands)?.into_iter();
-        transaction.commit()?;
-        self.state.publish_state(&self.begin_read()?)?;
-        let get_response = |entry: &Entry| match entry.payload {
-            EntryPayload::Normal(_) => responses.next().unwrap_or_default(),
-            _ => Response::default(),
-        };
-        Ok(entries.iter().map(get_response).collect())
+    }
+
+    /// Applies `entries`, whose size is `total_bytes`, and sends their responses.
+    fn apply_entries(&self, entries: Vec<AppliedEntry>, total_bytes: usize) -> Result<(), StateError> {
+        if self.progress.lock().unstored_bytes > MAX_UNSTORED_BYTES {
+            self.store_changes()?;
+        }
+        let mut progress = self.progress.lock();
+        progress.unstored_bytes += total_bytes;
+        for (entry, responder) in entries {
+            let response = match &entry.payload {
+                EntryPayload::Blank => Response::default(),
+                EntryPayload::Normal(command) => self.state.apply_encoded(command)?,
+                EntryPayload::Membership(membership) => {
+                    progress.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership.clone());
+                    Response::default()
+                }
+            };
+            progress.meta.last_log_id = Some(entry.log_id);
+            if let Some(responder) = responder {
+                responder.send(response);
+            }
+        }
+        Ok(())
     }
 
     fn read_snapshot(&self) -> Result<Snapshot, StateError> {
@@ -102,10 +172,12 @@ impl RaftSnapshotBuilder<TypeConfig> for StateStore {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let store = self.clone();
         run_storage_operation(move || {
-            let transaction = store.database.begin_write()?;
-            let snapshot = store.read_snapshot()?;
-            transaction.commit()?;
-            Ok(snapshot)
+            store.store_changes()?;
+            store.run_exclusively(|| {
+                let (transaction, snapshot) = (store.database.begin_write()?, store.read_snapshot()?);
+                transaction.commit()?;
+                Ok(snapshot)
+            })
         })
         .await
     }
@@ -116,8 +188,7 @@ impl RaftStateMachine<TypeConfig> for StateStore {
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
-        let store = self.clone();
-        let meta = run_storage_operation(move || read_snapshot_meta(&store.begin_read()?)).await?;
+        let meta = self.progress.lock().meta.clone();
         Ok((meta.last_log_id, meta.last_membership))
     }
 
@@ -127,25 +198,19 @@ impl RaftStateMachine<TypeConfig> for StateStore {
     {
         let mut is_finished = false;
         while !is_finished {
-            let (mut entries, mut responders) = (Vec::new(), Vec::new());
-            let mut total_bytes = 0;
-            while total_bytes < TRANSACTION_BYTES && !is_finished {
+            let (mut entries, mut total_bytes) = (Vec::new(), 0);
+            while total_bytes < BATCH_BYTES && !is_finished {
                 match stream.next().await.transpose()? {
-                    Some((entry, responder)) => {
-                        total_bytes += crate::log_store::get_entry_bytes(&entry);
+                    Some(entry) => {
+                        total_bytes += crate::log_store::get_entry_bytes(&entry.0);
                         entries.push(entry);
-                        responders.push(responder);
                     }
                     None => is_finished = true,
                 }
             }
             let store = self.clone();
-            let responses = run_storage_operation(move || store.apply_entries(&entries)).await?;
-            for (responder, response) in responders.into_iter().zip(responses) {
-                if let Some(responder) = responder {
-                    responder.send(response);
-                }
-            }
+            run_storage_operation(move || store.apply_entries(entries, total_bytes)).await?;
+            self.entries_applied.notify_one();
         }
         Ok(())
     }
@@ -158,13 +223,17 @@ impl RaftStateMachine<TypeConfig> for StateStore {
         record_coverage("raft: snapshot installed");
         let store = self.clone();
         run_storage_operation(move || {
-            view.copy_to(&store.database)?;
-            store.state.load_state(&store.begin_read()?)
+            store.run_exclusively(|| {
+                view.copy_to(&store.database)?;
+                let transaction = store.database.begin_read()?;
+                *store.progress.lock() = Progress { meta: read_snapshot_meta(&transaction)?, unstored_bytes: 0 };
+                store.state.load_state(&transaction)
+            })
         })
         .await
     }
 
-    /// Returns the applied state, which is at least as new as the last durable one.
+    /// Returns the stored state, which is at least as new as the last durable one.
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         let store = self.clone();
         let snapshot = run_storage_operation(move || store.read_snapshot()).await?;

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use epochfs_runtime::DirectoryDisk;
 use openraft::StorageError;
 use openraft::testing::log::{StoreBuilder, Suite};
-use redb::{ReadTransaction, WriteTransaction};
+use redb::ReadTransaction;
 use tempfile::TempDir;
 
 use crate::log_store::LogStore;
 use crate::state_store::StateStore;
 use crate::types::TypeConfig;
-use crate::{StateError, StateMachine};
+use crate::{Changes, StateError, StateMachine};
 
 struct EmptyState;
 
@@ -25,8 +25,12 @@ impl StateMachine for EmptyState {
         Ok(())
     }
 
-    fn apply(&self, _: &WriteTransaction, commands: Vec<()>) -> Result<Vec<()>, StateError> {
-        Ok(commands)
+    fn apply(&self, (): ()) -> Result<(), StateError> {
+        Ok(())
+    }
+
+    fn take_changes(&self) -> Changes {
+        Box::new(|_| Ok(()))
     }
 }
 

@@ -26,5 +26,5 @@ pub use instrumentation::{Safeguard, is_safeguard_enabled, record_coverage, reco
 #[cfg(feature = "simulation")]
 pub use memory_disk::{DiskFaults, MemoryDisk};
 pub use network::{Listener, Stream, connect, listen};
-pub use task::{Executor, Task, run_blocking, run_in_parallel, spawn, spawn_isolated, spawn_on_host, spawn_owned};
+pub use task::{Executor, Task, run_blocking, spawn, spawn_isolated, spawn_on_host, spawn_owned};
 pub use throttled_disk::ThrottledDisk;

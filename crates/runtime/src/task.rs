@@ -110,14 +110,3 @@ pub async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> T + Sen
         None => Task(tokio::task::spawn_blocking(operation)).await,
     }
 }
-
-/// Runs two blocking operations on two threads, or one after the other on a simulated host.
-pub fn run_in_parallel<A, B: Send>(first: impl FnOnce() -> A, second: impl FnOnce() -> B + Send) -> (A, B) {
-    if get_host().is_some() {
-        return (first(), second());
-    }
-    std::thread::scope(|scope| {
-        let thread = scope.spawn(second);
-        (first(), thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-    })
-}

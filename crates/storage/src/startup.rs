@@ -98,7 +98,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let _repairs = spawn_owned(server.clone().run_repairs());
     let _scrub = spawn_owned(server.clone().run_scrub(options.scrub_interval));
     tokio::select! {
-        error = server.groups.store.wait_failed() => Err(error.into()),
+        error = server.groups.store.run_until_failed() => Err(error.into()),
         result = spawn_owned(server.clone().follow_map_service()) => result,
         result = spawn_owned(server.clone().follow_peer_maps()) => result,
         result = spawn_owned(server.clone().run_deletion(record)) => result,

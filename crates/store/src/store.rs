@@ -163,7 +163,7 @@ impl<M: GroupMetadata> Store<M> {
     }
 
     /// Waits until a write or a sync has failed. The store then accepts no more commits.
-    pub async fn wait_failed(&self) -> StoreError {
+    pub async fn run_until_failed(&self) -> StoreError {
         self.shared.log.wait_synced(u64::MAX).await.expect_err("the last position is never reached")
     }
 }

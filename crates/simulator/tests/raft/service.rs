@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use epochfs_protocol::raft::{ChangeMembers, ListMembers, MemberChangeError, MemberRole, MemberStatus};
 use epochfs_protocol::{LeaderResponse, Role, define_methods};
-use epochfs_raft::{Options, RaftError, RaftNode, StateError, StateMachine, Table};
+use epochfs_raft::{Changes, Options, RaftError, RaftNode, StateError, StateMachine, Table};
 use epochfs_runtime::Disk;
 use epochfs_simulator::world::{CrashKind, Machine, World};
 use epochfs_transport::{Credentials, Endpoint, EndpointOptions, Router, ServerOptions, ServiceClient};
 use epochfs_types::ClusterId;
 use parking_lot::Mutex;
-use redb::{ReadTransaction, ReadableTable, TableError, WriteTransaction};
+use redb::{ReadTransaction, ReadableTable, TableError};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -25,7 +25,10 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// It records every number that it applies, in a set that all members share.
-struct NumberSet(Arc<Mutex<BTreeSet<u64>>>);
+struct NumberSet {
+    applied_numbers: Arc<Mutex<BTreeSet<u64>>>,
+    unstored_numbers: Mutex<Vec<u64>>,
+}
 
 /// Returns the stored numbers, and checks their values.
 fn read_numbers(transaction: &ReadTransaction) -> Result<BTreeSet<u64>, StateError> {
@@ -49,16 +52,25 @@ impl StateMachine for NumberSet {
     type Response = ();
 
     fn load(&self, transaction: &ReadTransaction) -> Result<(), StateError> {
+        self.unstored_numbers.lock().clear();
         read_numbers(transaction).map(drop)
     }
 
-    fn apply(&self, transaction: &WriteTransaction, numbers: Vec<u64>) -> Result<Vec<()>, StateError> {
-        let mut table = transaction.open_table(NUMBERS)?;
-        for &number in &numbers {
-            table.insert(&number.to_be_bytes()[..], &PADDING[..])?;
-            self.0.lock().insert(number);
-        }
-        Ok(vec![(); numbers.len()])
+    fn apply(&self, number: u64) -> Result<(), StateError> {
+        self.applied_numbers.lock().insert(number);
+        self.unstored_numbers.lock().push(number);
+        Ok(())
+    }
+
+    fn take_changes(&self) -> Changes {
+        let numbers = std::mem::take(&mut *self.unstored_numbers.lock());
+        Box::new(move |transaction| {
+            let mut table = transaction.open_table(NUMBERS)?;
+            for number in numbers {
+                table.insert(&number.to_be_bytes()[..], &PADDING[..])?;
+            }
+            Ok(())
+        })
     }
 }
 
@@ -122,8 +134,10 @@ impl Service {
         };
         let process = machine.start_process();
         let disk = process.open_disks().remove(0);
-        let (state, has_corrupt_disk) =
-            (Arc::new(NumberSet(self.applied_numbers.clone())), self.has_corrupt_disk.clone());
+        let (state, has_corrupt_disk) = (
+            Arc::new(NumberSet { applied_numbers: self.applied_numbers.clone(), unstored_numbers: Mutex::default() }),
+            self.has_corrupt_disk.clone(),
+        );
         process.clone().spawn(async move {
             let Err(error) = run_member(options, state, disk).await;
             if !process.has_crashed() {
@@ -190,7 +204,7 @@ async fn run_member(options: Options, state: Arc<NumberSet>, disk: Arc<dyn Disk>
     let node = RaftNode::start(options, state, disk, &endpoint, &mut router).await?;
     add_handlers(&node, &mut router);
     let _server = endpoint.serve(listener, router, ServerOptions::default());
-    Err(node.wait_failed().await)
+    Err(node.run_until_failed().await)
 }
 
 fn add_handlers(node: &RaftNode<NumberSet>, router: &mut Router) {

@@ -235,7 +235,7 @@ fn failed_write_or_sync_fails_the_store() {
             store.sync_all().await.unwrap();
             disk.set_faults(faults);
             let position = put_durable_extent(&store, create_extent(2, 1, 100..200)).unwrap();
-            let error = store.wait_failed().await;
+            let error = store.run_until_failed().await;
             assert!(matches!(&error, StoreError::Io { path, .. } if path.starts_with("disk/segment-")), "{error}");
             disk.set_faults(no_faults);
             assert_eq!(store.wait_synced(position).await, Err(error.clone()));

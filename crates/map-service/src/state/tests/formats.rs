@@ -41,9 +41,10 @@ fn store_entries(database: &Database, entries: &[UpdatePart]) -> bool {
     entries.iter().fold(false, |_, entry| {
         let (replica, transaction) = (Replica::default(), database.begin_write().unwrap());
         replica.load(&database.begin_read().unwrap()).unwrap();
-        let responses = replica.apply(&transaction, vec![entry.clone()]).unwrap();
+        let response = replica.apply(entry.clone()).unwrap();
+        replica.take_changes()(&transaction).unwrap();
         transaction.commit().unwrap();
-        responses[0]
+        response
     })
 }
 

@@ -17,7 +17,7 @@ use redb::backends::InMemoryBackend;
 use redb::{Database, ReadableDatabase};
 
 use super::*;
-use crate::rows::SweepStep;
+use crate::rows::RowChanges;
 
 const PERMISSIONS: Permissions = Permissions { mode: 0o755, user_id: 1000, group_id: 100 };
 
@@ -32,20 +32,17 @@ fn create_database() -> Database {
     Database::builder().create_with_backend(InMemoryBackend::new()).unwrap()
 }
 
-/// Commits the changes so far, together with the step of the sweep that was selected before them.
-fn commit_rows(rows: &mut Rows, sweep_step: SweepStep, database: &Database) {
+fn commit_changes(rows: &mut Rows, changes: RowChanges, database: &Database) {
     let transaction = database.begin_write().unwrap();
-    sweep_step.write(&transaction).unwrap();
-    rows.take_record().write(&transaction).unwrap();
+    changes.write(&transaction).unwrap();
     transaction.commit().unwrap();
     rows.finish_transaction(&database.begin_read().unwrap()).unwrap();
 }
 
-/// Commits the changes so far, and then an empty transaction that advances the sweep.
+/// Commits the changes so far.
 fn flush_rows(rows: &mut Rows, database: &Database) {
-    commit_rows(rows, SweepStep::default(), database);
-    let sweep_step = rows.start_transaction(SWEEP_THRESHOLD_BYTES);
-    commit_rows(rows, sweep_step, database);
+    let changes = rows.take_changes(SWEEP_THRESHOLD_BYTES);
+    commit_changes(rows, changes, database);
 }
 
 fn load_rows(database: &Database) -> Rows {

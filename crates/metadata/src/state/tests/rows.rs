@@ -31,7 +31,8 @@ proptest! {
     fn rows_match_a_map_across_sweeps_and_restarts(steps in prop::collection::vec(generate_step(), 0..600)) {
         let (database, mut rows) = (create_database(), Rows::default());
         let (mut expected, mut flushed) = (BTreeMap::new(), BTreeMap::new());
-        let mut sweep_step = SweepStep::default();
+        // The changes that a running transaction writes, and the rows as of its start.
+        let mut transaction = None;
         for step in steps {
             match step {
                 Step::Put(key, value) => {
@@ -43,11 +44,13 @@ proptest! {
                     expected.remove(&key);
                 }
                 Step::Flush => {
-                    commit_rows(&mut rows, sweep_step, &database);
-                    sweep_step = rows.start_transaction(SWEEP_THRESHOLD_BYTES);
-                    flushed = expected.clone();
+                    if let Some((changes, taken_rows)) = transaction.take() {
+                        commit_changes(&mut rows, changes, &database);
+                        flushed = taken_rows;
+                    }
+                    transaction = Some((rows.take_changes(SWEEP_THRESHOLD_BYTES), expected.clone()));
                 }
-                Step::Restart => (rows, expected, sweep_step) = (load_rows(&database), flushed.clone(), SweepStep::default()),
+                Step::Restart => (rows, expected, transaction) = (load_rows(&database), flushed.clone(), None),
             }
             let scanned = rows.scan::<Vec<u8>>(Key::default()..=Key(9, 0, 0), usize::MAX).unwrap();
             prop_assert_eq!(scanned, Vec::from_iter(expected.clone()));
@@ -60,12 +63,10 @@ proptest! {
 #[test]
 fn cache_and_journal_do_not_grow_with_the_row_count() {
     let (database, mut rows) = (create_database(), Rows::default());
-    let mut sweep_step = SweepStep::default();
     for index in 0..20_000u64 {
         rows.put(Key(0, index.reverse_bits(), 0), &index);
         if index % 10 == 0 {
-            commit_rows(&mut rows, sweep_step, &database);
-            sweep_step = rows.start_transaction(SWEEP_THRESHOLD_BYTES);
+            flush_rows(&mut rows, &database);
         }
         assert!(rows.get_cached_row_count() < 500, "{} rows are cached at index {index}", rows.get_cached_row_count());
     }
