@@ -6,9 +6,10 @@ use std::time::Duration;
 use epochfs_protocol::Method;
 use epochfs_runtime::get_random_u64;
 use epochfs_transport::{Channel, Endpoint};
-use futures::future::{Either, select};
+use futures::future::{BoxFuture, Either, select};
+use futures::stream::{self, BoxStream, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
+use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
     VoteResponse,
@@ -27,6 +28,9 @@ const SNAPSHOT_LANE: u8 = 2;
 
 /// Time that a member gets to store a request's data, and to install a snapshot for each of its chunks.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Time for which a request that only carries the commit index waits to be replaced by one with entries.
+const COMMIT_NOTIFICATION_DELAY: Duration = Duration::from_millis(10);
 
 pub(crate) struct Network {
     pub endpoint: Endpoint,
@@ -94,6 +98,26 @@ impl Peer {
     }
 }
 
+/// Drops a request without entries if another one follows soon, which has the same or a later commit index.
+///
+/// Otherwise each entry costs two round trips, and the next entry waits for the second. A heartbeat is not delayed,
+/// because its stream ends after it.
+fn merge_commit_notifications(
+    requests: impl Stream<Item = AppendEntriesRequest<TypeConfig>> + Send + Unpin + 'static,
+) -> BoxStream<'static, AppendEntriesRequest<TypeConfig>> {
+    let merged_requests = stream::unfold(requests.fuse(), async |mut requests| {
+        let mut request = requests.next().await?;
+        let deadline = tokio::time::Instant::now() + COMMIT_NOTIFICATION_DELAY;
+        while request.entries.is_empty()
+            && let Ok(Some(next_request)) = tokio::time::timeout_at(deadline, requests.next()).await
+        {
+            request = next_request;
+        }
+        Some((request, requests))
+    });
+    merged_requests.boxed()
+}
+
 type CallResult<T> = Result<T, RPCError<TypeConfig>>;
 
 impl RaftNetworkV2<TypeConfig> for Peer {
@@ -105,6 +129,14 @@ impl RaftNetworkV2<TypeConfig> for Peer {
         _: RPCOption,
     ) -> CallResult<AppendResult<TypeConfig>> {
         Ok(self.call(request, self.timeout).await?.into())
+    }
+
+    fn stream_append<'s, S: Stream<Item = AppendEntriesRequest<TypeConfig>> + Send + Unpin + 'static>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, CallResult<BoxStream<'s, CallResult<AppendResult<TypeConfig>>>>> {
+        stream_append_sequential(self, merge_commit_notifications(requests), option)
     }
 
     async fn vote(&mut self, request: VoteRequest<TypeConfig>, _: RPCOption) -> CallResult<VoteResponse<TypeConfig>> {
