@@ -8,6 +8,7 @@
 
 mod backend;
 mod commit_counter;
+mod confirmation;
 mod database;
 mod fence;
 #[cfg(feature = "fixtures")]

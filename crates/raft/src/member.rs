@@ -141,6 +141,7 @@ impl Member {
             member.raft.handle_transfer_leader(message.request).await.map_err(PeerError::from_failure)
         });
         self.add_peer_handler(router, Self::handle_vote);
+        self.add_peer_handler(router, Self::handle_confirmation);
         self.add_peer_handler(router, Self::handle_chunk);
         self.add_peer_handler(router, Self::handle_installation);
     }

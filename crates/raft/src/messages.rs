@@ -9,6 +9,7 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::confirmation::ConfirmVote;
 use crate::snapshot::Chunk;
 use crate::types::{LogId, MemberId, StoredMembership, TypeConfig, Vote};
 
@@ -20,6 +21,7 @@ define_methods! {
     754, Server: Addressed<InstallSnapshot> => PeerResult<SnapshotResponse<TypeConfig>>;
     755, Server: Addressed<TransferLeaderRequest<TypeConfig>> => PeerResult<TransferLeaderResponse<TypeConfig>>;
     756, Server: FenceMembers => PeerResult<Description>;
+    757, Server: Addressed<ConfirmVote> => PeerResult<bool>;
 }
 
 /// A request that only the member `member_id` may handle, whichever node has its address now.

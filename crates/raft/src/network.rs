@@ -25,6 +25,7 @@ use crate::types::{MemberId, MemberInfo, Snapshot, TypeConfig, Vote};
 pub(crate) const HEARTBEAT_LANE: u8 = 0;
 const LOG_LANE: u8 = 1;
 const SNAPSHOT_LANE: u8 = 2;
+pub(crate) const CONFIRMATION_LANE: u8 = 3;
 
 /// Time that a member gets to store a request's data, and to install a snapshot for each of its chunks.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(5);

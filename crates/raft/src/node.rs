@@ -3,17 +3,17 @@
 use std::sync::Arc;
 
 use epochfs_protocol::{LeaderResponse, NotLeader};
-use epochfs_runtime::{Disk, Executor, Task};
+use epochfs_runtime::{Disk, Executor, Task, spawn_owned};
 use epochfs_transport::{Endpoint, Router};
-use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use openraft::impls::ProgressResponder;
 use openraft::raft::AppendEntriesRequest;
 use openraft::type_config::alias::CommittedLeaderIdOf;
 use prometheus_client::registry::Registry;
 use redb::ReadTransaction;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::confirmation::{QUEUE_CAPACITY, Waiter};
 use crate::log_store::LogStore;
 use crate::member::Member;
 use crate::messages::Addressed;
@@ -43,18 +43,20 @@ pub struct RaftNode<S> {
     state: Arc<S>,
     store: StateStore,
     member: Arc<Member>,
-    tasks: Arc<[Task; 2]>,
+    confirmations: mpsc::Sender<Waiter>,
+    tasks: Arc<[Task; 3]>,
     /// Runs openraft, whose many tasks would otherwise wake several threads for each entry.
     executor: Arc<Executor>,
 }
 
 impl<S> Clone for RaftNode<S> {
     fn clone(&self) -> Self {
-        let Self { state, store, member, tasks, executor } = self;
+        let Self { state, store, member, confirmations, tasks, executor } = self;
         Self {
             state: state.clone(),
             store: store.clone(),
             member: member.clone(),
+            confirmations: confirmations.clone(),
             tasks: tasks.clone(),
             executor: executor.clone(),
         }
@@ -85,9 +87,14 @@ impl<S: StateMachine> RaftNode<S> {
         member.add_peer_handlers(router);
         member.add_administration_handlers(router);
         router.set_executor::<Addressed<AppendEntriesRequest<TypeConfig>>>(executor.clone());
-        let tasks =
-            [executor.spawn_owned(member.clone().track_leadership()), executor.spawn_owned(run_member(member.clone()))];
-        Ok(Self { state, store, member, tasks: Arc::new(tasks), executor })
+        let (confirmations, confirmation_queue) = mpsc::channel(QUEUE_CAPACITY);
+        let tasks = Arc::new([
+            executor.spawn_owned(member.clone().track_leadership()),
+            executor.spawn_owned(run_member(member.clone())),
+            // It runs on the threads of its callers, which saves two wake-ups.
+            spawn_owned(member.clone().run_confirmations(confirmation_queue)),
+        ]);
+        Ok(Self { state, store, member, confirmations, tasks, executor })
     }
 
     /// Returns the state machine. It is current only after [`RaftNode::confirm_leadership`].
@@ -127,12 +134,16 @@ impl<S: StateMachine> RaftNode<S> {
     ///
     /// Concurrent calls share one round of heartbeats.
     pub async fn confirm_leadership(&self) -> LeaderResponse<u64> {
-        let term = self.member.get_leader_term()?;
-        let operation = async {
-            let read_log_id = self.member.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
-            (read_log_id.committed_leader_id().term == term).then_some(term)
-        };
-        self.member.run_as_leader(term, operation).await
+        self.member.confirm_commits(self.member.get_leader_term()?).await
+    }
+
+    /// Returns the term once the state includes every command that any *leader* had applied before the call.
+    ///
+    /// It is cheaper than [`RaftNode::confirm_leadership`], and as good for a service whose followers reveal nothing.
+    pub async fn confirm_applied_state(&self) -> LeaderResponse<u64> {
+        let (waiter, term) = oneshot::channel();
+        self.confirmations.send(waiter).await.map_err(|_| self.get_not_leader())?;
+        term.await.map_err(|_| self.get_not_leader())
     }
 
     /// Returns a receiver of `Some(term)` while this member is the leader, has applied every command of earlier

@@ -129,9 +129,9 @@ impl Leader {
         }
     }
 
-    /// Returns once the state includes every change that was committed before the call.
+    /// Returns once the state includes every change that a client can have seen before the call.
     async fn confirm_leadership(&self) -> RequestResult<()> {
-        match self.service.raft.confirm_leadership().await {
+        match self.service.raft.confirm_applied_state().await {
             Ok(term) if term == self.term => Ok(()),
             _ => Err(RequestError::NotLeader),
         }
