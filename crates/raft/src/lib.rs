@@ -13,7 +13,9 @@ mod database;
 mod fence;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
+mod log_journal;
 mod log_store;
+mod log_writer;
 mod member;
 mod membership;
 mod messages;

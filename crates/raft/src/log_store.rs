@@ -1,4 +1,4 @@
-//! The durable Raft log. One task writes all queued changes in one transaction, with one sync.
+//! The durable Raft log. One task writes all queued changes with one sync.
 
 use std::collections::VecDeque;
 use std::fmt::Debug;
@@ -6,28 +6,24 @@ use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 
-use epochfs_runtime::{Disk, get_random_u64, spawn};
+use epochfs_runtime::{Disk, get_random_u64, run_blocking, spawn};
 use futures::{Stream, TryStreamExt, stream};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{Database, ReadableDatabase, ReadableTable};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::StateError;
-use crate::commit_counter::CommitCounter;
-use crate::database::{decode_record, encode_record, open_database, read_record, run_storage_operation, write_record};
+use crate::database::{decode_record, open_database, read_record, run_storage_operation, write_record};
 use crate::fence::{Fence, Fences};
+use crate::log_writer::{Change, ENTRIES, FENCES_RECORD, LogWriter, PURGED_RECORD, VOTE_RECORD};
 use crate::types::{Entry, LogId, MemberId, TypeConfig, Vote};
 
 const FILE_NAME: &str = "raft-log";
-const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const FORMAT_RECORD: &str = "format";
 const MEMBER_ID_RECORD: &str = "member_id";
-const VOTE_RECORD: &str = "vote";
-const FENCES_RECORD: &str = "fences";
-const PURGED_RECORD: &str = "purged";
 
 /// Version of the records of this crate.
 const FORMAT_VERSION: u32 = 1;
@@ -46,14 +42,6 @@ struct Format {
     service_version: u32,
 }
 
-enum Change {
-    Append(Vec<Entry>),
-    SaveVote(Vote),
-    SaveFences(Fences),
-    TruncateFrom(u64),
-    Purge(LogId),
-}
-
 /// Receives the result of a change, once it is durable.
 type Callback = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -65,7 +53,7 @@ struct Cache {
     is_sole_voter: bool,
     last_purged: Option<LogId>,
     last_log_id: Option<LogId>,
-    /// A suffix of the log, which includes every entry that is not durable yet.
+    /// A suffix of the log, which includes every entry that is not in the database yet.
     recent_entries: VecDeque<Entry>,
     recent_bytes: usize,
 }
@@ -121,16 +109,17 @@ impl LogStore {
     pub async fn open(disk: Arc<dyn Disk>, service_name: &str, service_version: u32) -> io::Result<Self> {
         let format = Format { log_version: FORMAT_VERSION, service_name: service_name.to_owned(), service_version };
         let new_member_id = get_random_u64();
-        let (database, counter, member_id, cache) = run_storage_operation(move || {
-            let database = open_database(&*disk, FILE_NAME, DATABASE_CACHE_BYTES)?;
-            let counter = CommitCounter::open(&*disk, FILE_NAME, &database)?;
+        let is_in_memory = disk.is_in_memory();
+        let (database, writer, member_id, cache) = run_storage_operation(move || {
+            let database = Arc::new(open_database(&*disk, FILE_NAME, DATABASE_CACHE_BYTES)?);
             let member_id = load_member_id(&database, &format, new_member_id)?;
+            let writer = LogWriter::open(&*disk, FILE_NAME, database.clone())?;
             let cache = load_cache(&database)?;
-            Ok((Arc::new(database), counter, member_id, Arc::new(Mutex::new(cache))))
+            Ok((database, writer, member_id, Arc::new(Mutex::new(cache))))
         })
         .await?;
         let (changes, receiver) = mpsc::channel(MAX_QUEUED_CHANGES);
-        spawn(run_writer(database.clone(), counter, cache.clone(), receiver));
+        spawn(run_writer(writer, is_in_memory, cache.clone(), receiver));
         Ok(Self { database, cache, changes, member_id, is_newly_formatted: member_id == new_member_id })
     }
 
@@ -222,35 +211,34 @@ fn load_member_id(database: &Database, format: &Format, new_member_id: MemberId)
 
 fn load_cache(database: &Database) -> Result<Cache, StateError> {
     let transaction = database.begin_read()?;
-    let last_purged = read_record(&transaction, PURGED_RECORD)?;
+    let last_purged: Option<LogId> = read_record(&transaction, PURGED_RECORD)?;
     let table = transaction.open_table(ENTRIES)?;
     let last_entry = table.last()?.map(|(_, bytes)| decode_record::<Entry>(bytes.value())).transpose()?;
-    let last_log_id = last_entry.map(|entry| entry.log_id).or(last_purged);
+    let last_log_id =
+        last_entry.map(|entry| entry.log_id).filter(|id| id.index >= last_purged.next_index()).or(last_purged);
     let fences = read_record(&transaction, FENCES_RECORD)?.unwrap_or_default();
     Ok(Cache { vote: read_record(&transaction, VOTE_RECORD)?, fences, last_purged, last_log_id, ..Cache::default() })
 }
 
 /// Writes queued changes until every [`LogStore`] is dropped. After one failure, every change fails.
 async fn run_writer(
-    database: Arc<Database>,
-    counter: CommitCounter,
+    writer: LogWriter,
+    is_in_memory: bool,
     cache: Arc<Mutex<Cache>>,
     mut queue: mpsc::Receiver<(Change, Callback)>,
 ) {
-    let (counter, mut batch) = (Arc::new(Mutex::new(counter)), Vec::new());
+    let (writer, mut batch) = (Arc::new(Mutex::new(writer)), Vec::new());
     let mut failure: Option<String> = None;
     while queue.recv_many(&mut batch, MAX_QUEUED_CHANGES).await > 0 {
         let (changes, callbacks): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
         if failure.is_none() {
-            let (database, counter, is_sole_voter) = (database.clone(), counter.clone(), cache.lock().is_sole_voter);
-            let write = move || {
-                let transaction = database.begin_write()?;
-                let end_index = write_changes(&transaction, changes)?;
-                counter.lock().commit_transaction(transaction, is_sole_voter).map(|()| end_index)
-            };
-            match run_storage_operation(write).await {
-                Ok(durable_end_index) => cache.lock().remove_first_entries(|entry, recent_bytes| {
-                    recent_bytes > RECENT_ENTRY_BYTES && entry.log_id.index < durable_end_index
+            // Such a write takes less time than waking another thread.
+            let is_immediate = is_in_memory && writer.lock().fits_journal(&changes);
+            let (writer, is_sole_voter) = (writer.clone(), cache.lock().is_sole_voter);
+            let write = move || writer.lock().write_changes(changes, is_sole_voter);
+            match if is_immediate { write() } else { run_blocking(write).await } {
+                Ok(stored_end_index) => cache.lock().remove_first_entries(|entry, recent_bytes| {
+                    recent_bytes > RECENT_ENTRY_BYTES && entry.log_id.index < stored_end_index
                 }),
                 Err(error) => failure = Some(format!("cannot write {FILE_NAME}: {error}")),
             }
@@ -259,30 +247,6 @@ async fn run_writer(
             callback(failure.clone().map_or(Ok(()), |message| Err(io::Error::other(message))));
         }
     }
-}
-
-/// Writes `changes`, and returns the index after the last entry that they append, or 0.
-fn write_changes(transaction: &WriteTransaction, changes: Vec<Change>) -> Result<u64, StateError> {
-    let mut table = transaction.open_table(ENTRIES)?;
-    let mut end_index = 0;
-    for change in changes {
-        match change {
-            Change::Append(entries) => {
-                for entry in entries {
-                    table.insert(entry.log_id.index, encode_record(&entry)?.as_slice())?;
-                    end_index = entry.log_id.index + 1;
-                }
-            }
-            Change::SaveVote(vote) => write_record(transaction, VOTE_RECORD, &vote)?,
-            Change::SaveFences(fences) => write_record(transaction, FENCES_RECORD, &fences)?,
-            Change::TruncateFrom(index) => table.retain_in(index.., |_, _| false)?,
-            Change::Purge(log_id) => {
-                table.retain_in(..=log_id.index, |_, _| false)?;
-                write_record(transaction, PURGED_RECORD, &log_id)?;
-            }
-        }
-    }
-    Ok(end_index)
 }
 
 fn to_range(range: &impl RangeBounds<u64>) -> Range<u64> {
