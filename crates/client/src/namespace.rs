@@ -16,7 +16,7 @@ fn check_name(name: &[u8]) -> Result<Name, Error> {
     if name.len() > MAX_NAME_BYTES { Err(MetadataError::NameTooLong.into()) } else { Ok(name.to_vec()) }
 }
 
-fn build_entry(parent_id: InodeId, name: &[u8]) -> Result<EntryName, Error> {
+pub(crate) fn build_entry(parent_id: InodeId, name: &[u8]) -> Result<EntryName, Error> {
     Ok(EntryName { parent_id, name: check_name(name)? })
 }
 

@@ -25,6 +25,7 @@ use self::clock::SessionClock;
 use self::requests::RequestTable;
 use crate::Error;
 use crate::inode::Inode;
+use crate::reserved_inode::ReservedIds;
 use crate::resources::Resources;
 
 /// Opens can wait for other clients, which may in turn wait for this one, so they must leave slots for other requests.
@@ -40,6 +41,7 @@ pub(crate) struct Session {
     requests: Mutex<RequestTable<Arc<Inode>>>,
     slot_permits: Semaphore,
     pub open_permits: Semaphore,
+    pub reserved_ids: ReservedIds,
     inodes: Mutex<BTreeMap<InodeId, Weak<Inode>>>,
 }
 
@@ -90,6 +92,7 @@ impl Session {
             requests: Mutex::default(),
             slot_permits: Semaphore::new(SLOT_COUNT.into()),
             open_permits: Semaphore::new(MAX_CONCURRENT_OPEN_COUNT),
+            reserved_ids: ReservedIds::default(),
             inodes: Mutex::default(),
         };
         session.record_renewal(sent_at, service_time);

@@ -4,6 +4,7 @@
 //! then asks for the same attributes again, for a permission check or for `stat`, unless they are still valid.
 
 use std::hash::Hash;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use epochfs_client::metadata::{Attributes, FileType, InodeId};
@@ -35,6 +36,7 @@ pub struct AttributeCache {
     looked_up_files: Table<u32>,
     /// The file that each thread created last. The kernel asks for its attributes before the open returns.
     created_files: Table<u32>,
+    has_seen_check_after_create: AtomicBool,
 }
 
 impl AttributeCache {
@@ -52,8 +54,18 @@ impl AttributeCache {
         }
     }
 
+    pub fn has_looked_up_file(&self, inode_id: InodeId, thread_id: u32) -> bool {
+        self.looked_up_files.lock().get(&thread_id).is_some_and(|(attributes, _)| attributes.inode_id == inode_id)
+    }
+
     pub fn record_creation(&self, attributes: &Attributes, thread_id: u32) {
         insert_entry(&self.created_files, thread_id, attributes, |_| true);
+    }
+
+    /// Returns whether this kernel has asked for a created file's attributes before its open returned. All known ones
+    /// do, for a permission check, but the FUSE protocol does not promise it.
+    pub fn has_seen_check_after_create(&self) -> bool {
+        self.has_seen_check_after_create.load(Ordering::Relaxed)
     }
 
     /// Returns the attributes of a file that the current call of `thread_id` has looked up or created, or those of a
@@ -75,6 +87,9 @@ impl AttributeCache {
         let directory = || self.directories.lock().get(&inode_id).copied().filter(is_usable);
         let (attributes, _) = file.or(created_file.filter(|_| open_count == 1)).or_else(directory)?;
         let call = inspector.find_system_call(thread_id)?;
+        if created_file.is_some() && looked_up_file.is_none() && call.is_creating_open() {
+            self.has_seen_check_after_create.store(true, Ordering::Relaxed);
+        }
         (call.only_checks_permissions() || (file.is_some() && call.is_stat_by_path())).then_some(attributes)
     }
 }

@@ -37,6 +37,28 @@ pub fn build_permissions(mode: Mode, owner: Owner) -> Permissions {
     Permissions { mode: mode.bits(), user_id: owner.uid, group_id: owner.gid }
 }
 
+/// Returns the attributes of a new file, for the time until the kernel has the committed ones.
+pub fn build_provisional_attributes(inode_id: InodeId, permissions: Permissions) -> FileAttr {
+    let time = SystemTime::UNIX_EPOCH;
+    FileAttr {
+        ino: INodeNo(inode_id.0),
+        size: 0,
+        blocks: 0,
+        atime: time,
+        mtime: time,
+        ctime: time,
+        crtime: time,
+        kind: fuser::FileType::RegularFile,
+        perm: permissions.mode,
+        nlink: 1,
+        uid: permissions.user_id,
+        gid: permissions.group_id,
+        rdev: 0,
+        blksize: PREFERRED_IO_BYTES,
+        flags: 0,
+    }
+}
+
 pub fn convert_attributes(attributes: &Attributes) -> FileAttr {
     FileAttr {
         ino: INodeNo(attributes.inode_id.0),

@@ -39,6 +39,11 @@ impl SystemCall {
         matches!(self.number, libc::SYS_openat | libc::SYS_mkdirat | libc::SYS_unlinkat)
     }
 
+    /// Returns whether the call is an `openat` with `O_CREAT`.
+    pub fn is_creating_open(self) -> bool {
+        self.number == libc::SYS_openat && self.arguments[2] & libc::O_CREAT as u64 != 0
+    }
+
     /// Returns whether the call returns the attributes of a path, and not those of a descriptor.
     pub fn is_stat_by_path(self) -> bool {
         let flags = match self.number {
@@ -93,7 +98,15 @@ impl CallInspector {
 
     /// Returns the call of `thread_id`, which must be waiting for a lookup, with a guess of its first path argument.
     pub fn find_path_call(&self, thread_id: u32) -> Option<PathCall> {
-        let system_call = self.find_system_call(thread_id)?;
+        self.read_path(thread_id, self.find_system_call(thread_id)?)
+    }
+
+    /// Like [`Self::find_path_call`], if the call is an `openat` with `O_CREAT`.
+    pub fn find_creating_call(&self, thread_id: u32) -> Option<PathCall> {
+        self.read_path(thread_id, self.find_system_call(thread_id).filter(|call| call.is_creating_open())?)
+    }
+
+    fn read_path(&self, thread_id: u32, system_call: SystemCall) -> Option<PathCall> {
         let [first_argument, second_argument, ..] = system_call.arguments;
         let is_descriptor = first_argument as i32 == libc::AT_FDCWD || first_argument <= u16::MAX.into();
         let _permit = self.memory_read_permits.try_acquire().ok()?;

@@ -12,10 +12,11 @@ use epochfs_client::metadata::{InodeId, LockKind, NewNode, RenameMode};
 use fuser::*;
 
 use crate::attributes::{build_node, build_permissions};
+use crate::deferred_create::CreateRequest;
 use crate::dispatcher::{Dispatcher, send_ok};
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
-use crate::replies::{send_attributes, send_chunks, send_created, send_statistics};
+use crate::replies::{send_attributes, send_chunks, send_statistics};
 use crate::request_limit::RequestLimit;
 use crate::split_read::ReadRequest;
 use crate::write_request::WriteRequest;
@@ -52,8 +53,11 @@ impl Filesystem for FileSystem {
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
-        let thread_id = request.pid();
+        let (thread_id, user_id) = (request.pid(), request.uid());
         let operation = async move |state: Arc<MountState>| {
+            if let Some(attributes) = state.prefetch_create(InodeId(inode.0), thread_id, user_id).await {
+                return Ok(attributes);
+            }
             let attributes = state.get_attributes(InodeId(inode.0), thread_id).await?;
             // With direct I/O, only `SEEK_END` names the handle of a regular file.
             if handle.is_some() {
@@ -209,16 +213,15 @@ impl Filesystem for FileSystem {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let (name, thread_id, open_flags) =
-            (name.as_bytes().to_vec(), request.pid(), self.choose_open_flags(request, flags));
-        let operation = async move |state: Arc<MountState>| {
-            Ok((state.create_file(InodeId(parent.0), &name, build_permissions(mode, owner), flags).await?, state))
+        let create = CreateRequest {
+            parent_id: InodeId(parent.0),
+            name: name.as_bytes().to_vec(),
+            permissions: build_permissions(mode, owner),
+            flags,
+            reply_flags: self.choose_open_flags(request, flags),
+            thread_id: request.pid(),
         };
-        self.run(request, reply, operation, move |reply, ((file, attributes), state)| {
-            let handle = state.register_file(file);
-            state.attribute_cache.record_creation(&attributes, thread_id);
-            send_created(reply, handle, open_flags, state.publish_attributes(&attributes));
-        });
+        self.create_file(request, create, reply);
     }
 
     fn read(
@@ -282,6 +285,7 @@ impl Filesystem for FileSystem {
         reply: ReplyEmpty,
     ) {
         let operation = async move |state: Arc<MountState>| {
+            state.deferred_creates.take_result(InodeId(inode.0)).await?;
             let file = state.files.remove_file(handle).ok_or(Errno::EBADF)?;
             // The kernel discards the error of a release.
             let result = file.release().await;

@@ -23,16 +23,19 @@ struct Entries {
 }
 
 impl FileTable {
-    pub fn insert_file(&self, file: File, is_writable: bool, kernel_size: u64) -> FileHandle {
+    pub fn allocate_handle(&self) -> FileHandle {
         let mut entries = self.0.write();
         entries.last_handle += 1;
-        let handle = FileHandle(entries.last_handle);
+        FileHandle(entries.last_handle)
+    }
+
+    pub fn insert_file(&self, handle: FileHandle, file: File, is_writable: bool, kernel_size: u64) {
+        let mut entries = self.0.write();
         let (inode, handles) = entries.inodes.entry(file.get_inode()).or_default();
         handles.insert(handle);
         inode.kernel_size.record_growth(kernel_size);
         let open_file = Arc::new(OpenFile::new(handle, file, inode.clone(), is_writable));
         entries.files.insert(handle, open_file);
-        handle
     }
 
     pub fn remove_file(&self, handle: FileHandle) -> Option<Arc<OpenFile>> {

@@ -10,6 +10,7 @@ mod attribute_cache;
 mod attributes;
 mod caller;
 mod data_call;
+mod deferred_create;
 mod directory;
 mod dispatcher;
 mod extended_attributes;

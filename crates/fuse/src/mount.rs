@@ -72,7 +72,13 @@ impl Mount {
     pub fn start(client: Client, mount_point: &Path, options: &MountOptions) -> Result<Self, MountError> {
         let mount_point = mount_point.to_owned();
         check_mount_point(&mount_point)?;
-        let state = Arc::new(MountState::new(client, options.thread_count.max(1)));
+        let absolute_path =
+            mount_point.canonicalize().map_err(|error| MountError::BadMountPoint(mount_point.clone(), error))?;
+        let state = Arc::new(MountState::new(
+            client,
+            absolute_path.into_os_string().into_encoded_bytes(),
+            options.thread_count.max(1),
+        ));
         let mut session = Session::new(FileSystem::new(state.clone()), &mount_point, &build_config(options))
             .map_err(|error| MountError::Refused(mount_point.clone(), error))?;
         let device = session.as_fd().try_clone_to_owned();

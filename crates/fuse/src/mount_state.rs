@@ -12,6 +12,7 @@ use crate::attribute_cache::{AttributeCache, get_kernel_lifetime};
 use crate::attributes::{change_attributes, clear_set_id_bits, convert_attributes, remove_set_id_bits};
 use crate::caller::CallInspector;
 use crate::convert_error;
+use crate::deferred_create::DeferredCreates;
 use crate::file_table::FileTable;
 use crate::open_file::OpenFile;
 use crate::page_cache::PageCache;
@@ -24,6 +25,7 @@ pub struct MountState {
     pub inspector: CallInspector,
     pub page_cache: Arc<PageCache>,
     pub attribute_cache: AttributeCache,
+    pub deferred_creates: DeferredCreates,
     paths: PathPrefetcher,
 }
 
@@ -36,12 +38,13 @@ pub struct NewFile {
 }
 
 impl MountState {
-    pub fn new(client: Client, fuse_thread_count: usize) -> Self {
+    pub fn new(client: Client, mount_point: Vec<u8>, fuse_thread_count: usize) -> Self {
         Self {
             client,
             files: FileTable::default(),
             inspector: CallInspector::new(fuse_thread_count),
-            paths: PathPrefetcher::default(),
+            deferred_creates: DeferredCreates::default(),
+            paths: PathPrefetcher::new(mount_point),
             page_cache: Arc::default(),
             attribute_cache: AttributeCache::default(),
         }
@@ -99,6 +102,7 @@ impl MountState {
         thread_id: u32,
     ) -> Result<Option<Option<Attributes>>, Error> {
         let call = self.inspector.find_path_call(thread_id);
+        self.deferred_creates.wait_for_name(parent_id, name).await;
         if let Some(result) = self.paths.take_result(thread_id, call.as_ref(), parent_id, name) {
             return Ok(Some(result));
         }
@@ -109,6 +113,33 @@ impl MountState {
         Ok(self.paths.finish_prefetch(thread_id, prefetch, results))
     }
 
+    /// Returns the attributes of `directory_id` if `thread_id` is about to create a name in it, which it also looks up.
+    ///
+    /// It must be polled first on a FUSE thread.
+    pub async fn prefetch_create(
+        &self,
+        directory_id: InodeId,
+        thread_id: u32,
+        user_id: Option<u32>,
+    ) -> Option<KernelAttributes> {
+        let is_file =
+            self.files.find_inode(directory_id).is_some() || self.deferred_creates.contains_inode(directory_id);
+        if is_file || self.attribute_cache.has_looked_up_file(directory_id, thread_id) {
+            return None;
+        }
+        let call = self.inspector.find_creating_call(thread_id)?;
+        let prefetch = self.paths.plan_create_prefetch(thread_id, call, directory_id)?;
+        let results = self.client.lookup_path(directory_id, prefetch.list_names()).await.ok()?;
+        let directory = (*results.first()?)?;
+        // If the kernel refused the call, the result would remain for the thread's next one.
+        let search_bits = if Some(directory.user_id) == user_id { 0o100 } else { 0o011 };
+        if user_id == Some(0) || directory.mode & search_bits == search_bits {
+            self.paths.finish_prefetch(thread_id, prefetch, results);
+        }
+        // Without a lifetime, the next caller asks too.
+        Some(KernelAttributes { lifetime: Duration::ZERO, ..self.publish_attributes(&directory) })
+    }
+
     /// Runs `change`, which creates, removes or replaces the entries `names`.
     pub async fn change_entries<T>(&self, names: &[&[u8]], change: impl Future<Output = T>) -> T {
         let result = change.await;
@@ -117,6 +148,7 @@ impl MountState {
     }
 
     pub async fn get_attributes(&self, inode_id: InodeId, thread_id: u32) -> Result<KernelAttributes, Errno> {
+        self.deferred_creates.take_result(inode_id).await?;
         let open_count = self.files.count_files(inode_id);
         if let Some(attributes) = self.attribute_cache.find_attributes(inode_id, open_count, thread_id, &self.inspector)
         {
@@ -234,7 +266,15 @@ impl MountState {
     }
 
     pub fn register_file(&self, new_file: NewFile) -> FileHandle {
-        self.files.insert_file(new_file.file, new_file.is_writable, new_file.kernel_size)
+        let handle = self.files.allocate_handle();
+        self.files.insert_file(handle, new_file.file, new_file.is_writable, new_file.kernel_size);
+        handle
+    }
+
+    /// Records the `attributes` of a file that `thread_id` has created, and prepares them for the kernel.
+    pub fn record_creation(&self, attributes: &Attributes, thread_id: u32) -> KernelAttributes {
+        self.attribute_cache.record_creation(attributes, thread_id);
+        self.publish_attributes(attributes)
     }
 
     /// `syncfs`. An error also stays on its descriptor, whose `close` must report it.
@@ -248,7 +288,7 @@ impl MountState {
     }
 }
 
-fn convert_open_flags(flags: OpenFlags) -> OpenOptions {
+pub fn convert_open_flags(flags: OpenFlags) -> OpenOptions {
     let truncate = flags.0 & libc::O_TRUNC != 0;
     OpenOptions { write: truncate || flags.acc_mode() != OpenAccMode::O_RDONLY, truncate, ..OpenOptions::READ }
 }

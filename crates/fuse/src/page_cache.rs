@@ -56,6 +56,13 @@ impl PageCache {
         }
     }
 
+    /// Makes the kernel discard an inode's attributes. It does not block, because it drops no page.
+    pub fn invalidate_attributes(&self, inode_id: InodeId) {
+        if let Err(error) = self.get_connection().0.inval_inode(INodeNo(inode_id.0), -1, 0) {
+            tracing::debug!(%inode_id, %error, "cannot invalidate the attributes");
+        }
+    }
+
     pub fn schedule_invalidation(&self, inode_id: InodeId) {
         self.stale_inodes.lock().insert(inode_id);
         self.has_stale_inodes.notify_one();

@@ -17,7 +17,7 @@ use crate::caller::PathCall;
 /// Results that their call has not used, because it failed earlier, are dropped after this time.
 const RESULT_LIFETIME: Duration = Duration::from_secs(1);
 const CLEANUP_THREAD_COUNT: usize = 1024;
-const NAME_VERSION_COUNT: usize = 1024;
+const NAME_VERSION_COUNT: usize = 16_384;
 
 /// The lookups that one system call is expected to make.
 pub struct Prefetch {
@@ -45,19 +45,20 @@ impl Prefetch {
 }
 
 pub struct PathPrefetcher {
+    /// Its absolute path.
+    mount_point: Vec<u8>,
     prefetches_by_thread_id: Mutex<FxHashMap<u32, Prefetch>>,
     /// Counts this mount's changes of entries, by a hash of the name. A result from before such a change would make the
     /// kernel undo the change in its own tree.
-    name_versions: [AtomicU64; NAME_VERSION_COUNT],
-}
-
-impl Default for PathPrefetcher {
-    fn default() -> Self {
-        Self { prefetches_by_thread_id: Mutex::default(), name_versions: std::array::from_fn(|_| AtomicU64::new(0)) }
-    }
+    name_versions: Box<[AtomicU64]>,
 }
 
 impl PathPrefetcher {
+    pub fn new(mount_point: Vec<u8>) -> Self {
+        let name_versions = std::iter::repeat_with(AtomicU64::default).take(NAME_VERSION_COUNT).collect();
+        Self { mount_point, prefetches_by_thread_id: Mutex::default(), name_versions }
+    }
+
     /// Call it when a change of the entry `name` has taken effect, before the kernel learns of that.
     pub fn record_change(&self, name: &[u8]) {
         self.get_version(name).fetch_add(1, Ordering::SeqCst);
@@ -79,6 +80,26 @@ impl PathPrefetcher {
             names,
             results: VecDeque::new(),
         })
+    }
+
+    /// Returns the lookups of `directory_id` itself and of the name that `call` creates, if no other lookup precedes that.
+    ///
+    /// The kernel looks that name up under the directory's lock. It asks for the directory's attributes before.
+    pub fn plan_create_prefetch(&self, thread_id: u32, call: PathCall, directory_id: InodeId) -> Option<Prefetch> {
+        let path_in_root = call.path.strip_prefix(&self.mount_point[..]).filter(|path| path.starts_with(b"/"));
+        let (path, is_absolute) = (path_in_root.unwrap_or(&call.path), call.path.starts_with(b"/"));
+        let mut components = path.rsplit(|byte| *byte == b'/');
+        let name =
+            components.next().filter(|name| !matches!(*name, b"" | b"." | b"..") && name.len() <= MAX_NAME_BYTES)?;
+        let starts_in_directory = !is_absolute || (path_in_root.is_some() && directory_id == InodeId::ROOT);
+        let is_single_name = starts_in_directory && components.all(|component| matches!(component, b"" | b"."));
+        let is_prefetched =
+            || self.prefetches_by_thread_id.lock().get(&thread_id).is_some_and(|known| known.call == call);
+        if !is_single_name || is_prefetched() {
+            return None;
+        }
+        let names = [b".", name].map(|name| (name.to_vec(), self.get_version(name).load(Ordering::SeqCst))).into();
+        Some(Prefetch { call, start_time: Instant::now(), parent_id: directory_id, names, results: VecDeque::new() })
     }
 
     /// Returns the result of the first name, if `results` has one, and stores the others.
@@ -153,11 +174,28 @@ mod tests {
 
     /// Returns a prefetcher that has answered the lookup of `job`, and knows that `file` is missing.
     fn prefetch_path() -> (PathPrefetcher, PathCall) {
-        let (prefetcher, call) = (PathPrefetcher::default(), PathCall::new("/mnt/job//./file/../other"));
+        let (prefetcher, call) = (PathPrefetcher::new(b"/mnt".to_vec()), PathCall::new("/mnt/job//./file/../other"));
         let prefetch = prefetcher.plan_prefetch(call.clone(), InodeId::ROOT, b"job").unwrap();
         assert_eq!(prefetch.list_names(), [b"job".as_slice(), b"file"]);
         assert_eq!(prefetcher.finish_prefetch(THREAD_ID, prefetch, vec![Some(DIRECTORY), None]), Some(Some(DIRECTORY)));
         (prefetcher, call)
+    }
+
+    #[test]
+    fn create_is_prefetched_once_and_only_without_an_earlier_lookup() {
+        let prefetcher = PathPrefetcher::new(b"/mnt".to_vec());
+        let plan_prefetch =
+            |path, directory_id| prefetcher.plan_create_prefetch(THREAD_ID, PathCall::new(path), directory_id);
+        for path in ["/mnt/job/file", "job/file", "/mnt2/file", "file/", ".."] {
+            assert!(plan_prefetch(path, InodeId::ROOT).is_none(), "{path}");
+        }
+        assert!(plan_prefetch("/mnt/file", DIRECTORY.inode_id).is_none());
+        assert_eq!(plan_prefetch("/mnt//file", InodeId::ROOT).unwrap().list_names(), [b".".as_slice(), b"file"]);
+        let prefetch = plan_prefetch("./file", DIRECTORY.inode_id).unwrap();
+        prefetcher.finish_prefetch(THREAD_ID, prefetch, vec![Some(DIRECTORY), None]);
+        assert!(plan_prefetch("./file", DIRECTORY.inode_id).is_none());
+        let call = PathCall::new("./file");
+        assert_eq!(prefetcher.take_result(THREAD_ID, Some(&call), DIRECTORY.inode_id, b"file"), Some(None));
     }
 
     #[test]

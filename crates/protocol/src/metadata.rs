@@ -126,6 +126,9 @@ pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Number of mutations that a session may have in flight.
 pub const SLOT_COUNT: u16 = 1024;
 
+/// Number of inode IDs in one reservation.
+pub const RESERVED_ID_COUNT: u64 = 4096;
+
 /// Upper limit of the name of a directory entry or an extended attribute.
 pub const MAX_NAME_BYTES: usize = 255;
 

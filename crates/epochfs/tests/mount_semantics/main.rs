@@ -2,6 +2,7 @@
 
 mod asynchronous_io;
 mod atomicity;
+mod creates;
 mod directory;
 mod failures;
 mod file_operations;

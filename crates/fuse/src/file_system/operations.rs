@@ -6,13 +6,16 @@ use std::sync::Arc;
 
 use epochfs_client::Error;
 use epochfs_client::metadata::{Attributes, InodeId, Lock, LockMode, NewNode, Permissions};
-use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, ReplyEmpty, ReplyEntry, Request};
+use fuser::{
+    Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, ReplyCreate, ReplyEmpty, ReplyEntry, Request,
+};
 
 use super::FileSystem;
+use crate::deferred_create::CreateRequest;
 use crate::dispatcher::{Reply, send_ok};
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
-use crate::replies::send_entry;
+use crate::replies::{send_created, send_entry};
 use crate::{convert_error, locks};
 
 impl FileSystem {
@@ -24,7 +27,15 @@ impl FileSystem {
         start_operation: impl FnOnce(Arc<MountState>) -> F,
         send_result: impl FnOnce(R, T) + Send + 'static,
     ) {
-        self.dispatcher.run(request, reply, start_operation(self.state.clone()), send_result);
+        let (state, operation) = (self.state.clone(), start_operation(self.state.clone()));
+        let observed_operation = async move {
+            let result = operation.await;
+            if matches!(result, Err(errno) if errno == Errno::ESTALE) {
+                state.deferred_creates.suspend_deferral();
+            }
+            result
+        };
+        self.dispatcher.run(request, reply, observed_operation, send_result);
     }
 
     /// Like [`Self::run`], for a call of the client library.
@@ -78,6 +89,22 @@ impl FileSystem {
             state.change_entries(&[&name], state.client.create_node(InodeId(parent.0), &name, node, permissions)).await
         };
         self.reply_with_entry(request, reply, call);
+    }
+
+    pub(super) fn create_file(&self, request: &Request, create: CreateRequest, reply: ReplyCreate) {
+        let state = self.state.clone();
+        if state.may_defer_create(create.thread_id) {
+            let call = async |state: Arc<MountState>| state.client.reserve_inode().await;
+            return self
+                .call_client(request, reply, call, |reply, inode| state.start_deferred_create(create, inode, reply));
+        }
+        let CreateRequest { parent_id, name, permissions, flags, reply_flags, thread_id } = create;
+        let operation =
+            async move |state: Arc<MountState>| state.create_file(parent_id, &name, permissions, flags).await;
+        self.run(request, reply, operation, move |reply, (file, attributes)| {
+            let handle = state.register_file(file);
+            send_created(reply, handle, reply_flags, state.record_creation(&attributes, thread_id));
+        });
     }
 
     /// Parallel writes let the ranks of one node wait for their round trips to a shared file at the same time. They are

@@ -68,7 +68,7 @@ impl Leader {
                     result => result.map(Outcome::Attributes),
                 }
             }
-            Outcome::Done | Outcome::Lock(_) | Outcome::Lease(_) => Ok(outcome),
+            Outcome::Done | Outcome::Lock(_) | Outcome::Lease(_) | Outcome::ReservedIds(_) => Ok(outcome),
         }
     }
 

@@ -2,8 +2,6 @@
 //!
 //! A backup has the inodes that have a name, and the directory entries. It has no sessions, handles or locks.
 
-use std::ops::Range;
-
 use epochfs_protocol::metadata::{InodeId, MetadataError, Name};
 use epochfs_raft::StateError;
 use epochfs_types::Generation;
@@ -34,7 +32,7 @@ pub struct Part {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Content {
-    Start { name_hash: NameHash, last_id: u64, protected_ids: Vec<Range<u64>> },
+    Start { name_hash: NameHash, last_id: u64 },
     Records(Vec<Record>),
     End,
 }
@@ -94,8 +92,8 @@ impl BackupReader {
     fn read_start(&self) -> StateResult<Content> {
         let header: Header = self.rows.get(HEADER_KEY)?.unwrap_or_default();
         header.check_not_restoring()?;
-        let Header { name_hash, last_id, protected_ids, .. } = header;
-        Ok(Content::Start { name_hash, last_id, protected_ids })
+        let Header { name_hash, last_id, .. } = header;
+        Ok(Content::Start { name_hash, last_id })
     }
 
     fn read_records(&mut self, position: usize) -> Result<Content, StateError> {
@@ -178,9 +176,7 @@ impl State {
         }
         let next_index = (!matches!(content, Content::End)).then_some(index + 1);
         match content {
-            Content::Start { name_hash, last_id, protected_ids } => {
-                self.start_restore(name_hash, last_id, protected_ids)?
-            }
+            Content::Start { name_hash, last_id } => self.start_restore(name_hash, last_id)?,
             Content::Records(records) => records.into_iter().for_each(|record| self.restore_record(record)),
             Content::End => {}
         }
@@ -188,12 +184,7 @@ impl State {
         Ok(())
     }
 
-    fn start_restore(
-        &mut self,
-        name_hash: NameHash,
-        last_id: u64,
-        mut protected_ids: Vec<Range<u64>>,
-    ) -> StateResult<()> {
+    fn start_restore(&mut self, name_hash: NameHash, last_id: u64) -> StateResult<()> {
         if self.header.inode_count > 1 || self.is_restoring() {
             let message = format!(
                 "the namespace is not empty (inode_count {}); to replace it, stop all metadata members, empty their directories and start them",
@@ -207,8 +198,8 @@ impl State {
         // The margin covers what the lost namespace issued after the backup, even if the clock is now behind.
         const ID_MARGIN: u64 = 1 << 40;
         self.header.last_id = self.header.last_id.max(last_id.saturating_add(ID_MARGIN));
-        protected_ids.push(last_id + 1..self.header.last_id + 1);
-        (self.header.name_hash, self.header.protected_ids) = (name_hash, protected_ids);
+        // A file that was created after the backup can have an ID that was reserved before it.
+        (self.header.name_hash, self.header.protected_id_end) = (name_hash, self.header.last_id + 1);
         self.rows.remove(get_extended_attributes_key(InodeId::ROOT));
         Ok(())
     }

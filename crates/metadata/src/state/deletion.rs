@@ -45,7 +45,7 @@ impl State {
     }
 
     pub(super) fn release_unreferenced_data(&mut self) {
-        self.header.protected_ids.clear();
+        self.header.protected_id_end = 0;
         self.append_deletion(None);
     }
 
@@ -81,8 +81,8 @@ impl State {
         let mut data_ids = Vec::new();
         // During a restore, the inodes of live contents can still be missing.
         for &data_id in candidates.iter().filter(|_| !self.is_restoring()) {
-            let is_protected = self.header.protected_ids.iter().any(|ids| ids.contains(&data_id.0));
-            if data_id.0 <= self.header.last_id && !is_protected && !self.is_data_live(data_id)? {
+            let is_known = (self.header.protected_id_end..=self.header.last_id).contains(&data_id.0);
+            if is_known && !self.is_data_live(data_id)? {
                 data_ids.push(data_id);
             }
         }

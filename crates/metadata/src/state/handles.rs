@@ -7,6 +7,7 @@ use epochfs_protocol::metadata::{
 use epochfs_raft::StateError;
 use epochfs_types::{RequestId, SessionId};
 
+use super::directory::Bucket;
 use super::inode::Inode;
 use super::keys::RowKind;
 use super::mutation::Caller;
@@ -133,11 +134,35 @@ impl State {
             (Some(inode_id), _) => self.open_inode(caller, inode_id, access),
             (None, None) => Err(MetadataError::NotFound.into()),
             (None, Some(permissions)) => {
-                self.check_open_file_limit(caller.session_id)?;
-                let (inode_id, inode) = self.create_inode(entry, (parent, bucket), NewNode::Regular, permissions)?;
-                Ok(Opened { is_created: true, ..self.add_handle(caller, inode_id, &inode, access)? })
+                self.create_and_open(caller, entry, (parent, bucket), None, permissions, access)
             }
         }
+    }
+
+    pub(super) fn create_reserved(
+        &mut self,
+        caller: Caller,
+        entry: &EntryName,
+        inode_id: InodeId,
+        permissions: Permissions,
+        access: Access,
+    ) -> StateResult<Opened> {
+        self.check_reserved_id(inode_id)?;
+        self.create_and_open(caller, entry, self.locate_entry(entry)?, Some(inode_id), permissions, access)
+    }
+
+    fn create_and_open(
+        &mut self,
+        caller: Caller,
+        entry: &EntryName,
+        location: (Inode, Bucket),
+        reserved_id: Option<InodeId>,
+        permissions: Permissions,
+        access: Access,
+    ) -> StateResult<Opened> {
+        self.check_open_file_limit(caller.session_id)?;
+        let (inode_id, inode) = self.create_inode(entry, location, reserved_id, NewNode::Regular, permissions)?;
+        Ok(Opened { is_created: true, ..self.add_handle(caller, inode_id, &inode, access)? })
     }
 
     pub(super) fn open_inode(&mut self, caller: Caller, inode_id: InodeId, access: Access) -> StateResult<Opened> {

@@ -91,8 +91,8 @@ struct Header {
     name_hash: NameHash,
     /// The highest ID that was issued. Inode IDs and data IDs share this counter.
     last_id: u64,
-    /// IDs that a lost namespace may have issued. Their contents are not reported as deleted.
-    protected_ids: Vec<Range<u64>>,
+    /// A lost namespace may have used the IDs below this one. Only the deletion log reports their contents as deleted.
+    protected_id_end: u64,
     last_session_id: u64,
     /// Orders the queued lock requests.
     last_lock_ticket: u64,
@@ -181,7 +181,7 @@ impl State {
         let base = (self.now.0.saturating_sub(START_OF_2026).max(0) as u64 / NANOSECONDS_PER_ID).max(InodeId::ROOT.0);
         let header = &mut self.header;
         (header.name_hash, header.last_id, header.last_session_id) = (name_hash, base, base);
-        header.protected_ids.push(0..base + 1);
+        header.protected_id_end = base + 1;
         header.deletion_positions = base..base;
         self.create_root();
     }

@@ -30,6 +30,7 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
         }
         Operation::Create { entry, .. }
         | Operation::OpenEntry { entry, .. }
+        | Operation::CreateReserved { entry, .. }
         | Operation::Link { entry, .. }
         | Operation::Unlink(entry)
         | Operation::RemoveDirectory(entry) => check_name(&entry.name)?,
@@ -69,7 +70,7 @@ impl State {
         match outcome {
             Outcome::Opened(opened) => self.is_handle_usable(opened.attributes.inode_id, session_id, opened.handle_id),
             Outcome::Attributes(attributes) => self.is_size_committed(attributes.inode_id, Some(session_id)),
-            Outcome::Done | Outcome::Lock(_) | Outcome::Lease(_) => true,
+            Outcome::Done | Outcome::Lock(_) | Outcome::Lease(_) | Outcome::ReservedIds(_) => true,
         }
     }
 
@@ -88,6 +89,10 @@ impl State {
             Operation::OpenEntry { entry, create, is_exclusive, access } => {
                 self.open_entry(caller, &entry, create, is_exclusive, access).map(Outcome::Opened)
             }
+            Operation::CreateReserved { entry, inode_id, permissions, access } => {
+                self.create_reserved(caller, &entry, inode_id, permissions, access).map(Outcome::Opened)
+            }
+            Operation::ReserveInodeIds => Ok(Outcome::ReservedIds(self.reserve_inode_ids())),
             Operation::Open { inode_id, access } => self.open_inode(caller, inode_id, access).map(Outcome::Opened),
             Operation::Commit { inode_id, commit } => finish(self.commit_size(inode_id, session_id, Some(commit))),
             Operation::DiscardWrites { inode_id, commit } => {

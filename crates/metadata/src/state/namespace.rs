@@ -1,6 +1,8 @@
 //! Creation and removal of inodes and their names.
 
-use epochfs_protocol::metadata::{Attributes, EntryName, FileType, InodeId, MetadataError, NewNode, Permissions};
+use epochfs_protocol::metadata::{
+    Attributes, EntryName, FileType, InodeId, MetadataError, NewNode, Permissions, RESERVED_ID_COUNT,
+};
 use epochfs_types::DataId;
 
 use super::directory::Bucket;
@@ -59,7 +61,7 @@ impl State {
         permissions: Permissions,
     ) -> StateResult<Attributes> {
         let location = self.locate_entry(entry)?;
-        let (inode_id, inode) = self.create_inode(entry, location, node, permissions)?;
+        let (inode_id, inode) = self.create_inode(entry, location, None, node, permissions)?;
         Ok(self.build_attributes(inode_id, &inode))
     }
 
@@ -68,6 +70,7 @@ impl State {
         &mut self,
         entry: &EntryName,
         (parent, bucket): (Inode, Bucket),
+        reserved_id: Option<InodeId>,
         node: NewNode,
         mut permissions: Permissions,
     ) -> StateResult<(InodeId, Inode)> {
@@ -79,7 +82,7 @@ impl State {
             permissions.group_id = parent.permissions.group_id;
             permissions.mode |= if node == NewNode::Directory { SET_GROUP_ID } else { 0 };
         }
-        let inode_id = InodeId(self.allocate_id());
+        let inode_id = reserved_id.unwrap_or_else(|| InodeId(self.allocate_id()));
         let body = match node {
             NewNode::Regular => Body::Regular(self.build_empty_data(DataId(inode_id.0))),
             NewNode::Directory => Body::Directory { parent_id: entry.parent_id, name: entry.name.clone() },
@@ -91,6 +94,20 @@ impl State {
         self.put_inode(inode_id, &inode);
         self.change_entry(entry.parent_id, (parent, bucket), None, Some((inode_id, &inode)));
         Ok((inode_id, inode))
+    }
+
+    /// Returns the first ID.
+    pub(super) fn reserve_inode_ids(&mut self) -> InodeId {
+        self.header.last_id += RESERVED_ID_COUNT;
+        InodeId(self.header.last_id - RESERVED_ID_COUNT + 1)
+    }
+
+    /// Refuses an ID that would replace a file, or that a later one could get.
+    pub(super) fn check_reserved_id(&self, inode_id: InodeId) -> StateResult<()> {
+        if inode_id.0 > self.header.last_id || self.rows.get::<()>(get_inode_key(inode_id))?.is_some() {
+            return Err(MetadataError::Invalid(format!("inode_id {inode_id} is not reserved, or is in use")).into());
+        }
+        Ok(())
     }
 
     pub(super) fn link(&mut self, inode_id: InodeId, entry: &EntryName) -> StateResult<Attributes> {

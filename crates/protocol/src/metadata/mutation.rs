@@ -41,6 +41,19 @@ pub enum Operation {
         /// The access mode.
         access: Access,
     },
+    /// Creates and opens a regular file whose ID the caller has reserved. It fails if the name exists. Returns `Opened`.
+    CreateReserved {
+        /// The new entry.
+        entry: EntryName,
+        /// An ID from `ReserveInodeIds` that no other request has used.
+        inode_id: InodeId,
+        /// Owner and mode.
+        permissions: Permissions,
+        /// The access mode.
+        access: Access,
+    },
+    /// Issues [`super::RESERVED_ID_COUNT`] consecutive IDs for `CreateReserved`. Returns `ReservedIds`.
+    ReserveInodeIds,
     /// Opens a regular file. Returns `Opened`.
     Open {
         /// The file.
@@ -189,6 +202,8 @@ pub enum Outcome {
     Lock(LockStatus),
     /// The lease that a handle has now.
     Lease(Lease),
+    /// The first of the reserved IDs.
+    ReservedIds(InodeId),
 }
 
 /// A handle and its lease.

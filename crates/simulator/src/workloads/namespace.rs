@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use epochfs_client::metadata::{FileType, InodeId};
-use epochfs_client::{Client, Error, OpenOptions};
+use epochfs_client::metadata::{FileType, InodeId, Permissions};
+use epochfs_client::{Client, Error, File, OpenOptions};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -15,6 +15,19 @@ use crate::cluster::Cluster;
 
 const NAMES: [&str; 4] = ["a", "b", "c", "d"];
 const MAX_FILE_BYTES: u64 = 5000;
+
+/// With `is_reserved`, the file gets a reserved inode ID, as in a mount.
+async fn create_exclusively(client: &Client, path: &str, is_reserved: bool) -> Result<File, Error> {
+    let options = OpenOptions { exclusive: true, ..OpenOptions::CREATE };
+    let Some((directory_path, name)) = path.rsplit_once('/').filter(|_| is_reserved) else {
+        return client.open_path(path, options).await;
+    };
+    let (parent_id, inode) = (client.resolve_path(directory_path).await?.inode_id, client.reserve_inode().await?);
+    let (expected_id, permissions) = (inode.get_id(), Permissions { mode: 0o644, user_id: 0, group_id: 0 });
+    let (file, _) = inode.create_file(parent_id, name.as_bytes(), permissions, options).await?;
+    assert_eq!(file.get_inode(), expected_id, "a file does not have its reserved ID");
+    Ok(file)
+}
 
 #[derive(Clone)]
 struct Directory {
@@ -102,7 +115,7 @@ impl NamespaceWorkload {
                 entries.extend(entry.map(|entry| (new_name, entry)));
             }
             _ => {
-                let result = client.open_path(&file_path, OpenOptions { exclusive: true, ..OpenOptions::CREATE }).await;
+                let result = create_exclusively(client, &file_path, world.draw_bool(0.5)).await;
                 if let Some(file) = self.compare_result(result, entries.contains_key(name).then_some(libc::EEXIST))? {
                     let size = world.draw_value(1..MAX_FILE_BYTES);
                     self.cluster.check_result(file.write(0, vec![1; size as usize].into()).await)?;

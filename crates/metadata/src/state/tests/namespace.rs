@@ -184,3 +184,22 @@ fn extended_attributes_obey_their_flags_and_limit() {
     let lengths: Vec<_> = attributes.iter().map(|(name, value)| (name.as_slice(), value.len())).collect();
     assert_eq!(lengths, [(&b"user.a"[..], 1), (b"user.b", 65_536), (b"user.d", 65_536)]);
 }
+
+#[test]
+fn reserved_id_is_used_once_and_by_no_other_file() {
+    let mut fixture = Fixture::new();
+    let session_id = fixture.open_session();
+    let Ok(Outcome::ReservedIds(first_id)) = fixture.mutate(session_id, Operation::ReserveInodeIds) else { panic!() };
+    let other_id = fixture.open_file(session_id, "other", Access::Write).inode_id;
+    assert_eq!(other_id.0, first_id.0 + RESERVED_ID_COUNT);
+    let mut create_file = |name, inode_id| {
+        let (entry, permissions, access) = (build_entry(InodeId::ROOT, name), PERMISSIONS, Access::Write);
+        fixture.mutate(session_id, Operation::CreateReserved { entry, inode_id, permissions, access })
+    };
+    assert_eq!(create_file("other", first_id), Err(MetadataError::AlreadyExists));
+    assert!(matches!(create_file("new", first_id), Ok(Outcome::Opened(Opened { lease: Lease::Exclusive, .. }))));
+    for inode_id in [first_id, other_id, InodeId(other_id.0 + 1)] {
+        assert!(matches!(create_file("second", inode_id), Err(MetadataError::Invalid(_))), "{inode_id}");
+    }
+    assert_eq!(fixture.state.lookup(InodeId::ROOT, b"new").unwrap().inode_id, first_id);
+}

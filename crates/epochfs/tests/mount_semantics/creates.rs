@@ -1,0 +1,62 @@
+//! Creates, whose commits overlap within one directory.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Barrier;
+
+use crate::directory::SharedDirectory;
+use crate::support::TestCluster;
+
+const THREAD_COUNT: usize = 8;
+
+/// Calls `function` with each index below [`THREAD_COUNT`], all at the same time.
+fn run_on_threads<T: Send>(function: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    let barrier = Barrier::new(THREAD_COUNT);
+    let run_thread = |index| {
+        barrier.wait();
+        function(index)
+    };
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..THREAD_COUNT).map(|index| scope.spawn(move || run_thread(index))));
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+#[test]
+fn racing_creates_in_the_root_directory_agree_and_are_visible_when_they_return() {
+    let cluster = TestCluster::start(3, 2);
+    let get_path = |index: usize, name: &str| cluster.get_mount_point(index % 2).join(name);
+    for round in 0..40 {
+        let results = run_on_threads(|index| {
+            let name = format!("own.{round}.{index}");
+            let own_inode = File::create_new(get_path(index, &name)).unwrap().metadata().unwrap().ino();
+            assert_eq!(get_path(index + 1, &name).metadata().unwrap().ino(), own_inode);
+            File::create_new(get_path(index, &format!("exclusive.{round}"))).map(drop).map_err(|error| error.kind())
+        });
+        let refused_count = results.iter().filter(|result| **result == Err(ErrorKind::AlreadyExists)).count();
+        assert!(refused_count == THREAD_COUNT - 1 && results.contains(&Ok(())), "{results:?}");
+    }
+    for round in 0..10 {
+        let inodes = run_on_threads(|index| {
+            let path = get_path(index, &format!("shared.{round}"));
+            OpenOptions::new().append(true).create(true).open(path).unwrap().metadata().unwrap().ino()
+        });
+        assert!(inodes.iter().all(|inode| *inode == inodes[0]), "{inodes:?}");
+    }
+}
+
+#[test]
+fn create_that_races_with_a_removal_of_its_directory_fails_or_prevents_it() {
+    let directory = SharedDirectory::create();
+    for round in 0..40 {
+        let name = round.to_string();
+        fs::create_dir(directory.get_path(0, &name)).unwrap();
+        let successes = run_on_threads(|index| match index {
+            0 => fs::remove_dir(directory.get_path(1, &name)).is_ok(),
+            _ => File::create_new(directory.get_path(0, &format!("{name}/{index}"))).is_ok(),
+        });
+        let expected_successes = Vec::from_iter((0..THREAD_COUNT).map(|index| (index == 0) == successes[0]));
+        assert_eq!(successes, expected_successes);
+    }
+}

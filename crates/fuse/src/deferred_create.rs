@@ -1,0 +1,126 @@
+//! Creates that wait for their commit outside the kernel's lock of the directory.
+//!
+//! The kernel holds that lock until the reply to `CREATE`, so a mount could make only one create per commit in each
+//! directory. Before `open` returns, the kernel asks for the new file's attributes without the lock, and an error of that
+//! request fails the call. The mount therefore answers `CREATE` at once with a reserved inode ID, and answers `GETATTR`
+//! with the result of the commit. See `journal/mount-round-trips.md`.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use epochfs_client::ReservedInode;
+use epochfs_client::metadata::{InodeId, Name, Permissions};
+use fuser::{Errno, FileHandle, FopenFlags, OpenFlags, ReplyCreate};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::SetOnce;
+
+use crate::attributes::build_provisional_attributes;
+use crate::convert_error;
+use crate::mount_state::{MountState, convert_open_flags};
+use crate::replies::{KernelAttributes, send_created};
+
+/// A deferred create reports a conflict as `ESTALE`, after which the kernel repeats a call only once. Creates are
+/// therefore not deferred for this time after any `ESTALE`, so that the repetition can resolve a conflict by itself.
+const SUSPENSION_TIME: Duration = Duration::from_secs(1);
+
+type Completion = Arc<SetOnce<Result<(), Errno>>>;
+
+/// A `CREATE` request.
+pub struct CreateRequest {
+    pub parent_id: InodeId,
+    pub name: Name,
+    pub permissions: Permissions,
+    pub flags: OpenFlags,
+    pub reply_flags: FopenFlags,
+    pub thread_id: u32,
+}
+
+/// Each entry belongs to a thread that is blocked in `open`, or that was killed there.
+#[derive(Default)]
+pub struct DeferredCreates(Mutex<Entries>);
+
+#[derive(Default)]
+struct Entries {
+    /// The creates without a result.
+    by_name: FxHashMap<(InodeId, Name), Completion>,
+    /// The creates whose result the kernel has not received.
+    by_inode_id: FxHashMap<InodeId, Completion>,
+    last_stale_time: Option<Instant>,
+}
+
+impl DeferredCreates {
+    /// Records that a request has failed with `ESTALE`.
+    pub fn suspend_deferral(&self) {
+        self.0.lock().last_stale_time = Some(Instant::now());
+    }
+
+    pub fn contains_inode(&self, inode_id: InodeId) -> bool {
+        self.0.lock().by_inode_id.contains_key(&inode_id)
+    }
+
+    /// Waits for a create of `name`. A lookup that missed the file would make the kernel drop its entry.
+    pub async fn wait_for_name(&self, parent_id: InodeId, name: &[u8]) {
+        let completion = self.0.lock().by_name.get(&(parent_id, name.to_vec())).cloned();
+        if let Some(completion) = completion {
+            completion.wait().await;
+        }
+    }
+
+    /// Returns the result of the create of `inode_id`, unless the kernel has received it.
+    pub async fn take_result(&self, inode_id: InodeId) -> Result<(), Errno> {
+        let Some(completion) = self.0.lock().by_inode_id.get(&inode_id).cloned() else { return Ok(()) };
+        let result = *completion.wait().await;
+        self.0.lock().by_inode_id.remove(&inode_id);
+        result
+    }
+}
+
+impl MountState {
+    /// Returns whether the kernel will ask for the attributes of a file that `thread_id` creates now.
+    pub fn may_defer_create(&self, thread_id: u32) -> bool {
+        let last_stale_time = self.deferred_creates.0.lock().last_stale_time;
+        self.attribute_cache.has_seen_check_after_create()
+            && last_stale_time.is_none_or(|time| time.elapsed() > SUSPENSION_TIME)
+            && self.inspector.find_system_call(thread_id).is_some_and(|call| call.is_creating_open())
+    }
+
+    /// Sends `reply`, and then creates the file in the background.
+    pub fn start_deferred_create(self: Arc<Self>, request: CreateRequest, inode: ReservedInode, reply: ReplyCreate) {
+        let (completion, handle) = (Completion::default(), self.files.allocate_handle());
+        let entry = (request.parent_id, request.name.clone());
+        {
+            let mut entries = self.deferred_creates.0.lock();
+            entries.by_name.insert(entry.clone(), completion.clone());
+            entries.by_inode_id.insert(inode.get_id(), completion.clone());
+        }
+        let attributes = build_provisional_attributes(inode.get_id(), request.permissions);
+        send_created(reply, handle, request.reply_flags, KernelAttributes { attributes, lifetime: Duration::ZERO });
+        epochfs_runtime::spawn(async move {
+            let result = self.commit_create(request, inode, handle).await;
+            self.deferred_creates.0.lock().by_name.remove(&entry);
+            completion.set(result).expect("only this task sets the result");
+        });
+    }
+
+    async fn commit_create(
+        &self,
+        request: CreateRequest,
+        inode: ReservedInode,
+        handle: FileHandle,
+    ) -> Result<(), Errno> {
+        let CreateRequest { parent_id, name, permissions, flags, thread_id, .. } = request;
+        let options = convert_open_flags(flags);
+        let result = self.change_entries(&[&name], inode.create_file(parent_id, &name, permissions, options)).await;
+        let (file, attributes) = result.map_err(|error| match convert_error(error) {
+            // Another mount has created the name. The kernel then looks it up again, and opens it.
+            errno if errno == Errno::EEXIST && flags.0 & libc::O_EXCL == 0 => Errno::ESTALE,
+            errno => errno,
+        })?;
+        self.files.insert_file(handle, file, options.write, 0);
+        self.record_creation(&attributes, thread_id);
+        // The kernel may have read the directory's times between the reply and the commit.
+        self.page_cache.invalidate_attributes(parent_id);
+        Ok(())
+    }
+}
