@@ -16,14 +16,17 @@ fn list_node_names(cluster: &TestCluster, prefix: &str) -> Vec<String> {
     cluster.list_nodes().into_iter().map(|node| node.name).filter(|name| name.starts_with(prefix)).collect()
 }
 
-/// Starts `command`, and terminates it once it waits for the mount.
-fn terminate_blocked_process(command: &mut Command) {
+/// Starts `command`, and terminates it once it waits for the mount, in the system call `call_number` if that is given.
+fn terminate_blocked_process(command: &mut Command, call_number: Option<i64>) {
     let mut child = command.stderr(Stdio::null()).spawn().unwrap();
     let mut blocked_sample_count = 0;
     wait_until("the process is blocked", || {
         assert_eq!(child.try_wait().unwrap(), None, "the call returned although the cluster is unavailable");
         let wait_channel = std::fs::read_to_string(format!("/proc/{}/wchan", child.id())).unwrap();
-        blocked_sample_count += usize::from(wait_channel.contains("request") || wait_channel.contains("fuse"));
+        let call = std::fs::read_to_string(format!("/proc/{}/syscall", child.id())).unwrap();
+        let is_in_call = call_number.is_none_or(|number| call.starts_with(&format!("{number} ")));
+        blocked_sample_count +=
+            usize::from(is_in_call && (wait_channel.contains("request") || wait_channel.contains("fuse")));
         blocked_sample_count == 10
     });
     rustix::process::kill_process(rustix::process::Pid::from_child(&child), Signal::TERM).unwrap();
@@ -41,9 +44,12 @@ fn process_blocked_on_an_unavailable_cluster_can_be_killed() {
     // It blocks in `fsync`, and again when its exit closes the file.
     signal_nodes("storage", Signal::STOP);
     let output_argument = format!("of={}", directory.get_path(0, "file").display());
-    terminate_blocked_process(Command::new("dd").args(["if=/dev/zero", "count=1", "conv=fsync", &output_argument]));
+    terminate_blocked_process(
+        Command::new("dd").args(["if=/dev/zero", "count=1", "conv=fsync", &output_argument]),
+        Some(libc::SYS_fsync),
+    );
     signal_nodes("metadata", Signal::STOP);
-    terminate_blocked_process(Command::new("mkdir").arg(directory.get_path(0, "directory")));
+    terminate_blocked_process(Command::new("mkdir").arg(directory.get_path(0, "directory")), None);
 
     signal_nodes("storage", Signal::CONT);
     signal_nodes("metadata", Signal::CONT);
