@@ -1,9 +1,11 @@
 //! The bytes that a client has in flight to each server, and their distribution over connections.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 /// Upper limit of the connections to one server.
 const LANE_COUNT: usize = 4;
@@ -11,11 +13,17 @@ const LANE_COUNT: usize = 4;
 const LANE_SPILL_BYTES: u64 = 4 << 20;
 /// Upper limit of the unacknowledged payload bytes to one server. An epoch change wastes at most these.
 const WRITE_WINDOW_BYTES: usize = 32 << 20;
+/// A server that is receiving backfill counts as this much more loaded, so only heavy readers still use it.
+const BACKFILL_LOAD_BYTES: u64 = 1 << 20;
+/// Time after which a reader tries such a server again.
+const BACKFILL_MEMORY: Duration = Duration::from_secs(10);
 
 /// The requests in flight to one server.
 pub(crate) struct ServerLoad {
     lane_bytes: Mutex<[u64; LANE_COUNT]>,
     write_window: Arc<Semaphore>,
+    /// The time of its last reply, if that showed backfill.
+    backfill_time: Mutex<Option<Instant>>,
 }
 
 /// Counts a request toward its server's load until it is dropped.
@@ -27,13 +35,23 @@ pub(crate) struct LaneReservation {
 
 impl Default for ServerLoad {
     fn default() -> Self {
-        Self { lane_bytes: Mutex::default(), write_window: Arc::new(Semaphore::new(WRITE_WINDOW_BYTES)) }
+        Self {
+            lane_bytes: Mutex::default(),
+            write_window: Arc::new(Semaphore::new(WRITE_WINDOW_BYTES)),
+            backfill_time: Mutex::default(),
+        }
     }
 }
 
 impl ServerLoad {
-    pub fn get_in_flight_bytes(&self) -> u64 {
-        self.lane_bytes.lock().iter().sum()
+    /// Returns the bytes that a read would compete with.
+    pub fn estimate_load_bytes(&self) -> u64 {
+        let is_backfilling = self.backfill_time.lock().is_some_and(|time| time.elapsed() < BACKFILL_MEMORY);
+        self.lane_bytes.lock().iter().sum::<u64>() + u64::from(is_backfilling) * BACKFILL_LOAD_BYTES
+    }
+
+    pub fn record_backfill_state(&self, is_backfilling: bool) {
+        *self.backfill_time.lock() = is_backfilling.then(Instant::now);
     }
 
     /// Waits, in call order, until a payload of `byte_count` bytes fits in the window.
@@ -66,6 +84,6 @@ mod tests {
         let reservations: Vec<_> = (0..3).map(|_| load.reserve_lane(LANE_SPILL_BYTES / 2)).collect();
         assert_eq!(Vec::from_iter(reservations.iter().map(|reservation| reservation.lane)), [0, 0, 1]);
         drop(reservations);
-        assert_eq!((load.get_in_flight_bytes(), load.reserve_lane(1).lane), (0, 0));
+        assert_eq!((load.estimate_load_bytes(), load.reserve_lane(1).lane), (0, 0));
     }
 }

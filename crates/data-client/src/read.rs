@@ -126,7 +126,7 @@ impl StorageClient {
     fn rank_members(&self, map: &RoutingMap, route: Route) -> VecDeque<(ServerId, bool)> {
         let mut ranked_members = route.members.map(|server_id| {
             let is_down = map.servers.get(&server_id).is_none_or(|server| !server.is_up);
-            ((is_down, self.get_load(server_id).get_in_flight_bytes()), server_id)
+            ((is_down, self.get_load(server_id).estimate_load_bytes()), server_id)
         });
         ranked_members.sort_by_key(|(rank, _)| *rank);
         ranked_members.into_iter().map(|(_, server_id)| (server_id, true)).collect()
@@ -158,6 +158,7 @@ impl StorageClient {
                 Failure::Refused(Refusal::StaleEpoch { .. }) => return Ok(RoundOutcome::Unavailable),
                 Failure::Refused(Refusal::Redirect { server_id: complete_id }) if may_redirect => {
                     record_coverage("read: redirected");
+                    self.get_load(server_id).record_backfill_state(true);
                     candidates.make_contiguous().sort_by_key(|(candidate_id, _)| *candidate_id != complete_id);
                     candidates.push_back((server_id, false));
                 }
@@ -179,9 +180,11 @@ impl StorageClient {
         let fence = destination.build_fence(session_id);
         let request =
             Read { fence, layout, offset, length: length as u32, may_redirect, omit_payload, saved_generation };
-        let reservation = self.get_load(destination.server_id).reserve_lane(length);
+        let load = self.get_load(destination.server_id);
+        let reservation = load.reserve_lane(length);
         let mut call = self.start_call(destination, reservation.lane, &request, Payload::default())?;
         let Reply { response, payload } = self.receive_reply(&mut call, REPLY_TIMEOUT).await?;
+        load.record_backfill_state(response.is_backfilling);
         let expected_length = if omit_payload { 0 } else { length };
         if payload.len() as u64 != expected_length || compute_checksums(offset, &payload) != response.checksums {
             record_coverage("read: client detected a checksum mismatch");

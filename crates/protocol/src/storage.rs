@@ -165,6 +165,8 @@ pub struct ReadResponse {
     pub data_end_offset: u64,
     /// The group's generation of the file. A value above the reader's means that the file was shrunk.
     pub generation: Generation,
+    /// Whether the server is receiving older data of any group. Other members then answer sooner.
+    pub is_backfilling: bool,
 }
 
 /// Returns the routing changes after `known_epoch`. Storage servers and the map service answer it.

@@ -106,6 +106,7 @@ impl Server {
             checksums: selection.collect_checksums(read.offset, &data),
             data_end_offset: selection.iter_data().last().map_or(read.offset, |(piece, _)| piece.end),
             generation: selection.generation,
+            is_backfilling: self.metrics.backfill_remaining_bytes.get() > 0,
         };
         Ok((response, attach_permit(data, permit)))
     }

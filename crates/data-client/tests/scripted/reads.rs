@@ -13,11 +13,31 @@ fn start_read(servers: &Servers) -> Task<Result<ReadResult, DataError>> {
     spawn_owned(async move { client.read(LAYOUT, 0..DATA.len() as u64, Default::default()).await })
 }
 
+fn create_response() -> ReadResponse {
+    ReadResponse {
+        checksums: compute_checksums(0, DATA),
+        data_end_offset: 4,
+        generation: Generation(0),
+        is_backfilling: false,
+    }
+}
+
 /// Replies with `payload` and the checksums of `DATA`.
 fn send_payload(responder: Responder<Read>, payload: &'static [u8]) {
-    let response =
-        ReadResponse { checksums: compute_checksums(0, DATA), data_end_offset: 4, generation: Generation(0) };
-    responder.send_with_payload(&Ok(response), bytes::Bytes::from_static(payload).into());
+    responder.send_with_payload(&Ok(create_response()), bytes::Bytes::from_static(payload).into());
+}
+
+#[tokio::test]
+async fn next_read_avoids_a_member_that_is_receiving_backfill() {
+    let mut servers = Servers::start().await;
+    for (expected_index, is_backfilling) in [(0, false), (0, true), (1, true), (2, true), (0, false), (0, false)] {
+        let read = start_read(&servers);
+        let received = receive_next(&mut servers.reads).await;
+        assert_eq!(received.server_index, expected_index);
+        let response = ReadResponse { is_backfilling, ..create_response() };
+        received.responder.send_with_payload(&Ok(response), bytes::Bytes::from_static(DATA).into());
+        assert_eq!(read.await.unwrap().data, DATA);
+    }
 }
 
 #[tokio::test]
