@@ -204,20 +204,21 @@ impl Server {
     }
 }
 
-/// Groups the tails by the member that must stage them.
+/// Groups the tails by the member that must stage them. Most tails are empty, and must not wait for the others' records.
 fn create_batches(transfers: &BTreeMap<GroupIndex, Transfer>) -> Vec<(Member, Vec<(GroupIndex, Tail)>)> {
     let mut batches = Vec::new();
-    let mut open_batches: BTreeMap<Member, (usize, Vec<_>)> = BTreeMap::new();
+    let mut open_batches: BTreeMap<(Member, bool), (usize, Vec<_>)> = BTreeMap::new();
     for (group, Transfer { tail, members, .. }) in transfers {
         for member in members {
-            let (entry_count, tails) = open_batches.entry(*member).or_default();
+            let key = (*member, tail.versions.until > tail.versions.after);
+            let (entry_count, tails) = open_batches.entry(key).or_default();
             *entry_count += 1 + tail.tables.requests.len() + tail.tables.files.len();
             tails.push((*group, tail.clone()));
             if *entry_count >= MAX_BATCH_TABLE_ENTRIES {
-                batches.extend(open_batches.remove(member).map(|(_, tails)| (*member, tails)));
+                batches.extend(open_batches.remove(&key).map(|(_, tails)| (*member, tails)));
             }
         }
     }
-    batches.extend(open_batches.into_iter().map(|(member, (_, tails))| (member, tails)));
+    batches.extend(open_batches.into_iter().map(|((member, _), (_, tails))| (member, tails)));
     batches
 }
