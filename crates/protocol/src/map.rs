@@ -97,7 +97,7 @@ pub struct Heartbeat {
 pub struct PeerLatency {
     /// The other server.
     pub server_id: ServerId,
-    /// The mean since the last heartbeat. An overdue record counts with its age.
+    /// The maximum since the last heartbeat. An overdue record counts with its age.
     pub latency: Duration,
     /// Whether it has synced a record since the last heartbeat.
     pub has_replied: bool,

@@ -13,12 +13,14 @@ use epochfs_store::{LogPosition, NewExtent, Operation, StoreError};
 use epochfs_transport::{Call, Request, Responder};
 use epochfs_types::{Checksums, GroupIndex, Version, compute_checksums};
 use futures::future::{join, join3};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::admission::MAX_QUEUE_DELAY;
 use crate::group::LockedGroup;
 use crate::peer::{OVERDUE_INTERVAL, Peer};
 use crate::server::{CALL_TIMEOUT, HOLD_TIMEOUT, Server, create_backoff};
 use crate::space::Reservation;
+use crate::window::Window;
 
 /// Time for which durable versions are collected for one message to a member.
 const DURABLE_NOTICE_DELAY: Duration = Duration::from_millis(20);
@@ -41,6 +43,8 @@ struct Delivery {
     reservation: Option<Reservation>,
     call: Call<Append>,
     start_time: Instant,
+    /// The time after which the member is lagging.
+    lag_time: Instant,
     is_synced: bool,
 }
 
@@ -48,13 +52,13 @@ impl Delivery {
     /// Waits for the member's next reply, and sends the request again after each failure.
     ///
     /// The caller abandons this when the configuration is sealed, which is how a failed member ends it.
-    async fn receive_reply(&mut self) {
+    async fn receive_reply(&mut self, write_window: &Window) {
         let mut backoff = create_backoff();
         loop {
-            match timeout(OVERDUE_INTERVAL, self.call.receive_reply())
-                .await
-                .map(|reply| reply.map(|reply| reply.response))
-            {
+            let now = Instant::now();
+            let check_time = Some(self.lag_time).filter(|time| *time > now).unwrap_or(now + OVERDUE_INTERVAL);
+            let reply = timeout_at(check_time.min(now + OVERDUE_INTERVAL), self.call.receive_reply()).await;
+            match reply.map(|reply| reply.map(|reply| reply.response)) {
                 Ok(Ok(Ok(response))) => {
                     self.peer.space.set_credit_bytes(response.credit_bytes);
                     (self.request.record, self.payload, self.reservation) = (None, Bytes::new(), None);
@@ -69,14 +73,22 @@ impl Delivery {
                     backoff.wait_for_retry().await;
                     self.call = self.peer.replication.start_call(&self.request, self.payload.clone().into());
                 }
-                Err(_) => self.peer.record_overdue_record(self.start_time.elapsed()),
+                Err(_) => {
+                    if Instant::now() >= self.lag_time {
+                        self.peer.lag.start(write_window, self.start_time);
+                    }
+                    self.peer.record_overdue_record(self.start_time.elapsed());
+                }
             }
         }
     }
 
-    async fn wait_synced(&mut self) {
+    async fn wait_synced(&mut self, write_window: &Window) {
         while !self.is_synced {
-            self.receive_reply().await;
+            self.receive_reply(write_window).await;
+        }
+        if Instant::now() < self.lag_time {
+            self.peer.lag.clear();
         }
         self.peer.record_sync_latency(self.start_time.elapsed());
     }
@@ -105,13 +117,23 @@ impl Server {
             }
             Assignment::Existing(version) => (version, None, Bytes::new()),
         };
+        let start_time = Instant::now();
+        let lag_time = start_time + self.write_window.get_overdue_time(MAX_QUEUE_DELAY);
         let deliveries = std::array::from_fn(|index| {
             let (peer, reservation) = (peers[index].clone(), reservations[index].take());
             let fence = GroupFence { server_id: peer.server_id, group, epoch: version.epoch };
             let request = Append { fence, sequence: version.sequence, record: record.clone() };
             let call = peer.replication.start_call(&request, payload.clone().into());
-            let (payload, start_time) = (payload.clone(), Instant::now());
-            Delivery { peer, request, payload, reservation, call, start_time, is_synced: false }
+            Delivery {
+                peer,
+                request,
+                payload: payload.clone(),
+                reservation,
+                call,
+                start_time,
+                lag_time,
+                is_synced: false,
+            }
         });
         let (phase, local_position) = (locked.get_phase(), locked.extents.get_last_position());
         Ok(Some(Replication { group, phase, version, local_position, deliveries }))
@@ -124,8 +146,9 @@ impl Server {
         on_replicated: impl FnOnce(),
     ) -> Result<(), Refusal> {
         let Replication { group, phase, version, local_position, deliveries: [mut first, mut second] } = replication;
+        let window = &self.write_window;
         let replicate = async {
-            join(first.receive_reply(), second.receive_reply()).await;
+            join(first.receive_reply(window), second.receive_reply(window)).await;
             {
                 let mut locked = self.groups.lock(group);
                 locked.advance_replicated(version);
@@ -133,7 +156,9 @@ impl Server {
             }
             on_replicated();
             second.is_synced |= !is_safeguard_enabled(Safeguard::ThirdSync);
-            join3(self.groups.store.wait_synced(local_position), first.wait_synced(), second.wait_synced()).await.0
+            join3(self.groups.store.wait_synced(local_position), first.wait_synced(window), second.wait_synced(window))
+                .await
+                .0
         };
         let result = self.groups.run_in_phase(group, phase, replicate).await;
         result.and_then(Result::ok).ok_or(Refusal::Unavailable)?;

@@ -4,12 +4,13 @@
 //! |---|---|
 //! | Process | `startup`, `server`, `group`, `heartbeat`, `metrics` |
 //! | Map | `map_follower`, `fence` |
-//! | Writes | `write`, `retention`, `window`, `append`, `peer`, `space` |
+//! | Writes | `write`, `retention`, `admission`, `window`, `append`, `peer`, `space` |
 //! | Reads | `read`, `confirmation`, `end_offset` |
 //! | Configuration changes | `coordinator`, `staging` |
 //! | Copying between servers | `transfer`, `transfer_source`, `backfill`, `pacer` |
 //! | Maintenance | `deletion`, `scrub`, `survey` |
 
+mod admission;
 mod append;
 mod backfill;
 mod batcher;

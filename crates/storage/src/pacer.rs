@@ -163,7 +163,7 @@ impl Drop for ClientWrite<'_> {
 /// Permission for backfill to read from or write to the disk.
 pub struct DiskPermit<'a> {
     pacer: &'a Pacer,
-    permit: Option<WindowPermit<'a>>,
+    permit: Option<WindowPermit>,
 }
 
 impl DiskPermit<'_> {
@@ -180,7 +180,8 @@ impl Pacer {
     /// `buffer_bytes` is at least the largest fetch.
     pub fn new(buffer_bytes: usize) -> Self {
         let buffer_budget = Arc::new(Semaphore::new(buffer_bytes));
-        Self { state: Mutex::default(), buffer_budget, write_window: Window::new(0, 2), read_window: Window::new(0, 1) }
+        let (write_window, read_window) = (Window::new(2, Duration::MAX), Window::new(1, Duration::MAX));
+        Self { state: Mutex::default(), buffer_budget, write_window, read_window }
     }
 
     pub fn start_client_write(&self, bytes: u64) -> ClientWrite<'_> {

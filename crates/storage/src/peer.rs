@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use crate::admission::PeerLag;
 use crate::batcher::Batcher;
 use crate::server::Server;
 use crate::space::PeerSpace;
@@ -36,6 +37,7 @@ pub struct Peer {
     /// For backfill, which must not delay records.
     pub transfer: Channel,
     pub space: PeerSpace,
+    pub lag: PeerLag,
     pub confirmations: Batcher<(GroupIndex, Epoch), Option<Version>>,
     pub durable_notices: Batcher<(GroupIndex, Version), ()>,
     pub space_releases: Batcher<u64, ()>,
@@ -48,16 +50,10 @@ pub struct Peer {
 #[derive(Default)]
 struct Health {
     failure: Option<(Instant, PeerFailure)>,
-    /// Sum and count of the sync latencies since the last heartbeat.
-    latencies: (Duration, u32),
+    /// The longest sync latency since the last heartbeat.
+    latency: Option<Duration>,
     /// Whether the peer has synced a record since the last heartbeat.
     has_replied: bool,
-}
-
-impl Health {
-    fn add_latency(&mut self, latency: Duration) {
-        self.latencies = (self.latencies.0 + latency, self.latencies.1 + 1);
-    }
 }
 
 impl Peer {
@@ -130,24 +126,23 @@ impl Peer {
 
     pub fn record_sync_latency(&self, latency: Duration) {
         let mut health = self.health.lock();
-        health.add_latency(latency);
-        health.has_replied = true;
+        (health.latency, health.has_replied) = (health.latency.max(Some(latency)), true);
     }
 
     /// Counts a record that the peer has not synced after `age`, and checks whether the peer is reachable.
     pub fn record_overdue_record(self: &Arc<Self>, age: Duration) {
-        self.health.lock().add_latency(age);
         self.suspect_failure();
+        let mut health = self.health.lock();
+        health.latency = health.latency.max(Some(age));
     }
 
-    /// Returns the recent failure, if any, and the mean sync latency since the last call.
+    /// Returns the recent failure, if any, and the longest sync latency since the last call.
     pub fn take_report(&self) -> (Option<PeerFailure>, Option<PeerLatency>) {
         let mut health = self.health.lock();
         let failure = health.failure.filter(|(time, _)| time.elapsed() < FAILURE_LIFETIME);
-        let ((sum, count), has_replied) =
-            (std::mem::take(&mut health.latencies), std::mem::take(&mut health.has_replied));
+        let has_replied = std::mem::take(&mut health.has_replied);
         let latency =
-            sum.checked_div(count).map(|latency| PeerLatency { server_id: self.server_id, latency, has_replied });
+            health.latency.take().map(|latency| PeerLatency { server_id: self.server_id, latency, has_replied });
         (failure.map(|(_, failure)| failure), latency)
     }
 }
@@ -168,6 +163,7 @@ impl Server {
                     replication,
                     transfer,
                     space: PeerSpace::default(),
+                    lag: PeerLag::default(),
                     confirmations: Batcher::default(),
                     durable_notices: Batcher::default(),
                     space_releases: Batcher::default(),

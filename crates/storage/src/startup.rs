@@ -9,10 +9,12 @@ use epochfs_protocol::map::{RegisterServer, Registration, RegistrationRefusal, W
 use epochfs_runtime::{get_random_u64, limit_spare_buffers, spawn_isolated, spawn_owned};
 use epochfs_store::Store;
 use epochfs_transport::{NodeResources, Request, Responder, Router, ServerOptions, ServiceClient};
-use epochfs_types::{ClusterId, Incarnation, MAX_EXTENT_BYTES, Revision};
+use epochfs_types::{ClusterId, Incarnation, Revision};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
+use crate::admission::MIN_CONCURRENT_WRITES;
 use crate::group::{Groups, StoredReplica};
 use crate::map_follower::MapFollower;
 use crate::metrics::Metrics;
@@ -20,7 +22,6 @@ use crate::pacer::Pacer;
 use crate::retention::RetainedPayloads;
 use crate::server::{CALL_TIMEOUT, Server, create_backoff};
 use crate::window::Window;
-use crate::write::MIN_CONCURRENT_WRITES;
 use crate::{Error, Options};
 
 /// What a server stores about itself. It is part of the store's format.
@@ -58,7 +59,10 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let map_service = ServiceClient::new(endpoint.clone(), options.map_addresses.clone());
     let registration = register_server(&options, &store, &map_service, record.incarnation).await?;
     record.incarnation = registration.member.incarnation;
+    // A server that joins in mid-checkpoint sees no other sync without a queue.
+    let sync_start_time = Instant::now();
     record.save(&store).await?;
+    let sync_latency = sync_start_time.elapsed();
     let map = load_map(&map_service, registration.revision).await?;
 
     let budget_bytes = options.get_budget_bytes();
@@ -85,7 +89,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         shared_files: Default::default(),
         space_holds: Default::default(),
         pacer: Pacer::new(budget_bytes / 2),
-        write_window: Window::new(MAX_EXTENT_BYTES, MIN_CONCURRENT_WRITES),
+        write_window: Window::new(MIN_CONCURRENT_WRITES, sync_latency),
         metrics: Metrics::register(&mut registry.lock()),
     });
     server.apply_map_delta(map)?;

@@ -14,18 +14,32 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-/// An operation is overdue after this multiple of the target latency.
+/// An operation is overdue after this multiple of the target latency, or of the mean one if that is higher.
 const OVERDUE_FACTOR: u32 = 3;
+/// The mean latency moves by this part of its difference from each sample.
+const SMOOTHING_DIVISOR: u32 = 8;
+/// After this time without an operation, the window starts from zero. Its size was measured under another load.
+const RESTART_TIME: Duration = Duration::from_millis(500);
+
+/// An operation in flight.
+struct Operation {
+    bytes: u64,
+    /// The bytes in flight at its start, including its own.
+    queued_bytes: u64,
+    start_time: Instant,
+}
 
 #[derive(Default)]
 struct State {
     size_bytes: f64,
     used_bytes: u64,
-    /// The start time of each operation in flight, by its number.
-    start_times: BTreeMap<u64, Instant>,
+    /// The operations in flight, by their number.
+    operations: BTreeMap<u64, Operation>,
     start_count: u64,
     /// The latency without a queue.
     min_latency: Duration,
+    mean_latency: Duration,
+    last_end_time: Option<Instant>,
     /// The waiting operations, by their position and then their arrival number.
     queue: BTreeMap<(u64, u64), (Epoch, Arc<Notify>)>,
     arrival_count: u64,
@@ -48,17 +62,29 @@ impl State {
         (position, self.arrival_count)
     }
 
-    fn record_latency(&mut self, bytes: u64, queued_bytes: u64, latency: Duration, max_queue_delay: Duration) {
+    fn get_overdue_time(&self, max_queue_delay: Duration) -> Duration {
+        OVERDUE_FACTOR * self.mean_latency.max(self.min_latency.min(self.mean_latency) + max_queue_delay)
+    }
+
+    fn remove_operation(&mut self, number: u64) -> Option<Operation> {
+        let operation = self.operations.remove(&number)?;
+        self.used_bytes -= operation.bytes;
+        self.wake_first_waiter();
+        Some(operation)
+    }
+
+    fn finish_operation(&mut self, number: u64, max_queue_delay: Duration) {
+        let Some(Operation { bytes, queued_bytes, start_time }) = self.remove_operation(number) else { return };
+        let latency = *self.last_end_time.insert(Instant::now()) - start_time;
         self.min_latency = self.min_latency.min(latency);
+        self.mean_latency = (self.mean_latency * (SMOOTHING_DIVISOR - 1) + latency) / SMOOTHING_DIVISOR;
         let target = self.min_latency + max_queue_delay;
         let estimate = queued_bytes as f64 * target.div_duration_f64(latency.max(Duration::from_micros(1)));
-        // Writes that are stuck on one slow member must not let the quick ones enlarge the window.
-        let has_overdue_operation =
-            self.start_times.values().next().is_some_and(|time| time.elapsed() > OVERDUE_FACTOR * target);
-        if latency <= target && !has_overdue_operation {
-            // At most doubles in one round trip.
-            self.size_bytes = self.size_bytes.max(estimate.min(self.size_bytes + bytes as f64));
-        } else if estimate < self.size_bytes && latency > target {
+        if latency <= target {
+            // At most doubles in one round trip, and only as far as it is used.
+            let max_size_bytes = (self.size_bytes + bytes as f64).min(2.0 * queued_bytes as f64);
+            self.size_bytes = self.size_bytes.max(estimate.min(max_size_bytes));
+        } else if estimate < self.size_bytes {
             // The operations of one round trip share one step.
             self.size_bytes -= (self.size_bytes - estimate) * bytes as f64 / queued_bytes.max(1) as f64;
         }
@@ -79,7 +105,7 @@ pub struct Epochs {
 pub struct Window {
     /// This many operations may be in flight whatever their size.
     min_operation_count: usize,
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
 }
 
 struct Waiter<'a> {
@@ -96,22 +122,19 @@ impl Drop for Waiter<'_> {
 }
 
 /// One operation in flight. Dropping it without [`WindowPermit::finish`] leaves the window's size unchanged.
-pub struct WindowPermit<'a> {
-    window: &'a Window,
+pub struct WindowPermit {
+    state: Arc<Mutex<State>>,
     number: u64,
-    bytes: u64,
-    /// The bytes in flight at its start, including its own.
-    queued_bytes: u64,
-    start_time: Instant,
 }
 
 impl Window {
-    pub fn new(initial_bytes: u64, min_operation_count: usize) -> Self {
-        let state = State { size_bytes: initial_bytes as f64, min_latency: Duration::MAX, ..State::default() };
-        Self { min_operation_count, state: Mutex::new(state) }
+    /// `min_latency` is that of an operation without a queue, or else `Duration::MAX`. A quicker operation replaces it.
+    pub fn new(min_operation_count: usize, min_latency: Duration) -> Self {
+        let state = State { min_latency, ..State::default() };
+        Self { min_operation_count, state: Arc::new(Mutex::new(state)) }
     }
 
-    pub async fn acquire_permit(&self, bytes: u64, epochs: Epochs) -> WindowPermit<'_> {
+    pub async fn acquire_permit(&self, bytes: u64, epochs: Epochs) -> WindowPermit {
         if let Some(permit) = self.try_acquire_permit(bytes, None) {
             return permit;
         }
@@ -125,34 +148,46 @@ impl Window {
         }
     }
 
-    fn try_acquire_permit(&self, bytes: u64, waiter: Option<&Waiter>) -> Option<WindowPermit<'_>> {
+    fn try_acquire_permit(&self, bytes: u64, waiter: Option<&Waiter>) -> Option<WindowPermit> {
         let state = &mut *self.state.lock();
-        let is_full =
-            state.start_times.len() >= self.min_operation_count && state.used_bytes as f64 >= state.size_bytes;
+        let is_full = state.operations.len() >= self.min_operation_count && state.used_bytes as f64 >= state.size_bytes;
         if is_full || state.queue.keys().next() != waiter.map(|waiter| &waiter.key) {
             return None;
         }
-        let (number, start_time) = (state.start_count, Instant::now());
-        (state.used_bytes, state.start_count) = (state.used_bytes + bytes, number + 1);
-        state.start_times.insert(number, start_time);
-        Some(WindowPermit { window: self, number, bytes, queued_bytes: state.used_bytes, start_time })
+        let start_time = Instant::now();
+        if state.operations.is_empty() && state.last_end_time.is_some_and(|time| start_time - time > RESTART_TIME) {
+            state.size_bytes = 0.0;
+        }
+        let (number, queued_bytes) = (state.start_count, state.used_bytes + bytes);
+        (state.used_bytes, state.start_count) = (queued_bytes, number + 1);
+        state.operations.insert(number, Operation { bytes, queued_bytes, start_time });
+        Some(WindowPermit { state: self.state.clone(), number })
+    }
+
+    /// Returns the age at which an operation has taken much longer than the others.
+    pub fn get_overdue_time(&self, max_queue_delay: Duration) -> Duration {
+        self.state.lock().get_overdue_time(max_queue_delay)
+    }
+
+    /// Finishes the operations that started before `time`, so that they no longer hold up the waiting ones.
+    pub fn finish_older_operations(&self, time: Instant, max_queue_delay: Duration) {
+        let state = &mut *self.state.lock();
+        while let Some((number, _)) = state.operations.first_key_value().filter(|(_, first)| first.start_time <= time) {
+            state.finish_operation(*number, max_queue_delay);
+        }
     }
 }
 
-impl WindowPermit<'_> {
+impl WindowPermit {
     /// Ends the operation, and adjusts the window so that operations wait about `max_queue_delay` for each other.
     pub fn finish(self, max_queue_delay: Duration) {
-        let latency = self.start_time.elapsed();
-        self.window.state.lock().record_latency(self.bytes, self.queued_bytes, latency, max_queue_delay);
+        self.state.lock().finish_operation(self.number, max_queue_delay);
     }
 }
 
-impl Drop for WindowPermit<'_> {
+impl Drop for WindowPermit {
     fn drop(&mut self) {
-        let state = &mut *self.window.state.lock();
-        state.used_bytes -= self.bytes;
-        state.start_times.remove(&self.number);
-        state.wake_first_waiter();
+        self.state.lock().remove_operation(self.number);
     }
 }
 
@@ -166,14 +201,16 @@ mod tests {
 
     /// Returns the time of 4,000 operations on a disk that serves them in order, and the last one's latency.
     async fn run_operations(initial_bytes: u64, transfer_time: Duration, sync_time: Duration) -> (Duration, Duration) {
-        let (window, start_time) = (Window::new(initial_bytes, 1), Instant::now());
+        let (window, start_time) = (Window::new(1, Duration::MAX), Instant::now());
+        window.state.lock().size_bytes = initial_bytes as f64;
         let queue_end_time = Mutex::new(start_time);
         let run_operation = async |_| {
             let permit = window.acquire_permit(OPERATION_BYTES, Epochs::default()).await;
+            let operation_start_time = Instant::now();
             let end_time = (*queue_end_time.lock()).max(Instant::now()) + transfer_time;
             *queue_end_time.lock() = end_time;
             tokio::time::sleep_until(end_time + sync_time).await;
-            let latency = permit.start_time.elapsed();
+            let latency = operation_start_time.elapsed();
             permit.finish(Duration::from_millis(20));
             latency
         };
@@ -196,14 +233,28 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn quick_operations_do_not_enlarge_the_window_while_another_is_stuck() {
-        let window = Window::new(OPERATION_BYTES, 2);
-        let _stuck_permit = window.acquire_permit(OPERATION_BYTES, Epochs::default()).await;
-        tokio::time::sleep(Duration::from_secs(1)).await;
+    async fn window_stays_small_under_a_light_load_and_restarts_after_a_pause() {
+        let window = Window::new(1, Duration::MAX);
         for _ in 0..100 {
             window.acquire_permit(OPERATION_BYTES, Epochs::default()).await.finish(Duration::from_millis(20));
         }
-        assert_eq!(window.state.lock().size_bytes, OPERATION_BYTES as f64);
+        assert_eq!(window.state.lock().size_bytes, 2.0 * OPERATION_BYTES as f64);
+        tokio::time::sleep(2 * RESTART_TIME).await;
+        let _permit = window.acquire_permit(OPERATION_BYTES, Epochs::default()).await;
+        assert!(window.try_acquire_permit(OPERATION_BYTES, None).is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stuck_operation_leaves_the_window_and_a_later_one_stays() {
+        let (window, start_time) = (Window::new(2, Duration::ZERO), Instant::now());
+        let stuck_permit = window.acquire_permit(OPERATION_BYTES, Epochs::default()).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let _later_permit = window.acquire_permit(OPERATION_BYTES, Epochs::default()).await;
+        assert!(window.try_acquire_permit(OPERATION_BYTES, None).is_none());
+        window.finish_older_operations(start_time, Duration::from_millis(20));
+        let _next_permit = window.try_acquire_permit(OPERATION_BYTES, None).unwrap();
+        drop(stuck_permit);
+        assert_eq!(window.state.lock().used_bytes, 2 * OPERATION_BYTES);
     }
 
     #[tokio::test(start_paused = true)]

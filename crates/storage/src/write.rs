@@ -1,7 +1,6 @@
 //! The primary's side of the requests that change a file.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_protocol::storage::{Fence, Refusal, Truncate, Write, WriteContent, WriteStage};
@@ -10,19 +9,11 @@ use epochfs_store::StoreError;
 use epochfs_transport::{Request, Responder};
 use epochfs_types::{Checksums, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, compute_checksums};
 
+use crate::admission::MAX_QUEUE_DELAY;
 use crate::append::Replication;
 use crate::server::Server;
 use crate::space::Reservation;
-use crate::window::{Epochs, WindowPermit};
-
-/// Time for which ordered writes may wait for the members' disks. The rest wait unordered, in the receive buffers.
-///
-/// A configuration change must transfer and sync what is ordered, so this bounds the time for which it stalls writes.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(60);
-/// Writes in flight that a slow disk still gets.
-pub const MIN_CONCURRENT_WRITES: usize = 4;
-/// Writes up to this size do not wait behind a checkpoint's.
-const MAX_UNQUEUED_BYTES: u64 = 16 * 1024;
+use crate::window::WindowPermit;
 
 impl Server {
     pub async fn handle_write(self: Arc<Self>, request: Request<Write>, responder: Responder<Write>) {
@@ -60,18 +51,12 @@ impl Server {
         write: &Write,
         group: GroupIndex,
         (checksums, payload): (Checksums, Bytes),
-    ) -> Result<(Replication, Option<WindowPermit<'_>>), Refusal> {
+    ) -> Result<(Replication, Option<WindowPermit>), Refusal> {
         self.admit_request(&write.fence).await?;
         if checksums != compute_checksums(write.offset, &payload) {
             return Err(Refusal::ChecksumMismatch);
         }
-        let bytes = payload.len() as u64;
-        let mut permit = None;
-        if bytes > MAX_UNQUEUED_BYTES {
-            let epochs =
-                Epochs { request: write.fence.epoch, configuration: self.groups.lock(group).get_phase().epoch };
-            permit = Some(self.write_window.acquire_permit(bytes, epochs).await);
-        }
+        let permit = self.acquire_write_permit(group, payload.len() as u64, write.fence.epoch).await;
         Ok((self.order_write(write, group, (checksums, payload)).await?, permit))
     }
 

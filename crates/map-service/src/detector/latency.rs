@@ -18,7 +18,7 @@ const SLOW_SCORE: u32 = 120;
 /// Is subtracted for a window in which a server is no outlier.
 const RECOVERY_SCORE: u32 = 30;
 /// An outlier's latency is at least this multiple of the pool's median, and at least [`MIN_OUTLIER_LATENCY`].
-const OUTLIER_FACTOR: u32 = 5;
+const OUTLIER_FACTOR: u32 = 3;
 const MIN_OUTLIER_LATENCY: Duration = Duration::from_millis(100);
 
 /// A server's counters at the time of a heartbeat.
@@ -39,7 +39,7 @@ struct Rates {
 #[derive(Default)]
 pub struct Latencies {
     window_start: Duration,
-    /// For each server, each peer's last report in this window.
+    /// For each server, each peer's highest report in this window.
     reports: BTreeMap<ServerId, BTreeMap<ServerId, Duration>>,
     /// Each server's last counters before this window, and in it.
     previous_counters: BTreeMap<ServerId, Counters>,
@@ -54,7 +54,8 @@ impl Latencies {
     pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat, now: Duration) {
         let Heartbeat { member, statistics, written_bytes, peer_latencies, .. } = heartbeat;
         for peer in peer_latencies {
-            self.reports.entry(peer.server_id).or_default().insert(member.server_id, peer.latency);
+            let latency = self.reports.entry(peer.server_id).or_default().entry(member.server_id).or_default();
+            *latency = peer.latency.max(*latency);
         }
         let other_bytes = statistics.client_read_bytes.saturating_add(statistics.backfill_moved_bytes);
         self.counters.insert(member.server_id, Counters { time: now, written_bytes: *written_bytes, other_bytes });

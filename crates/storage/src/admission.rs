@@ -1,0 +1,78 @@
+//! Decides when a primary orders a client's write. The rest wait unordered, in the receive buffers.
+//!
+//! All writes share one window, which follows the speed of the pool. A member that is much slower than the others, or
+//! frozen, would fill it with its own writes and stop all the rest. Such a member is *lagging*: its writes leave the
+//! shared window, and wait in one of its own.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use epochfs_runtime::record_coverage;
+use epochfs_types::{Epoch, GroupIndex};
+use tokio::time::Instant;
+
+use crate::peer::Peer;
+use crate::server::Server;
+use crate::window::{Epochs, Window, WindowPermit};
+
+/// Time for which ordered writes may wait for the members' disks.
+///
+/// A configuration change must transfer and sync what is ordered, so this bounds the time for which it stalls writes.
+pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(60);
+/// Writes in flight that a slow disk still gets.
+pub const MIN_CONCURRENT_WRITES: usize = 4;
+/// Writes up to this size do not wait behind a checkpoint's.
+const MAX_UNQUEUED_BYTES: u64 = 16 * 1024;
+
+/// Whether a peer is lagging, and the writes to it that were diverted for that reason.
+pub struct PeerLag {
+    is_lagging: AtomicBool,
+    window: Window,
+}
+
+impl Default for PeerLag {
+    fn default() -> Self {
+        Self { is_lagging: AtomicBool::new(false), window: Window::new(1, Duration::MAX) }
+    }
+}
+
+impl PeerLag {
+    /// Ends the lag, after the peer has synced a record in time.
+    pub fn clear(&self) {
+        if self.is_lagging.load(Ordering::Relaxed) {
+            self.is_lagging.store(false, Ordering::Relaxed);
+        }
+    }
+
+    /// Starts the lag, after the peer has not synced a record of `start_time` in time.
+    pub fn start(&self, shared_window: &Window, start_time: Instant) {
+        self.is_lagging.store(true, Ordering::Relaxed);
+        shared_window.finish_older_operations(start_time, MAX_QUEUE_DELAY);
+    }
+}
+
+impl Server {
+    /// Waits until a write of `bytes`, which a client sent at `request_epoch`, may be ordered.
+    pub async fn acquire_write_permit(
+        &self,
+        group: GroupIndex,
+        bytes: u64,
+        request_epoch: Epoch,
+    ) -> Option<WindowPermit> {
+        if bytes <= MAX_UNQUEUED_BYTES {
+            return None;
+        }
+        let epochs = Epochs { request: request_epoch, configuration: self.groups.lock(group).get_phase().epoch };
+        let permit = self.write_window.acquire_permit(bytes, epochs).await;
+        let Some(peer) = self.find_lagging_member(group) else { return Some(permit) };
+        record_coverage("write: waited for a lagging member");
+        drop(permit);
+        Some(peer.lag.window.acquire_permit(bytes, Epochs::default()).await)
+    }
+
+    fn find_lagging_member(&self, group: GroupIndex) -> Option<Arc<Peer>> {
+        let peers = self.get_other_members(self.groups.lock(group).get_primary_configuration()?)?;
+        peers.into_iter().find(|peer| peer.lag.is_lagging.load(Ordering::Relaxed))
+    }
+}
