@@ -125,9 +125,10 @@ impl Inode {
         let is_writable = self.state.lock().handles[&handle_id].is_writable;
         if self.state.lock().remove_redundant_handle(handle_id) {
             // The handle is closed also if the sync fails.
-            let sync_result = if is_writable { self.sync(known_error_count).await } else { Ok(()) };
+            let sync_result = if is_writable { self.sync_without_trim(known_error_count).await } else { Ok(()) };
             self.session.send_mutation(build_close(None)).await?;
-            return sync_result;
+            // A trim waits for every `Range` lease, and only the close returns that of this handle.
+            return if is_writable { self.trim_lost_writes().await.and(sync_result) } else { Ok(()) };
         }
         let _gate = self.gate.write().await;
         self.state.lock().handles.remove(&handle_id);

@@ -13,12 +13,17 @@ use crate::session::run_to_completion;
 impl Inode {
     /// Saves and commits all writes that have returned. It fails if more than `known_error_count` writes have failed.
     pub async fn sync(self: &Arc<Self>, known_error_count: u64) -> Result<(), Error> {
+        let result = self.sync_without_trim(known_error_count).await;
+        self.trim_lost_writes().await.and(result)
+    }
+
+    /// Like [`Self::sync`], but it waits for no `Range` lease to end, and the size may still cover a lost write.
+    pub(super) async fn sync_without_trim(self: &Arc<Self>, known_error_count: u64) -> Result<(), Error> {
         if !self.is_clean() {
             let inode = self.clone();
             run_to_completion(async move { inode.commit_changes().await }).await?;
         }
-        let result = self.check_errors(known_error_count);
-        self.trim_lost_writes().await.and(result)
+        self.check_errors(known_error_count)
     }
 
     async fn commit_changes(self: &Arc<Self>) -> Result<(), Error> {

@@ -73,3 +73,15 @@ fn trim_keeps_the_write_of_another_client_beyond_the_lost_one() {
         assert_eq!(other_file.read(DATA_BYTES, 100).await.unwrap().concat(), b"other");
     });
 }
+
+#[test]
+fn close_of_one_of_two_range_handles_reports_a_lost_write() {
+    run_with_small_pool(async |cluster| {
+        let (_other_file, client) = (open_on_new_client(cluster).await, cluster.connect_client().await);
+        let file = client.open_path(PATH, OpenOptions::WRITE).await.unwrap();
+        let second_file = client.open_path(PATH, OpenOptions::WRITE).await.unwrap();
+        file.write(0, generate_data(1, DATA_BYTES)).await.unwrap();
+        assert_eq!(file.close().await.unwrap_err().get_errno(), libc::ENOSPC);
+        assert!(second_file.get_size().await.unwrap() < DATA_BYTES);
+    });
+}
