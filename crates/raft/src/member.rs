@@ -175,10 +175,8 @@ impl Member {
         let vote = message.request.vote;
         let handler = async { self.raft.append_entries(message.request).await.map_err(PeerError::from_failure) };
         match self.run_unless_fenced(vote, &message.sender_address, handler).await {
-            // A leader steps down only for a higher vote.
-            Err(PeerError::Fenced) => {
-                Ok(AppendReply::HigherVote(Vote::new(vote.leader_id.term.saturating_add(1), self.log.member_id)))
-            }
+            // A leader steps down only for a higher vote. This one names no member, which could take it for its own.
+            Err(PeerError::Fenced) => Ok(AppendReply::HigherVote(Vote::new(vote.leader_id.term.saturating_add(1), 0))),
             result => result.map(Into::into),
         }
     }
