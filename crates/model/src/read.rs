@@ -78,8 +78,8 @@ impl State {
     }
 
     /// A member answers without confirmation from a durable record, for a file that has no unsaved write.
-    pub fn read_saved_file(&mut self, server_index: usize, byte: usize) -> Option<()> {
-        let epoch = self.rows[self.client_revisions[SUCCESSOR_SESSION]].epoch;
+    pub fn read_saved_file(&mut self, server_index: usize, byte: usize, client_revision: usize) -> Option<()> {
+        let epoch = self.rows[client_revision].epoch;
         for write in &self.writes {
             let Some(attempt) = write.last_attempt else { continue };
             require_condition(write.stage == Stage::Saved)?;
@@ -135,8 +135,9 @@ impl State {
         // Any other degraded read stands for one of a file without unsaved writes.
         if !read.is_degraded || is_final || !self.rules.contains(Rule::DegradedSelection) {
             self.returned_versions.insert(version);
-            self.has_successor_read |= read.is_after_eviction;
         }
+        // The lease passes on only after a repair that needs all members, for which a confirmed read stands.
+        self.has_successor_read |= read.is_after_eviction && !read.is_degraded;
         Some(())
     }
 }

@@ -39,7 +39,7 @@ pub enum Action {
     ReleaseFormerMembers,
     FinishDrain(usize),
     StartRead { server_index: usize, byte: usize },
-    ReadSavedFile { server_index: usize, byte: usize },
+    ReadSavedFile { server_index: usize, byte: usize, client_revision: usize },
     ConfirmRead(usize),
     PullByte(usize),
     FinishRead,
@@ -84,7 +84,9 @@ impl State {
             Action::ReleaseFormerMembers => self.release_former_members(),
             Action::FinishDrain(index) => self.finish_drain(index),
             Action::StartRead { server_index, byte } => self.start_read(server_index, byte),
-            Action::ReadSavedFile { server_index, byte } => self.read_saved_file(server_index, byte),
+            Action::ReadSavedFile { server_index, byte, client_revision } => {
+                self.read_saved_file(server_index, byte, client_revision)
+            }
             Action::ConfirmRead(index) => self.confirm_read(index),
             Action::PullByte(index) => self.pull_byte(index),
             Action::FinishRead => self.finish_read(),
@@ -148,7 +150,8 @@ const GENERATORS: &[(f64, Generator)] = &[
         server_index: choose_server(random),
         byte: random.random_range(0..BYTE_COUNT),
     }),
-    (1.0, |_, random| Action::ReadSavedFile {
+    (1.0, |state, random| Action::ReadSavedFile {
+        client_revision: choose_message(state.rows.len(), random),
         server_index: choose_server(random),
         byte: random.random_range(0..BYTE_COUNT),
     }),

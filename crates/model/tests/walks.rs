@@ -15,11 +15,12 @@ fn walks_with_all_rules_find_no_violation() {
 /// take too long. After a change of the model, `epochfs-model --remove-rule RULE` finds the new seed.
 fn get_first_seed(rule: Rule) -> u64 {
     match rule {
-        Rule::OldDiskDetection => 4598,
-        Rule::ReadConfirmation => 7928,
-        Rule::AcknowledgedWithoutPayload => 8173,
-        Rule::ConfirmationEpoch => 9416,
-        Rule::OldCopyDiscard => 25_193,
+        Rule::ReadConfirmation => 1028,
+        Rule::TwoCandidates => 2364,
+        Rule::ConfirmationEpoch => 2398,
+        Rule::OldCopyDiscard => 3149,
+        Rule::EpochCheck => 9693,
+        Rule::OldDiskDetection => 101_687,
         _ => 0,
     }
 }
