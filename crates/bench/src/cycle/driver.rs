@@ -207,7 +207,12 @@ impl Driver<'_> {
         record.read_latency_seconds = Percentiles::compute(latencies);
         record.map_service_client_count =
             previous_counts.iter().zip(&self.map_request_counts).filter(|(old, new)| new > old).count();
-        (self.report_progress)(format!("  clients that asked the map service: {}", record.map_service_client_count));
+        (self.report_progress)(format!(
+            "  read p99 {:.1} ms, {} clients asked the map service, {} wrong bytes so far",
+            record.read_latency_seconds.map_or(f64::NAN, |latencies| latencies.p99 * 1e3),
+            record.map_service_client_count,
+            self.wrong_bytes
+        ));
         self.intervals.push(record);
         Ok(())
     }
