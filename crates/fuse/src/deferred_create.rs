@@ -24,6 +24,9 @@ use crate::replies::{KernelAttributes, send_created};
 /// therefore not deferred for this time after any `ESTALE`, so that the repetition can resolve a conflict by itself.
 const SUSPENSION_TIME: Duration = Duration::from_secs(1);
 
+/// A deferred create takes longer, so a thread stops using it once it has been the only creator for this time.
+const CONCURRENCY_TIME: Duration = Duration::from_millis(100);
+
 type Completion = Arc<SetOnce<Result<(), Errno>>>;
 
 /// A `CREATE` request.
@@ -47,6 +50,18 @@ struct Entries {
     /// The creates whose result the kernel has not received.
     by_inode_id: FxHashMap<InodeId, Completion>,
     last_stale_time: Option<Instant>,
+    /// The thread of the last create, and when its creates in sequence began.
+    last_creator: Option<(u32, Instant)>,
+}
+
+impl Entries {
+    /// Records a create of `thread_id`, and returns whether deferring it is safe and useful.
+    fn record_create(&mut self, thread_id: u32) -> bool {
+        let now = Instant::now();
+        let (_, start_time) =
+            *self.last_creator.insert(self.last_creator.filter(|(id, _)| *id == thread_id).unwrap_or((thread_id, now)));
+        now - start_time < CONCURRENCY_TIME && self.last_stale_time.is_none_or(|time| now - time > SUSPENSION_TIME)
+    }
 }
 
 impl DeferredCreates {
@@ -77,11 +92,11 @@ impl DeferredCreates {
 }
 
 impl MountState {
-    /// Returns whether the kernel will ask for the attributes of a file that `thread_id` creates now.
+    /// Returns whether to defer the create that `thread_id` waits for.
     pub fn may_defer_create(&self, thread_id: u32) -> bool {
-        let last_stale_time = self.deferred_creates.0.lock().last_stale_time;
-        self.attribute_cache.has_seen_check_after_create()
-            && last_stale_time.is_none_or(|time| time.elapsed() > SUSPENSION_TIME)
+        let is_useful = self.deferred_creates.0.lock().record_create(thread_id);
+        is_useful
+            && self.attribute_cache.has_seen_check_after_create()
             && self.inspector.find_system_call(thread_id).is_some_and(|call| call.is_creating_open())
     }
 
