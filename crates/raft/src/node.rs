@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use crate::confirmation::{QUEUE_CAPACITY, Waiter};
 use crate::log_store::LogStore;
 use crate::member::Member;
-use crate::messages::Addressed;
+use crate::messages::{Addressed, RequestVote};
 use crate::metrics::MemberCollector;
 use crate::network::Network;
 use crate::recovery::Recovery;
@@ -87,6 +87,8 @@ impl<S: StateMachine> RaftNode<S> {
         member.add_peer_handlers(router);
         member.add_administration_handlers(router);
         router.set_executor::<Addressed<AppendEntriesRequest<TypeConfig>>>(executor.clone());
+        // A new leader sends its entries on the connection of its vote request.
+        router.set_executor::<Addressed<RequestVote>>(executor.clone());
         let (confirmations, confirmation_queue) = mpsc::channel(QUEUE_CAPACITY);
         let tasks = Arc::new([
             executor.spawn_owned(member.clone().track_leadership()),
