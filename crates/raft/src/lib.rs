@@ -1,7 +1,7 @@
 //! A replicated state machine on openraft and redb, for the map service and the metadata service.
 //!
-//! A member keeps two databases: the log, which is synced before every acknowledgement, and the state, which is
-//! synced only before log entries are purged. The state database is also the snapshot.
+//! A member keeps two databases: the log, which is synced before every acknowledgement, and the state, which is written
+//! in the background and synced only before log entries are purged. The state database is also the snapshot.
 //!
 //! A member ID identifies one formatted directory. A node that restarts with an empty directory is therefore a new
 //! member, which the leader swaps in after it has copied the state. `recovery` handles a directory that is old.

@@ -12,7 +12,7 @@ use epochfs_protocol::raft::MemberChangeError;
 use epochfs_runtime::{Disk, spawn_owned};
 use epochfs_simulator::world::{CrashKind, CrashTrigger, World, flip_used_bit, run_simulation};
 use epochfs_transport::ServiceClient;
-use service::{InsertNumber, PROGRESS_TIMEOUT, Service, create_endpoint};
+use service::{ConfirmState, InsertNumber, PROGRESS_TIMEOUT, Service, create_endpoint};
 use tokio::time::sleep;
 
 /// Runs `scenario` with several seeds, and checks that it reaches each of `expected_paths` with one of them.
@@ -51,6 +51,23 @@ fn new_leader_takes_over_within_three_seconds_of_virtual_time() {
             assert!(failover_time < Duration::from_secs(3), "failover_time is {failover_time:?}");
         }
         assert!(service.check_numbers().await);
+    });
+}
+
+#[test]
+fn leader_confirms_its_state_with_any_majority_and_never_without_one() {
+    run_seeds(&[], |world| async move {
+        let service = Service::start(world, 5).await;
+        let members = service.list_leader_first().await;
+        let channel = create_endpoint(Role::Client).get_channel(&service.machines[members[0]].get_address(), 0);
+        let is_confirmed = async || channel.call(&ConfirmState, PROGRESS_TIMEOUT).await.unwrap().is_ok();
+        sleep(Duration::from_secs(1)).await;
+        for (silent_count, expected) in [(0, true), (1, true), (2, true), (3, false)] {
+            service.world.network.block_links(&service.list_links(&members[..1], &members[1..=silent_count]));
+            for _ in 0..3 {
+                assert_eq!(is_confirmed().await, expected, "silent_count is {silent_count}");
+            }
+        }
     });
 }
 

@@ -80,9 +80,13 @@ pub struct InsertNumber(pub u64);
 #[derive(Serialize, Deserialize)]
 struct ListNumbers;
 
+#[derive(Serialize, Deserialize)]
+pub struct ConfirmState;
+
 define_methods! {
     1, Client: InsertNumber => LeaderResponse<()>;
     2, Client: ListNumbers => LeaderResponse<BTreeSet<u64>>;
+    3, Client: ConfirmState => LeaderResponse<u64>;
 }
 
 pub fn create_endpoint(role: Role) -> Endpoint {
@@ -212,6 +216,11 @@ fn add_handlers(node: &RaftNode<NumberSet>, router: &mut Router) {
     router.add_method(move |request: InsertNumber| {
         let node = writer.clone();
         async move { node.write(&request.0).await }
+    });
+    let confirmer = node.clone();
+    router.add_method(move |_: ConfirmState| {
+        let node = confirmer.clone();
+        async move { node.confirm_applied_state().await }
     });
     let reader = node.clone();
     router.add_method(move |_: ListNumbers| {
