@@ -117,7 +117,8 @@ impl ServiceClient {
     /// Tries each address at most once, and returns `None` if a later attempt may succeed.
     ///
     /// A member that is silent for [`SEARCH_DELAY`] does not hold up the search, unless it is known as the leader.
-    /// During an election, the first member that knows no other leader ends the search, and the next search tries it last.
+    /// During an election, the first member that knows no other leader ends the search, and the next one starts with
+    /// the members that were not tried.
     async fn try_each_member<T, M: Method<Response = LeaderResponse<T>>>(
         &self,
         request: &M,
@@ -154,14 +155,14 @@ impl ServiceClient {
                     self.members.lock().leader_address = Some(address);
                     return Ok(Some(response));
                 }
-                Some((Ok(Err(mut redirect)), address)) => {
+                Some((Ok(Err(mut redirect)), _)) => {
                     let has_failed =
                         |leader: &mut String| tried_addresses.contains(leader) && !pending_addresses.contains(leader);
                     redirect.leader_address.take_if(has_failed);
                     let (is_leader_unknown, mut members) = (redirect.leader_address.is_none(), self.members.lock());
                     members.apply_redirect(redirect);
                     if is_leader_unknown && pending_addresses.is_empty() {
-                        members.demote_address(&address);
+                        tried_addresses.iter().for_each(|address| members.demote_address(address));
                         return Ok(None);
                     }
                     (permanent_error, has_redirect) = (None, true);

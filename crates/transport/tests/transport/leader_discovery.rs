@@ -79,3 +79,16 @@ async fn client_reaches_a_configured_leader_that_the_other_members_do_not_know()
         "leader"
     );
 }
+
+#[tokio::test]
+async fn client_gets_past_a_member_that_redirects_to_a_deposed_leader() {
+    let cluster = Cluster::new(1);
+    let leader = start_member(&cluster, || Ok("leader".into())).await;
+    let deposed_leader = start_member(&cluster, || Err(NotLeader::default())).await;
+    let redirect = NotLeader { leader_address: Some(deposed_leader.address.clone()), member_addresses: Vec::new() };
+    let outdated_member = start_member(&cluster, move || Err(redirect.clone())).await;
+    let addresses = [&outdated_member, &deposed_leader, &leader].map(|member| member.address.clone());
+    let client = ServiceClient::new(cluster.create_endpoint(Role::Client), addresses.to_vec());
+    let call = client.call_leader(&GetLeaderName, TIMEOUT);
+    assert_eq!(tokio::time::timeout(TIMEOUT, call).await.unwrap().unwrap(), "leader");
+}
