@@ -207,9 +207,11 @@ impl Driver<'_> {
         record.read_latency_seconds = Percentiles::compute(latencies);
         record.map_service_client_count =
             previous_counts.iter().zip(&self.map_request_counts).filter(|(old, new)| new > old).count();
+        let read_text =
+            record.read_latency_seconds.map(|latencies| format!("read p99 {:.1} ms, ", latencies.p99 * 1e3));
         (self.report_progress)(format!(
-            "  read p99 {:.1} ms, {} clients asked the map service, {} wrong bytes so far",
-            record.read_latency_seconds.map_or(f64::NAN, |latencies| latencies.p99 * 1e3),
+            "  {}{} clients asked the map service, {} wrong bytes so far",
+            read_text.unwrap_or_default(),
             record.map_service_client_count,
             self.wrong_bytes
         ));
