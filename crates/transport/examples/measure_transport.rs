@@ -67,13 +67,14 @@ async fn measure_calls(
 }
 
 async fn measure_idle_connections(endpoint: &Endpoint, address: &str) -> Result<()> {
-    let (start_time, start_kib) = (Instant::now(), get_resident_kib()?);
+    let (start_time, start_cpu_seconds, start_kib) = (Instant::now(), get_cpu_seconds(), get_resident_kib()?);
     let channels: Vec<_> =
         (0..IDLE_CONNECTION_COUNT).map(|_| endpoint.new_isolated().get_channel(address, 0)).collect();
     try_join_all(channels.iter().map(|channel| channel.call(&Discard, Duration::from_secs(60)))).await?;
     println!(
-        "connections={IDLE_CONNECTION_COUNT} open_seconds={:.2} kib_per_connection_for_both_ends={:.1}",
+        "connections={IDLE_CONNECTION_COUNT} open_seconds={:.2} for_both_ends: cpu_us_per_connection={:.0} kib_per_connection={:.1}",
         start_time.elapsed().as_secs_f64(),
+        (get_cpu_seconds() - start_cpu_seconds) * 1e6 / IDLE_CONNECTION_COUNT as f64,
         (get_resident_kib()? - start_kib) / IDLE_CONNECTION_COUNT as f64
     );
     Ok(())

@@ -66,6 +66,11 @@ fn create_parameters(label: &str, cluster_id: ClusterId) -> Result<CertificatePa
     Ok(parameters)
 }
 
+/// rcgen's default is P-384, whose signatures would dominate the cost of a connection; see `journal/scale.md`.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 /// A cluster's certificate authority, with its private key.
 pub struct Authority {
     cluster_id: ClusterId,
@@ -77,7 +82,7 @@ impl Authority {
     /// Creates an authority with a new key.
     pub fn generate(cluster_id: ClusterId) -> Result<Self, CredentialsError> {
         let generate = || {
-            let key = KeyPair::generate()?;
+            let key = generate_key()?;
             let parameters = create_parameters(AUTHORITY_LABEL, cluster_id)?;
             let certificate_pem = parameters.self_signed(&key)?.pem();
             Ok(Self { cluster_id, certificate_pem, issuer: Issuer::new(parameters, key) })
@@ -116,7 +121,7 @@ impl Authority {
     /// Returns a new identity in PEM format: a certificate for `role`, followed by its private key.
     pub fn issue(&self, role: Role) -> Result<String, CredentialsError> {
         let issue = || {
-            let key = KeyPair::generate()?;
+            let key = generate_key()?;
             let certificate =
                 create_parameters(get_role_label(role), self.cluster_id)?.signed_by(&key, &self.issuer)?;
             Ok(certificate.pem() + &key.serialize_pem())
@@ -158,6 +163,8 @@ impl TlsConfiguration {
         let mut provider = rustls::crypto::ring::default_provider();
         // AES-128-GCM is the fastest suite on processors with AES instructions.
         provider.cipher_suites = vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        // The provider prefers P-384, which costs several times as much. X25519 has the strength of AES-128.
+        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
         let provider = Arc::new(provider);
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
@@ -233,6 +240,16 @@ impl std::fmt::Debug for Credentials {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn keys_and_key_exchange_use_the_documented_algorithms() {
+        let authority = Authority::generate(ClusterId(1)).unwrap();
+        assert_eq!(authority.issuer.key().algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+        let identity_key = PrivateKeyDer::from_pem_slice(authority.issue(Role::Client).unwrap().as_bytes()).unwrap();
+        assert_eq!(KeyPair::try_from(&identity_key).unwrap().algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+        let tls = authority.issue_credentials(Role::Client).unwrap().tls.unwrap();
+        assert_eq!(tls.client.crypto_provider().kx_groups[0].name(), rustls::NamedGroup::X25519);
+    }
 
     #[test]
     fn certificate_is_valid_on_a_machine_whose_clock_starts_in_1970() {
