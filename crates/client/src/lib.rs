@@ -31,6 +31,7 @@ mod options;
 mod path;
 mod read_ahead;
 mod read_cache;
+mod request_batching;
 mod reserved_inode;
 mod resources;
 mod session;

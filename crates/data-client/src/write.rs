@@ -71,21 +71,16 @@ impl Writer {
     }
 
     /// Starts a write that is not empty, and reports its progress to `observer`. The caller bounds the unsaved bytes.
-    pub fn start_write(
-        &self,
-        target: WriteTarget,
-        offset: u64,
-        data: WriteData,
-        observer: impl FnMut(WriteEvent) + Send + 'static,
-    ) {
+    pub fn start_write(&self, target: WriteTarget, data: WriteData, observer: impl FnMut(WriteEvent) + Send + 'static) {
+        let offset = data.get_span().start;
         let group = target.layout.get_group(offset, self.shared.group_count);
-        let footprint = Footprint { data_id: target.layout.data_id, group, range: offset..offset + data.get_length() };
+        let footprint = Footprint { data_id: target.layout.data_id, group, ranges: data.get_ranges().to_vec() };
         let (start_signal, may_start) = oneshot::channel();
         let (request_id, start_signal) = self.shared.order.lock().add_write(footprint, start_signal);
         send_start_signals(start_signal);
         let writer = self.clone();
         spawn(async move {
-            let (content, payload) = data.encode_content(offset);
+            let (content, payload) = data.encode_content();
             let retry_state = RetryState::new(target.shared_write_time.is_some(), payload.len() as u64);
             let write = PendingWrite { request_id, target, group, offset, content, payload };
             let mut task = WriteTask { shared: &writer.shared, write, retry_state, observer, is_acknowledged: false };

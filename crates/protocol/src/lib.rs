@@ -14,6 +14,7 @@
 //! | 700 to 799 | [`raft`]: operators to either service; from 750, the members of a service to each other |
 
 pub mod admin;
+mod fragments;
 pub mod map;
 pub mod metadata;
 mod method;
@@ -22,4 +23,5 @@ pub mod raft;
 pub mod reclamation;
 pub mod storage;
 
+pub use fragments::{Fragment, Fragments, MAX_FRAGMENT_COUNT};
 pub use method::{LeaderResponse, Method, NotLeader, Role};

@@ -10,6 +10,7 @@ use epochfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::Fragments;
 use crate::metadata::Timestamp;
 use crate::storage::WriteSummary;
 
@@ -73,7 +74,7 @@ pub struct GroupFence {
 /// One entry of a group's history. The payload of a data extent travels beside it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
-    /// The byte range and its version.
+    /// The byte range and its version. For data, it is the span of the [`Fragments`] that are stored.
     pub extent: Extent,
     /// The request that caused the record.
     pub origin: RecordOrigin,
@@ -108,7 +109,7 @@ pub struct Append {
     /// The record's sequence number. 0 stands for the tail that the configuration started with.
     pub sequence: u64,
     /// `None` if the record has been sent before, and the sender only waits for the replies.
-    pub record: Option<(Record, Checksums)>,
+    pub record: Option<(Record, Fragments)>,
 }
 
 /// A reply to an [`Append`]. It covers all earlier records of the group too.

@@ -8,6 +8,7 @@ use epochfs_map::{Layout, RoutingDelta};
 use epochfs_types::{Checksums, DataId, Epoch, Generation, GroupIndex, RequestId, ServerId, SessionId, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::Fragments;
 use crate::metadata::Timestamp;
 
 crate::define_methods! {
@@ -83,7 +84,7 @@ pub enum Refusal {
     DataUnreachable,
 }
 
-/// Writes a byte range. It is sent to the primary of the group that stores `offset`.
+/// Writes byte ranges, atomically. It is sent to the primary of the group that stores `offset`.
 ///
 /// The replies are [`WriteStage::Acknowledged`], which may be omitted, and then [`WriteStage::Saved`] or a refusal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,8 +111,8 @@ pub struct Write {
 /// What a [`Write`] stores.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WriteContent {
-    /// The payload, which lies within one stripe and has these checksums.
-    Data(Checksums),
+    /// The payload. Its fragments lie within one stripe, and span at most `MAX_EXTENT_BYTES`.
+    Data(Fragments),
     /// A tombstone. It may span stripes, and applies to all those that this group stores.
     Zeros {
         /// Number of bytes.

@@ -26,14 +26,13 @@ pub enum Acceptance {
 }
 
 impl Replica {
-    /// Orders `write`, whose fence the caller has checked while holding this replica's lock.
+    /// Orders `write`, which is valid, and whose fence the caller has checked while holding this replica's lock.
     ///
-    /// `payload_bytes` is the length of the request's payload, and `has_space` says whether all members can store it.
+    /// `has_space` says whether all members can store its payload.
     pub fn assign_write(
         &self,
         write: &Write,
         (session_id, session): (SessionId, &mut SessionState),
-        payload_bytes: u64,
         has_space: bool,
     ) -> Result<Assignment, Refusal> {
         self.check_primary(write.fence.epoch)?;
@@ -51,9 +50,11 @@ impl Replica {
                 return Ok(self.refer_to_version(*version));
             }
         }
-        let (kind, length) = match write.content {
-            WriteContent::Data(_) => (ExtentKind::Data, payload_bytes),
-            WriteContent::Zeros { length } => (ExtentKind::Tombstone, length),
+        let (kind, length) = match &write.content {
+            WriteContent::Data(fragments) => {
+                (ExtentKind::Data, fragments.get_span().map_or(0, |span| span.end - span.start))
+            }
+            WriteContent::Zeros { length } => (ExtentKind::Tombstone, *length),
             WriteContent::Resent => return Err(Refusal::WriteLost),
             WriteContent::Acknowledged => {
                 record_coverage("write: acknowledged write lost");

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_map::{ClusterMap, Configuration, Group, Layout, Member, ServerState};
+use epochfs_protocol::Fragments;
 use epochfs_protocol::storage::{Fence, Read, Write, WriteContent};
 use epochfs_runtime::spawn;
 use epochfs_types::{
     BLOCK_SIZE_BYTES, DataId, Epoch, Generation, GroupIndex, REPLICA_COUNT, RequestId, ServerId, SessionId,
-    compute_checksums,
 };
 use tokio::time::{sleep, timeout};
 
@@ -150,7 +150,7 @@ fn create_write(fence: Fence, offset: u64, request_id: RequestId) -> (Write, Byt
         generation: Generation(0),
         shared_write_time: None,
         offset,
-        content: WriteContent::Data(compute_checksums(offset, &payload)),
+        content: WriteContent::Data(Fragments::from_contiguous(offset, &payload)),
     };
     (request, payload)
 }

@@ -7,11 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochfs_protocol::peer::{AdvanceDurable, Append, AppendResponse, GroupFence, PeerRefusal, Record, RecordOrigin};
 use epochfs_protocol::storage::Refusal;
+use epochfs_protocol::{Fragment, Fragments};
 use epochfs_replication::{Acceptance, Assignment, Phase, Update};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_store::{LogPosition, NewExtent, Operation, StoreError};
 use epochfs_transport::{Call, Request, Responder};
-use epochfs_types::{Checksums, GroupIndex, Version, compute_checksums};
+use epochfs_types::{Checksums, Extent, ExtentKind, GroupIndex, Version};
 use futures::future::{join, join3};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -103,7 +104,7 @@ impl Server {
         group: GroupIndex,
         locked: &mut LockedGroup,
         assignment: Assignment,
-        (checksums, payload): (Checksums, Bytes),
+        (fragments, payload): (Fragments, Bytes),
         mut reservations: [Option<Reservation>; 2],
     ) -> Result<Option<Replication>, StoreError> {
         let Some(peers) = locked.get_primary_configuration().and_then(|active| self.get_other_members(active)) else {
@@ -111,9 +112,9 @@ impl Server {
         };
         let (version, record, payload) = match assignment {
             Assignment::New(record) => {
-                commit_record(locked, record.clone(), checksums.clone(), payload.clone())?;
+                commit_record(locked, record.clone(), &fragments, payload.clone())?;
                 self.metrics.client_written_bytes.inc_by(payload.len() as u64);
-                (record.extent.version, Some((record, checksums)), payload)
+                (record.extent.version, Some((record, fragments)), payload)
             }
             Assignment::Existing(version) => (version, None, Bytes::new()),
         };
@@ -215,11 +216,17 @@ impl Server {
         let Append { fence, sequence, mut record } = append;
         let version = Version { epoch: fence.epoch, sequence };
         self.admit_group_request(&fence).await?;
-        if let Some((Record { extent, origin }, checksums)) = &record {
-            if extent.version != version || extent.get_payload_bytes() != payload.len() as u64 {
+        if let Some((Record { extent, origin }, fragments)) = &record {
+            let has_valid_fragments = match extent.kind {
+                ExtentKind::Data => fragments
+                    .get_span()
+                    .is_some_and(|span| (span.start, span.end - span.start) == (extent.offset, extent.length)),
+                ExtentKind::Tombstone => fragments.0.is_empty(),
+            };
+            if extent.version != version || !has_valid_fragments || fragments.get_payload_bytes() != payload.len() {
                 return Err(PeerRefusal::Invalid);
             }
-            if *checksums != compute_checksums(extent.offset, &payload) {
+            if !fragments.verify_payload(&payload) {
                 return Err(PeerRefusal::Corrupt);
             }
             if let RecordOrigin::Write { session_id, lowest_unsaved_request_id, .. } = *origin {
@@ -232,8 +239,8 @@ impl Server {
                 sequence,
                 |mut locked| match locked.check_append(version) {
                     Ok(Acceptance::Present) => Some(Ok(locked.extents.get_last_position())),
-                    Ok(Acceptance::Next) => record.take().map(|(record, checksums)| {
-                        commit_record(&mut locked, record, checksums, payload.clone())
+                    Ok(Acceptance::Next) => record.take().map(|(record, fragments)| {
+                        commit_record(&mut locked, record, &fragments, payload.clone())
                             .map_err(|_| PeerRefusal::StoreUnavailable)
                     }),
                     Err(PeerRefusal::OutOfSequence) => None,
@@ -247,10 +254,20 @@ impl Server {
 fn commit_record(
     locked: &mut LockedGroup,
     record: Record,
-    checksums: Checksums,
+    fragments: &Fragments,
     payload: Bytes,
 ) -> Result<LogPosition, StoreError> {
-    let operations = vec![Operation::Put(NewExtent { extent: record.extent, checksums, payload })];
+    let build_extent = |(Fragment { range, checksums }, indexes): (&Fragment, _)| NewExtent {
+        extent: Extent { offset: range.start, length: range.end - range.start, ..record.extent },
+        checksums: checksums.clone(),
+        payload: payload.slice(indexes),
+    };
+    let operations = match record.extent.kind {
+        ExtentKind::Data => fragments.iter_payload_ranges().map(build_extent).map(Operation::Put).collect(),
+        ExtentKind::Tombstone => {
+            vec![Operation::Put(NewExtent { extent: record.extent, checksums: Checksums::new(), payload })]
+        }
+    };
     locked.commit_update(Update::Append(record), operations)
 }
 

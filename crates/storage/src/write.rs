@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochfs_protocol::storage::{Fence, Refusal, Truncate, Write, WriteContent, WriteStage};
+use epochfs_protocol::{Fragments, MAX_FRAGMENT_COUNT};
 use epochfs_replication::Replica;
 use epochfs_store::StoreError;
 use epochfs_transport::{Request, Responder};
-use epochfs_types::{Checksums, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, compute_checksums};
+use epochfs_types::{ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES};
 
 use crate::admission::MAX_QUEUE_DELAY;
 use crate::append::Replication;
@@ -20,9 +21,9 @@ impl Server {
         let Request { message: mut write, payload, .. } = request;
         let payload = self.retained_payloads.restore_write(&mut write).unwrap_or(payload);
         let result = async {
-            let (group, checksums) = self.validate_write(&write, &payload)?;
+            let (group, fragments) = self.validate_write(&write, &payload)?;
             let _client_write = self.pacer.start_client_write(payload.len() as u64);
-            let result = self.admit_write(&write, group, (checksums, payload.clone())).await;
+            let result = self.admit_write(&write, group, (fragments, payload.clone())).await;
             if matches!(result, Err(Refusal::StaleEpoch { .. } | Refusal::Unavailable)) {
                 self.retain_payload(group, &write, &payload);
             }
@@ -50,14 +51,14 @@ impl Server {
         &self,
         write: &Write,
         group: GroupIndex,
-        (checksums, payload): (Checksums, Bytes),
+        (fragments, payload): (Fragments, Bytes),
     ) -> Result<(Replication, Option<WindowPermit>), Refusal> {
         self.admit_request(&write.fence).await?;
-        if checksums != compute_checksums(write.offset, &payload) {
+        if !fragments.verify_payload(&payload) {
             return Err(Refusal::ChecksumMismatch);
         }
         let permit = self.acquire_write_permit(group, payload.len() as u64, write.fence.epoch).await;
-        Ok((self.order_write(write, group, (checksums, payload)).await?, permit))
+        Ok((self.order_write(write, group, (fragments, payload)).await?, permit))
     }
 
     /// Gives `write` its version, stores it, and starts sending it to the other members.
@@ -65,7 +66,7 @@ impl Server {
         &self,
         write: &Write,
         group: GroupIndex,
-        (checksums, payload): (Checksums, Bytes),
+        (fragments, payload): (Fragments, Bytes),
     ) -> Result<Replication, Refusal> {
         let session_id = write.fence.session_id.ok_or_else(|| Refusal::Invalid("a write needs a session".into()))?;
         let payload_bytes = payload.len() as u64;
@@ -74,7 +75,7 @@ impl Server {
         let mut locked = self.groups.lock(group);
         self.check_admitted_fence(&write.fence, locked.get_phase().epoch)?;
         let assign_write = |replica: &Replica, has_space| {
-            let assign = |session: &mut _| replica.assign_write(write, (session_id, session), payload_bytes, has_space);
+            let assign = |session: &mut _| replica.assign_write(write, (session_id, session), has_space);
             self.sessions.update_session(session_id, assign)
         };
         let assignment = assign_write(&locked, reservations.is_some())?;
@@ -84,21 +85,34 @@ impl Server {
             self.shared_files.add_group([write.layout.data_id], group);
         }
         let reservations = reservations.unwrap_or_default();
-        match self.start_replication(group, &mut locked, assignment, (checksums, payload), reservations) {
+        match self.start_replication(group, &mut locked, assignment, (fragments, payload), reservations) {
             Ok(Some(replication)) => Ok(replication),
             Err(StoreError::Full) => Err(assign_write(&locked, false).err().unwrap_or(Refusal::NoSpace)),
             Ok(None) | Err(_) => Err(Refusal::Unavailable),
         }
     }
 
-    /// Returns the group of `write`, and the checksums that its payload must have.
-    fn validate_write(&self, write: &Write, payload: &Bytes) -> Result<(GroupIndex, Checksums), Refusal> {
-        let (length, kind, checksums) = match &write.content {
-            WriteContent::Data(checksums) => (payload.len() as u64, ExtentKind::Data, checksums.clone()),
-            WriteContent::Zeros { length } => (*length, ExtentKind::Tombstone, Checksums::new()),
-            WriteContent::Acknowledged | WriteContent::Resent => (1, ExtentKind::Tombstone, Checksums::new()),
+    /// Returns the group of `write`, and the fragments of its payload.
+    fn validate_write(&self, write: &Write, payload: &Bytes) -> Result<(GroupIndex, Fragments), Refusal> {
+        let (length, kind, fragments) = match &write.content {
+            WriteContent::Data(fragments) => {
+                let span = fragments.get_span().filter(|span| span.start == write.offset).ok_or_else(|| {
+                    Refusal::Invalid(format!(
+                        "expected 1 to {MAX_FRAGMENT_COUNT} ascending fragments from offset {}",
+                        write.offset
+                    ))
+                })?;
+                (span.end - span.start, ExtentKind::Data, fragments.clone())
+            }
+            WriteContent::Zeros { length } => (*length, ExtentKind::Tombstone, Fragments::default()),
+            WriteContent::Acknowledged | WriteContent::Resent => (1, ExtentKind::Tombstone, Fragments::default()),
         };
-        Ok((self.locate_range(&write.layout, write.offset, length, kind)?, checksums))
+        let group = self.locate_range(&write.layout, write.offset, length, kind)?;
+        let (expected_bytes, actual_bytes) = (fragments.get_payload_bytes(), payload.len());
+        if expected_bytes != actual_bytes {
+            return Err(Refusal::Invalid(format!("the payload has {actual_bytes} bytes; expected {expected_bytes}")));
+        }
+        Ok((group, fragments))
     }
 
     /// Reserves `bytes` on the other members, in their order. Returns `None` if any member is full.

@@ -4,23 +4,21 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochfs_runtime::Buffer;
+use epochfs_data_client::WriteData;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::extent_map::{ExtentMap, get_total_length};
+use crate::extent_map::{ExtentMap, slice_chunks};
 
 /// Buffered writes are sent once they use this much of the write buffer.
 const FLUSH_THRESHOLD_BYTES: usize = 1 << 20;
-/// Chunks with a lower mean length are copied into one buffer before they are sent.
-const MIN_CHUNK_BYTES: u64 = 16 << 10;
 
 /// The writes that were buffered and not sent, and those that were sent and have not finished.
 #[derive(Default)]
 pub(super) struct WriteBuffer {
     dirty: ExtentMap,
     dirty_permit: Option<OwnedSemaphorePermit>,
-    /// By write index: the range, and the data unless reads can get it from the servers.
-    in_flight: BTreeMap<u64, (Range<u64>, Vec<Bytes>)>,
+    /// By write index: the data, unless reads can get it from the servers.
+    in_flight: BTreeMap<u64, Option<WriteData>>,
     next_write_index: u64,
     /// By read index: the range of a running read, and the writes that the servers may not return to it.
     overlays: BTreeMap<u64, (Range<u64>, ExtentMap)>,
@@ -50,8 +48,8 @@ impl WriteBuffer {
     }
 
     /// Records that a write was sent, and returns its index.
-    pub fn begin_write(&mut self, range: Range<u64>, chunks: Vec<Bytes>) -> u64 {
-        self.in_flight.insert(self.next_write_index, (range, chunks));
+    pub fn begin_write(&mut self, data: Option<WriteData>) -> u64 {
+        self.in_flight.insert(self.next_write_index, data);
         self.next_write_index += 1;
         self.next_write_index - 1
     }
@@ -78,8 +76,8 @@ impl WriteBuffer {
     /// The overlay also collects later writes. Otherwise a read could combine one of them with older bytes of its block.
     pub fn begin_read(&mut self, range: Range<u64>) -> Result<Vec<Bytes>, u64> {
         let mut overlay = ExtentMap::default();
-        for (write_range, chunks) in self.in_flight.values() {
-            overlay.insert_chunks(write_range.start, chunks, &range);
+        for data in self.in_flight.values().flatten() {
+            insert_write(&mut overlay, data, &range);
         }
         overlay.insert_from(&self.dirty, &range);
         if overlay.get_byte_count() == range.end - range.start {
@@ -95,19 +93,16 @@ impl WriteBuffer {
     }
 }
 
-/// Returns `chunks`, as one buffer if they are many and small.
-pub(super) fn consolidate_chunks(chunks: Vec<Bytes>) -> Vec<Bytes> {
-    let length = get_total_length(&chunks);
-    if chunks.len() < 2 || length / chunks.len() as u64 >= MIN_CHUNK_BYTES {
-        return chunks;
+/// Stores the bytes of `data` that lie in `read_range`.
+fn insert_write(overlay: &mut ExtentMap, data: &WriteData, read_range: &Range<u64>) {
+    let WriteData::Chunks { ranges, chunks } = data else { return };
+    let mut indexes = 0..0;
+    for range in ranges.iter().take_while(|range| range.start < read_range.end) {
+        indexes = indexes.end..indexes.end + (range.end - range.start);
+        if range.end > read_range.start {
+            overlay.insert_chunks(range.start, &slice_chunks(0, chunks, &indexes), read_range);
+        }
     }
-    let mut buffer = Buffer::allocate(length as usize);
-    let mut position = 0;
-    for chunk in chunks {
-        buffer[position..position + chunk.len()].copy_from_slice(&chunk);
-        position += chunk.len();
-    }
-    vec![buffer.into_bytes()]
 }
 
 #[cfg(test)]
@@ -123,19 +118,24 @@ mod tests {
         buffer.add_dirty(offset..offset + text.len() as u64, &[text.into()], permit);
     }
 
+    fn begin_write(buffer: &mut WriteBuffer, bounds: &[(u64, u64)], texts: &[&'static str]) -> u64 {
+        let ranges = bounds.iter().map(|(start, end)| *start..*end).collect();
+        buffer.begin_write(Some(WriteData::Chunks { ranges, chunks: texts.iter().copied().map(Bytes::from).collect() }))
+    }
+
     #[test]
     fn read_returns_the_newest_unsaved_bytes() {
         let mut buffer = WriteBuffer::default();
-        buffer.begin_write(0..6, vec!["aaaaaa".into()]);
-        buffer.begin_write(2..6, vec!["bb".into(), "cc".into()]);
+        begin_write(&mut buffer, &[(0, 6)], &["aaaaaa"]);
+        begin_write(&mut buffer, &[(0, 1), (2, 3), (4, 6)], &["xb", "cc"]);
         add_dirty(&mut buffer, 5, "ddd");
-        assert_eq!(buffer.begin_read(1..7).unwrap().concat(), b"abbcdd");
+        assert_eq!(buffer.begin_read(1..7).unwrap().concat(), b"abacdd");
     }
 
     #[test]
     fn overlay_keeps_writes_that_start_or_finish_during_the_read() {
         let mut buffer = WriteBuffer::default();
-        let write_index = buffer.begin_write(0..2, vec!["aa".into()]);
+        let write_index = begin_write(&mut buffer, &[(0, 2)], &["aa"]);
         let read_index = buffer.begin_read(0..4).unwrap_err();
         buffer.finish_write(write_index);
         add_dirty(&mut buffer, 1, "bbbb");

@@ -13,10 +13,10 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use super::buffer::consolidate_chunks;
 use super::{Inode, State, split_range};
 use crate::Error;
 use crate::extent_map::{get_total_length, slice_chunks};
+use crate::request_batching::build_requests;
 use crate::session::run_to_completion;
 use crate::write_pattern::WritePattern;
 
@@ -191,34 +191,29 @@ impl Inode {
         });
     }
 
-    /// Sends the buffered writes. Adjacent ones share a request, and no request ends inside a write's block.
+    /// Sends the buffered writes.
     pub(super) fn flush_dirty(self: &Arc<Self>, state: &mut State) {
         let Some((dirty, mut permit)) = state.buffer.take_dirty() else { return };
         let target = build_target(state.size.contents, state.lease, state.size.get_last_change_time());
-        for (run, chunks) in dirty.into_runs() {
-            for piece in split_into_requests(target.layout, run.clone()) {
-                let chunks = consolidate_chunks(slice_chunks(run.start, &chunks, &piece));
-                let share = permit.num_permits().min((piece.end - piece.start + WRITE_OVERHEAD_BYTES) as usize);
-                let mut piece_permit = permit.split(share);
-                let write_index = state.buffer.begin_write(piece.clone(), chunks.clone());
-                let (inode, mut contents) = (self.clone(), state.size.contents);
-                self.session.writer.start_write(target, piece.start, WriteData::Chunks(chunks), move |event| {
-                    match event {
-                        WriteEvent::GenerationRequired(sender) => drop(spawn(inode.clone().supply_generation(sender))),
-                        // The write may have been ordered after a truncation that discarded its recorded end offset.
-                        WriteEvent::Acknowledged(generation) if generation != contents.generation => {
-                            contents.generation = generation;
-                            inode.state.lock().size.record_end_offset(contents, piece.end);
-                        }
-                        WriteEvent::Acknowledged(_) => {}
-                        WriteEvent::Finished(result) => {
-                            let outcome = result.map_or_else(WriteOutcome::Lost, |()| WriteOutcome::Saved(contents));
-                            inode.finish_write(write_index, target, piece.clone(), outcome);
-                            piece_permit.take();
-                        }
-                    }
-                });
-            }
+        for data in build_requests(target.layout, dirty) {
+            let share: u64 = data.get_ranges().iter().map(|range| range.end - range.start + WRITE_OVERHEAD_BYTES).sum();
+            let mut request_permit = permit.split(permit.num_permits().min(share as usize));
+            let (write_index, span) = (state.buffer.begin_write(Some(data.clone())), data.get_span());
+            let (inode, mut contents) = (self.clone(), state.size.contents);
+            self.session.writer.start_write(target, data, move |event| match event {
+                WriteEvent::GenerationRequired(sender) => drop(spawn(inode.clone().supply_generation(sender))),
+                // The write may have been ordered after a truncation that discarded its recorded end offset.
+                WriteEvent::Acknowledged(generation) if generation != contents.generation => {
+                    contents.generation = generation;
+                    inode.state.lock().size.record_end_offset(contents, span.end);
+                }
+                WriteEvent::Acknowledged(_) => {}
+                WriteEvent::Finished(result) => {
+                    let outcome = result.map_or_else(WriteOutcome::Lost, |()| WriteOutcome::Saved(contents));
+                    inode.finish_write(write_index, target, span.clone(), outcome);
+                    request_permit.take();
+                }
+            });
         }
     }
 
@@ -252,8 +247,9 @@ impl Inode {
             let mut acknowledgements = Vec::new();
             for piece in &pieces[..piece_count] {
                 let permit = self.reserve_buffer(piece).await;
-                let data = WriteData::Chunks(slice_chunks(offset, chunks, piece));
-                acknowledgements.push(self.write_through(contents, piece.start, data, Some(permit)));
+                let data =
+                    WriteData::Chunks { ranges: vec![piece.clone()], chunks: slice_chunks(offset, chunks, piece) };
+                acknowledgements.push(self.write_through(contents, data, Some(permit)));
             }
             remove_written_pieces(pieces, join_all(acknowledgements).await)?;
         }
@@ -264,20 +260,19 @@ impl Inode {
     pub(super) fn write_through(
         self: &Arc<Self>,
         contents: Contents,
-        offset: u64,
         data: WriteData,
         mut permit: Option<OwnedSemaphorePermit>,
     ) -> impl Future<Output = Result<(), Error>> + use<> {
-        let range = offset..offset + data.get_length();
-        let written_bytes = if matches!(data, WriteData::Chunks(_)) { range.end - range.start } else { 0 };
+        let range = data.get_span();
+        let written_bytes = if matches!(data, WriteData::Chunks { .. }) { range.end - range.start } else { 0 };
         let (sender, receiver) = oneshot::channel();
         let (mut sender, inode, time) = (Some(sender), self.clone(), self.session.estimate_service_time());
         let mut state = self.state.lock();
         // The service must learn of the contents even if the write fails.
         let time = state.size.record_change(contents, 0, 0, time);
-        let write_index = state.buffer.begin_write(range.clone(), Vec::new());
+        let write_index = state.buffer.begin_write(None);
         let target = build_target(contents, state.lease, time);
-        self.session.writer.start_write(target, offset, data, move |event| {
+        self.session.writer.start_write(target, data, move |event| {
             let result = match event {
                 // The caller retries, with a new size.
                 WriteEvent::GenerationRequired(_) => return,

@@ -7,12 +7,12 @@ use epochfs_types::{DataId, GroupIndex, RequestId};
 use rangemap::RangeMap;
 use rustc_hash::FxHashMap;
 
-/// The bytes that a write changes: those of `range` that `group` stores.
+/// The bytes that a write changes: those of `ranges` that `group` stores.
 #[derive(Clone, Debug)]
 pub(super) struct Footprint {
     pub data_id: DataId,
     pub group: GroupIndex,
-    pub range: Range<u64>,
+    pub ranges: Vec<Range<u64>>,
 }
 
 struct Entry<S> {
@@ -48,12 +48,12 @@ impl<S> WriteOrder<S> {
         self.next_request_id.0 += 1;
         let last_writes = self.last_writes.entry((footprint.data_id, footprint.group)).or_default();
         let mut predecessor_count = 0;
-        for (_, predecessor_id) in last_writes.overlapping(&footprint.range) {
+        for (_, predecessor_id) in footprint.ranges.iter().flat_map(|range| last_writes.overlapping(range)) {
             let predecessor = self.entries.get_mut(predecessor_id).expect("an unsettled write has an entry");
             predecessor.successor_ids.push(request_id);
             predecessor_count += 1;
         }
-        last_writes.insert(footprint.range.clone(), request_id);
+        last_writes.extend(footprint.ranges.iter().map(|range| (range.clone(), request_id)));
         let (footprint, mut start_signal) = (Some(footprint), Some(start_signal));
         let immediate_signal = start_signal.take_if(|_| predecessor_count == 0);
         self.entries
@@ -87,9 +87,12 @@ impl<S> WriteOrder<S> {
         self.entries.first_key_value().map_or(self.next_request_id, |(request_id, _)| *request_id)
     }
 
-    fn remove_footprint(&mut self, request_id: RequestId, Footprint { data_id, group, range }: Footprint) {
+    fn remove_footprint(&mut self, request_id: RequestId, Footprint { data_id, group, ranges }: Footprint) {
         let Some(last_writes) = self.last_writes.get_mut(&(data_id, group)) else { return };
-        let own_ranges = last_writes.overlapping(&range).filter(|(_, last_id)| **last_id == request_id);
+        let own_ranges = ranges
+            .iter()
+            .flat_map(|range| last_writes.overlapping(range))
+            .filter(|(_, last_id)| **last_id == request_id);
         for own_range in Vec::from_iter(own_ranges.map(|(own_range, _)| own_range.clone())) {
             last_writes.remove(own_range);
         }
@@ -104,7 +107,8 @@ mod tests {
     use super::*;
 
     fn add_write(order: &mut WriteOrder<char>, range: Range<u64>, name: char) -> (RequestId, bool) {
-        let (request_id, signal) = order.add_write(Footprint { data_id: DataId(1), group: GroupIndex(0), range }, name);
+        let (request_id, signal) =
+            order.add_write(Footprint { data_id: DataId(1), group: GroupIndex(0), ranges: vec![range] }, name);
         (request_id, signal.is_some())
     }
 
@@ -124,6 +128,16 @@ mod tests {
         assert_eq!(order.remove_write(inner_id), ['d']);
         assert_eq!(order.remove_write(outer_id), []);
         assert!(order.last_writes.is_empty());
+    }
+
+    #[test]
+    fn write_waits_only_for_the_fragments_that_it_overlaps() {
+        let mut order = WriteOrder::default();
+        let footprint = Footprint { data_id: DataId(1), group: GroupIndex(0), ranges: vec![0..10, 20..30] };
+        let (first_id, _) = order.add_write(footprint, 'a');
+        assert!(add_write(&mut order, 10..20, 'b').1);
+        assert!(!add_write(&mut order, 29..31, 'c').1);
+        assert_eq!(order.remove_write(first_id), ['c']);
     }
 
     #[test]

@@ -17,7 +17,10 @@ fn start_write(writer: &Writer, is_shared: bool, offset: u64, text: &'static str
     let (sender, events) = mpsc::unbounded_channel();
     let target =
         WriteTarget { layout: LAYOUT, generation: Generation(0), shared_write_time: is_shared.then(Default::default) };
-    writer.start_write(target, offset, WriteData::Chunks(vec![text.into()]), move |event| drop(sender.send(event)));
+    let range = offset..offset + text.len() as u64;
+    writer.start_write(target, WriteData::Chunks { ranges: vec![range], chunks: vec![text.into()] }, move |event| {
+        drop(sender.send(event))
+    });
     events
 }
 
