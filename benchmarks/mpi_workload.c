@@ -1,7 +1,7 @@
 // Writes three-dimensional variables to one file with MPI-IO or parallel HDF5, and prints one JSON object.
 // Build: mpicc -O2 -o mpi_workload mpi_workload.c $(pkg-config --cflags --libs hdf5-openmpi)
-// The ranks divide the two horizontal dimensions. Rank r writes through mount r % mount_count, and verifies its part
-// through the next one.
+// The ranks divide the two horizontal dimensions. Consecutive ranks share a mount, as they share a node. Each verifies
+// its part through the next mount.
 #include <err.h>
 #include <hdf5.h>
 #include <mpi.h>
@@ -61,7 +61,7 @@ static void transfer_with_hdf5(const char *path, double *values, bool is_read) {
 
 // Returns the seconds from the first rank's open to the last rank's close.
 static double transfer_values(bool uses_hdf5, double *values, bool is_read) {
-    if (chdir(mounts[(rank + is_read) % mount_count])) err(1, "chdir");
+    if (chdir(mounts[(rank * mount_count / rank_count + is_read) % mount_count])) err(1, "chdir");
     MPI_Barrier(MPI_COMM_WORLD);
     double start_time = MPI_Wtime();
     (uses_hdf5 ? transfer_with_hdf5 : transfer_with_mpi_io)("variables", values, is_read);
