@@ -20,6 +20,9 @@ const WRITES_PER_CLAIM: u64 = 4;
 #[derive(Debug, Default)]
 pub(crate) struct WritePattern {
     strides: StrideDetector,
+    /// The current *plane*, if it equals the previous one. A plane is a sequence of equally spaced records that a jump
+    /// ends, such as one level of a rank's part of a three-dimensional array.
+    expected_plane: Option<RangePattern>,
     write_count: u64,
     claim_count: u64,
 }
@@ -28,7 +31,20 @@ impl WritePattern {
     /// Records a write of `range`, which is not empty, and returns the pattern to claim if no claim covers it.
     pub fn record_write(&mut self, range: Range<u64>) -> RangePattern {
         self.write_count += 1;
+        let (previous_run, previous_stride_count) = (self.strides.run.clone(), self.strides.stride_count);
+        let previous_record = self.strides.predict_records(1);
         self.strides.record_access(range.clone());
+        if self.strides.stride_count < previous_stride_count {
+            self.expected_plane = previous_record.and_then(|record| {
+                let length = record.stride_bytes * previous_stride_count + (previous_run.end - previous_run.start);
+                let end_offset = range.start.checked_add(length)?;
+                Some(RangePattern { offset: range.start, end_offset, ..record }).filter(RangePattern::is_valid)
+            });
+        }
+        // A longer claim would take the records that follow from the neighbouring rank, which then recalls it.
+        if let Some(plane) = self.expected_plane.filter(|plane| plane.contains_range(&range)) {
+            return RangePattern { offset: range.start - (range.start - plane.offset) % plane.stride_bytes, ..plane };
+        }
         self.strides.predict_records(self.strides.stride_count * STRIDED_CLAIM_FACTOR).unwrap_or_else(|| {
             let further_bytes = (range.start - self.strides.run.start).saturating_mul(SEQUENTIAL_CLAIM_FACTOR);
             RangePattern::from_range(range.start..range.end.saturating_add(further_bytes).min(MAX_FILE_SIZE_BYTES))
@@ -71,6 +87,16 @@ mod tests {
         let claims = list_claims(writes).unwrap();
         let shapes = Vec::from_iter(claims[4..].iter().map(|claim| (claim.record_bytes, claim.stride_bytes)));
         assert_eq!(shapes, [(10, 100), (10, 100)]);
+    }
+
+    #[test]
+    fn plane_that_equals_the_previous_one_is_claimed_exactly_and_at_once() {
+        let plane_offsets = [0, 10_003, 20_006, 30_009];
+        let record_offsets = plane_offsets.into_iter().flat_map(|offset| (offset..).step_by(100).take(50));
+        let claims = list_claims(record_offsets.map(|offset| offset..offset + 2)).unwrap();
+        let build_plane =
+            |offset| RangePattern { offset, end_offset: offset + 4902, record_bytes: 2, stride_bytes: 100 };
+        assert_eq!(claims[3..], plane_offsets.map(build_plane)[1..]);
     }
 
     #[test]
