@@ -74,6 +74,12 @@ impl ExtentMap {
         }
     }
 
+    /// Returns the distance from the first byte to the end of the last.
+    pub fn get_span_bytes(&self) -> u64 {
+        let ends = self.extents.first_key_value().zip(self.extents.last_key_value());
+        ends.map_or(0, |((start, _), (last_offset, last_data))| last_offset + last_data.len() as u64 - start)
+    }
+
     /// Returns the total length of the buffers.
     pub fn get_byte_count(&self) -> u64 {
         self.extents.values().map(|data| data.len() as u64).sum()

@@ -11,6 +11,8 @@ use crate::extent_map::{ExtentMap, slice_chunks};
 
 /// Buffered writes are sent once they use this much of the write buffer.
 const FLUSH_THRESHOLD_BYTES: usize = 1 << 20;
+/// The threshold for writes that cover less than half of their span, and so need several requests.
+const SCATTERED_FLUSH_THRESHOLD_BYTES: usize = 4 << 20;
 
 /// The writes that were buffered and not sent, and those that were sent and have not finished.
 #[derive(Default)]
@@ -39,7 +41,9 @@ impl WriteBuffer {
             }
             None => self.dirty_permit.insert(permit),
         };
-        dirty_permit.num_permits() >= FLUSH_THRESHOLD_BYTES
+        let used_bytes = dirty_permit.num_permits();
+        let is_scattered = self.dirty.get_span_bytes() / 2 > used_bytes as u64;
+        used_bytes >= if is_scattered { SCATTERED_FLUSH_THRESHOLD_BYTES } else { FLUSH_THRESHOLD_BYTES }
     }
 
     /// Removes the buffered writes, and returns them with their share of the write buffer.
@@ -121,6 +125,23 @@ mod tests {
     fn begin_write(buffer: &mut WriteBuffer, bounds: &[(u64, u64)], texts: &[&'static str]) -> u64 {
         let ranges = bounds.iter().map(|(start, end)| *start..*end).collect();
         buffer.begin_write(Some(WriteData::Chunks { ranges, chunks: texts.iter().copied().map(Bytes::from).collect() }))
+    }
+
+    #[test]
+    fn scattered_writes_accumulate_longer_than_adjacent_ones() {
+        let count_writes_until_flush = |stride_bytes: u64| {
+            let (mut buffer, data) = (WriteBuffer::default(), Bytes::from(vec![1; 1 << 16]));
+            let budget = Arc::new(Semaphore::new(1 << 30));
+            (1..).find(|index| {
+                let permit = budget.clone().try_acquire_many_owned(1 << 16).unwrap();
+                buffer.add_dirty(
+                    index * stride_bytes..index * stride_bytes + (1 << 16),
+                    std::slice::from_ref(&data),
+                    permit,
+                )
+            })
+        };
+        assert_eq!([1 << 16, 1 << 18].map(count_writes_until_flush), [Some(16), Some(64)]);
     }
 
     #[test]
