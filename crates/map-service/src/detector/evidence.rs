@@ -13,6 +13,8 @@ use crate::state::{Liveness, ServerReport};
 pub const OVERDUE_TIME: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(50));
 /// A longer time between two heartbeats ends their series.
 const MAX_CONTINUOUS_GAP: Duration = Duration::from_secs(1);
+/// A longer gap is an outage, however often it recurs.
+const MAX_PAUSE: Duration = Duration::from_secs(5);
 /// Applied to the jitter at each heartbeat, which halves it in 17 s.
 const JITTER_DECAY: f64 = 0.99;
 const MAX_JITTER: Duration = Duration::from_secs(2);
@@ -84,9 +86,9 @@ impl Evidence {
         if gap > MAX_CONTINUOUS_GAP {
             self.continuous_since = now;
         }
-        // One outage predicts no other, so it must not delay the next detection.
-        let is_first_outage = self.liveness == Liveness::Down && !self.has_failed_repeatedly();
-        if self.last_report.is_some() && !is_first_outage {
+        // An outage must not delay the detection of the next one, unless the server keeps pausing briefly.
+        let is_outage = self.liveness == Liveness::Down && (gap > MAX_PAUSE || !self.has_failed_repeatedly());
+        if self.last_report.is_some() && !is_outage {
             self.jitter = self.jitter.mul_f64(JITTER_DECAY).max(gap.saturating_sub(HEARTBEAT_INTERVAL).min(MAX_JITTER));
         }
         (self.last_report, self.heartbeat_time, self.probe_result) = (Some(report), now, None);

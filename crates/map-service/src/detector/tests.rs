@@ -183,10 +183,19 @@ fn server_that_replies_to_its_peers_gets_the_longest_timeout() {
 fn flapping_server_returns_later_each_time() {
     let mut leader = Leader::new();
     let return_times = [(); 4].map(|()| {
-        assert_eq!(leader.run(11_000, &Faults { frozen: vec![3], ..Faults::default() }).len(), 1);
+        assert_eq!(leader.run(11_000, &Faults { frozen: vec![3], ..Faults::default() }), [(3, Liveness::Down, 1600)]);
         leader.run(90_000, &Faults::default()).pop().unwrap()
     });
     assert_eq!(return_times, [300, 5550, 20_550, 80_550].map(|time| (3, Liveness::Healthy, time)));
+}
+
+#[test]
+fn repeated_outages_are_detected_as_quickly_as_the_first() {
+    let mut leader = Leader::new();
+    for _ in 0..4 {
+        assert_eq!(leader.run(10_000, &Faults { frozen: vec![3], ..Faults::default() }), [(3, Liveness::Down, 1600)]);
+        leader.run(6000, &Faults::default());
+    }
 }
 
 #[test]
