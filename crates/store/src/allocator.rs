@@ -194,7 +194,11 @@ impl Allocator {
         let length = mode.get_padded_length(payload.len()) as u64;
         let directory_index = self.select_directory(length);
         let lane_index = self.select_lane(directory_index, (class == PayloadClass::New, mode));
-        let segment = self.lanes[lane_index].open_segment.take().unwrap_or_else(|| self.open_segment(directory_index));
+        // A segment with several payloads never exceeds its size, or its compaction might not fit in the reserve.
+        let open_segment = self.lanes[lane_index].open_segment.take();
+        let segment = (open_segment
+            .filter(|open| self.segments[&open.id].used_bytes + length <= self.geometry.segment_bytes))
+        .unwrap_or_else(|| self.open_segment(directory_index));
         let state = self.segments.get_mut(&segment.id).expect("an open segment has a state");
         let segment_offset = state.used_bytes as u32;
         self.allocation_count += 1;

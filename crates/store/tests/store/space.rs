@@ -198,3 +198,25 @@ fn unequal_directories_fill_in_proportion() {
         assert!(used_bytes[0].abs_diff(6 * MIB) < MIB && used_bytes[1].abs_diff(18 * MIB) < MIB, "{used_bytes:?}");
     });
 }
+
+#[test]
+fn compaction_of_a_full_store_fits_in_its_reserve() {
+    run_simulation(0, async {
+        let disk = MemoryDisk::new("disk", 1024 * MIB);
+        let options = StoreOptions {
+            capacity_bytes: Some(8 * MIB),
+            segment_bytes: Some(MIB),
+            writer_count: 1,
+            ..StoreOptions::default()
+        };
+        let mut appender = Appender { store: open_store(&[disk], &options).await.unwrap(), sequence: 100 };
+        // The last extent does not fit in the segment of the others, and the reserve is one segment.
+        for (sequence, data_id, length) in [(1, 1, 256 * KIB), (2, 2, 704 * KIB), (3, 3, 704 * KIB)] {
+            put_durable_extent(&appender.store, create_extent(sequence, data_id, 0..length)).unwrap();
+        }
+        while appender.append_extent(0).await.is_ok() {}
+        appender.store.delete_data(vec![DataId(1)]).await.unwrap();
+        sleep(SETTLING_TIME).await;
+        appender.append_extent(0).await.unwrap();
+    });
+}
