@@ -13,7 +13,7 @@ use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::StateError;
 use crate::database::{decode_record, open_database, read_record, run_storage_operation, write_record};
@@ -99,6 +99,7 @@ pub(crate) struct LogStore {
     database: Arc<Database>,
     cache: Arc<Mutex<Cache>>,
     changes: mpsc::Sender<(Change, Callback)>,
+    failure: watch::Receiver<Option<String>>,
     pub member_id: MemberId,
     /// Whether this process formatted the directory, which therefore cannot be an old copy.
     pub is_newly_formatted: bool,
@@ -119,14 +120,22 @@ impl LogStore {
         })
         .await?;
         let (changes, receiver) = mpsc::channel(MAX_QUEUED_CHANGES);
-        spawn(run_writer(writer, is_in_memory, cache.clone(), receiver));
-        Ok(Self { database, cache, changes, member_id, is_newly_formatted: member_id == new_member_id })
+        let (failure_sender, failure) = watch::channel(None);
+        spawn(run_writer(writer, is_in_memory, cache.clone(), receiver, failure_sender));
+        Ok(Self { database, cache, changes, failure, member_id, is_newly_formatted: member_id == new_member_id })
     }
 
     /// Returns the vote and the ID of the last entry.
     pub fn get_position(&self) -> (Option<Vote>, Option<LogId>) {
         let cache = self.cache.lock();
         (cache.vote, cache.last_log_id)
+    }
+
+    /// Returns the error of the first write that fails. openraft does not learn of that of a fence or a purge.
+    pub async fn wait_for_failure(&self) -> String {
+        let mut receiver = self.failure.clone();
+        let failure = receiver.wait_for(Option::is_some).await.ok().and_then(|failure| failure.clone());
+        failure.unwrap_or_else(|| "the log writer has stopped".to_owned())
     }
 
     /// Returns the ID of the last entry that was purged.
@@ -226,12 +235,12 @@ async fn run_writer(
     is_in_memory: bool,
     cache: Arc<Mutex<Cache>>,
     mut queue: mpsc::Receiver<(Change, Callback)>,
+    failure: watch::Sender<Option<String>>,
 ) {
     let (writer, mut batch) = (Arc::new(Mutex::new(writer)), Vec::new());
-    let mut failure: Option<String> = None;
     while queue.recv_many(&mut batch, MAX_QUEUED_CHANGES).await > 0 {
         let (changes, callbacks): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-        if failure.is_none() {
+        if failure.borrow().is_none() {
             // Such a write takes less time than waking another thread.
             let is_immediate = is_in_memory && writer.lock().fits_journal(&changes);
             let (writer, is_sole_voter) = (writer.clone(), cache.lock().is_sole_voter);
@@ -240,11 +249,11 @@ async fn run_writer(
                 Ok(stored_end_index) => cache.lock().remove_first_entries(|entry, recent_bytes| {
                     recent_bytes > RECENT_ENTRY_BYTES && entry.log_id.index < stored_end_index
                 }),
-                Err(error) => failure = Some(format!("cannot write {FILE_NAME}: {error}")),
+                Err(error) => drop(failure.send_replace(Some(format!("cannot write {FILE_NAME}: {error}")))),
             }
         }
         for callback in callbacks {
-            callback(failure.clone().map_or(Ok(()), |message| Err(io::Error::other(message))));
+            callback(failure.borrow().clone().map_or(Ok(()), |message| Err(io::Error::other(message))));
         }
     }
 }

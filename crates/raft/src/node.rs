@@ -165,7 +165,8 @@ impl<S: StateMachine> RaftNode<S> {
         let failure = async move {
             tokio::select! {
                 biased;
-                error = wait_for_failure(member) => error,
+                error = wait_for_failure(member.clone()) => error,
+                error = member.log.wait_for_failure() => RaftError::Stopped(error),
                 error = store.run_transactions() => RaftError::Stopped(error.to_string()),
             }
         };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use epochfs_protocol::Role;
 use epochfs_protocol::raft::MemberChangeError;
-use epochfs_runtime::{Disk, spawn_owned};
+use epochfs_runtime::{Disk, DiskFaults, spawn_owned};
 use epochfs_simulator::world::{CrashKind, CrashTrigger, World, flip_used_bit, run_simulation};
 use epochfs_transport::ServiceClient;
 use service::{ConfirmState, InsertNumber, PROGRESS_TIMEOUT, Service, create_endpoint};
@@ -150,6 +150,25 @@ fn leader_does_not_commit_with_an_acknowledgement_that_an_old_disk_has_lost() {
         network.heal_links(world, &delayed_links);
         sleep(Duration::from_secs(10)).await;
         network.heal_links(world, &fourth_links);
+        assert!(service.check_numbers().await);
+    });
+}
+
+#[test]
+fn member_that_cannot_store_a_fence_exits() {
+    run_seeds(&["node: exited because its disk is corrupt"], |world| async move {
+        let service = Service::start(world, 3).await;
+        let [leader, restarted, lost] = service.list_leader_first().await[..] else { panic!("it has three members") };
+        sleep(Duration::from_secs(1)).await;
+        service.has_corrupt_disk.store(true, Ordering::Relaxed);
+        let disk = service.machines[leader].get_disks().remove(0);
+        disk.set_faults(DiskFaults { fail_writes: true, ..DiskFaults::default() });
+        [lost, restarted].iter().for_each(|&index| service.machines[index].lose_power());
+        service.start_member(restarted);
+        sleep(Duration::from_secs(3)).await;
+        assert!(service.machines[leader].get_process().is_none());
+        disk.set_faults(DiskFaults::default());
+        service.start_member(leader);
         assert!(service.check_numbers().await);
     });
 }
