@@ -3,8 +3,10 @@
 /// A protocol rule that the simulator can disable, to show that its checks detect the resulting violation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Safeguard {
-    /// A server refuses a request with an old epoch, or from an ended session.
+    /// A server refuses a request with an old epoch.
     EpochCheck,
+    /// A server refuses a request from an ended session.
+    SessionFence,
     /// A coordinator stops the active configuration before it transfers the tail.
     Seal,
     /// A member confirms its configuration with the others before it answers a read.

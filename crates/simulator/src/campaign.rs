@@ -10,8 +10,9 @@ use parking_lot::Mutex;
 use crate::{Scenario, run_scenario};
 
 /// Every safeguard that a simulation can disable.
-pub const SAFEGUARDS: [Safeguard; 8] = [
+pub const SAFEGUARDS: [Safeguard; 9] = [
     Safeguard::EpochCheck,
+    Safeguard::SessionFence,
     Safeguard::Seal,
     Safeguard::ReadConfirmation,
     Safeguard::LeaseEpoch,

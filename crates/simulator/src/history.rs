@@ -77,6 +77,8 @@ pub struct FileHistory {
     pub reads: Vec<Read>,
     /// What reads and size queries revealed about the size.
     pub sizes: Vec<SizeObservation>,
+    /// Whether the blocks of one write can arrive in any order, as with `buffer_shared_writes`.
+    pub has_unordered_blocks: bool,
 }
 
 impl Mutation {
@@ -100,7 +102,7 @@ impl FileHistory {
     pub fn new(layout: CellLayout) -> Self {
         let creation =
             Mutation { effect: Effect::SetSize, cells: 0..layout.get_cell_count(), ticks: 0..0, is_saved: true };
-        Self { layout, mutations: vec![creation], reads: Vec::new(), sizes: Vec::new() }
+        Self { layout, mutations: vec![creation], reads: Vec::new(), sizes: Vec::new(), has_unordered_blocks: false }
     }
 
     /// Records that mutation `id` returned at `tick`. If it has certainly shrunk the file, that saves it.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_map::{ClusterMap, Configuration, Group, Layout, Member, ServerState};
+use epochfs_map::{ClusterMap, Group, Layout, Member, ServerState};
 use epochfs_protocol::Fragments;
 use epochfs_protocol::storage::{Fence, Read, Write, WriteContent};
 use epochfs_runtime::spawn;
@@ -42,6 +42,7 @@ pub async fn observe_maps(cluster: Arc<Cluster>) {
         }
         if !old_maps.is_empty() {
             probe_old_owner(&cluster, &old_maps[cluster.world.draw_value(0..old_maps.len())], &map);
+            probe_ended_session(&cluster, &old_maps[0], &map);
         }
         previous_map = map;
     }
@@ -97,21 +98,37 @@ fn check_succession(old_map: &ClusterMap, map: &ClusterMap) {
 
 /// Sends a request with `old_map` to a member of a configuration that `map` has replaced. It must be refused.
 fn probe_old_owner(cluster: &Arc<Cluster>, old_map: &ClusterMap, map: &ClusterMap) {
-    let replaced_configurations: Vec<(GroupIndex, &Configuration)> = (old_map.iter_groups().zip(&map.groups))
+    let replaced_groups: Vec<_> = (old_map.iter_groups().zip(&map.groups))
         .filter(|((_, old_group), group)| get_configuration(old_group) != get_configuration(group))
-        .filter_map(|((index, old_group), _)| Some((index, old_group.configuration.as_ref()?)))
+        .map(|((index, _), _)| index)
         .collect();
-    let Some((group, configuration)) = cluster.world.draw_item(&replaced_configurations) else { return };
+    let Some(group) = cluster.world.draw_item(&replaced_groups) else { return };
+    let reason = format!("its configuration was replaced by epoch {}", map.epoch);
+    send_probe(cluster, old_map, group, PROBE_SESSION, reason);
+}
+
+/// Sends a request with the current epoch for a session that had ended in `old_map`. It must be refused.
+fn probe_ended_session(cluster: &Arc<Cluster>, old_map: &ClusterMap, map: &ClusterMap) {
+    let session_id = SessionId(cluster.world.draw_value(1..=10));
+    if old_map.has_session_ended(session_id) {
+        let group = GroupIndex(cluster.world.draw_value(0..map.groups.len() as u32));
+        send_probe(cluster, map, group, session_id, format!("its session {session_id} has ended"));
+    }
+}
+
+/// Sends a read or a write to a member that `group` has in `map`, and fails if it is accepted despite `reason`.
+fn send_probe(cluster: &Arc<Cluster>, map: &ClusterMap, group: GroupIndex, session_id: SessionId, reason: String) {
+    let Some(configuration) = &map.groups[group.to_usize()].configuration else { return };
     let is_write = cluster.world.draw_bool(0.5);
     let server_id =
         if is_write { configuration.members[0] } else { cluster.world.draw_option(configuration.members) }.server_id;
-    let Some(server) = old_map.servers.get(&server_id) else { return };
+    let Some(server) = map.servers.get(&server_id) else { return };
     let channel = cluster.endpoint.get_channel(&server.address, 0);
-    let fence = Fence { epoch: old_map.epoch, server_id, session_id: Some(PROBE_SESSION) };
+    let fence = Fence { epoch: map.epoch, server_id, session_id: Some(session_id) };
     let mut offsets = (0..).map(|index| index * BLOCK_SIZE_BYTES);
     let offset = offsets.find(|&offset| PROBE_LAYOUT.get_group(offset, map.groups.len() as u32) == group);
     let offset = offset.expect("consecutive stripes reach every group");
-    let (cluster, name, epoch) = (cluster.clone(), server.name.clone(), map.epoch);
+    let (cluster, name) = (cluster.clone(), server.name.clone());
     spawn(async move {
         let is_accepted = if is_write {
             let (request, payload) = create_write(fence, offset, RequestId(cluster.take_tick()));
@@ -130,11 +147,11 @@ fn probe_old_owner(cluster: &Arc<Cluster>, old_map: &ClusterMap, map: &ClusterMa
             channel.call(&request, ATTEMPT_TIMEOUT).await.ok().map(|response| response.is_ok())
         };
         let Some(is_accepted) = is_accepted else { return };
-        let old_epoch = fence.epoch;
+        let epoch = fence.epoch;
         let method = if is_write { "write" } else { "read" };
         assert!(
             !is_accepted,
-            "stale request: {name} accepted a {method} of epoch {old_epoch} in group {group}, whose configuration was replaced by epoch {epoch}"
+            "stale request: {name} accepted a {method} of epoch {epoch} in group {group}, although {reason}"
         );
         cluster.world.record_coverage("observer: stale request refused");
     });

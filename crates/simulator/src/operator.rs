@@ -179,9 +179,14 @@ impl Operator {
 
     /// Returns when every running server is in service and not full, and every group has three complete copies.
     pub async fn wait_until_clean(&self) {
+        self.provide_space(self.poll_until_clean()).await;
+    }
+
+    /// Runs `wait`, which cannot end while the workloads' files fill a server.
+    pub async fn provide_space(&self, wait: impl Future<Output = ()>) {
         tokio::select! {
             biased;
-            () = self.poll_until_clean() => {}
+            () = wait => {}
             never = self.enlarge_full_servers() => match never {},
         }
     }

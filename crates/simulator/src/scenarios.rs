@@ -138,9 +138,12 @@ async fn drain_then_two_losses(injector: Arc<Injector>) {
     let cluster = &injector.cluster;
     sleep(FAULT_PERIOD).await;
     injector.drain_random_servers(1).await;
-    while cluster.fetch_map().await.servers.values().any(|server| server.state == ServerState::Draining) {
-        sleep(Duration::from_millis(5)).await;
-    }
+    let wait_for_drain = async {
+        while cluster.fetch_map().await.servers.values().any(|server| server.state == ServerState::Draining) {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    injector.operator.provide_space(wait_for_drain).await;
     let map = cluster.fetch_map().await;
     let active_servers = map.servers.values().filter(|server| server.state == ServerState::Active);
     let nodes: Vec<_> = active_servers.filter_map(|server| cluster.find_node(&server.name)).collect();
@@ -219,7 +222,7 @@ async fn bounded_requests_after_a_crash(injector: Arc<Injector>) {
     let _hold = node.hold_restart();
     node.machine.lose_power();
     sleep(FAULT_PERIOD).await;
-    cluster.save_events.notified().await;
+    injector.operator.provide_space(cluster.save_events.notified()).await;
     let status = cluster.fetch_status().await;
     let epoch_count = status.epoch.0 - old_status.epoch.0;
     assert!(epoch_count <= MAX_EPOCH_COUNT, "one crash caused {epoch_count} epochs");

@@ -52,6 +52,11 @@ fn missing_epoch_check_is_detected() {
 }
 
 #[test]
+fn missing_session_fence_is_detected() {
+    require_detection(Safeguard::SessionFence, "buffered_shared_writes");
+}
+
+#[test]
 fn missing_seal_is_detected() {
     require_detection(Safeguard::Seal, "overlapping_changes");
 }

@@ -23,14 +23,14 @@ impl Server {
     /// Checks a fence against the current map. To be atomic with an operation, call it under the group's lock.
     pub fn check_fence(&self, fence: &Fence) -> Result<(), Refusal> {
         let view = self.follower.get_view();
-        if is_safeguard_enabled(Safeguard::EpochCheck) {
-            if fence.session_id.is_some_and(|session_id| view.has_session_ended(session_id)) {
-                record_coverage("fence: ended session refused");
-                return Err(Refusal::Evicted);
-            }
-            if fence.epoch < view.epoch {
-                return Err(Refusal::StaleEpoch { server_epoch: view.epoch, delta: None });
-            }
+        if fence.session_id.is_some_and(|session_id| view.has_session_ended(session_id))
+            && is_safeguard_enabled(Safeguard::SessionFence)
+        {
+            record_coverage("fence: ended session refused");
+            return Err(Refusal::Evicted);
+        }
+        if fence.epoch < view.epoch && is_safeguard_enabled(Safeguard::EpochCheck) {
+            return Err(Refusal::StaleEpoch { server_epoch: view.epoch, delta: None });
         }
         if fence.server_id == self.identity.server_id { Ok(()) } else { Err(Refusal::Unavailable) }
     }

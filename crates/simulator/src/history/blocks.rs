@@ -96,7 +96,9 @@ impl<'a> BlockOrder<'a> {
             let fills_cell = extension.effect == Effect::Write && extension.cells.contains(&cell);
             let can_be_between =
                 !precedes(&extension.ticks, &truncation.ticks) && !precedes(&read.ticks, &extension.ticks);
-            let leaves_data = fills_cell && extension.is_saved && precedes(&truncation.ticks, &extension.ticks);
+            let may_be_partial = self.history.has_unordered_blocks && !precedes(&extension.ticks, &read.ticks);
+            let leaves_data =
+                fills_cell && extension.is_saved && !may_be_partial && precedes(&truncation.ticks, &extension.ticks);
             extension.get_resulting_size() > cell && can_be_between && !leaves_data
         };
         if sources.any(|source| {

@@ -60,7 +60,9 @@ impl FileWorkload {
             let (file_id, block_count) = (files.all.len() as u16, world.draw_option([1, 2, 3, 5]));
             let offsets: Vec<_> =
                 (0..block_count * 3).map(|_| world.draw_value(0..block_count * BLOCK_SIZE_BYTES)).collect();
-            let history = FileHistory::new(CellLayout::new(file_id, block_count, offsets)).into();
+            let history = FileHistory::new(CellLayout::new(file_id, block_count, offsets));
+            let history =
+                FileHistory { has_unordered_blocks: self.cluster.settings.buffer_shared_writes, ..history }.into();
             let file = Arc::new(TrackedFile { path: format!("/file-{file_id}"), history, layouts: Mutex::default() });
             files.active.push(file.clone());
             files.all.push(file);
