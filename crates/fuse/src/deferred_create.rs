@@ -20,10 +20,6 @@ use crate::convert_error;
 use crate::mount_state::{MountState, convert_open_flags};
 use crate::replies::{KernelAttributes, send_created};
 
-/// A deferred create reports a conflict as `ESTALE`, after which the kernel repeats a call only once. Creates are
-/// therefore not deferred for this time after any `ESTALE`, so that the repetition can resolve a conflict by itself.
-const SUSPENSION_TIME: Duration = Duration::from_secs(1);
-
 /// A deferred create takes longer, so a thread stops using it once it has been the only creator for this time.
 const CONCURRENCY_TIME: Duration = Duration::from_millis(100);
 
@@ -49,27 +45,21 @@ struct Entries {
     by_name: FxHashMap<(InodeId, Name), Completion>,
     /// The creates whose result the kernel has not received.
     by_inode_id: FxHashMap<InodeId, Completion>,
-    last_stale_time: Option<Instant>,
     /// The thread of the last create, and when its creates in sequence began.
     last_creator: Option<(u32, Instant)>,
 }
 
 impl Entries {
-    /// Records a create of `thread_id`, and returns whether deferring it is safe and useful.
+    /// Records a create of `thread_id`, and returns whether deferring it is useful.
     fn record_create(&mut self, thread_id: u32) -> bool {
         let now = Instant::now();
         let (_, start_time) =
             *self.last_creator.insert(self.last_creator.filter(|(id, _)| *id == thread_id).unwrap_or((thread_id, now)));
-        now - start_time < CONCURRENCY_TIME && self.last_stale_time.is_none_or(|time| now - time > SUSPENSION_TIME)
+        now - start_time < CONCURRENCY_TIME
     }
 }
 
 impl DeferredCreates {
-    /// Records that a request has failed with `ESTALE`.
-    pub fn suspend_deferral(&self) {
-        self.0.lock().last_stale_time = Some(Instant::now());
-    }
-
     pub fn contains_inode(&self, inode_id: InodeId) -> bool {
         self.0.lock().by_inode_id.contains_key(&inode_id)
     }
@@ -95,7 +85,9 @@ impl MountState {
     /// Returns whether to defer the create that `thread_id` waits for.
     pub fn may_defer_create(&self, thread_id: u32) -> bool {
         let is_useful = self.deferred_creates.0.lock().record_create(thread_id);
-        is_useful
+        // A deferred create reports a conflict as `ESTALE`, and the kernel does not repeat a repetition.
+        !self.repeated_calls.take_failure(thread_id)
+            && is_useful
             && self.attribute_cache.has_seen_check_after_create()
             && self.inspector.find_system_call(thread_id).is_some_and(|call| call.is_creating_open())
     }

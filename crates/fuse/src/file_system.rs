@@ -48,7 +48,7 @@ impl Filesystem for FileSystem {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (name, thread_id) = (name.as_bytes().to_vec(), request.pid());
         self.reply_with_entry(request, reply, async move |state| {
-            state.lookup(InodeId(parent.0), &name, thread_id).await
+            state.lookup_for_call(InodeId(parent.0), &name, thread_id).await
         });
     }
 
@@ -85,7 +85,8 @@ impl Filesystem for FileSystem {
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
-        let call = async move |state: Arc<MountState>| state.client.read_link(InodeId(inode.0)).await;
+        let thread_id = request.pid();
+        let call = async move |state: Arc<MountState>| state.read_link(InodeId(inode.0), thread_id).await;
         self.call_client(request, reply, call, |reply, target| reply.data(&target));
     }
 
@@ -192,6 +193,8 @@ impl Filesystem for FileSystem {
     ) {
         let (thread_id, open_flags) = (request.pid(), self.choose_open_flags(request, flags));
         let operation = async move |state: Arc<MountState>| {
+            state.repeated_calls.take_failure(thread_id);
+            let _pin = state.repeated_calls.take_pin(thread_id, InodeId(inode.0));
             state.complete_returned_calls(InodeId(inode.0), thread_id).await;
             Ok((state.open_file(InodeId(inode.0), flags, should_clear_set_id_bits).await?, state))
         };

@@ -26,6 +26,7 @@ mod open_file;
 mod open_inode;
 mod page_cache;
 mod path_prefetch;
+mod repeated_call;
 mod replies;
 mod request_limit;
 mod seek_end;

@@ -17,6 +17,7 @@ use crate::file_table::FileTable;
 use crate::open_file::OpenFile;
 use crate::page_cache::PageCache;
 use crate::path_prefetch::PathPrefetcher;
+use crate::repeated_call::RepeatedCalls;
 use crate::replies::KernelAttributes;
 
 pub struct MountState {
@@ -26,6 +27,7 @@ pub struct MountState {
     pub page_cache: Arc<PageCache>,
     pub attribute_cache: AttributeCache,
     pub deferred_creates: DeferredCreates,
+    pub repeated_calls: RepeatedCalls,
     paths: PathPrefetcher,
 }
 
@@ -44,6 +46,7 @@ impl MountState {
             files: FileTable::default(),
             inspector: CallInspector::new(fuse_thread_count),
             deferred_creates: DeferredCreates::default(),
+            repeated_calls: RepeatedCalls::default(),
             paths: PathPrefetcher::new(mount_point),
             page_cache: Arc::default(),
             attribute_cache: AttributeCache::default(),

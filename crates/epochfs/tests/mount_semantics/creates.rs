@@ -4,6 +4,7 @@ use std::fs::{self, File, OpenOptions};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Barrier;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crate::directory::SharedDirectory;
 use crate::support::TestCluster;
@@ -59,4 +60,54 @@ fn create_that_races_with_a_removal_of_its_directory_fails_or_prevents_it() {
         let expected_successes = Vec::from_iter((0..THREAD_COUNT).map(|index| (index == 0) == successes[0]));
         assert_eq!(successes, expected_successes);
     }
+}
+
+/// Calls `access` 50 times on each of three threads, while the other threads repeat `change` with their index.
+fn access_during_changes(access: impl Fn() -> std::io::Result<()> + Sync, change: impl Fn(usize) + Sync) {
+    let running_count = AtomicUsize::new(3);
+    let errors = run_on_threads(|index| {
+        if index < 3 {
+            let errors = Vec::from_iter((0..50).filter_map(|_| access().err()));
+            running_count.fetch_sub(1, Ordering::SeqCst);
+            return errors;
+        }
+        while running_count.load(Ordering::SeqCst) > 0 {
+            change(index);
+        }
+        Vec::new()
+    });
+    assert!(errors.iter().all(Vec::is_empty), "{errors:?}");
+}
+
+#[test]
+fn name_that_other_mounts_keep_replacing_can_always_be_opened() {
+    let directory = SharedDirectory::create();
+    fs::write(directory.get_path(0, "target"), "forecast").unwrap();
+    let (path, get_mount_index) = (directory.get_path(0, "latest"), |index| 1 + index % 2);
+    let replace_entry = |index: usize, is_link: bool| {
+        let temporary_path = directory.get_path(get_mount_index(index), &index.to_string());
+        match is_link {
+            true => std::os::unix::fs::symlink("target", &temporary_path).unwrap(),
+            false => fs::write(&temporary_path, "forecast").unwrap(),
+        }
+        fs::rename(temporary_path, directory.get_path(get_mount_index(index), "latest")).unwrap();
+    };
+    for is_link in [false, true] {
+        replace_entry(0, is_link);
+        let read_file = || fs::read(&path).map(|data| assert_eq!(data, b"forecast")).and(path.metadata().map(drop));
+        access_during_changes(read_file, |index| replace_entry(index, is_link));
+    }
+}
+
+#[test]
+fn name_that_other_mounts_keep_creating_and_unlinking_can_always_be_created() {
+    let directory = SharedDirectory::create();
+    let create_file = |mount_index| File::create(directory.get_path(mount_index, "contended")).map(drop);
+    access_during_changes(
+        || create_file(0),
+        |index| match index % 2 {
+            0 => create_file(1).unwrap(),
+            _ => drop(fs::remove_file(directory.get_path(2, "contended"))),
+        },
+    );
 }

@@ -27,11 +27,11 @@ impl FileSystem {
         start_operation: impl FnOnce(Arc<MountState>) -> F,
         send_result: impl FnOnce(R, T) + Send + 'static,
     ) {
-        let (state, operation) = (self.state.clone(), start_operation(self.state.clone()));
+        let (state, thread_id, operation) = (self.state.clone(), request.pid(), start_operation(self.state.clone()));
         let observed_operation = async move {
             let result = operation.await;
             if matches!(result, Err(errno) if errno == Errno::ESTALE) {
-                state.deferred_creates.suspend_deferral();
+                state.repeated_calls.record_failure(thread_id, state.inspector.find_system_call(thread_id));
             }
             result
         };
