@@ -26,6 +26,9 @@ Three wrong answers had one cause: the size and time that a client knew were not
   exclusive ones, and `stat` of such a file asks no storage server.
 - A program that ignores the error continues at its own offset, and HDF5 sets the final size before it closes. Both would
   bring the zeros back, so those descriptors may not create a hole at the end of the file.
+- Two bugs followed, both found by the simulator. A `close` of one of a client's several `Range` handles waited for the
+  trim, which waited for that handle (2 of 300 seeds). And until the trim changes the generation, a client raised each
+  reply to the highest size that it had seen, so the next writer continued after the lost bytes (12 of 30,720 seeds).
 - What remains: a saved write of another client beyond the lost one must survive, so the lost range is a hole. A local
   file system gives the same result when one rank's `write` fails.
 - An unbuffered write that three simultaneous power losses take is not trimmed. No lease stops the other writers, so a
@@ -36,7 +39,9 @@ Three wrong answers had one cause: the size and time that a client knew were not
 Asking the unbuffered writers would let a paused client block `stat` and every append. Each such write carries its stamp
 to its group instead, and the size query returns the highest one. The groups keep stamps after the file is closed, so an
 open for writing first records the file's change time as a lower limit. Stamps rise strictly above every change time that
-the client has seen, so a write changes the time also when the service's clock has stepped back.
+the client has seen, so a write changes the time also when the service's clock has stepped back. The first version set the
+lower limit to the clock at each eviction. After a clock jump, that hid later writes in 2 of 30,720 seeds; the limit now
+only rises, and an eviction raises it when no client can write.
 
 ## The append test that failed once
 

@@ -123,10 +123,11 @@ impl Inode {
     /// Returns the current contents and size. It asks the service unless a lease covers them. The gate must be held.
     async fn resolve_size(&self) -> Result<(Contents, u64), Error> {
         if self.get_lease() < Lease::Read {
-            self.refresh_attributes().await?;
-        } else {
-            self.session.wait_valid().await?;
+            let attributes = self.refresh_attributes().await?;
+            let contents = attributes.contents.ok_or_else(|| Error::from_unexpected_reply(attributes))?;
+            return Ok((contents, attributes.size));
         }
+        self.session.wait_valid().await?;
         Ok(self.get_known_size())
     }
 

@@ -140,7 +140,7 @@ impl SizeState {
 
     /// Adds `changes` to the next commit, and returns the resulting attributes.
     pub fn defer_changes(&mut self, changes: AttributeChanges, time: Timestamp) -> Option<Attributes> {
-        let attributes = self.merge_attributes(self.attributes?);
+        let attributes = self.merge_attributes(Attributes { size: self.get_size(), ..self.attributes? });
         let change_time = self.choose_stamp(time);
         let combined = self.get_uncommitted_changes().unwrap_or_default().add_changes(changes, change_time);
         self.changed.change_count += 1;
@@ -198,7 +198,8 @@ impl SizeState {
             attributes.modification_time = self.last_change_time;
             attributes.change_time = attributes.change_time.max(self.last_change_time);
         }
-        let size = self.get_size();
+        // An earlier reply can have included another client's writes that have been lost since.
+        let size = if contents == self.contents { attributes.size.max(self.end_offset) } else { self.get_size() };
         let allocated_bytes = attributes.allocated_bytes.saturating_add(missing_bytes).min(size);
         attributes = Attributes { contents: Some(self.contents), size, allocated_bytes, ..attributes };
         if let Some((changes, cursor)) = &self.deferred
@@ -296,6 +297,14 @@ mod tests {
         assert_eq!(state.merge_attributes(explicit_attributes).modification_time, Timestamp(1));
         state.record_change(build_contents(0), 1, 1, Timestamp(70));
         assert_eq!(state.merge_attributes(explicit_attributes).modification_time, Timestamp(70));
+    }
+
+    #[test]
+    fn reply_is_not_raised_to_the_size_of_an_earlier_one() {
+        let mut state = SizeState::new(build_contents(0));
+        state.record_change(build_contents(0), 100, 100, Timestamp(50));
+        let sizes = [300, 200, 0].map(|size| state.merge_attributes(build_attributes(0, size, 60)).size);
+        assert_eq!(sizes, [300, 200, 100]);
     }
 
     #[test]

@@ -53,7 +53,7 @@ impl State {
         require(holder_id.is_none_or(|holder_id| holder_id == session_id), MetadataError::LeaseHeld)?;
         apply_changes(&mut inode, &DeferredChanges::default().add_changes(changes, self.now));
         if changes.modification_time.is_some() {
-            self.supersede_write_stamps(inode_id);
+            self.supersede_write_stamps(inode_id, &inode);
         }
         self.put_inode(inode_id, &inode);
         Ok(self.build_attributes(inode_id, &inode))

@@ -37,11 +37,6 @@ impl State {
         if let Body::Regular(data) = &mut inode.body {
             data.is_written = true;
         }
-        if may_buffer {
-            // Its uncommitted writes may have changed bytes below the committed size, and their stamps are unknown.
-            inode.mark_modified(self.now);
-            self.supersede_write_stamps(inode_id);
-        }
         self.put_inode(inode_id, &inode);
         if is_uncached_writer {
             self.update_status(inode_id, |status| status.size_recovery = status.size_recovery.max(Some(epoch)));
@@ -82,7 +77,10 @@ impl State {
     /// No session may write to the file until the trim has finished.
     pub(super) fn start_trim(&mut self, inode_id: InodeId) -> StateResult<()> {
         self.update_status(inode_id, |status| (status.needs_trim, status.has_deferred_trim) = (true, false));
-        self.advance_repairs(inode_id, self.get_inode(inode_id)?)
+        // An evicted session may have changed bytes below the committed size, and its stamps are unknown.
+        let mut inode = self.get_inode(inode_id)?;
+        self.mark_resized(inode_id, &mut inode);
+        self.advance_repairs(inode_id, inode)
     }
 
     /// Starts the trim if it is the next repair, and stores `inode`.

@@ -117,9 +117,17 @@ impl State {
     }
 
     /// Keeps writes from before the current command from setting the modification time.
-    pub(super) fn supersede_write_stamps(&mut self, inode_id: InodeId) {
-        let now = self.now;
-        self.update_status(inode_id, |status| status.minimum_write_stamp = now);
+    ///
+    /// The limit follows the change time, because stamps are ahead of a clock that has stepped back.
+    pub(super) fn supersede_write_stamps(&mut self, inode_id: InodeId, inode: &Inode) {
+        let stamp = Timestamp(inode.change_time.0.saturating_add(1));
+        self.update_status(inode_id, |status| status.minimum_write_stamp = status.minimum_write_stamp.max(stamp));
+    }
+
+    /// Sets the times of an open file whose size the service changes.
+    pub(super) fn mark_resized(&mut self, inode_id: InodeId, inode: &mut Inode) {
+        (inode.modification_time, inode.change_time) = (self.now, inode.change_time.max(self.now));
+        self.supersede_write_stamps(inode_id, inode);
     }
 
     fn check_writer(&self, inode_id: InodeId, session_id: SessionId) -> StateResult<()> {
@@ -174,8 +182,7 @@ impl State {
                 self.shrink_file(inode_id, &mut inode, session_id, size)?;
             }
             inode.size = size;
-            inode.mark_modified(self.now);
-            self.supersede_write_stamps(inode_id);
+            self.mark_resized(inode_id, &mut inode);
         }
         self.put_inode(inode_id, &inode);
         Ok(self.build_attributes(inode_id, &inode))

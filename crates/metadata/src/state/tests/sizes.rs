@@ -172,3 +172,16 @@ fn discarded_writes_never_take_the_size_below_the_committed_one() {
         assert_eq!(finish_truncation(&mut fixture, inode_id), (expected_size, u64::MAX));
     }
 }
+
+#[test]
+fn stamp_from_before_a_truncation_stays_outdated_when_the_clock_has_stepped_back() {
+    let mut fixture = Fixture::new();
+    let [first, second] = open_shared_file(&mut fixture);
+    let (inode_id, future_time) = (first.inode_id, Timestamp(1 << 60));
+    let commit = SizeCommit { modification_time: future_time, ..fixture.build_commit(first, 10) };
+    fixture.close_file(first, Some(commit));
+    resize_file(&mut fixture, second, 20, Some(10)).unwrap();
+    let report = SizeReport::Shared(build_end_offset(commit.contents, 10, Some(future_time)));
+    let attributes = fixture.state.merge_size_report(inode_id, report).unwrap().unwrap();
+    assert_eq!((attributes.modification_time, attributes.change_time), (fixture.time, future_time));
+}
