@@ -29,3 +29,14 @@ epoch of the group's configuration, which is what a queued request is held to un
 Reading the code showed one case that the eviction property excludes. A degraded read does not reach the primary, so
 a primary that is cut off can still order an evicted session's write, and later coordinate. That write was never saved,
 so no promise is broken, but the next lease holder can see it appear.
+
+## Queued writes and reads without confirmation
+
+- Arrival and ordering of a write are separate steps now. The check at arrival is not a rule that can be removed: the one
+  at ordering, against the group's own epoch, is enough for safety. The arrival check only makes clients learn the map.
+- 300,000 walks did not need `lease-epoch` at first. The read required every attempted write to be saved, and servers
+  applied the map too often to miss a whole change. A server that learns no map, and a read that depends only on the
+  saved writes, find it in 7,607.
+- That search found a violation with all rules, in 1 of 171,447 walks: an isolated primary ordered an evicted session's
+  write after a degraded read. The model had counted that read as one of the lease's next holder. The metadata service
+  passes the lease on only after a repair that needs all members, so only a confirmed read counts now.

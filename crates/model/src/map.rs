@@ -182,6 +182,7 @@ impl State {
     /// Starts a new incarnation on `disk`, which registers and loads the map.
     pub fn restart_server(&mut self, server_index: usize, disk: Disk) -> Option<()> {
         self.get_running_server(server_index)?;
+        self.isolated_server.take_if(|index| *index == server_index);
         let (server, record) = (&mut self.servers[server_index], &mut self.records[server_index]);
         server.incarnation += 1;
         server.queued_requests.clear();

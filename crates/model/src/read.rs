@@ -77,14 +77,12 @@ impl State {
         Some(())
     }
 
-    /// A member answers without confirmation from a durable record, for a file that has no unsaved write.
+    /// A member answers without confirmation from a durable record. The reader's lease rules out unsaved writes.
     pub fn read_saved_file(&mut self, server_index: usize, byte: usize, client_revision: usize) -> Option<()> {
         let epoch = self.rows[client_revision].epoch;
-        for write in &self.writes {
-            let Some(attempt) = write.last_attempt else { continue };
-            require_condition(write.stage == Stage::Saved)?;
-            self.rules.enforce_rule(Rule::LeaseEpoch, epoch >= attempt.epoch)?;
-        }
+        let saved_writes = self.writes.iter().filter(|write| write.stage == Stage::Saved);
+        let has_every_epoch = saved_writes.filter_map(|write| write.last_attempt).all(|attempt| attempt.epoch <= epoch);
+        self.rules.enforce_rule(Rule::LeaseEpoch, has_every_epoch)?;
         self.advance_to_epoch(server_index, epoch)?;
         self.get_serving_configuration(server_index)?;
         let copy = &self.servers[server_index].copy;

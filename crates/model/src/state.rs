@@ -58,6 +58,8 @@ pub(crate) struct State {
     pub client_revisions: [usize; SESSION_COUNT],
     pub writes: Vec<Write>,
     pub read: Option<Read>,
+    /// A server that learns no later map until it restarts. Clients and other servers still reach it.
+    pub isolated_server: Option<usize>,
 
     // Messages stay here forever, so each can be delayed, duplicated or lost.
     pub requests: Vec<Request>,
@@ -108,6 +110,7 @@ impl State {
             client_revisions: Default::default(),
             writes,
             read: None,
+            isolated_server: None,
             requests: Vec::new(),
             log: BTreeMap::new(),
             received_versions: Default::default(),
@@ -164,6 +167,7 @@ impl State {
     /// Makes a server apply `revision`, unless it has a later one.
     pub fn advance_server(&mut self, server_index: usize, revision: usize) -> Option<()> {
         if revision > self.get_running_server(server_index)?.revision {
+            require_condition(self.isolated_server != Some(server_index))?;
             let server = &mut self.servers[server_index];
             server.revision = revision;
             server.copy.follow_row(server_index, &self.rows[revision], self.rules);

@@ -45,6 +45,7 @@ pub enum Action {
     FinishRead,
     EvictSession,
     ChangeOtherGroup,
+    IsolateServer(Option<usize>),
     ReportPosition(usize),
     LosePower(usize),
     CreateBackup(usize),
@@ -92,6 +93,9 @@ impl State {
             Action::FinishRead => self.finish_read(),
             Action::EvictSession => self.evict_session(),
             Action::ChangeOtherGroup => self.change_other_group(),
+            Action::IsolateServer(index) => {
+                require_condition(std::mem::replace(&mut self.isolated_server, index) != index)
+            }
             Action::ReportPosition(index) => self.report_position(index),
             Action::LosePower(index) => self.lose_power(index),
             Action::CreateBackup(index) => self.create_backup(index),
@@ -160,6 +164,7 @@ const GENERATORS: &[(f64, Generator)] = &[
     (6.0, |_, _| Action::FinishRead),
     (0.02, |_, _| Action::EvictSession),
     (0.1, |_, _| Action::ChangeOtherGroup),
+    (0.1, |_, random| Action::IsolateServer(random.random_bool(0.3).then(|| choose_server(random)))),
     (2.0, |_, random| Action::ReportPosition(choose_server(random))),
     (0.08, |_, random| Action::LosePower(choose_server(random))),
     (0.15, |_, random| Action::CreateBackup(choose_server(random))),
@@ -262,7 +267,8 @@ fn run_walk(seed: u64, rules: Rules, actions: &mut Vec<Action>) -> Result<State,
             state.check_invariants()?;
         }
         if step % RECOVERY_CHECK_INTERVAL == 0 {
-            state.clone().check_recovery(shuffle_servers(random), random.random())?;
+            State { isolated_server: None, ..state.clone() }
+                .check_recovery(shuffle_servers(random), random.random())?;
         }
     }
     Ok(state)

@@ -15,12 +15,13 @@ fn walks_with_all_rules_find_no_violation() {
 /// take too long. After a change of the model, `epochfs-model --remove-rule RULE` finds the new seed.
 fn get_first_seed(rule: Rule) -> u64 {
     match rule {
-        Rule::ReadConfirmation => 1028,
-        Rule::TwoCandidates => 2364,
-        Rule::ConfirmationEpoch => 2398,
-        Rule::OldCopyDiscard => 3149,
-        Rule::EpochCheck => 9693,
-        Rule::OldDiskDetection => 101_687,
+        Rule::TwoCandidates => 1109,
+        Rule::ReadConfirmation => 2106,
+        Rule::LeaseEpoch => 7606,
+        Rule::ConfirmationEpoch => 8487,
+        Rule::OldCopyDiscard => 9662,
+        Rule::EpochCheck => 16_940,
+        Rule::OldDiskDetection => 65_598,
         _ => 0,
     }
 }
