@@ -38,6 +38,11 @@ Those in the Raft crate are in [raft.md](raft.md). Each rate is a rough one, fro
 | A group stalled on a full member | 1 in 1,000 | Writes in flight exceeded the reserve. |
 | A group stayed sealed | 1 in 8,000 | The coordinator's tail had a corrupt record that no other member had. The map now prefers another coordinator; without one, the group still waits. |
 | With `buffer_shared_writes`, a read returned zeros for a concurrent write of its own client | Found by the option's first seeds | The read used a size that included the buffered write, after it had sent the buffer. It now sends the buffer after it takes the size. |
+| A `close` and every other writer of the file waited for ever after `ENOSPC` | 1 in 150 | The trim waited for all `Range` leases, including that of the handle whose close was to follow it. |
+| A service never regained its majority | 1 in 4,000 | An idle leader's write of a fence had failed. openraft did not know, so the member kept running with a log that refused every write. It now exits. |
+| A group stalled on a full member | 1 in 15,000 | A segment exceeded its size by its last payload. Its compaction used the whole reserve and freed nothing. |
+| A reader got zeros after an eviction | 1 in 3,000 | A client raised the service's size to one that it had seen before the file was trimmed. |
+| A write did not change `st_mtime` | 1 in 15,000 | The limit for write stamps fell with the wall clock. |
 | A client could not start | 1 in 25,000 | Its first session was evicted before the reply arrived. It now opens another. |
 
 ## The long runs
@@ -71,6 +76,8 @@ built. Three of the five other failures follow from an eviction by the operator,
 - Other false alarms were mine too: a growing `ftruncate` is saved only at the next sync; the observer's own requests
   were counted as the clients'; a small pool can fill without any fault; and a file whose writer has crashed needs three
   servers before it can be opened, so the final two losses wait for that eviction.
+- I took a process's growth of 3 MB per seed for a leak. heaptrack finds 3 KB after five seeds, and nothing refers to a
+  world after its run. The resident size follows the largest seed so far, and 40 seeds on one thread end at 238 MB.
 - The three seeds in which an evicted client answered from its cache were first accepted as a limit. That left a stale
   read behind a default command. `client evict` now refuses renewals and lets the session time out, and only `--force`
   has the limit. The simulator still forces its evictions, so those seeds still fail.

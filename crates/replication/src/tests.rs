@@ -226,3 +226,16 @@ fn disk_from_an_earlier_configuration_covers_nothing() {
 fn first_candidate_with_the_longest_log_coordinates() {
     assert_eq!(select_coordinator(&[create_version(1, 4), create_version(1, 5), create_version(1, 5)]), Some(1));
 }
+
+#[test]
+fn request_table_stays_bounded_over_100_000_epochs() {
+    let mut group = TestGroup::new();
+    for request_id in 0..100_000 {
+        let write = Write { lowest_unsaved_request_id: RequestId(request_id), ..group.create_write(request_id) };
+        let assignment = group.assign_write(0, &write, true).unwrap();
+        group.append_assignment(assignment, &[0, 1, 2]);
+        group.advance_durable(group.replicas[0].get_log_end());
+        group.change_members(0, [0, 1, 2]);
+        assert_eq!(group.replicas.each_ref().map(|replica| replica.history.tables.requests.len()), [1, 1, 1, 0]);
+    }
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use epochfs_client::OpenOptions;
 use epochfs_map::ServerState;
+use epochfs_runtime::spawn_owned;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join, join_all};
 use tokio::time::sleep;
@@ -117,7 +118,19 @@ async fn paused_client_and_isolated_owner(injector: Arc<Injector>) {
 }
 
 /// Each change starts at an arbitrary step of the earlier ones. No call may fail.
+///
+/// Each group keeps a complete member.
 async fn overlapping_changes(injector: Arc<Injector>) {
+    let cluster = injector.cluster.clone();
+    let _checks = spawn_owned(async move {
+        loop {
+            sleep(Duration::from_millis(50)).await;
+            for (index, group) in cluster.fetch_map().await.iter_groups() {
+                let is_complete = group.configuration.as_ref().expect("the cluster was clean").is_complete;
+                assert!(is_complete.contains(&true), "group {index} has no complete member: {group:?}");
+            }
+        }
+    });
     inject_during_changes(&injector, &[AddServers, DrainServers, CancelDrain]).await;
 }
 

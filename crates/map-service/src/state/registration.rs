@@ -18,8 +18,8 @@ impl MapState {
         change: &mut Change,
     ) -> Result<Member, RegistrationRefusal> {
         let known_id = self.iter_servers().find(|(_, server, _)| server.store_id == request.store_id).map(|row| row.0);
-        let namesake_id = self.find_server(&request.name).filter(|server_id| Some(*server_id) != known_id);
-        self.validate_registration(&request, known_id, namesake_id).map_err(RegistrationRefusal::Invalid)?;
+        let same_name_id = self.find_server(&request.name).filter(|server_id| Some(*server_id) != known_id);
+        self.validate_registration(&request, known_id, same_name_id).map_err(RegistrationRefusal::Invalid)?;
         if let Some(server_id) = known_id.filter(|id| self.server_records[id].start_id == request.start_id) {
             return Ok(Member { server_id, incarnation: self.map.servers[&server_id].incarnation });
         }
@@ -34,12 +34,12 @@ impl MapState {
         for member in evicted.filter_map(|(server_id, ..)| self.get_live_member(server_id)).collect::<Vec<_>>() {
             self.set_liveness(member, Liveness::Down, change);
         }
-        let server_id = known_id.unwrap_or_else(|| self.insert_server(&request, namesake_id));
+        let server_id = known_id.unwrap_or_else(|| self.insert_server(&request, same_name_id));
         let needs_plan = self.start_incarnation(server_id, request, change);
-        if let Some(namesake_id) = namesake_id {
-            self.supersede_server(namesake_id, server_id, change);
+        if let Some(same_name_id) = same_name_id {
+            self.supersede_server(same_name_id, server_id, change);
         }
-        if needs_plan || namesake_id.is_some() {
+        if needs_plan || same_name_id.is_some() {
             self.plan_targets();
         }
         Ok(Member { server_id, incarnation: self.map.servers[&server_id].incarnation })
@@ -55,7 +55,7 @@ impl MapState {
         &self,
         request: &RegisterServer,
         known_id: Option<ServerId>,
-        namesake_id: Option<ServerId>,
+        same_name_id: Option<ServerId>,
     ) -> Result<(), String> {
         let RegisterServer { name, address, stored_incarnation, .. } = request;
         validate_labels(request)?;
@@ -71,27 +71,28 @@ impl MapState {
         if known_id.is_none() && self.map.servers.len() >= MAX_SERVER_COUNT {
             return Err(format!("the map has {MAX_SERVER_COUNT} servers, which is the limit. Remove drained servers."));
         }
-        let rivals = [namesake_id, known_id].into_iter().flatten().map(|server_id| &self.map.servers[&server_id]);
-        match rivals.into_iter().find(|server| server.down_since.is_none() && server.address != *address) {
-            Some(rival) => Err(format!(
+        let existing_servers =
+            [same_name_id, known_id].into_iter().flatten().map(|server_id| &self.map.servers[&server_id]);
+        match existing_servers.into_iter().find(|server| server.down_since.is_none() && server.address != *address) {
+            Some(existing_server) => Err(format!(
                 "server {} is running at {} with the same name or store as {name} at {address}. Stop it first, or give \
                  this server its own name and data directories.",
-                rival.name, rival.address
+                existing_server.name, existing_server.address
             )),
             None => Ok(()),
         }
     }
 
-    fn insert_server(&mut self, request: &RegisterServer, namesake_id: Option<ServerId>) -> ServerId {
+    fn insert_server(&mut self, request: &RegisterServer, same_name_id: Option<ServerId>) -> ServerId {
         let server_id = self.next_server_id;
         self.next_server_id.0 += 1;
-        let namesake = namesake_id.map(|server_id| &self.map.servers[&server_id]);
+        let same_name_server = same_name_id.map(|server_id| &self.map.servers[&server_id]);
         let server = Server {
             store_id: request.store_id,
             name: request.name.clone(),
             address: request.address.clone(),
-            failure_domain: namesake.map_or(&request.name, |server| &server.failure_domain).clone(),
-            weight: namesake.map_or(DEFAULT_WEIGHT, |server| server.weight),
+            failure_domain: same_name_server.map_or(&request.name, |server| &server.failure_domain).clone(),
+            weight: same_name_server.map_or(DEFAULT_WEIGHT, |server| server.weight),
             capacity_bytes: request.capacity_bytes,
             state: ServerState::Standby,
             incarnation: Incarnation(0),
@@ -99,7 +100,7 @@ impl MapState {
             exclusion: None,
         };
         let configured_failure_domain =
-            namesake_id.and_then(|id| self.server_records[&id].configured_failure_domain.clone());
+            same_name_id.and_then(|id| self.server_records[&id].configured_failure_domain.clone());
         let record = ServerRecord { configured_failure_domain, ..ServerRecord::default() };
         self.map.servers.insert(server_id, server);
         self.server_records.insert(server_id, record);

@@ -143,16 +143,16 @@ fn size_query_from_before_the_last_eviction_is_not_accepted() {
 #[test]
 fn trim_after_an_evicted_range_holder_keeps_what_the_others_commit() {
     let mut fixture = Fixture::new();
-    let [evicted, survivor] = open_with_range_leases(&mut fixture);
+    let [evicted, other_writer] = open_with_range_leases(&mut fixture);
     let inode_id = evicted.inode_id;
     fixture.evict_session(evicted.session_id, Epoch(8));
     let [(recalled_id, Notification::Recall { .. })] = fixture.state.list_recalls()[..] else { panic!("no recall") };
-    assert_eq!((recalled_id, fixture.state.get_repair(inode_id).unwrap()), (survivor.session_id, None));
-    assert_eq!(resize_file(&mut fixture, survivor, 900, None), Err(MetadataError::LeaseHeld));
-    let second_handle = fixture.open_file(survivor.session_id, "file", Access::Write);
+    assert_eq!((recalled_id, fixture.state.get_repair(inode_id).unwrap()), (other_writer.session_id, None));
+    assert_eq!(resize_file(&mut fixture, other_writer, 900, None), Err(MetadataError::LeaseHeld));
+    let second_handle = fixture.open_file(other_writer.session_id, "file", Access::Write);
     assert_eq!((second_handle.opened.lease, fixture.complete_open(second_handle)), (Lease::Uncached, None));
 
-    fixture.return_lease(survivor, Some(fixture.build_commit(survivor, 70)));
+    fixture.return_lease(other_writer, Some(fixture.build_commit(other_writer, 70)));
     assert_eq!(fixture.complete_open(second_handle), None);
     assert_eq!(finish_truncation(&mut fixture, inode_id), (70, u64::MAX));
     assert_eq!(fixture.complete_open(second_handle).unwrap().attributes.size, 70);
