@@ -38,6 +38,9 @@ pub(crate) struct Shared {
     loads: Mutex<FxHashMap<ServerId, Arc<ServerLoad>>>,
     /// The servers that are a member of any group, as of an epoch.
     pub member_ids: Mutex<(Epoch, Arc<[ServerId]>)>,
+    /// Held by the one read that has just been repeated at another member. When all clients read at once, every server
+    /// has a long queue, and repeating all reads would multiply the load.
+    pub hedge_turn: tokio::sync::Mutex<()>,
     _refresh_task: Task,
 }
 
@@ -60,8 +63,8 @@ impl StorageClient {
         let routing = Arc::new(Routing::new());
         let (task_routing, task_endpoint) = (routing.clone(), endpoint.clone());
         let _refresh_task = spawn_owned(async move { task_routing.run_refresh(task_endpoint, map_addresses).await });
-        let (loads, member_ids) = Default::default();
-        Self { shared: Arc::new(Shared { endpoint, routing, loads, member_ids, _refresh_task }) }
+        let (loads, member_ids, hedge_turn) = Default::default();
+        Self { shared: Arc::new(Shared { endpoint, routing, loads, member_ids, hedge_turn, _refresh_task }) }
     }
 
     /// Returns the epoch of the cached map. It never decreases.

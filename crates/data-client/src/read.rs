@@ -12,13 +12,13 @@ use epochfs_transport::{Payload, Reply};
 use epochfs_types::{Epoch, Generation, MAX_EXTENT_BYTES, ServerId, SessionId, compute_checksums};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use crate::client::{Destination, REPLY_TIMEOUT, create_backoff};
 use crate::error::Failure;
 use crate::{DataError, StorageClient};
 
-/// A read without a reply for this long is also sent to the next member.
+/// A read without a reply for this long is also sent to the next member, once it has the client's `hedge_turn`.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// Number of rounds over all members that must find no valid copy before a read fails.
 const MAX_UNREADABLE_ROUND_COUNT: u32 = 3;
@@ -140,13 +140,25 @@ impl StorageClient {
     ) -> Result<RoundOutcome, DataError> {
         let mut candidates = self.rank_members(map, route);
         let mut attempts = FuturesUnordered::new();
-        let mut failed_outcome = None;
+        let (mut failed_outcome, mut hedge_turn) = (None, None);
         loop {
             if let Some((server_id, may_redirect)) = candidates.pop_front() {
                 let attempt = self.read_from_member(Destination { map, server_id }, target, may_redirect);
                 attempts.push(async move { (server_id, may_redirect, attempt.await) });
             }
-            let (server_id, may_redirect, failure) = match timeout(HEDGE_DELAY, attempts.next()).await {
+            let wait_for_hedge = async {
+                sleep(HEDGE_DELAY).await;
+                hedge_turn.take();
+                if !candidates.is_empty() {
+                    hedge_turn = Some(self.shared.hedge_turn.lock().await);
+                }
+            };
+            let result = tokio::select! {
+                biased;
+                attempt = attempts.next() => Ok(attempt),
+                () = wait_for_hedge => Err(()),
+            };
+            let (server_id, may_redirect, failure) = match result {
                 Ok(Some((.., Ok(result)))) => return Ok(RoundOutcome::Succeeded(result)),
                 Ok(Some((server_id, may_redirect, Err(failure)))) => (server_id, may_redirect, failure),
                 // While all members are merely slow, a new round would only add to their load.

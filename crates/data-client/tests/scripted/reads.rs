@@ -53,6 +53,23 @@ async fn read_skips_a_corrupt_reply_and_a_silent_member() {
 }
 
 #[tokio::test]
+async fn overdue_reads_are_repeated_one_at_a_time() {
+    let mut servers = Servers::start().await;
+    let (mut reads, mut requests) = (Vec::new(), Vec::new());
+    for _ in 0..32 {
+        reads.push(start_read(&servers));
+        requests.push(receive_next(&mut servers.reads).await);
+    }
+    let _first_repetition = receive_next(&mut servers.reads).await;
+    let _second_repetition = receive_next(&mut servers.reads).await;
+    requests.into_iter().for_each(|request| send_payload(request.responder, DATA));
+    for read in reads {
+        assert_eq!(read.await.unwrap().data, DATA);
+    }
+    assert!(servers.reads.len() < 16, "{} more of 32 reads were repeated", servers.reads.len());
+}
+
+#[tokio::test]
 async fn incomplete_member_serves_the_read_when_the_complete_ones_fail() {
     let mut servers = Servers::start().await;
     let read = start_read(&servers);
