@@ -38,7 +38,7 @@ pub enum Event {
     KillServer,
     /// A server is paused for 10 s
     FreezeServer,
-    /// A server has a tenth of its bandwidth for four intervals, from before the checkpoint
+    /// A server has a tenth of its bandwidth for four times --min-interval, from before the checkpoint
     SlowServer,
     /// The map service's leader is killed, and restarted after 10 s
     KillMapLeader,
@@ -137,7 +137,7 @@ impl<'a> EventRun<'a> {
                     .map(drop)
             }
             Event::SlowServer => {
-                sleep(self.settings.interval * SLOW_INTERVAL_COUNT - self.settings.interval / 2).await;
+                sleep(self.settings.min_interval * SLOW_INTERVAL_COUNT - self.settings.min_interval / 2).await;
                 let name = self.slow_server_name.as_ref().context("the event was not prepared")?;
                 self.restart_server(NodeAction::Unthrottle, name).await
             }
