@@ -8,6 +8,7 @@ use epochfs_protocol::map::HEARTBEAT_INTERVAL;
 use epochfs_types::ServerId;
 
 use super::ProbeResult;
+use super::jitter::Jitter;
 use crate::state::{Liveness, ServerReport};
 
 pub const OVERDUE_TIME: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(50));
@@ -15,9 +16,6 @@ pub const OVERDUE_TIME: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::f
 const MAX_CONTINUOUS_GAP: Duration = Duration::from_secs(1);
 /// A longer gap is an outage, however often it recurs.
 const MAX_PAUSE: Duration = Duration::from_secs(5);
-/// Applied to the jitter at each heartbeat, which halves it in 17 s.
-const JITTER_DECAY: f64 = 0.99;
-const MAX_JITTER: Duration = Duration::from_secs(2);
 /// A server's earlier faults are forgotten after it has been healthy for this long.
 const FAULT_MEMORY: Duration = Duration::from_secs(300);
 /// Time without a late heartbeat after which an unstable server is healthy, at its second fault.
@@ -48,8 +46,8 @@ pub struct Evidence {
     pub heartbeat_time: Duration,
     /// The start of the current series of heartbeats.
     pub continuous_since: Duration,
-    /// A decaying maximum of the time by which its heartbeats were late.
-    pub jitter: Duration,
+    /// The lateness of its heartbeats.
+    pub jitter: Jitter,
     /// The last time at which a peer reported that this server had synced one of its records.
     pub peer_reply_time: Duration,
     pub complaints: BTreeMap<ServerId, Complaint>,
@@ -71,7 +69,7 @@ impl Evidence {
             last_report: None,
             heartbeat_time: now,
             continuous_since: now,
-            jitter: Duration::ZERO,
+            jitter: Jitter::default(),
             peer_reply_time: Duration::ZERO,
             complaints: BTreeMap::new(),
             withdrawn_complaints: BTreeMap::new(),
@@ -89,7 +87,7 @@ impl Evidence {
         // An outage must not delay the detection of the next one, unless the server keeps pausing briefly.
         let is_outage = self.liveness == Liveness::Down && (gap > MAX_PAUSE || !self.has_failed_repeatedly());
         if self.last_report.is_some() && !is_outage {
-            self.jitter = self.jitter.mul_f64(JITTER_DECAY).max(gap.saturating_sub(HEARTBEAT_INTERVAL).min(MAX_JITTER));
+            self.jitter.record_lateness(gap.saturating_sub(HEARTBEAT_INTERVAL), now);
         }
         (self.last_report, self.heartbeat_time, self.probe_result) = (Some(report), now, None);
     }

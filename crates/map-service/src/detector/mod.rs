@@ -10,6 +10,7 @@
 //! | It runs again after a repeated failure | Unstable | See `evidence` |
 
 mod evidence;
+mod jitter;
 mod latency;
 mod partition;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use epochfs_types::{Incarnation, REPLICA_COUNT, ServerId};
 
 use crate::state::{Liveness, MapState, ServerReport};
 use evidence::{Evidence, OVERDUE_TIME};
+use jitter::Jitter;
 use latency::Latencies;
 
 /// Longest step of the detector's clock, so that a pause of the leader does not count as the servers' silence.
@@ -33,7 +35,7 @@ pub const SILENT_TIME: Duration = OVERDUE_TIME.saturating_mul(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(1600);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Between these limits, the timeout is this multiple of the server's or the pool's jitter.
+/// Between these limits, the timeout is this multiple of the server's, the pool's or the leader's jitter.
 const JITTER_FACTOR: u32 = 6;
 /// At most one in this many servers is slow or unstable. Beyond that, the others would gain less than they take over.
 const SERVERS_PER_AVOIDED_SERVER: usize = 5;
@@ -60,6 +62,8 @@ pub struct Detector {
     now: Duration,
     servers: BTreeMap<ServerId, Evidence>,
     latencies: Latencies,
+    /// The lateness of the evaluations. An overloaded leader also receives heartbeats late.
+    own_jitter: Jitter,
 }
 
 impl Detector {
@@ -85,6 +89,7 @@ impl Detector {
     pub fn evaluate(&mut self, state: &MapState, elapsed_time: Duration) -> Actions {
         self.now += elapsed_time.min(MAX_CLOCK_STEP);
         let now = self.now;
+        self.own_jitter.record_lateness(elapsed_time.saturating_sub(MAX_CLOCK_STEP), now);
         self.servers.retain(|server_id, _| state.map.servers.contains_key(server_id));
         for (server_id, server, record) in state.iter_servers() {
             let evidence = self.get_evidence(Member { server_id, incarnation: server.incarnation });
@@ -151,10 +156,12 @@ impl Detector {
         // If most servers are silent, the cause is more likely this leader, or their search for it.
         let is_majority_silent =
             2 * up_servers().filter(|(_, evidence)| evidence.is_silent(self.now)).count() > up_servers().count();
-        let pool_jitter = compute_upper_quartile(up_servers().map(|(_, evidence)| evidence.jitter).collect());
+        let jitters = up_servers().map(|(_, evidence)| evidence.jitter.get_lateness(self.now));
+        let pool_jitter = compute_upper_decile(jitters.collect()).max(self.own_jitter.get_lateness(self.now));
         let is_down = |server_id: &ServerId, evidence: &Evidence| {
             let silence = self.now - evidence.heartbeat_time;
-            let timeout = (evidence.jitter.max(pool_jitter) * JITTER_FACTOR).max(MIN_SILENCE_TIMEOUT);
+            let timeout =
+                (evidence.jitter.get_lateness(self.now).max(pool_jitter) * JITTER_FACTOR).max(MIN_SILENCE_TIMEOUT);
             // A peer reports a reply up to two heartbeats after the server's own last one.
             let is_replying = self.now - evidence.peer_reply_time + SILENT_TIME < timeout;
             let is_corroborated = !is_replying && (!is_majority_silent || complaints.contains_key(server_id));
@@ -193,7 +200,7 @@ fn limit_avoided_servers(state: &MapState, verdicts: &mut Verdicts) {
     avoided_verdicts.skip(max_count.saturating_sub(avoided_count)).for_each(|liveness| *liveness = Liveness::Healthy);
 }
 
-fn compute_upper_quartile(mut values: Vec<Duration>) -> Duration {
+fn compute_upper_decile(mut values: Vec<Duration>) -> Duration {
     values.sort_unstable();
-    values.get(values.len().saturating_sub(1) * 3 / 4).copied().unwrap_or_default()
+    values.get(values.len().saturating_sub(1) * 9 / 10).copied().unwrap_or_default()
 }

@@ -123,6 +123,13 @@ fn pause_of_the_leader_marks_nobody_down() {
 }
 
 #[test]
+fn overloaded_leader_waits_longer_for_heartbeats() {
+    let mut leader = Leader::new();
+    leader.detector.evaluate(&leader.cluster.state, Duration::from_millis(900));
+    assert_eq!(leader.run(3000, &Faults { frozen: vec![2], ..Faults::default() }), []);
+}
+
+#[test]
 fn new_leader_waits_for_servers_that_have_not_found_it() {
     let mut leader = Leader::new();
     leader.detector = Detector::default();
