@@ -4,6 +4,8 @@
 import argparse
 import json
 import re
+from collections import Counter
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -22,7 +24,7 @@ def format_checkpoints(intervals: list[dict[str, Any]], quiet_seconds: float) ->
 def split_by_event(intervals: list[dict[str, Any]]) -> list[list[dict[str, Any]]]:
     """Returns each event's intervals. At least one quiet interval must precede each event."""
     parts: list[list[dict[str, Any]]] = []
-    for previous, interval in zip(intervals, intervals[1:], strict=False):
+    for previous, interval in pairwise(intervals):
         if interval["is_during_event"]:
             parts.extend([] if previous["is_during_event"] else [[]])
             parts[-1].append(interval)
@@ -38,7 +40,7 @@ def print_report(path: Path) -> None:
     print(
         f"{path.stem}: quiet {quiet_seconds:.2f} s, stall {quiet_stall_seconds:.2f} s;",
         f"read p99 {1000 * read_p99s[0]:.1f} and {1000 * read_p99s[1]:.1f} ms;",
-        f"verdicts { ({verdict: verdicts.count(verdict) for verdict in sorted(set(verdicts))}) };",
+        f"verdicts {dict(Counter(verdicts))};",
         f"{report['wrong_bytes']} wrong bytes",
     )
     for event, intervals in zip(report["events"], split_by_event(report["intervals"]), strict=True):
