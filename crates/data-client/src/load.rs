@@ -7,8 +7,10 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-/// Upper limit of the connections to one server.
+/// Upper limit of the connections to one server that carry writes.
 const LANE_COUNT: usize = 4;
+/// A read on a lane of writes would wait until the server has received the payloads before it.
+const READ_LANE: usize = LANE_COUNT;
 /// A further connection is used only while the earlier ones have this much in flight, so light clients need one.
 const LANE_SPILL_BYTES: u64 = 4 << 20;
 /// Upper limit of the unacknowledged payload bytes to one server. An epoch change wastes at most these.
@@ -20,7 +22,7 @@ const BACKFILL_MEMORY: Duration = Duration::from_secs(10);
 
 /// The requests in flight to one server.
 pub(crate) struct ServerLoad {
-    lane_bytes: Mutex<[u64; LANE_COUNT]>,
+    lane_bytes: Mutex<[u64; LANE_COUNT + 1]>,
     write_window: Arc<Semaphore>,
     /// The time of its last reply, if that showed backfill.
     backfill_time: Mutex<Option<Instant>>,
@@ -59,10 +61,25 @@ impl ServerLoad {
         self.write_window.clone().acquire_many_owned(byte_count as u32).await.expect("the window is never closed")
     }
 
-    /// Chooses the connection for a transfer of `byte_count` bytes.
+    /// Chooses the connection for a write of `byte_count` bytes.
     pub fn reserve_lane(self: &Arc<Self>, byte_count: u64) -> LaneReservation {
+        self.reserve_chosen_lane(byte_count, |lane_bytes| {
+            (0..LANE_COUNT).min_by_key(|lane| lane_bytes[*lane] / LANE_SPILL_BYTES).unwrap_or(0)
+        })
+    }
+
+    /// Returns the connection for a read of `byte_count` bytes.
+    pub fn reserve_read_lane(self: &Arc<Self>, byte_count: u64) -> LaneReservation {
+        self.reserve_chosen_lane(byte_count, |_| READ_LANE)
+    }
+
+    fn reserve_chosen_lane(
+        self: &Arc<Self>,
+        byte_count: u64,
+        choose_lane: impl FnOnce(&[u64]) -> usize,
+    ) -> LaneReservation {
         let mut lane_bytes = self.lane_bytes.lock();
-        let lane = (0..LANE_COUNT).min_by_key(|lane| lane_bytes[*lane] / LANE_SPILL_BYTES).unwrap_or(0);
+        let lane = choose_lane(&*lane_bytes);
         lane_bytes[lane] += byte_count;
         LaneReservation { load: self.clone(), lane: lane as u8, byte_count }
     }
@@ -83,6 +100,7 @@ mod tests {
         let load = Arc::new(ServerLoad::default());
         let reservations: Vec<_> = (0..3).map(|_| load.reserve_lane(LANE_SPILL_BYTES / 2)).collect();
         assert_eq!(Vec::from_iter(reservations.iter().map(|reservation| reservation.lane)), [0, 0, 1]);
+        assert_eq!(usize::from(load.reserve_read_lane(1).lane), READ_LANE);
         drop(reservations);
         assert_eq!((load.estimate_load_bytes(), load.reserve_lane(1).lane), (0, 0));
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochfs_map::{Layout, Route, RoutingMap};
 use epochfs_protocol::storage::{Read, Refusal};
-use epochfs_runtime::record_coverage;
+use epochfs_runtime::{get_read_executor, record_coverage};
 use epochfs_transport::{Payload, Reply};
 use epochfs_types::{Epoch, Generation, MAX_EXTENT_BYTES, ServerId, SessionId, compute_checksums};
 use futures::StreamExt;
@@ -193,8 +193,13 @@ impl StorageClient {
         let request =
             Read { fence, layout, offset, length: length as u32, may_redirect, omit_payload, saved_generation };
         let load = self.get_load(destination.server_id);
-        let reservation = load.reserve_lane(length);
-        let mut call = self.start_call(destination, reservation.lane, &request, Payload::default())?;
+        let reservation = load.reserve_read_lane(length);
+        let mut call = {
+            // A connection runs on the thread on which it is opened.
+            let executor = get_read_executor(destination.server_id.0 as usize);
+            let _runtime_context = executor.enter();
+            self.start_call(destination, reservation.lane, &request, Payload::default())?
+        };
         let Reply { response, payload } = self.receive_reply(&mut call, REPLY_TIMEOUT).await?;
         load.record_backfill_state(response.is_backfilling);
         let expected_length = if omit_payload { 0 } else { length };

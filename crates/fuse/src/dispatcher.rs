@@ -1,7 +1,6 @@
 //! Runs the asynchronous operation behind each FUSE request, and sends its reply.
 
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use fuser::{Errno, Request, RequestId};
@@ -57,12 +56,8 @@ impl Dispatcher {
         send_result: impl FnOnce(R, T) + Send + 'static,
     ) {
         let _runtime_context = self.runtime.enter();
-        let mut operation = Box::pin(operation);
-        if let Poll::Ready(result) = operation.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            return send_reply(reply, result, send_result);
-        }
-        let thread_id = request.pid();
-        self.runtime.spawn(async move {
+        let (thread_id, mut operation) = (request.pid(), Box::pin(operation));
+        epochfs_runtime::start_detached_task(async move {
             tokio::select! {
                 biased;
                 result = &mut operation => send_reply(reply, result, send_result),

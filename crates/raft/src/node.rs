@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use epochfs_protocol::Role;
 use epochfs_protocol::{LeaderResponse, NotLeader};
 use epochfs_runtime::{Disk, Executor, Task, spawn_owned};
 use epochfs_transport::{Endpoint, Router};
@@ -86,9 +87,11 @@ impl<S: StateMachine> RaftNode<S> {
         let (member, store) = executor.spawn_owned(start).await?;
         member.add_peer_handlers(router);
         member.add_administration_handlers(router);
-        router.set_executor::<Addressed<AppendEntriesRequest<TypeConfig>>>(executor.clone());
+        let member_executor = executor.clone();
+        let choose_executor = move |role: Role| role.includes(Role::Server).then(|| member_executor.clone());
+        router.set_executor::<Addressed<AppendEntriesRequest<TypeConfig>>>(choose_executor.clone());
         // A new leader sends its entries on the connection of its vote request.
-        router.set_executor::<Addressed<RequestVote>>(executor.clone());
+        router.set_executor::<Addressed<RequestVote>>(choose_executor);
         let (confirmations, confirmation_queue) = mpsc::channel(QUEUE_CAPACITY);
         let tasks = Arc::new([
             executor.spawn_owned(member.clone().track_leadership()),

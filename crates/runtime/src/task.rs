@@ -86,8 +86,13 @@ impl Executor {
 
     /// Like [`spawn_owned`], on this thread.
     pub fn spawn_owned<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> Task<T> {
-        let _runtime_context = self.0.as_ref().map(|(handle, _)| handle.enter());
+        let _runtime_context = self.enter();
         spawn_owned(future)
+    }
+
+    /// Returns a guard during whose lifetime the calling thread spawns its tasks on this thread.
+    pub fn enter(&self) -> Option<tokio::runtime::EnterGuard<'_>> {
+        self.0.as_ref().map(|(handle, _)| handle.enter())
     }
 }
 

@@ -2,11 +2,13 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use epochfs_map::MapDelta;
 use epochfs_protocol::Method;
 use epochfs_protocol::map::{RegisterServer, Registration, RegistrationRefusal, WatchMap};
-use epochfs_runtime::{get_random_u64, limit_spare_buffers, spawn_isolated, spawn_owned};
+use epochfs_protocol::storage::Read;
+use epochfs_runtime::{get_random_u64, get_read_executor, limit_spare_buffers, spawn_isolated, spawn_owned};
 use epochfs_store::Store;
 use epochfs_transport::{NodeResources, Request, Responder, Router, ServerOptions, ServiceClient};
 use epochfs_types::{ClusterId, Incarnation, Revision};
@@ -168,6 +170,10 @@ fn create_router(server: &Arc<Server>) -> Router {
     routes.add_method(Server::handle_release_space);
     routes.add_method(Server::handle_ping);
     routes.add_method(Server::handle_get_map_delta);
+    let connection_count = AtomicUsize::new(0);
+    routes
+        .router
+        .set_executor::<Read>(move |_| Some(get_read_executor(connection_count.fetch_add(1, Ordering::Relaxed))));
     routes.router
 }
 

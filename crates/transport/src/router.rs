@@ -92,11 +92,13 @@ impl<M: Method> Responder<M> {
 /// The message of the request is the undecoded body.
 type Handler = Box<dyn Fn(Request<Bytes>, PendingRequest) + Send + Sync>;
 
+type ExecutorChoice = Box<dyn Fn(Role) -> Option<Arc<Executor>> + Send + Sync>;
+
 /// The handlers of a server, by method ID.
 #[derive(Default)]
 pub struct Router {
     handlers: FxHashMap<u16, Handler>,
-    executors: FxHashMap<u16, Arc<Executor>>,
+    executors: FxHashMap<u16, ExecutorChoice>,
 }
 
 impl Router {
@@ -145,13 +147,17 @@ impl Router {
         });
     }
 
-    /// Moves each connection of a server whose first request is an `M` to `executor`, with the handlers of its later requests.
-    pub fn set_executor<M: Method>(&mut self, executor: Arc<Executor>) {
-        self.executors.insert(M::ID, executor);
+    /// Moves each connection whose first request is an `M`, with the handlers of its later requests, to the executor that
+    /// `choose_executor` returns for the caller's role.
+    pub fn set_executor<M: Method>(
+        &mut self,
+        choose_executor: impl Fn(Role) -> Option<Arc<Executor>> + Send + Sync + 'static,
+    ) {
+        self.executors.insert(M::ID, Box::new(choose_executor));
     }
 
-    pub(crate) fn get_executor(&self, method_id: u16) -> Option<&Arc<Executor>> {
-        self.executors.get(&method_id)
+    pub(crate) fn choose_executor(&self, method_id: u16, role: Role) -> Option<Arc<Executor>> {
+        self.executors.get(&method_id)?(role)
     }
 
     pub(crate) fn dispatch_request(&self, method_id: u16, request: Request<Bytes>, pending_request: PendingRequest) {

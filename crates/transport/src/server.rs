@@ -225,10 +225,9 @@ impl Server {
             self.router.dispatch_request(header.method_id.get(), request, pending_request);
             connection.is_receiving.store(false, Relaxed);
             if std::mem::take(&mut may_move)
-                && role.includes(Role::Server)
-                && let Some(executor) = self.router.get_executor(header.method_id.get())
+                && let Some(executor) = self.router.choose_executor(header.method_id.get(), role)
             {
-                return Ok(executor.clone());
+                return Ok(executor);
             }
             yield_after_large_frame(&header).await;
         }

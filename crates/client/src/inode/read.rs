@@ -7,8 +7,8 @@ use bytes::Bytes;
 use epochfs_data_client::{ReadResult, Reader, split_into_requests};
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::Lease;
-use epochfs_runtime::{record_coverage, spawn_owned};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use epochfs_runtime::{record_coverage, start_task};
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 
 use super::{Inode, split_range};
 use crate::Error;
@@ -95,28 +95,44 @@ impl Inode {
         let mut gaps = entries.list_gaps(self.id, aligned_window.start..aligned_window.end.min(size));
         // The alignment only widens a request that is needed anyway.
         gaps.retain(|gap| gap.start < window.end && gap.end > window.start);
-        self.fill_gaps(&mut entries, layout, reader, gaps);
+        let mut new_fetches = self.fill_gaps(&mut entries, layout, reader, gaps);
         for record in plan.records.iter().filter(|record| record.start < size) {
             let gaps = entries.list_gaps(self.id, record.start..record.end.min(size));
-            self.fill_gaps(&mut entries, layout, reader, gaps);
+            new_fetches.extend(self.fill_gaps(&mut entries, layout, reader, gaps));
         }
         let fetches = entries.use_range(self.id, range.clone());
         if plan.is_scan {
             entries.remove_consumed(self.id, range.clone());
         }
         entries.evict_excess();
+        drop(entries);
+        new_fetches.into_iter().for_each(|fetch| drop(fetch.now_or_never()));
         fetches
     }
 
-    fn fill_gaps(&self, entries: &mut Entries<Fetch>, layout: Layout, reader: Reader, gaps: Vec<Range<u64>>) {
-        for piece in gaps.into_iter().flat_map(|gap| split_into_requests(layout, gap)).flat_map(split_into_fetches) {
+    /// Returns the new entries, which have not been started.
+    fn fill_gaps(
+        &self,
+        entries: &mut Entries<Fetch>,
+        layout: Layout,
+        reader: Reader,
+        gaps: Vec<Range<u64>>,
+    ) -> Vec<Fetch> {
+        let insert_fetch = |piece: Range<u64>| {
             let (session, request_range) = (self.session.clone(), piece.clone());
-            let fetch = spawn_owned(async move {
+            let read = async move {
                 let result = session.resources.storage.read(layout, request_range, reader).await;
                 Ok(session.observe_result(result)?.data)
-            });
-            entries.insert_entry(self.id, piece, fetch.shared());
-        }
+            };
+            let fetch = future::lazy(move |_| start_task(read)).flatten().boxed().shared();
+            entries.insert_entry(self.id, piece, fetch.clone());
+            fetch
+        };
+        gaps.into_iter()
+            .flat_map(|gap| split_into_requests(layout, gap))
+            .flat_map(split_into_fetches)
+            .map(insert_fetch)
+            .collect()
     }
 
     /// Reads while other clients may write, extend or shrink the file.
