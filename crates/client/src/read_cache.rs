@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochfs_protocol::metadata::InodeId;
-use epochfs_runtime::Task;
-use futures::future::Shared;
+use futures::future::{BoxFuture, Shared};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::Error;
@@ -15,9 +14,11 @@ use crate::Error;
 /// Memory of an entry besides its data.
 const ENTRY_OVERHEAD_BYTES: u64 = 512;
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
+/// Several streams share `MAX_WINDOW_BYTES` down to this. More data in flight only leaves the processor's caches.
+const MIN_SHARED_WINDOW_BYTES: u64 = 4 << 20;
 
-/// A running or finished read. It is aborted when its last clone is dropped.
-pub(crate) type Fetch = Shared<Task<Result<Bytes, Error>>>;
+/// A read, which its first poll starts. It is aborted when its last clone is dropped.
+pub(crate) type Fetch = Shared<BoxFuture<'static, Result<Bytes, Error>>>;
 
 pub(crate) struct ReadCache<T = Fetch> {
     entries: Mutex<Entries<T>>,
@@ -58,7 +59,9 @@ impl<T> ReadCache<T> {
 
     /// Returns a read-ahead window with which the streams of all files do not evict each other's data.
     pub fn get_max_window_bytes(&self) -> u64 {
-        (self.capacity_bytes / 2 / Arc::strong_count(&self.prefetch_token) as u64).min(MAX_WINDOW_BYTES)
+        let file_count = Arc::strong_count(&self.prefetch_token) as u64 - 1;
+        let shared_window_bytes = (MAX_WINDOW_BYTES / file_count.max(1)).max(MIN_SHARED_WINDOW_BYTES);
+        (self.capacity_bytes / 2 / (file_count + 1)).min(shared_window_bytes)
     }
 }
 
