@@ -13,8 +13,9 @@ use crate::state::{Applied, Change, ChangeResult, Command};
 /// Changes that may wait for a log entry. Further requests wait outside, until they are answered with `Pending`.
 pub const QUEUE_CAPACITY: usize = 32_768;
 
-/// Entries in flight. More than one lets replication overlap with applying; each further one makes the batches smaller.
-const MAX_IN_FLIGHT_COUNT: usize = 4;
+/// Entries in flight. Replicating, applying and replying overlap with enough of them; each
+/// further one makes the batches smaller.
+const MAX_IN_FLIGHT_COUNT: usize = 8;
 
 /// A batch ends once its changes have this many bytes. That also bounds the time for which it locks the state.
 const MAX_BATCH_BYTES: usize = 256 << 10;
