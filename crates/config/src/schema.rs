@@ -101,6 +101,8 @@ pub struct MetadataConfig {
     /// Time after which a silent client is evicted.
     #[serde(default, with = "humantime_serde")]
     pub session_timeout: Option<Duration>,
+    /// Whether one thread of the member never sleeps, which shortens commits.
+    pub busy_poll: Option<bool>,
 }
 
 /// The `[storage]` table.

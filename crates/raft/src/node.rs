@@ -77,8 +77,7 @@ impl<S: StateMachine> RaftNode<S> {
             (Arc::new(Executor::start("raft")), endpoint.new_isolated(), state.clone());
         let start = async move {
             let log = LogStore::open(disk.clone(), S::SERVICE_NAME, S::FORMAT_VERSION).await?;
-            let store =
-                StateStore::open(disk.clone(), untyped_state, options.cache_size_bytes, log.get_last_purged()).await?;
+            let store = StateStore::open(disk.clone(), untyped_state, &options, log.get_last_purged()).await?;
             Ok::<_, RaftError>((
                 start_member(options, S::SERVICE_NAME, disk, endpoint, log, store.clone()).await?,
                 store,
@@ -213,7 +212,15 @@ async fn start_member(
     }))
 }
 
+/// Keeps the thread awake. Its runtime checks the sockets and timers after each yield.
+async fn poll_forever() {
+    loop {
+        tokio::task::yield_now().await;
+    }
+}
+
 async fn run_member(member: Arc<Member>) {
+    let _polling_task = member.options.busy_poll.then(|| spawn_owned(poll_forever()));
     member.recover().await;
     member.create_service().await;
     member.maintain_members().await;

@@ -20,6 +20,12 @@ pub struct Options {
     pub snapshot_entry_count: u64,
     /// Upper limit of the memory that caches the state database.
     pub cache_size_bytes: usize,
+    /// Whether the member's thread never sleeps, and applies small entries itself. It must be off in a simulation.
+    ///
+    /// That halves the latency of a commit where waking a thread is slow, as in a virtual machine. It is off because it
+    /// occupies a core, and a slow command then delays heartbeats. Turn it on for a member with a core to spare, if
+    /// single processes create many files. See `journal/raft.md`.
+    pub busy_poll: bool,
 }
 
 impl Default for Options {
@@ -31,6 +37,7 @@ impl Default for Options {
             heartbeat_interval: Duration::from_millis(150),
             snapshot_entry_count: 5000,
             cache_size_bytes: 512 << 20,
+            busy_poll: false,
         }
     }
 }

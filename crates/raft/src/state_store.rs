@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use redb::{Database, Durability, ReadTransaction, ReadableDatabase};
 use tokio::sync::Notify;
 
-use crate::StateError;
 use crate::database::{open_database, read_record, run_storage_operation, write_record};
 use crate::snapshot::StateView;
 use crate::state_machine::UntypedStateMachine;
 use crate::types::{LogId, Response, Snapshot, SnapshotMeta, StoredMembership, TypeConfig};
+use crate::{Options, StateError};
 
 const FILE_NAME: &str = "raft-state";
 const APPLIED_RECORD: &str = "applied";
@@ -25,6 +25,8 @@ const MEMBERSHIP_RECORD: &str = "membership";
 const BATCH_BYTES: usize = 4 << 20;
 /// Applying waits for the database while the entries that no transaction has taken exceed this size.
 const MAX_UNSTORED_BYTES: usize = 16 << 20;
+/// With `busy_poll`, a smaller batch is applied without waking another thread.
+const MAX_INLINE_BYTES: usize = 2000;
 /// Time for which changes accumulate before a transaction stores them.
 const STORE_DELAY: Duration = Duration::from_millis(20);
 
@@ -48,6 +50,7 @@ pub(crate) struct StateStore {
     /// Locked during a transaction. One that has failed has lost its changes, so no later one may commit.
     failure: Arc<Mutex<Option<String>>>,
     entries_applied: Arc<Notify>,
+    busy_poll: bool,
 }
 
 /// Returns the position in the log that the state in `transaction` has reached.
@@ -61,9 +64,10 @@ impl StateStore {
     pub async fn open(
         disk: Arc<dyn Disk>,
         state: Arc<dyn UntypedStateMachine>,
-        cache_size_bytes: usize,
+        options: &Options,
         last_purged: Option<LogId>,
     ) -> io::Result<Self> {
+        let Options { cache_size_bytes, busy_poll, .. } = *options;
         run_storage_operation(move || {
             let database = open_database(&*disk, FILE_NAME, cache_size_bytes)?;
             let transaction = database.begin_read()?;
@@ -83,6 +87,7 @@ impl StateStore {
                 progress,
                 failure: Arc::default(),
                 entries_applied: Arc::default(),
+                busy_poll,
             })
         })
         .await
@@ -209,7 +214,13 @@ impl RaftStateMachine<TypeConfig> for StateStore {
                 }
             }
             let store = self.clone();
-            run_storage_operation(move || store.apply_entries(entries, total_bytes)).await?;
+            let apply_entries = move || store.apply_entries(entries, total_bytes);
+            let is_unblocked =
+                || self.progress.try_lock().is_some_and(|progress| progress.unstored_bytes <= MAX_UNSTORED_BYTES);
+            match self.busy_poll && total_bytes < MAX_INLINE_BYTES && is_unblocked() {
+                true => apply_entries().map_err(io::Error::other)?,
+                false => run_storage_operation(apply_entries).await?,
+            }
             self.entries_applied.notify_one();
         }
         Ok(())

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use crate::log_store::LogStore;
 use crate::state_store::StateStore;
 use crate::types::TypeConfig;
-use crate::{Changes, StateError, StateMachine};
+use crate::{Changes, Options, StateError, StateMachine};
 
 struct EmptyState;
 
@@ -41,7 +41,7 @@ impl StoreBuilder<TypeConfig, LogStore, StateStore, TempDir> for Builder {
         let directory = TempDir::new().unwrap();
         let disk = Arc::new(DirectoryDisk::open(directory.path()).unwrap());
         let log = LogStore::open(disk.clone(), "empty", 1).await.unwrap();
-        Ok((directory, log, StateStore::open(disk, Arc::new(EmptyState), 1 << 20, None).await.unwrap()))
+        Ok((directory, log, StateStore::open(disk, Arc::new(EmptyState), &Options::default(), None).await.unwrap()))
     }
 }
 

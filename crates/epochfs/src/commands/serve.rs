@@ -111,6 +111,7 @@ async fn run_role(config: &Config, node: &NodeConfig, resources: NodeResources) 
             options.stripe_size_bytes =
                 config.metadata.stripe_size.map_or(options.stripe_size_bytes, |size| size.0 as u32);
             options.session_timeout = config.metadata.session_timeout.unwrap_or(options.session_timeout);
+            options.raft.busy_poll = config.metadata.busy_poll.unwrap_or(options.raft.busy_poll);
             Ok(epochfs_metadata::run(options, resources).await?)
         }
         NodeRole::Storage => {

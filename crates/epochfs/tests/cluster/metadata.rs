@@ -38,6 +38,22 @@ fn exclusive_creates_and_unlinks_apply_once_while_every_member_restarts() {
 }
 
 #[test]
+fn polling_member_takes_part_in_commits() {
+    let cluster = TestCluster::start(3, 1);
+    let path = cluster.get_directory().join("metadata-0.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    assert_contains(&config, "# busy_poll = true");
+    fs::write(&path, config.replace("# busy_poll", "busy_poll")).unwrap();
+    cluster.kill_node("metadata-0");
+    cluster.run_local("start", &["metadata-0"]);
+    // No majority is left without the polling member.
+    wait_until("all members are up", || cluster.get_status()["diagnoses"] == json!([]));
+    MEMBER_NAMES[3..].iter().for_each(|name| cluster.kill_node(name));
+    fs::write(cluster.get_mount_point(0).join("file"), "forecast").unwrap();
+    assert_eq!(fs::read_to_string(cluster.get_mount_point(0).join("file")).unwrap(), "forecast");
+}
+
+#[test]
 fn backup_restores_a_lost_namespace_and_keeps_newer_data() {
     let cluster = TestCluster::start(3, 1);
     let (root, backup_path) = (cluster.get_mount_point(0), cluster.get_directory().join("namespace.backup"));
