@@ -28,6 +28,8 @@ say anything, and those only roughly.
 | `serialize_with_flavor` instead of `to_extend` | `to_extend` was 5.5% of a follower's profile. Not timed by itself |
 | The sweep runs on a second thread while the next commands execute, at an even rate | Idle machine, alternating, 768,000 files: 70,100, 82,200, 88,500/s before; 93,300, 88,700, 89,700/s after. Slowest create 188 to 306 ms before, 123 to 130 ms after. Deletes 98,600 to 102,900/s before, 110,900 to 113,200/s after |
 | Up to 32 entries in flight while 256 changes wait | Reverted. The guess was that one transaction applies all four entries and then waits for the next commit. Alternating, 300,000 files, load average 120 to 140: 37,700, 33,300, 28,400/s before; 34,500, 28,000, 25,600/s after. The builds also differed in other commits; it is worth repeating on an idle machine |
+| Commands change only memory; a transaction every 20 ms stores their record and a step of the sweep. It replaces the second thread | Idle machine: 93,000/s on tmpfs and 96,000/s on disk, one run each. No gain by itself, but no response waits for redb |
+| 8 entries in flight instead of 4 | 101,000/s; 100,000 and 101,000/s in two more runs that also pipelined replication. 16 entries gave 96,000/s. An entry counts until its replies are sent, so four left gaps |
 
 A follower's profile at 2 million files, before the parallel sweep: commands 47% (a third of that is the B-tree lookup
 that finds a new name absent), B-tree writes 32%, commit 5%.
@@ -42,11 +44,15 @@ that finds a new name absent), B-tree writes 32%, commit 5%.
   each silent member. A limit of 4 kept the leader but was too slow on a loaded machine. The clients now connect in 15 s;
   what bounds that is not known.
 
+## Stalls
+
+After the 768,000-file run, one create through a mount took up to 150 ms on tmpfs and 690 ms on disk. Two things ran every
+5,000 entries and blocked commits: the sync of the state database, and the transaction that purged 5,000 large entries from
+the log. The first now runs beside the commands, and each transaction of the log removes at most two purged entries for
+each one that it adds. The slowest of 40,000 such creates then took 18 and 20 ms on tmpfs, and 107 ms on disk (one run). The
+two changes were not measured separately.
+
 ## Still open
 
-- Through mounts the limit is latency: a lookup takes 0.5 ms and a commit 1.3 ms on an idle virtual machine whose
-  thread wake-ups cost 50 to 100 µs each. The kernel serializes creates per directory and mount. Three times the best
-  peer needs creates that return before their commit, which needs an exclusive lease on a directory, and four mounts in
-  one directory cannot have one.
-- After the 768,000-file run, one create through a mount took up to 150 ms on tmpfs and 690 ms on disk. The likely cause
-  is the sync of the state database every 5,000 entries, which blocks applying. That was not confirmed.
+The margin over 100,000 creates per second is 1%. In the leader's profile, searches in the one ordered map of cached rows
+are the largest part of applying, at about 12% of the process. A map for each kind of row would shorten most of them.

@@ -35,13 +35,70 @@ three mutations, the release of the handle, runs in the background.
 | Send attribute changes asynchronously | Rejected: they would be invisible after their call returned |
 | Defer them under the exclusive lease | Chosen. `stat` already asks the holder. Another client's change is refused until it has recalled the lease, which avoids a timestamp per field |
 
+## Creates outside the directory lock
+
+The kernel holds the parent's lock across three requests: `GETATTR` of the directory, `LOOKUP` and `CREATE`. Two of them
+waited for the service, so four mounts made 1,123 creates per second, however many processes they had.
+
+| Option | Outcome |
+|---|---|
+| Directory leases, with creates that return before their commit | Not built. Four mounts in one directory cannot all hold one, and `O_EXCL` across mounts needs the service |
+| Leases on parts of a directory's hash space | Not built. Names are hashed, so every mount needs every part |
+| Refuse `CREATE`, so that the kernel sends `MKNOD` and then `OPEN` outside the lock | Not built. It costs a further request per create, and two commits for a caller that cannot be inspected |
+| Answer `CREATE` with a reserved inode ID, and hold the `GETATTR` that follows | Chosen. That request comes outside the lock and before `open` returns, and its error fails the call |
+| Look the name up in the directory's `GETATTR` that precedes the lock | Chosen. Longer paths already had their prefetch |
+| Answer the lookup of an `O_EXCL` create without asking | Rejected again: a false `ENOENT` drops the kernel's entry of an existing file, and turns `EEXIST` into `EACCES` in a read-only directory |
+
+The protocol does not promise the `GETATTR`, so a mount defers nothing until it has seen its kernel send one. A lost race
+without `O_EXCL` is reported as `ESTALE`, and the kernel's repetition opens the winner's file.
+
+Quiet 32-core virtual machine, tmpfs, 4 mounts and 16 processes, three alternating runs of one build with each change
+switched off by itself. [raft.md](raft.md#latency-of-a-commit) has the service's changes.
+
+| Version | Creates per second | Untar, files per second |
+|---|---|---|
+| Both changes | 4,882, 5,007, 4,954 | 174, 191, 173 |
+| Without the deferred commit | 2,403, 2,092, 2,477 | 194, 160, 208 |
+| Without the early lookup | 3,206, 3,022, 3,264 | 181, 173, 197 |
+| Without both, and without the service's changes that had a switch | 1,226, 1,258, 1,297 | 156, 161, 161 |
+| Later build: a lone thread does not defer, and followers receive on their Raft thread | 5,505, 5,789, 5,609 | 231, 244, 233 |
+| The same with 64 processes | 8,160, 8,589, 7,918 | |
+| The same with 2 FUSE threads instead of 8 | 5,659, 5,553, 5,631 | 244, 238, 242 |
+
 ## What remains
 
-A small file still costs a lookup, the create, the save on three servers and the commit, in sequence. The kernel holds
-the parent's lock during a create, so one mount makes one create per Raft commit in each directory. Going beyond that
-needs creates under a directory lease.
+Three times the best peer would be 17,000 creates per second, or 233 µs under each mount's lock. With 16 processes a
+create is a chain of six FUSE requests, a query and a commit, about 2.9 ms. More processes reach 8,200 per second, and
+11,300 when every worker thread polls instead of sleeping (one run). That last case still has three local FUSE requests
+and the handover of the lock in 355 µs, so the target needs fewer requests under the lock, which is up to the kernel.
 
-## Wrong guess
+A file of the untar takes 4.3 ms. Medians in microseconds, of a loop that makes the same calls:
+
+| Call | Work | Default | `busy_poll` | One polling thread in every process (one run) |
+|---|---|---|---|---|
+| `open` | 3 lookups with one query, the commit, `GETATTR` | 1,850 to 2,120 | 1,280 to 1,510 | 906 |
+| `write`, `utimensat`, `fchown`, `fchmod` | Local | 215 to 250 | 210 to 260 | 147 |
+| `close` | Three synced copies, then the commit of the size | 1,700 to 1,920 | 1,290 to 1,530 | 686 |
+| Untar, files per second | | 231 to 244 | 275 to 309 | 520 |
+
+No timer is on this path. A trace of context switches shows threads that each run for 10 to 300 µs and wake the next one.
+The last column would pass the best peer's 402, but only by occupying a core in each mount and storage server, so it was
+not kept. Without polling, one thread per process gave 288, and lowered the creates to 4,529. The remaining step is a
+directory lease, under which the create would share the commit of the close; by this table it would reach about 380.
+
+## `ESTALE` for a name that always exists
+
+Another mount can delete a file between this mount's `LOOKUP` and `OPEN`. The kernel repeats the call once, so a name that
+three writers kept replacing failed 220 of 1,300 opens. Keeping deleted inodes for a grace period would have slowed every
+deletion, and would still fail for a slow caller. The repetition's lookup now opens the file by name and keeps the handle
+for its `OPEN`. Pinning only at the first lookup of the repetition was not enough: the kernel first revalidates the old
+entry, and then looks the name up again.
+
+## Wrong guesses
 
 I expected no attribute query after a create. The kernel checks permissions once more before the open returns, and the
 counters showed it.
+
+A test of racing creates found `(deleted)` after the path in `/proc/self/fd`, and I blamed an outdated prefetch. The fix for
+that changed nothing, and was removed. The likely cause is in the kernel, which drops a negative entry that another thread
+revalidates during its create. The descriptor works.

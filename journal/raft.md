@@ -12,7 +12,7 @@ The map is a few megabytes; the namespace must reach 10 million files in bounded
 | State in redb, in tables of any key and value type | Not built. Each service would need its own snapshot code. |
 | State in redb, all tables from bytes to bytes | Chosen. One implementation copies any state in 1 MiB chunks. |
 
-The state is committed with the applied index but without a sync, since the log has the entries. A "snapshot" is a
+The state is committed in the background, with the applied index but without a sync, since the log has the entries. A "snapshot" is a
 durable commit, after which the log is purged. A follower receives a snapshot into an unlinked file and then copies it
 into its database in one transaction. That writes it twice; renaming the file would write it once, but every holder of
 the database would have to follow the swap. Snapshots are rare, so the simple way won. Its time at 10 million files was
@@ -95,3 +95,38 @@ snapshots use separate connections.
 
 Five kills of the map leader on real processes, timed until `epochfs member list` answered: 1.74, 1.75, 1.86, 2.02 and
 2.34 s. The 32-core machine had a load average of 100, and the metadata service beside it held no election.
+
+## Latency of a commit
+
+One create through a mount, with its lookup and its release, cost the leader 3.5 ms of CPU, 52 context switches and 26
+messages, and each follower 1.9 ms and 37 switches. 35% of the profile was waking and switching threads, and 6 to 10% was
+redb, which wrote 14 pages per create on the leader.
+
+Quiet 32-core virtual machine, tmpfs, three alternating runs of one build with each change switched off by itself. The
+latencies are medians of one library client, in microseconds; a create and its close are two commits.
+
+| Version | Create and close | Lookup | Creates per second through 4 mounts |
+|---|---|---|---|
+| All changes | 1,714, 1,722, 1,830 | 287, 307, 319 | 4,882, 5,007, 4,954 |
+| Without the journal in front of the log database | 2,192, 2,419, 2,379 | | 4,353, 3,957, 4,356 |
+| With the journal, but written from another thread on tmpfs too | 1,940, 2,287, 1,799 | | 4,896, 4,402, 4,826 |
+| With a message of its own for each commit index | 1,812, 1,905, 1,801 | | 5,034, 4,878, 4,983 |
+| With openraft's heartbeats for queries, instead of asking two followers | 1,946, 1,859, 1,859 | 689, 604, 622 | 4,353, 4,273, 4,597 |
+| Later build | 1,622, 1,448, 1,588 | 311, 303, 347 | 5,505, 5,789, 5,609 |
+| The same without a thread for Raft | 1,703, 1,680, 1,714 | 371, 361, 359 | 4,895, 4,886, 4,955 |
+| The same, applying small entries on that thread | 1,426, 1,369, 1,467 | | 5,743, 5,586, 5,809 |
+| That, and the thread polls: `busy_poll` | 842, 808, 780 | 334, 311, 284 | 6,321, 6,300, 6,361 |
+
+Storing the state in the background had no switch. With all switches off, the pair took 2,207 to 2,311 µs, against 2,600
+to 2,700 in the earlier measurement of the old code.
+
+| Tried or considered | Why it is not the default |
+|---|---|
+| Applying on the Raft thread | It gains a tenth, and a slow command or a long reader would delay heartbeats. `busy_poll` includes it |
+| Polling | It halves a commit, but takes a core on each of five members |
+| Four requests in flight per follower | No gain: 4,974, 4,761 and 5,020 creates per second, against the first row |
+| Reads under a leader lease | Not built. It would save about 150 µs per query, and make a right answer depend on a clock |
+
+The thread for Raft first made commits *slower* (1,714 to 1,830 µs against 1,495 to 1,611). A connection moves to that
+thread at its first request, and I had named only `AppendEntries`. A trace of context switches showed a worker running
+before each follower's Raft thread: every log connection starts with a vote request.
