@@ -16,6 +16,12 @@ The problem: one server must take 20 GB/s, a commit must be atomic, and a reused
 A checksum cannot tell a torn last frame from one with a flipped bit, and dropping the latter loses saved data. Each
 frame is therefore written twice in one system call. With 1 MiB extents all metadata together adds 0.05 to 0.07%.
 
+The copies were first padded to 512 bytes, so both usually shared a 4 KiB sector with each other and with the next
+frames. A test that destroys one sector then lost synced commits without an error. Padding both copies to 4 KiB would
+double the cost of a frame. Only the second copy now starts a sector, and the next frame follows it directly: a small
+frame takes 4 KiB, and a later write never touches its first copy. Small payloads still share sectors. Damage to them is
+detected and repaired from another member.
+
 Writers per directory, on tmpfs:
 
 | Writers | 1 | 2 | 4 | 8 | 16 |
@@ -76,6 +82,20 @@ at a load average of 105, so the gain on a quiet machine is unknown).
 The index takes 241 to 258 bytes per extent: a shared entry, and its slots in two B-trees. A server with 19 TB in 1 MiB
 extents needs about 6 GB. Checksums stay in the index although they are a fifth of that, because a checksum beside its
 payload cannot detect a lost write to a reused segment.
+
+## Memory
+
+Under `bench cycle --interval 0`, servers with a limit of 256 MiB peaked at 759 to 785 MiB. The guess was the buffer
+pool, which may keep 512 MiB of unused buffers. `smaps` showed the pool at about 30 MiB and the allocator's arena at 557 MiB, nearly all in huge
+pages, with 522 threads: every read that missed the cache took a blocking thread, and each thread's heap touched new huge
+pages. With at most 64 blocking reads per directory and without huge pages in the allocator, the same run peaked at 161
+to 183 MiB. The two changes were measured only together.
+
+## Write amplification
+
+`write_bytes` in `/proc/PID/io` put the cycle at 80% full at 1.27 times three copies, although nothing was compacted. The
+block device's own counter gave 1.02 for the same cycle. The kernel probably charges a whole large folio whenever a journal
+frame dirties it. `benchmarks/measure-storage-server` therefore reads the device's counter.
 
 ## What the tests found
 
