@@ -72,7 +72,8 @@ impl Delivery {
                         self.peer.suspect_failure();
                     }
                     backoff.wait_for_retry().await;
-                    self.call = self.peer.replication.start_call(&self.request, self.payload.clone().into());
+                    let channel = self.peer.get_replication_channel(self.request.fence.group);
+                    self.call = channel.start_call(&self.request, self.payload.clone().into());
                 }
                 Err(_) => {
                     if Instant::now() >= self.lag_time {
@@ -124,7 +125,7 @@ impl Server {
             let (peer, reservation) = (peers[index].clone(), reservations[index].take());
             let fence = GroupFence { server_id: peer.server_id, group, epoch: version.epoch };
             let request = Append { fence, sequence: version.sequence, record: record.clone() };
-            let call = peer.replication.start_call(&request, payload.clone().into());
+            let call = peer.get_replication_channel(group).start_call(&request, payload.clone().into());
             Delivery {
                 peer,
                 request,

@@ -25,6 +25,11 @@ pub const OVERDUE_INTERVAL: Duration = Duration::from_millis(400);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time for which a failed ping is reported, unless a later one succeeds.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(2);
+/// In a small pool, a server sends records over about this many connections in all.
+///
+/// TCP divides a congested link among connections, and the records, two thirds of a server's input, compete with the
+/// connections of all clients. See `journal/write-path.md`.
+const REPLICATION_CONNECTION_COUNT: usize = 32;
 
 /// One incarnation of another storage server.
 pub struct Peer {
@@ -33,7 +38,7 @@ pub struct Peer {
     /// For small messages, which must not wait behind file data.
     pub control: Channel,
     /// For the records of groups whose primary is this server.
-    pub replication: Channel,
+    replication_channels: Vec<Channel>,
     /// For backfill, which must not delay records.
     pub transfer: Channel,
     pub space: PeerSpace,
@@ -57,6 +62,13 @@ struct Health {
 }
 
 impl Peer {
+    /// Returns the channel for the records of `group`, which therefore arrive in sequence.
+    pub fn get_replication_channel(&self, group: GroupIndex) -> &Channel {
+        // The groups of one primary can have indexes at regular intervals, so the index is hashed.
+        let hash = group.0.wrapping_mul(0x9e37_79b1) >> 16;
+        &self.replication_channels[hash as usize % self.replication_channels.len()]
+    }
+
     /// Pings the peer, which updates its health. The future returns whether it answered within [`PING_TIMEOUT`].
     ///
     /// The ping is sent even if the future is dropped.
@@ -154,13 +166,14 @@ impl Server {
         peers.retain(|server_id, peer| servers.get(server_id).is_some_and(|row| row.incarnation == peer.incarnation));
         for (server_id, row) in servers.iter().filter(|(server_id, _)| **server_id != self.identity.server_id) {
             peers.entry(*server_id).or_insert_with(|| {
-                let [control, replication, transfer] =
-                    [0, 1, 2].map(|lane| self.endpoint.get_channel(&row.address, lane));
+                let get_channel = |lane| self.endpoint.get_channel(&row.address, lane);
+                let [control, transfer] = [0, 1].map(get_channel);
+                let replication_count = (REPLICATION_CONNECTION_COUNT / (servers.len() - 1).max(1)).max(1);
                 Arc::new(Peer {
                     server_id: *server_id,
                     incarnation: row.incarnation,
                     control,
-                    replication,
+                    replication_channels: (2..).take(replication_count).map(get_channel).collect(),
                     transfer,
                     space: PeerSpace::default(),
                     lag: PeerLag::default(),
