@@ -117,6 +117,8 @@ pub struct StorageConfig {
     pub memory_limit: Option<ByteSize>,
     /// Whether large writes and first reads bypass the page cache.
     pub direct_io: Option<bool>,
+    /// Whether the files of deleted data stay allocated, so that later writes reuse them.
+    pub keep_free_segments: Option<bool>,
     /// Limit on the bytes per second that each directory reads and writes, for benchmarks of many servers on one machine.
     pub disk_bandwidth: Option<ByteSize>,
 }

@@ -99,6 +99,8 @@ impl Template {
         );
         let comment = "Whether large writes and first reads bypass the page cache. Default: true.";
         self.add_optional_key(comment, "direct_io", config.storage.direct_io, "false");
+        let comment = "Keep the files of deleted data for reuse, which is faster. For dedicated disks. Default: false.";
+        self.add_optional_key(comment, "keep_free_segments", config.storage.keep_free_segments, "true");
         let comment = "For benchmarks: limit on the bytes per second of each directory. Default: none.";
         self.add_optional_key(
             comment,

@@ -280,8 +280,9 @@ impl Allocator {
     /// Takes a segment out of the pool if the pool exceeds its limit, which is 0 if `is_idle`. The caller removes the file.
     pub fn take_excess_segment(&mut self, is_idle: bool) -> Option<SegmentId> {
         let is_stalled = self.stalled_write_count > 0;
-        let limit_bytes =
-            self.geometry.pool_bytes.min(self.get_usage().available_bytes) / self.directories.len() as u64;
+        let is_idle = is_idle && self.geometry.pool_bytes.is_some();
+        let limit_bytes = self.geometry.pool_bytes.unwrap_or(u64::MAX).min(self.get_usage().available_bytes)
+            / self.directories.len() as u64;
         // Other programs may need the space of a file system that is nearly full.
         let get_limit = |directory: &Directory| limit_bytes.min(directory.file_system_bytes.max(0) as u64);
         let directory = (self.directories.iter_mut())

@@ -25,8 +25,12 @@ pub struct StoreOptions {
     pub segment_bytes: Option<u64>,
     /// Journal length below which no snapshot is taken. `None` derives it from the capacity.
     pub journal_bytes: Option<u64>,
-    /// Limit of the bytes in free segments that are kept for reuse. `None` derives it from the capacity.
-    pub pool_bytes: Option<u64>,
+    /// Whether free segments stay allocated until they are reused, instead of being removed soon.
+    ///
+    /// Overwriting needs no allocation, which makes a checkpoint that follows a deletion about 40% faster on ext4 (see
+    /// `journal/store.md`). It is off because such segments can take half of the file system's free space for ever.
+    /// Turn it on if the directories have their file systems to themselves.
+    pub keep_free_segments: bool,
     /// Limit of the segments that receive new data concurrently, per directory.
     pub writer_count: usize,
     /// Whether large payloads bypass the page cache when they are written, and when they are read for the first time.
@@ -43,7 +47,7 @@ impl Default for StoreOptions {
             capacity_bytes: None,
             segment_bytes: None,
             journal_bytes: None,
-            pool_bytes: None,
+            keep_free_segments: false,
             writer_count: 16,
             use_direct_io: true,
             compaction_delay: Duration::from_secs(30),
@@ -73,7 +77,8 @@ pub(crate) struct Geometry {
     pub capacity_bytes: u64,
     pub segment_bytes: u64,
     pub journal_bytes: u64,
-    pub pool_bytes: u64,
+    /// Limit of the bytes in free segments. Without one, they are kept while the store is idle too.
+    pub pool_bytes: Option<u64>,
     /// Free space that only compaction may use.
     pub compaction_reserve_bytes: u64,
     /// Free space that is not reported as available. It includes `compaction_reserve_bytes`.
@@ -98,7 +103,7 @@ impl Geometry {
             capacity_bytes,
             segment_bytes,
             journal_bytes: options.journal_bytes.unwrap_or((usable_bytes / 256).clamp(64 * KIB, 128 * MIB)),
-            pool_bytes: options.pool_bytes.unwrap_or((usable_bytes / 32).min(GIB)),
+            pool_bytes: (!options.keep_free_segments).then_some((usable_bytes / 32).min(GIB)),
             compaction_reserve_bytes,
             reserve_bytes: compaction_reserve_bytes + overrun_bytes,
             writer_count: options.writer_count,

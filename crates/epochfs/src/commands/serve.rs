@@ -125,6 +125,7 @@ async fn run_role(config: &Config, node: &NodeConfig, resources: NodeResources) 
             };
             options.store.capacity_bytes = config.storage.capacity.map(|size| size.0);
             options.store.use_direct_io = config.storage.direct_io.unwrap_or(options.store.use_direct_io);
+            options.store.keep_free_segments = config.storage.keep_free_segments.unwrap_or_default();
             options.memory_limit_bytes = config.storage.memory_limit.map_or(options.memory_limit_bytes, |size| size.0);
             Ok(epochfs_storage::run(options, resources).await?)
         }

@@ -80,6 +80,25 @@ fn disk_use_shrinks_after_a_large_deletion() {
 }
 
 #[test]
+fn kept_free_segments_are_reused_after_an_idle_time() {
+    run_simulation(0, async {
+        let disk = MemoryDisk::new("disk", 64 * MIB);
+        let options = StoreOptions { keep_free_segments: true, ..StoreOptions::default() };
+        let mut appender =
+            Appender { store: open_store(std::slice::from_ref(&disk), &options).await.unwrap(), sequence: 0 };
+        appender.append_files(0..1, 16 * MIB).await;
+        let (expected_names, available_bytes) =
+            (list_files(&disk, "segment-"), appender.store.get_usage().available_bytes);
+        appender.store.delete_data(vec![DataId(0)]).await.unwrap();
+        sleep(SETTLING_TIME).await;
+        assert!(appender.store.get_usage().available_bytes >= available_bytes + 15 * MIB);
+        appender.append_files(1..2, 15 * MIB).await;
+        assert_eq!(list_files(&disk, "segment-"), expected_names);
+        assert_eq!(find_corrupt_extents(&appender.store).await, []);
+    });
+}
+
+#[test]
 fn full_store_works_again_after_a_deletion() {
     for (disk_bytes, capacity_bytes) in [(4 * MIB, None), (1024 * MIB, Some(4 * MIB))] {
         run_simulation(0, async move {
