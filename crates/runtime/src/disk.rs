@@ -6,12 +6,8 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::future::BoxFuture;
 use rustix::fs::OFlags;
 use rustix::io::{ReadWriteFlags, retry_on_intr};
-
-use crate::ring::Ring;
 
 /// Offsets, lengths and buffer addresses of a file from [`Disk::open_direct_file`] must be multiples of this.
 pub const DIRECT_ALIGNMENT_BYTES: usize = 4096;
@@ -53,10 +49,6 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
     fn is_in_memory(&self) -> bool {
         false
     }
-    /// Returns whether its files support [`DiskFile::start_write`].
-    fn has_ring(&self) -> bool {
-        false
-    }
     /// Returns a number that is equal for disks that share their free space, or `None` if this disk shares none.
     fn get_file_system_id(&self) -> Option<u64> {
         None
@@ -80,14 +72,6 @@ pub trait DiskFile: Send + Sync + std::fmt::Debug {
     }
     /// Writes all of `buffers`, consecutively, at `offset`.
     fn write_at(&self, offset: u64, buffers: &mut [IoSlice<'_>]) -> io::Result<()>;
-    /// Returns a future that does [`DiskFile::write_at`] without a thread, if the file supports that.
-    fn start_write(&self, _offset: u64, _buffers: &[Bytes]) -> Option<BoxFuture<'static, io::Result<()>>> {
-        None
-    }
-    /// Returns a future that does [`DiskFile::sync_data`] without a thread, if the file supports that.
-    fn start_sync(&self) -> Option<BoxFuture<'static, io::Result<()>>> {
-        None
-    }
     /// Returns the file's length.
     fn get_length(&self) -> io::Result<u64>;
     /// Truncates the file, or extends it with zeros.
@@ -107,8 +91,6 @@ pub struct DirectoryDisk {
     device_id: u64,
     /// Whether the file system is tmpfs, which has no disk to wait for.
     is_in_memory: bool,
-    /// Present if `EPOCHFS_IO_URING` is set.
-    ring: Option<Arc<Ring>>,
 }
 
 impl DirectoryDisk {
@@ -127,18 +109,13 @@ impl DirectoryDisk {
         open_ancestors(&path, device_id).try_for_each(|ancestor| ancestor?.sync_all()).map_err(add_path)?;
         let is_in_memory =
             rustix::fs::fstatfs(&directory).map_err(|error| add_path(error.into()))?.f_type == TMPFS_TYPE;
-        let ring = std::env::var_os("EPOCHFS_IO_URING").map(|_| Ring::create()).transpose().map_err(add_path)?;
-        Ok(Self { path, directory, device_id, is_in_memory, ring })
+        Ok(Self { path, directory, device_id, is_in_memory })
     }
 
     fn open_with_flags(&self, name: &str, flags: OFlags) -> io::Result<Arc<dyn DiskFile>> {
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o600).custom_flags(flags.bits() as i32);
-        Ok(Arc::new(LocalFile {
-            file: Arc::new(options.open(self.path.join(name))?),
-            ring: self.ring.clone(),
-            is_in_memory: self.is_in_memory,
-        }))
+        Ok(Arc::new(LocalFile { file: options.open(self.path.join(name))?, is_in_memory: self.is_in_memory }))
     }
 }
 
@@ -201,10 +178,6 @@ impl Disk for DirectoryDisk {
         Some(self.device_id)
     }
 
-    fn has_ring(&self) -> bool {
-        self.ring.is_some()
-    }
-
     fn is_in_memory(&self) -> bool {
         self.is_in_memory
     }
@@ -212,20 +185,11 @@ impl Disk for DirectoryDisk {
 
 #[derive(Debug)]
 struct LocalFile {
-    file: Arc<File>,
-    ring: Option<Arc<Ring>>,
+    file: File,
     is_in_memory: bool,
 }
 
 impl DiskFile for LocalFile {
-    fn start_write(&self, offset: u64, buffers: &[Bytes]) -> Option<BoxFuture<'static, io::Result<()>>> {
-        Some(Box::pin(self.ring.clone()?.write_at(self.file.clone(), offset, buffers.to_vec())))
-    }
-
-    fn start_sync(&self) -> Option<BoxFuture<'static, io::Result<()>>> {
-        Some(Box::pin(self.ring.clone()?.sync_data(self.file.clone())))
-    }
-
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.file.read_exact_at(buffer, offset)
     }

@@ -14,7 +14,6 @@ mod mapping;
 mod memory_disk;
 mod network;
 mod read_threads;
-mod ring;
 mod task;
 mod throttled_disk;
 mod zero_copy;

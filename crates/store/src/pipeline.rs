@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_runtime::{DIRECT_ALIGNMENT_BYTES, DiskFile, record_coverage, run_blocking};
+use epochfs_runtime::{DIRECT_ALIGNMENT_BYTES, record_coverage, run_blocking};
 use futures::future::{Either, join_all};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -22,7 +22,6 @@ use crate::error::sync_directory;
 use crate::frame::TARGET_BODY_BYTES;
 use crate::journal::{Journal, encode_frame};
 use crate::log::Log;
-use crate::segment::Segment;
 use crate::snapshot::SnapshotTrigger;
 use crate::store::Shared;
 
@@ -78,9 +77,6 @@ pub(crate) async fn write_payloads(log: Arc<Log>, lane_index: usize) -> Result<I
             log.lane_signals[lane_index].notified().await;
             continue;
         }
-        if log.files.disks[0].has_ring() && write_batch_through_ring(&log, lane_index).await? {
-            continue;
-        }
         let writer_log = log.clone();
         let write_batches = move || {
             // A thread that was woken for a long write keeps going until the lane is empty.
@@ -91,40 +87,11 @@ pub(crate) async fn write_payloads(log: Arc<Log>, lane_index: usize) -> Result<I
     }
 }
 
-/// The first payloads of a lane, which one system call writes.
-struct Batch {
-    segment: Arc<Segment>,
-    file: Arc<dyn DiskFile>,
-    offset: u64,
-    buffers: Vec<Bytes>,
-    payload_count: usize,
-    written_bytes: u64,
-    is_created: bool,
-}
-
-/// Returns `false` if the lane is empty.
+/// Writes the first payloads of a lane with one system call. Returns `false` if the lane is empty.
 fn write_batch(log: &Log, lane_index: usize) -> Result<bool, StoreError> {
-    let Some(batch) = prepare_batch(log, lane_index)? else { return Ok(false) };
-    let mut slices: Vec<_> = batch.buffers.iter().map(|buffer| IoSlice::new(buffer)).collect();
-    log.files.check_io("write", batch.segment.id, batch.file.write_at(batch.offset, &mut slices))?;
-    finish_batch(log, lane_index, batch);
-    Ok(true)
-}
-
-/// Returns `false` if the file system is full, which a thread then waits for.
-async fn write_batch_through_ring(log: &Log, lane_index: usize) -> Result<bool, StoreError> {
-    let Some(batch) = prepare_batch(log, lane_index)? else { return Ok(true) };
-    let Some(write) = batch.file.start_write(batch.offset, &batch.buffers) else { return Ok(false) };
-    match log.files.check_io("write", batch.segment.id, write.await) {
-        Err(error) if error.is_out_of_space() => Ok(false),
-        result => result.map(|()| finish_batch(log, lane_index, batch)).map(|()| true),
-    }
-}
-
-fn prepare_batch(log: &Log, lane_index: usize) -> Result<Option<Batch>, StoreError> {
     let state = log.state.lock();
     let lane = &state.allocator.lanes[lane_index];
-    let (mode, Some((_, segment))) = (lane.mode, lane.queue.front().cloned()) else { return Ok(None) };
+    let (mode, Some((_, segment))) = (lane.mode, lane.queue.front().cloned()) else { return Ok(false) };
     let reused_bytes = state.allocator.segments[&segment.id].reused_bytes;
     let unwritten_payloads = segment.unwritten_payloads.lock();
     drop(state);
@@ -136,27 +103,24 @@ fn prepare_batch(log: &Log, lane_index: usize) -> Result<Option<Batch>, StoreErr
 
     let file = log.files.open_file(segment.id, mode)?;
     let parts: Vec<_> = payloads.iter().flat_map(|payload| mode.prepare_buffers(payload)).collect();
-    let mut buffers: Vec<_> = parts.iter().filter(|part| !part.is_empty()).cloned().collect();
+    let mut buffers: Vec<_> = parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
     let written_bytes: u64 = parts.iter().map(|part| part.len() as u64).sum();
     let end_offset = u64::from(offset) + written_bytes;
     if end_offset < reused_bytes && !log.geometry.is_in_memory {
         // The kernel reads a page from the disk before it overwrites a part of it.
         let page_end = end_offset.next_multiple_of(DIRECT_ALIGNMENT_BYTES as u64).min(reused_bytes);
-        buffers.push(Bytes::from_static(&[0; DIRECT_ALIGNMENT_BYTES][..(page_end - end_offset) as usize]));
+        buffers.push(IoSlice::new(&[0; DIRECT_ALIGNMENT_BYTES][..(page_end - end_offset) as usize]));
     }
-    buffers.retain(|buffer| !buffer.is_empty());
-    let (payload_count, is_created) = (payloads.len(), offset == 0 && reused_bytes == 0);
-    Ok(Some(Batch { segment, file, offset: offset.into(), buffers, payload_count, written_bytes, is_created }))
-}
+    log.files.check_io("write", segment.id, file.write_at(offset.into(), &mut buffers))?;
+    segment.unwritten_payloads.lock().drain(..payloads.len());
 
-fn finish_batch(log: &Log, lane_index: usize, batch: Batch) {
-    let Batch { segment, file, payload_count, written_bytes, is_created, .. } = batch;
-    segment.unwritten_payloads.lock().drain(..payload_count);
     let mut state = log.state.lock();
+    let is_created = offset == 0 && reused_bytes == 0;
     state.dirty_segments.entry(segment.id).or_insert((file, false)).1 |= is_created;
-    state.allocator.finish_write(lane_index, payload_count, written_bytes);
+    state.allocator.finish_write(lane_index, payloads.len(), written_bytes);
     drop(state);
     log.sync_signal.notify_one();
+    Ok(true)
 }
 
 /// Publishes, in `synced_position`, the position up to which all payloads are synced.
@@ -182,14 +146,7 @@ pub(crate) async fn sync_payloads(
         });
         let segment_syncs = dirty_segments.into_iter().map(|(segment_id, (file, _))| {
             let files = log.files.clone();
-            let log = &log;
-            Either::Right(async move {
-                let result = match file.start_sync() {
-                    Some(sync) => sync.await,
-                    None => run_disk_operation(log, 0, move || file.sync_data()).await,
-                };
-                files.check_io("sync", segment_id, result)
-            })
+            Either::Right(run_disk_operation(&log, 0, move || files.check_io("sync", segment_id, file.sync_data())))
         });
         let syncs: Vec<_> = segment_syncs.chain(directory_syncs).collect();
         join_all(syncs).await.into_iter().collect::<Result<(), _>>()?;

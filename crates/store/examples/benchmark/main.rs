@@ -63,7 +63,7 @@ impl Benchmark {
         let open_disk =
             |directory: &tempfile::TempDir| Ok(Arc::new(DirectoryDisk::open(directory.path())?) as Arc<dyn Disk>);
         let disks = self.directories.iter().map(open_disk).collect::<Result<_>>()?;
-        let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread().enable_time().build()?;
         runtime.block_on(async { operation(Store::open(disks, self.options.clone()).await?).await })
     }
 

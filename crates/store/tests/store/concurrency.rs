@@ -38,7 +38,7 @@ fn run_process(path: &std::path::Path, workload: impl AsyncFnOnce(&TestStore)) -
         compaction_delay: Duration::ZERO,
         ..StoreOptions::default()
     };
-    tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap().block_on(async {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_time().build().unwrap().block_on(async {
         let store = Store::open(vec![Arc::new(DirectoryDisk::open(path).unwrap())], options).await.unwrap();
         workload(&store).await;
         store.sync_all().await.unwrap();
