@@ -40,12 +40,13 @@ fn write_that_was_saved_while_one_server_was_down_survives_two_more_losses() {
 
 #[test]
 fn pool_continues_after_the_loss_of_data_that_was_not_copied_yet() {
-    let cluster = TestCluster::start(6, 2);
+    let cluster = TestCluster::start_with_options(6, 2, &["--groups", "16"]);
     cluster.run_command(&["server", "drain", "storage-3,storage-4,storage-5", "--wait"]);
-    save_file(&cluster, "old", 32 * MIB);
-    cluster.run_command(&["migration", "set", "--max-rate", "1KB"]);
+    let (data, old_names) = (save_file(&cluster, "old", MIB / 2), ["storage-0", "storage-1", "storage-2"]);
+    // No setting delays the repair of a last copy, but a block without a valid copy prevents it.
+    old_names.iter().for_each(|name| corrupt_stored_byte(&cluster.get_node(name).directory, &data, 100));
     cluster.run_command(&["server", "add", "storage-3,storage-4,storage-5"]);
-    for name in ["storage-0", "storage-1", "storage-2"] {
+    for name in old_names {
         cluster.destroy_node(name);
         wait_until("the server is replaced", || {
             cluster.get_server_status(name)["is_up"] == false && cluster.get_status()["groups"]["changing"] == 0
@@ -58,8 +59,16 @@ fn pool_continues_after_the_loss_of_data_that_was_not_copied_yet() {
     let [old_path, new_path] = ["old", "new"].map(|name| cluster.get_mount_point(1).join(name));
     assert_eq!(fs::read(&old_path).map(|data| data.len()).unwrap_err().raw_os_error(), Some(libc::EIO));
     fs::remove_file(old_path).unwrap();
-    File::create_new(&new_path).unwrap().set_len(64 * MIB).unwrap();
-    assert_file_equals(&new_path, &vec![0; 64 * MIB as usize]);
+    let stripe_count = cluster.get_status()["groups"]["total"].as_u64().unwrap();
+    let file = File::create_new(&new_path).unwrap();
+    file.set_len(stripe_count * 4 * MIB).unwrap();
+    // The new file has a hole in every group.
+    for index in 0..stripe_count {
+        let mut buffer = [1];
+        file.read_exact_at(&mut buffer, index * 4 * MIB).unwrap();
+        assert_eq!(buffer, [0]);
+    }
+    drop(file);
     cluster.run_command(&["verify"]);
 }
 
