@@ -44,6 +44,11 @@ impl SystemCall {
         self.number == libc::SYS_openat && self.arguments[2] & libc::O_CREAT as u64 != 0
     }
 
+    /// Returns whether the call is an `openat` with `O_WRONLY` or `O_RDWR`.
+    pub fn is_writing_open(self) -> bool {
+        self.number == libc::SYS_openat && self.arguments[2] & libc::O_ACCMODE as u64 != libc::O_RDONLY as u64
+    }
+
     /// Returns whether the call returns the attributes of a path, and not those of a descriptor.
     pub fn is_stat_by_path(self) -> bool {
         let flags = match self.number {

@@ -86,8 +86,10 @@ impl MountState {
         if !self.repeated_calls.is_repeating(thread_id, &self.inspector) {
             return Ok(attributes);
         }
+        // A handle for reading would end the `Range` leases of the ranks that create one file together.
+        let write = self.inspector.find_system_call(thread_id).is_some_and(SystemCall::is_writing_open);
         loop {
-            match self.pin_entry(parent_id, name, attributes).await {
+            match self.pin_entry(parent_id, name, attributes, OpenOptions { write, ..OpenOptions::READ }).await {
                 Ok(None) => return Ok(attributes),
                 Ok(Some((pin, attributes))) => {
                     self.attribute_cache.record_lookup(&attributes, thread_id);
@@ -111,11 +113,12 @@ impl MountState {
         parent_id: InodeId,
         name: &[u8],
         attributes: Attributes,
+        options: OpenOptions,
     ) -> Result<Option<(InodePin, Attributes)>, Error> {
         Ok(match attributes.file_type {
             FileType::Regular => {
                 let unused_permissions = Permissions { mode: 0, user_id: 0, group_id: 0 };
-                let (file, _) = self.client.create_file(parent_id, name, unused_permissions, OpenOptions::READ).await?;
+                let (file, _) = self.client.create_file(parent_id, name, unused_permissions, options).await?;
                 // The size in the reply to an open is only a lower bound.
                 let attributes = self.client.get_attributes(file.get_inode()).await?;
                 Some((InodePin::File { _handle: Box::new(file) }, attributes))

@@ -2,13 +2,14 @@
 
 use std::fs::TryLockError;
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use nix::errno::Errno;
 
-use crate::directory::SharedDirectory;
+use crate::directory::{MOUNT_COUNT, SharedDirectory};
 use crate::locks::try_lock_range;
 use crate::support::{Signal, TestCluster, wait_until};
 
@@ -112,4 +113,23 @@ fn locks_survive_a_metadata_restart_and_end_with_their_client() {
     cluster.kill_node("mount-0");
     waiter.lock().unwrap();
     assert_eq!(try_lock_range(&waiter, libc::F_WRLCK, 9, 1), Ok(()));
+}
+
+#[test]
+fn mounts_that_create_one_file_together_buffer_their_writes_while_the_servers_are_paused() {
+    let cluster = Arc::new(TestCluster::start(3, MOUNT_COUNT));
+    let (directory, names) = (SharedDirectory::create_on(cluster.clone()), list_node_names(&cluster, "storage"));
+    let create_file = |file_index: usize| {
+        directory.run_on_all_mounts(|mount_index| directory.open_file(mount_index, &file_index.to_string()))
+    };
+    let files = Vec::from_iter((0..10).flat_map(create_file));
+    names.iter().for_each(|name| cluster.send_signal(name, Signal::STOP));
+    let writer = std::thread::spawn(move || {
+        (0..).zip(&files).for_each(|(offset, file)| file.write_all_at(b"x", offset).unwrap());
+        files
+    });
+    wait_until("all writes have returned", || writer.is_finished());
+    names.iter().for_each(|name| cluster.send_signal(name, Signal::CONT));
+    drop(writer.join().unwrap());
+    assert_eq!(std::fs::read(directory.get_path(0, "0")).unwrap(), b"xxxx");
 }
