@@ -80,4 +80,4 @@ built. Three of the five other failures follow from an eviction by the operator,
   world after its run. The resident size follows the largest seed so far, and 40 seeds on one thread end at 238 MB.
 - The three seeds in which an evicted client answered from its cache were first accepted as a limit. That left a stale
   read behind a default command. `client evict` now refuses renewals and lets the session time out, and only `--force`
-  has the limit. The simulator still forces its evictions, so those seeds still fail.
+  had the limit. That option is gone too.
