@@ -31,13 +31,12 @@ pub struct PeerLag {
     window: Window,
 }
 
-impl Default for PeerLag {
-    fn default() -> Self {
-        Self { is_lagging: AtomicBool::new(false), window: Window::new(1, Duration::MAX) }
-    }
-}
-
 impl PeerLag {
+    /// The peer's window takes the shared one's base latency, because its own writes all start behind a long queue.
+    pub fn new(shared_window: &Window) -> Self {
+        Self { is_lagging: AtomicBool::new(false), window: Window::new(1, shared_window.get_min_latency()) }
+    }
+
     /// Ends the lag, after the peer has synced a record in time.
     pub fn clear(&self) {
         if self.is_lagging.load(Ordering::Relaxed) {

@@ -176,7 +176,7 @@ impl Server {
                     replication_channels: (2..).take(replication_count).map(get_channel).collect(),
                     transfer,
                     space: PeerSpace::default(),
-                    lag: PeerLag::default(),
+                    lag: PeerLag::new(&self.write_window),
                     confirmations: Batcher::default(),
                     durable_notices: Batcher::default(),
                     space_releases: Batcher::default(),

@@ -164,6 +164,10 @@ impl Window {
         Some(WindowPermit { state: self.state.clone(), number })
     }
 
+    pub fn get_min_latency(&self) -> Duration {
+        self.state.lock().min_latency
+    }
+
     /// Returns the age at which an operation has taken much longer than the others.
     pub fn get_overdue_time(&self, max_queue_delay: Duration) -> Duration {
         self.state.lock().get_overdue_time(max_queue_delay)
