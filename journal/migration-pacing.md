@@ -79,3 +79,42 @@ Unthrottled is no faster, because the new server's disk is the limit either way.
 The ETA is the remaining bytes over the mean rate. With the first wait for a checkpoint in that mean, it was 28 to 52% too
 long when a quarter was done. Replaying the recorded counters without that wait gives 16% too short to 22% too long. Near the
 end it is up to 36% too short, because it does not foresee the next checkpoint.
+
+## One member that lags
+
+All figures below are from 15 servers at 20 MB/s, on a busy machine with real-time priority, in the development profile.
+The quiet checkpoint takes 4.5 to 4.6 s with a stall of 0.16 s.
+
+A primary has one window, and 13% of its writes go to any one peer. If that peer is slow or frozen, its writes soon hold
+the whole window. The pool then runs at its speed, and all servers' rates fall together, which hides the cause from the
+detector. Now a peer that has not synced a record after three times the usual latency is *lagging*: its writes leave the
+shared window, and wait in one of its own (`admission.rs`). The limit is relative, because under general overload a
+fixed one would move every write to a window of its own.
+
+| Step | Frozen server | First checkpoint with a slow server | Its next trial | Stall when a server returns in a checkpoint |
+|---|---|---|---|---|
+| Before, with the new detector | 5.75 s | 8.67 s | 8.49 s | 0.55, 0.63 s |
+| A window for a lagging member | 4.81 s | 4.97 s | 7.48 s | 0.19, 0.60 s |
+| Peers report their longest latency; the two changes below | | 4.96 s | 4.84 s | 0.15 to 0.72 s in 7 |
+| That window takes the server's base latency | | | | 0.15 to 0.19 s in 6 |
+
+The first two rows are single runs. Calling a peer lagging at twice the usual latency gained nothing (0.17 to 0.82 s in four
+returns, against 0.20 to 0.72 s). A window for every peer would not bound the queue with 300 servers, since each admits at
+least one write. The earlier rule that the window does not grow while an old write is stuck is no longer needed.
+
+**The window grew while it was not the limit.** A single write to an idle disk is quick, so the trickle at the end of a
+checkpoint added its bytes to the window, and the next checkpoint began with 450 ms of queue on every server. It now grows
+to at most twice its use, and restarts after a pause. A new server also began with 4 MiB, and took its first latency,
+behind a queue, for the base latency; it now uses its first sync at start-up. I had suspected compaction and snapshots
+for the stalls after a return. The traces showed neither at those times.
+
+**Empty tails are staged apart.** With CPU-bound servers on separate machines, most groups of a change were active after
+0.5 s, but whole batches of up to 1,100 waited for 2.6 to 3.2 s, because one reply covered all groups of a coordinator.
+I inferred from the epochs that a few of them were fetching records, and did not measure this change alone.
+
+## Reads during a migration
+
+The new server's disk is always busy with backfill, and it serves more reads with each group that completes. Its replies
+now say so, and a client counts it as 1 MiB more loaded for 10 s. Under uninterrupted reads, three changes each, the p99
+went from 2.0x the quiet one (11.1 and 22.3 ms) to 1.43x (10.4 and 14.9 ms), and the change from 16 s to 14 s. A strict
+preference would take half of the pool from a restart read while the pool is being doubled.

@@ -25,8 +25,7 @@ of 7 to 64, and then none: the oldest connection is always the one whose client 
 at four fifths, the final version stalls too (64 and 424 clients), probably because the server no longer drains the
 kernel's accept queue in time. The fix was not run on separate machines.
 
-## Still open
+## The second round
 
-On a host that withheld 40% of a machine's CPU time, its 16 servers were excluded and readmitted for minutes. The drain
-finished, but 69 GB were moved for a plan of about 13 GB. Substitutes for an excluded server copy all of its data at once,
-although it still has it. Delaying that copy, as for a server that is down, should remove most of the cost.
+On a host that withheld 40% of a machine's CPU time, its 16 servers were excluded and readmitted for minutes.
+[failure-detection.md](failure-detection.md) has what followed from that.
