@@ -39,7 +39,15 @@ four quiet cores, it needed 80 and 91 s for this start and excluded nobody, so I
 set-up the intermediate version's `local up` failed twice, after 44 and 50 s, once with 8 servers down. I had discarded
 its error message. With the cheap handshake, all nine starts on two or three cores succeeded, in 20 to 44 s.
 
-STUTTER
+A starved host was imitated by stopping two of 15 servers for 0.3 to 2.5 s at a time, 40% of the time, for 100 s of the
+cycle. Each detector ran once:
+
+| Detector | Exclusions | Epochs | Bytes copied | Longest stall |
+|---|---|---|---|---|
+| First | 12 | 66 | 575 MB | 1.8 s |
+| Final | 2 | 17 | 62 MB | 2.5 s |
+
+The last column is the price: once a server's pauses are known, writes to its groups wait for them.
 
 ## Wrong guesses
 
