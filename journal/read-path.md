@@ -61,6 +61,16 @@ Variants of the last row, one run each:
 I had expected the page cache to double the Zipf reads. Each miss then costs another copy and new pages, and arrives in
 requests of 128 KiB, which I did not tune. It would also need a way back to direct I/O when a writer arrives, which FUSE lacks.
 
+## Replies by reference
+
+A prototype that sent replies with `vmsplice`, and simply kept the last 100 buffers, raised the restart read from about
+7,000 to 8,208 MiB/s in one run on the quiet machine, and the p99 of the Zipf reads from 7 to 10.6 ms. The commit "Send large
+read replies by reference" is the complete design: the client sends a receipt, and a budget bounds what paused clients hold.
+
+I could measure that commit only on a machine with a load average of 110. For 6 GiB of restart reads, in three alternating
+runs, the servers took 5.2, 4.8 and 4.6 CPU s with it, and 3.9, 4.0 and 3.3 without. The two results disagree, so the next
+commit removes it. It is the most likely way to the restart target, and needs three runs on a quiet machine.
+
 ## What limits reads now
 
 | Workload | Profile of the whole machine |

@@ -21,7 +21,7 @@ use crate::endpoint::Settings;
 use crate::frame::{Frame, FrameKind, decode_body};
 use crate::liveness::{Activity, CHECK_INTERVAL, MAX_SILENT_CHECK_COUNT};
 use crate::outbox::Outbox;
-use crate::wire::{FrameReader, Lending, MIN_LENT_PAYLOAD_BYTES, Wire, yield_after_large_frame};
+use crate::wire::{FrameReader, Wire, yield_after_large_frame};
 use crate::{Payload, TransportError, handshake, handshake_queue};
 
 /// One reply to a call.
@@ -126,26 +126,18 @@ impl ConnectionState {
     }
 
     async fn receive_replies(&self, reader: &mut FrameReader) -> Result<Infallible, TransportError> {
-        let (mut frame_count, mut needs_receipt) = (0, false);
         loop {
             reader.wait_for_frame().await?;
             let header = reader.read_header().await?;
             let body = reader.read_body(&header).await?;
             let payload = reader.read_payload(&header).await?.into_bytes();
             match header.kind {
-                FrameKind::Request | FrameKind::Receipt => return Err(header.create_unexpected_kind_error()),
+                FrameKind::Request => return Err(header.create_unexpected_kind_error()),
                 FrameKind::KeepAlive => {}
                 kind => {
                     reader.get_socket().release_lent_parts(header.call_id.get());
                     self.deliver_reply(header.call_id.get(), ReceivedFrame { kind, body, payload });
                 }
-            }
-            frame_count += 1;
-            needs_receipt |= header.get_payload_length() >= MIN_LENT_PAYLOAD_BYTES;
-            if needs_receipt {
-                // While replies are outstanding, a later request or the last reply sends it.
-                needs_receipt = self.table.lock().unanswered_count > 0;
-                self.outbox.set_receipt(frame_count, !needs_receipt);
             }
             yield_after_large_frame(&header).await;
         }
@@ -174,7 +166,7 @@ impl ConnectionState {
         let result = Box::pin(handshake::connect(stream, &settings.credentials, &settings.hello)).await;
         self.is_handshaking.store(false, Relaxed);
         let Wire { mut reader, mut writer } = result?;
-        writer.lending = Lending::UntilReply;
+        writer.lends_payloads = true;
         let input = reader.activity.clone();
         tokio::select! {
             biased;

@@ -66,8 +66,6 @@ pub(crate) enum FrameKind {
     Failure = 4,
     /// Tells the caller that the server is alive and has not finished all requests.
     KeepAlive = 5,
-    /// Tells the server how many frames the caller has read, in `call_id`, so that it can reuse their memory.
-    Receipt = 6,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -140,10 +138,6 @@ impl Frame {
 
     pub fn create_keepalive() -> Self {
         Self::encode(FrameKind::KeepAlive, 0, &(), Payload::default()).expect("the body is empty")
-    }
-
-    pub fn create_receipt(frame_count: u64) -> Self {
-        Self::encode(FrameKind::Receipt, frame_count, &(), Payload::default()).expect("the body is empty")
     }
 
     /// Returns the memory that the frame holds while it is queued.

@@ -17,8 +17,6 @@ struct Queue {
     frames: VecDeque<Frame>,
     memory_bytes: usize,
     is_closed: bool,
-    /// The frame count of a receipt that precedes `frames`.
-    receipt: Option<u64>,
 }
 
 #[derive(Default)]
@@ -43,14 +41,6 @@ impl Outbox {
             self.frame_added.notify_one();
         }
         memory_bytes
-    }
-
-    /// Queues a receipt in place of an unsent one. It waits for the next frame unless it `is_urgent`.
-    pub fn set_receipt(&self, frame_count: u64, is_urgent: bool) {
-        self.queue.lock().receipt = Some(frame_count);
-        if is_urgent {
-            self.frame_added.notify_one();
-        }
     }
 
     /// Removes the request `call_id` if it is still queued. The queue must be ordered by call ID.
@@ -84,9 +74,6 @@ impl Outbox {
 
     fn pop(&self) -> Option<Frame> {
         let mut queue = self.queue.lock();
-        if let Some(frame_count) = queue.receipt.take() {
-            return Some(Frame::create_receipt(frame_count));
-        }
         let Some(frame) = queue.frames.pop_front() else {
             queue.frames.shrink_to(IDLE_FRAME_CAPACITY);
             return None;

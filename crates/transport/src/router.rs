@@ -148,8 +148,7 @@ impl Router {
     }
 
     /// Moves each connection whose first request is an `M`, with the handlers of its later requests, to the executor that
-    /// `choose_executor` returns for the caller's role. Its large reply payloads are sent by reference, so the caller
-    /// must verify their checksums.
+    /// `choose_executor` returns for the caller's role.
     pub fn set_executor<M: Method>(
         &mut self,
         choose_executor: impl Fn(Role) -> Option<Arc<Executor>> + Send + Sync + 'static,

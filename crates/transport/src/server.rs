@@ -21,7 +21,7 @@ use crate::handshake_queue::HandshakeQueue;
 use crate::liveness::{Activity, CHECK_INTERVAL, KEEPALIVE_CHECK_COUNT, MAX_STALLED_CHECK_COUNT, StallDetector};
 use crate::outbox::Outbox;
 use crate::router::PendingRequest;
-use crate::wire::{FrameReader, Lending, Wire, yield_after_large_frame};
+use crate::wire::{FrameReader, Wire, yield_after_large_frame};
 use crate::{MAX_BODY_BYTES, Request, Router, TransportError, handshake};
 
 /// Connections beyond this number of unfinished handshakes are closed at once.
@@ -34,8 +34,6 @@ const MAX_REQUEST_COUNT: usize = 16_384;
 const REPLY_BACKPRESSURE_BYTES: usize = 8 << 20;
 /// Smaller bodies need no budget, so that they never wait for other connections.
 const MIN_BUDGETED_BODY_BYTES: usize = 16 << 10;
-/// Replies that were sent by reference hold at most this fraction of `receive_buffer_bytes`.
-const LENDING_BUDGET_DIVISOR: usize = 4;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Limits of a server.
@@ -118,7 +116,6 @@ struct Server {
     /// Indexed by role.
     budgets: [RoleBudgets; ROLES.len()],
     handshake_queue: HandshakeQueue,
-    lending_budget: Arc<Semaphore>,
 }
 
 pub(crate) async fn accept_connections(
@@ -133,8 +130,7 @@ pub(crate) async fn accept_connections(
         payloads: if role == Role::Server { server_payloads.clone() } else { client_payloads.clone() },
     });
     let handshake_queue = HandshakeQueue::new(MAX_RUNNABLE_HANDSHAKE_COUNT);
-    let lending_budget = Arc::new(Semaphore::new(options.receive_buffer_bytes / LENDING_BUDGET_DIVISOR));
-    let server = Arc::new(Server { settings, router, options, budgets, handshake_queue, lending_budget });
+    let server = Arc::new(Server { settings, router, options, budgets, handshake_queue });
     let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
     let mut connections = FuturesUnordered::new();
     loop {
@@ -183,8 +179,6 @@ impl Server {
         }));
         let executor = self.run_connection(&guard.0, &mut wire, role, true).await?;
         let moved_connection = async move {
-            // Only here is no call held for long, which would delay the receipts.
-            wire.writer.lending = Lending::UntilReceipt(self.lending_budget.clone());
             wire.reader.get_socket().move_to_current_runtime()?;
             // The supervision starts again, and must know of the pending request.
             guard.0.became_busy.notify_one();
@@ -226,11 +220,7 @@ impl Server {
             connection.became_busy.notify_one();
             connection.outbox.wait_for_space(REPLY_BACKPRESSURE_BYTES).await;
             connection.request_permits.acquire().await.expect("the semaphore is never closed").forget();
-            let Some((header, request)) = self.read_request(reader, role).await? else {
-                connection.request_permits.add_permits(1);
-                connection.is_receiving.store(false, Relaxed);
-                continue;
-            };
+            let (header, request) = self.read_request(reader, role).await?;
             let pending_request = PendingRequest::new(connection.clone(), header.call_id.get());
             self.router.dispatch_request(header.method_id.get(), request, pending_request);
             connection.is_receiving.store(false, Relaxed);
@@ -243,20 +233,14 @@ impl Server {
         }
     }
 
-    /// Returns `None` for a receipt.
     async fn read_request(
         &self,
         reader: &mut FrameReader,
         role: Role,
-    ) -> Result<Option<(Header, Request<Bytes>)>, TransportError> {
+    ) -> Result<(Header, Request<Bytes>), TransportError> {
         let budgets = &self.budgets[role as usize];
         reader.activity.start_transfer();
         let header = reader.read_header().await?;
-        if header.kind == FrameKind::Receipt && header.get_body_length() + header.get_payload_length() == 0 {
-            reader.get_socket().release_lent_parts(header.call_id.get());
-            reader.activity.end_transfer();
-            return Ok(None);
-        }
         if header.kind != FrameKind::Request {
             return Err(header.create_unexpected_kind_error());
         }
@@ -274,7 +258,7 @@ impl Server {
             None => Bytes::new(),
         };
         reader.activity.end_transfer();
-        Ok(Some((header, Request { message, payload, role })))
+        Ok((header, Request { message, payload, role }))
     }
 }
 

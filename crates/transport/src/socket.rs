@@ -17,8 +17,8 @@ const MAX_WRITE_SLICE_COUNT: usize = 256;
 
 /// Outgoing bytes.
 pub(crate) struct Part {
-    /// The call ID of the last request with bytes in this part, or for a server the number of frames up to it.
-    pub position: u64,
+    /// The last frame with bytes in this part.
+    pub call_id: u64,
     pub bytes: Bytes,
 }
 
@@ -48,10 +48,10 @@ impl Socket {
         self.0.lock().stream.move_to_current_runtime()
     }
 
-    /// Records that the peer has read all frames up to `position`.
-    pub fn release_lent_parts(&self, position: u64) {
+    /// Records a reply to `call_id`, which shows that the peer has read that request and all earlier ones.
+    pub fn release_lent_parts(&self, call_id: u64) {
         let lent_parts = &mut self.0.lock().lent_parts;
-        while lent_parts.pop_front_if(|part| part.position <= position).is_some() {}
+        while lent_parts.pop_front_if(|part| part.call_id <= call_id).is_some() {}
     }
 }
 
@@ -76,7 +76,7 @@ impl SocketState {
         while let Some(part) = parts.front_mut().filter(|_| remaining_length > 0) {
             let sent_length = remaining_length.min(part.bytes.len());
             if is_by_reference {
-                self.lent_parts.push_back(Part { position: part.position, bytes: part.bytes.clone() });
+                self.lent_parts.push_back(Part { call_id: part.call_id, bytes: part.bytes.clone() });
             }
             part.bytes.advance(sent_length);
             remaining_length -= sent_length;

@@ -9,14 +9,13 @@ use std::io::{self, BufRead, Write};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use epochfs_runtime::{Buffer, Stream, attach_permit};
+use epochfs_runtime::{Buffer, Stream};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
-use tokio::sync::Semaphore;
 use zerocopy::IntoBytes;
 
 use crate::TransportError;
-use crate::frame::{Frame, FrameKind, HEADER_BYTES, Header};
+use crate::frame::{Frame, HEADER_BYTES, Header};
 use crate::liveness::Activity;
 use crate::socket::{Part, Socket};
 
@@ -30,7 +29,7 @@ const READ_BUFFER_BYTES: usize = 4096;
 /// The writer collects frames up to this size for one system call.
 const FLUSH_THRESHOLD_BYTES: usize = 256 << 10;
 /// Smaller payloads are cheaper to copy than to send by reference.
-pub(crate) const MIN_LENT_PAYLOAD_BYTES: usize = 128 << 10;
+const MIN_LENT_PAYLOAD_BYTES: usize = 128 << 10;
 
 /// The TLS state of a connection; `None` in a simulation. One task uses both directions, so the lock is uncontended.
 #[derive(Clone)]
@@ -88,10 +87,9 @@ impl Wire {
         };
         let writer = FrameWriter {
             socket,
-            lending: Lending::Never,
+            lends_payloads: false,
             has_lent_payload: false,
-            position: 0,
-            ends_with_receipt: false,
+            last_call_id: 0,
             cipher,
             encrypts_payloads,
             plaintext: Vec::new(),
@@ -194,25 +192,14 @@ impl FrameReader {
     }
 }
 
-/// For how long a writer keeps a large payload that it sends by reference.
-pub(crate) enum Lending {
-    Never,
-    /// A reply shows that the server has read that request and all earlier ones.
-    UntilReply,
-    /// The semaphore has a permit for each byte, which bounds what paused callers can hold. Further payloads are copied.
-    UntilReceipt(Arc<Semaphore>),
-}
-
 /// Encodes frames, and sends many of them in one system call.
 pub(crate) struct FrameWriter {
     socket: Socket,
-    pub lending: Lending,
-    /// Whether `unsent_parts` includes a payload to send by reference.
+    /// Whether large payloads are sent by reference. Only a caller can, because replies show what the peer has read.
+    pub lends_payloads: bool,
+    /// Whether `unsent_parts` includes such a payload.
     has_lent_payload: bool,
-    /// The [`Part::position`] of the last frame.
-    position: u64,
-    /// Only the reply to the next request shows that the server has read a receipt.
-    ends_with_receipt: bool,
+    last_call_id: u64,
     cipher: Cipher,
     encrypts_payloads: bool,
     /// The content of the next segment.
@@ -225,12 +212,7 @@ pub(crate) struct FrameWriter {
 impl FrameWriter {
     /// Encodes `frame`. Its last bytes may remain buffered until `flush`.
     pub async fn write_frame(&mut self, frame: Frame) -> io::Result<()> {
-        match frame.header.kind {
-            FrameKind::Request => self.position = frame.header.call_id.get(),
-            FrameKind::Receipt => {}
-            _ => self.position += 1,
-        }
-        self.ends_with_receipt = frame.header.kind == FrameKind::Receipt;
+        self.last_call_id = frame.header.call_id.get();
         self.plaintext.reserve((HEADER_BYTES + frame.body.len()).min(MAX_SEGMENT_PLAINTEXT_BYTES));
         self.write_plaintext(frame.header.as_bytes()).await?;
         self.write_plaintext(&frame.body).await?;
@@ -239,29 +221,11 @@ impl FrameWriter {
                 self.write_plaintext(&part).await?;
             } else {
                 self.finish_segment()?;
-                self.push_payload_part(part).await?;
+                self.has_lent_payload |= self.lends_payloads && part.len() >= MIN_LENT_PAYLOAD_BYTES;
+                self.push_part(part);
             }
         }
         self.send_above_threshold().await
-    }
-
-    async fn push_payload_part(&mut self, part: Bytes) -> io::Result<()> {
-        let lent_part = match &self.lending {
-            _ if part.len() < MIN_LENT_PAYLOAD_BYTES => None,
-            Lending::Never => None,
-            Lending::UntilReply => Some(part.clone()),
-            Lending::UntilReceipt(budget) => {
-                let permit = budget.clone().try_acquire_many_owned(part.len() as u32).ok();
-                permit.map(|permit| attach_permit(part.clone(), permit))
-            }
-        };
-        self.has_lent_payload |= lent_part.is_some();
-        // One system call sends all parts in the same way, and a large one without a permit must be copied.
-        if lent_part.is_none() && part.len() >= MIN_LENT_PAYLOAD_BYTES && self.has_lent_payload {
-            self.send_parts().await?;
-        }
-        self.push_part(lent_part.unwrap_or(part));
-        Ok(())
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
@@ -298,7 +262,7 @@ impl FrameWriter {
 
     fn push_part(&mut self, part: Bytes) {
         self.unsent_bytes += part.len();
-        self.unsent_parts.push_back(Part { position: self.position + u64::from(self.ends_with_receipt), bytes: part });
+        self.unsent_parts.push_back(Part { call_id: self.last_call_id, bytes: part });
     }
 
     async fn send_above_threshold(&mut self) -> io::Result<()> {

@@ -118,25 +118,3 @@ async fn responder_sees_that_the_caller_is_gone() {
     drop(call);
     tokio::time::timeout(TIMEOUT, responder.wait_closed()).await.unwrap();
 }
-
-#[tokio::test]
-async fn reply_that_is_sent_by_reference_arrives_intact_and_is_then_released() {
-    const LENGTH: usize = 300_000;
-    let (cluster, mut router) = (Cluster::new(1), epochfs_transport::Router::default());
-    router.set_executor::<Echo>(|_| Some(epochfs_runtime::get_read_executor(0)));
-    let mut server = crate::fixture::start_server(&cluster.create_endpoint(Role::Server), "127.0.0.1:0", router).await;
-    let channel = cluster.create_endpoint(Role::Client).get_channel(&server.address, 0);
-    channel.call(&Echo(String::new()), TIMEOUT).await.unwrap();
-
-    let budget = std::sync::Arc::new(tokio::sync::Semaphore::new(1));
-    for index in 0..20 {
-        // The permit returns only when the server has dropped the previous payload.
-        let permit = tokio::time::timeout(TIMEOUT, budget.clone().acquire_owned()).await.unwrap().unwrap();
-        let mut buffer = epochfs_runtime::Buffer::allocate(LENGTH);
-        buffer.fill(index as u8);
-        let mut call = channel.start_call(&Hold(index), Payload::default());
-        let (_, responder) = server.held_requests.recv().await.unwrap();
-        responder.send_with_payload(&index, epochfs_runtime::attach_permit(buffer, permit).into());
-        assert!(call.receive_reply().await.unwrap().payload == vec![index as u8; LENGTH]);
-    }
-}
