@@ -11,7 +11,7 @@ use nix::errno::Errno;
 
 use crate::directory::{MOUNT_COUNT, SharedDirectory};
 use crate::locks::try_lock_range;
-use crate::support::{Signal, TestCluster, wait_until};
+use crate::support::{Signal, TestCluster, WAIT_TIMEOUT, wait_until};
 
 fn list_node_names(cluster: &TestCluster, prefix: &str) -> Vec<String> {
     cluster.list_nodes().into_iter().map(|node| node.name).filter(|name| name.starts_with(prefix)).collect()
@@ -124,12 +124,16 @@ fn mounts_that_create_one_file_together_buffer_their_writes_while_the_servers_ar
     };
     let files = Vec::from_iter((0..10).flat_map(create_file));
     names.iter().for_each(|name| cluster.send_signal(name, Signal::STOP));
+    let (sender, receiver) = std::sync::mpsc::channel();
     let writer = std::thread::spawn(move || {
         (0..).zip(&files).for_each(|(offset, file)| file.write_all_at(b"x", offset).unwrap());
+        sender.send(()).unwrap();
         files
     });
-    wait_until("all writes have returned", || writer.is_finished());
+    // A panic before the servers resume would hang in the close of the files.
+    let have_writes_returned = receiver.recv_timeout(WAIT_TIMEOUT).is_ok();
     names.iter().for_each(|name| cluster.send_signal(name, Signal::CONT));
     drop(writer.join().unwrap());
+    assert!(have_writes_returned, "a write waited for the paused servers");
     assert_eq!(std::fs::read(directory.get_path(0, "0")).unwrap(), b"xxxx");
 }

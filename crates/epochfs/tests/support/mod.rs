@@ -19,7 +19,7 @@ pub const MIB: u64 = 1 << 20;
 
 /// After this time a cluster is killed, so that a test that is blocked in a mount fails instead of hanging.
 const CLUSTER_TIMEOUT: Duration = Duration::from_secs(600);
-const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 const LOG_TAIL_LINE_COUNT: usize = 8;
 
 /// Dropping it, also in a panic, kills its processes, removes its mounts and deletes its data.
