@@ -20,7 +20,8 @@ Consecutive groups get disjoint servers only in pools of 12 or more. With 6, tha
 | The map service (`set_always_asks_map_service`) | 300 of 300 | 5.2, 5.3, 7.0 s |
 
 The comparison is weak: five members serve 300 clients easily, and one run before the queue changes showed no difference at
-all. I did not run it with 6,000.
+all. With 6,000 clients and 300 servers, one drain made all of them ask, 12,401 times at the leader, instead of none. The
+checkpoint still took 8.3 s against 8.2 s: a delta is small, and by then a handshake was cheap.
 
 A client whose request is overdue polls a storage server, and during a checkpoint that is every client. It changed its
 source, with a TLS handshake, every 1.5 s: 6,300 closed connections on one client machine. It now does so every 5 s.
