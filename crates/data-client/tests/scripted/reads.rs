@@ -61,7 +61,8 @@ async fn overdue_reads_are_repeated_one_at_a_time() {
         requests.push(receive_next(&mut servers.reads).await);
     }
     let _first_repetition = receive_next(&mut servers.reads).await;
-    let _second_repetition = receive_next(&mut servers.reads).await;
+    // All 32 reads are overdue after this, and one more may be repeated each second.
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     requests.into_iter().for_each(|request| send_payload(request.responder, DATA));
     for read in reads {
         assert_eq!(read.await.unwrap().data, DATA);
