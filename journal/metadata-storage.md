@@ -54,5 +54,6 @@ two changes were not measured separately.
 
 ## Still open
 
-The margin over 100,000 creates per second is 1%. In the leader's profile, searches in the one ordered map of cached rows
+The margin over 100,000 creates per second is 1%, at 768,000 files. Directories of 2 million files ran at 73,000 to
+80,000/s, in one run of a later build on another machine; whether the size alone explains that is not known. In the leader's profile, searches in the one ordered map of cached rows
 are the largest part of applying, at about 12% of the process. A map for each kind of row would shorten most of them.
