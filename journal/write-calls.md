@@ -75,3 +75,7 @@ raises the kernel's size after such an append, so that the error does not accumu
 - I took page cache invalidations to be harmless. The sendfile test then failed once: the file ended at its old size after
   `fstat`. My explanation, from the kernel's `attr_version` rule, is that an invalidation made it discard the size in the
   concurrent reply. [kernel-size.md](kernel-size.md) has the fix.
+- A failure of the joined write was reported only by the next `fsync`. But the kernel has counted the retained piece as
+  written, so the program got a short count and wrote the rest, which succeeded from the middle of a block. The fault test
+  found the mixed block once, after all nodes were killed. Every failed split write had this effect, so a full pool
+  reproduces it. The thread's next write now fails too.

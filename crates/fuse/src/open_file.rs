@@ -8,6 +8,7 @@ use epochfs_client::{Error, File};
 use epochfs_types::MAX_EXTENT_BYTES;
 use fuser::{Errno, FallocateFlags, FileHandle, LockOwner};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 use crate::convert_error;
 use crate::locks::{get_flock_owner, release_locks};
@@ -29,6 +30,8 @@ pub struct OpenFile {
     pub split_reads: SplitReads,
     /// The failure of bytes that a `write` had reported as written. The next `fsync` or `close` returns it.
     deferred_error: Mutex<Option<Errno>>,
+    /// The same failure by thread ID, for the write with which the thread continues after its short count.
+    continuation_errors: Mutex<FxHashMap<u32, Errno>>,
 }
 
 impl OpenFile {
@@ -42,6 +45,7 @@ impl OpenFile {
             depends_on_size: AtomicBool::new(false),
             split_reads: SplitReads::default(),
             deferred_error: Mutex::default(),
+            continuation_errors: Mutex::default(),
         }
     }
 
@@ -76,6 +80,17 @@ impl OpenFile {
 
     pub fn defer_error(&self, errno: Errno) {
         self.deferred_error.lock().get_or_insert(errno);
+    }
+
+    /// Records that the call of `thread_id` returns a short count for bytes that were not written.
+    pub fn record_failed_call(&self, thread_id: u32, errno: Errno) {
+        self.defer_error(errno);
+        self.continuation_errors.lock().insert(thread_id, errno);
+    }
+
+    /// Fails the write that follows such a call. It would complete a block whose first part was not written.
+    pub fn check_continuation(&self, thread_id: u32) -> Result<(), Errno> {
+        self.continuation_errors.lock().remove(&thread_id).map_or(Ok(()), Err)
     }
 
     pub fn record_range_lock_owner(&self, owner: LockOwner) {

@@ -42,6 +42,7 @@ impl OpenInode {
         joined: JoinedPiece,
         inspector: &CallInspector,
     ) -> Result<(), Errno> {
+        file.check_continuation(piece.thread_id)?;
         if let Some(write) = joined.write {
             // Inspecting every concurrent writer would be slow, and only the order of overlapping writes matters.
             let range = write.offset.map_or(0..u64::MAX, |offset| offset..offset + count_bytes(&write.chunks));
@@ -55,7 +56,7 @@ impl OpenInode {
             // An error ends the call, and the kernel counts only the earlier pieces as written.
             file.apply_write(write).await.inspect_err(|errno| {
                 if joined.includes_earlier_pieces {
-                    file.defer_error(*errno);
+                    file.record_failed_call(piece.thread_id, *errno);
                 }
             })?;
         }
