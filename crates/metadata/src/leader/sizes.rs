@@ -111,14 +111,19 @@ impl Leader {
     }
 
     async fn query_size(&self, inode_id: InodeId) -> RequestResult<Option<SizeReport>> {
-        let (source, attributes) = self.read_state(|state| {
-            Ok((state.get_size_source(inode_id, None), state.get_committed_attributes(inode_id)?))
+        let (source, has_uncached_writer, attributes) = self.read_state(|state| {
+            let source = state.get_size_source(inode_id, None);
+            Ok((source, state.has_uncached_writer(inode_id), state.get_committed_attributes(inode_id)?))
         })?;
         self.service.metrics.size_queries.inc();
         match (source, attributes.contents) {
             (SizeSource::Holder(session_id), _) => self.query_holder(inode_id, session_id).await,
             (SizeSource::Claims, Some(contents)) => {
-                Ok(Some(SizeReport::Shared(self.query_claim_holders(inode_id, contents).await?)))
+                let mut end_offset = self.query_claim_holders(inode_id, contents).await?;
+                if has_uncached_writer {
+                    end_offset.writes = end_offset.writes.merge(self.query_end_offset(contents, false).await?.writes);
+                }
+                Ok(Some(SizeReport::Shared(end_offset)))
             }
             (SizeSource::Storage, Some(contents)) => {
                 Ok(Some(SizeReport::Shared(self.query_end_offset(contents, false).await?)))

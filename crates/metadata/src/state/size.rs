@@ -79,11 +79,16 @@ impl State {
         match file.summary.exclusive_session_id {
             _ if file.status.needs_repair() => SizeSource::Repair,
             Some(holder_id) if Some(holder_id) != session_id => SizeSource::Holder(holder_id),
-            // An `Uncached` handle waits until no `Range` lease is left.
             None if file.summary.has_range_lease => SizeSource::Claims,
             None if file.summary.has_uncached_writer => SizeSource::Storage,
             _ => SizeSource::Committed,
         }
+    }
+
+    /// Returns whether a writer of `inode_id` has no lease. One that has returned an `Exclusive` lease writes at once,
+    /// also while another session still has a `Range` lease.
+    pub fn has_uncached_writer(&self, inode_id: InodeId) -> bool {
+        self.open_files.get(&inode_id).is_some_and(|file| file.summary.has_uncached_writer)
     }
 
     /// Returns whether the committed attributes are current for `session_id`.
