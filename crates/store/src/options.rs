@@ -96,7 +96,8 @@ impl Geometry {
         let capacity_bytes = options.capacity_bytes.unwrap_or(total_bytes);
         let usable_bytes = capacity_bytes.min(reachable_bytes).max(MIN_CAPACITY_BYTES);
         let default_segment_bytes = (usable_bytes / 4096).clamp((usable_bytes / 128).min(16 * MIB), 512 * MIB);
-        let segment_bytes = options.segment_bytes.unwrap_or(default_segment_bytes);
+        // The compaction reserve must hold two segments.
+        let segment_bytes = options.segment_bytes.unwrap_or(default_segment_bytes).min(usable_bytes / 16);
         let overrun_bytes = (usable_bytes / 32).min(16 * GIB);
         let compaction_reserve_bytes = (2 * segment_bytes + MAX_EXTENT_BYTES).min(usable_bytes / 8);
         Self {

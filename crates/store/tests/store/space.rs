@@ -229,8 +229,8 @@ fn compaction_of_a_full_store_fits_in_its_reserve() {
             ..StoreOptions::default()
         };
         let mut appender = Appender { store: open_store(&[disk], &options).await.unwrap(), sequence: 100 };
-        // The last extent does not fit in the segment of the others, and the reserve is one segment.
-        for (sequence, data_id, length) in [(1, 1, 256 * KIB), (2, 2, 704 * KIB), (3, 3, 704 * KIB)] {
+        // The last extent does not fit in the segment of the others, and with them it exceeds the reserve.
+        for (sequence, data_id, length) in [(1, 1, 256 * KIB), (2, 2, 200 * KIB), (3, 3, 1000 * KIB)] {
             put_durable_extent(&appender.store, create_extent(sequence, data_id, 0..length)).unwrap();
         }
         while appender.append_extent(0).await.is_ok() {}
