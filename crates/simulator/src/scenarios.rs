@@ -66,6 +66,10 @@ define_scenarios! {
         (settings.store.capacity_bytes, settings.store.journal_bytes) = (Some(LARGE_CAPACITY_BYTES), Some(8 << 20));
         (settings.scrub_interval, settings.snapshot_entry_count) = (Duration::from_secs(604_800), 5000);
     },
+    size_during_a_lease_handover: |settings| {
+        (settings.client_count, settings.buffer_shared_writes) = (3, false);
+        (settings.session_timeout, settings.store.capacity_bytes) = (Duration::from_secs(60), Some(LARGE_CAPACITY_BYTES));
+    },
     overwrites_in_a_small_pool: |settings| {
         (settings.server_count, settings.store.capacity_bytes) = (3, Some(SMALL_CAPACITY_BYTES));
         (settings.store.journal_bytes, settings.store.segment_bytes) = (Some(1 << 20), Some(1 << 20));
@@ -348,4 +352,36 @@ async fn changes_of_a_full_size_map(injector: Arc<Injector>) {
     let epoch_count = cluster.fetch_status().await.epoch.0 - old_epoch.0;
     assert!(epoch_count <= MAX_EPOCH_COUNT, "one addition and one drain caused {epoch_count} epochs");
     assert_eq!(count_elections(), old_election_count, "a change of the map caused an election");
+}
+
+/// A client writes after it has returned its `Exclusive` lease, while a paused client still has a `Range` lease.
+async fn size_during_a_lease_handover(injector: Arc<Injector>) {
+    const PATH: &str = "/handover";
+    const STEP_TIME: Duration = Duration::from_millis(500);
+    let cluster = &injector.cluster;
+    let [writer, paused_writer, reader] = cluster.world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let open_file = async |node: &Node, options: OpenOptions| {
+        let file = node.run_client(|client| async move { client.open_path(PATH, options).await }).await;
+        file.expect("no client crashes").expect("errors are forbidden")
+    };
+    let file = open_file(&writer, OpenOptions::CREATE).await;
+    // Both opens reach the service before the writer answers the recall.
+    let open_for_writing =
+        join(injector.pause_node(&writer, 2 * STEP_TIME), open_file(&paused_writer, OpenOptions::WRITE));
+    let open_for_reading = async {
+        sleep(STEP_TIME).await;
+        join(injector.pause_node(&paused_writer, 10 * STEP_TIME), open_file(&reader, OpenOptions::READ)).await
+    };
+    let check_size = async {
+        sleep(3 * STEP_TIME).await;
+        let write = writer.run_client(|_| async move { file.write(0, "data".into()).await.map(|()| file) }).await;
+        let _file = write.expect("no client crashes").expect("errors are forbidden");
+        let attributes = reader.run_client(|client| async move { client.resolve_path(PATH).await }).await;
+        assert_eq!(
+            attributes.expect("no client crashes").expect("errors are forbidden").size,
+            4,
+            "wrong size of {PATH}"
+        );
+    };
+    futures::join!(open_for_writing, open_for_reading, check_size);
 }
