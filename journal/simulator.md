@@ -43,6 +43,8 @@ Those in the Raft crate are in [raft.md](raft.md). Each rate is a rough one, fro
 | A group stalled on a full member | 1 in 15,000 | A segment exceeded its size by its last payload. Its compaction used the whole reserve and freed nothing. |
 | A reader got zeros after an eviction | 1 in 3,000 | A client raised the service's size to one that it had seen before the file was trimmed. |
 | A write did not change `st_mtime` | 1 in 15,000 | The limit for write stamps fell with the wall clock. |
+| Compaction still stalled | 1 in 300 of one scenario | I had kept segments as large as the reserve, which left no margin. They are now at most half of it. |
+| A size missed a returned write | 1 in 117,000 | A former exclusive holder writes without a lease at once, while a waiting open can still have `Range`. The size query then asked only the holders of claims. |
 | A client could not start | 1 in 25,000 | Its first session was evicted before the reply arrived. It now opens another. |
 
 ## The long runs
@@ -51,10 +53,19 @@ Those in the Raft crate are in [raft.md](raft.md). Each rate is a rough one, fro
 |---|---|---|---|---|---|
 | First | 100,725 | 25 | 13 | 4 | 8 |
 | After its fixes | 103,200 | 12 | 7 | 5 | 0 |
+| With the restored 8 MiB pool, Raft bit flips, domains and buffered shared writes | 30,720 and 13,152 directed | 38 | 0 | 26 | 12 |
+| After its fixes | 100,480 and 16,384 directed | 6 | 0 | 2 | 4 |
 
-The remaining stalls need a second failed member, so that the corrupt one must coordinate. Dropping the corrupt record
-would end them, but it requires proof that the record was never saved, and a rollback of the group's tables. That is not
-built. Three of the five other failures follow from an eviction by the operator, whose purpose is not to wait for the lease.
+The second run's causes are gone: a coordinator with a corrupt tail counts as lost, a degraded read must be final, and no
+eviction is forced. See [replication-protocol.md](replication-protocol.md).
+
+Fourteen of the third run's 38 were faults of the checks: ten holes after a documented loss of an unsaved shared write,
+two blocks of a buffered shared write that arrived out of order, and two scenarios that waited on a pool that was really full.
+
+One wrong answer of the last run remains. A client has seen the size of a shared write that all members then lose. Its
+truncation removes nothing at the service, so it issues no generation, and the client keeps the larger size. Issuing one for
+every truncation of a shared file would cost a round to all groups for each rank's `O_TRUNC`. Letting the writer's report
+of the loss issue it is probably cheaper. Neither is built.
 
 ## Wrong guesses
 
