@@ -118,3 +118,9 @@ The new server's disk is always busy with backfill, and it serves more reads wit
 now say so, and a client counts it as 1 MiB more loaded for 10 s. Under uninterrupted reads, three changes each, the p99
 went from 2.0x the quiet one (11.1 and 22.3 ms) to 1.43x (10.4 and 14.9 ms), and the change from 16 s to 14 s. A strict
 preference would take half of the pool from a restart read while the pool is being doubled.
+
+## Still open
+
+One of 13 changes stalled a write for 0.91 s. It was the first change of its run, as was a stall of 1.4 s in an earlier
+run, so the new server's first connections are a likely cause; neither was traced. A server that loses only its data
+network is first excluded as slow, after 2 to 2.5 s, which leaves no margin for the target.

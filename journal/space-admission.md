@@ -19,8 +19,19 @@ default reserve.
 ## Cost
 
 A hold adds one round trip per member. It is needed for the first write to each member, near a full disk, and when a
-server's capacity is below about 64 × `server_count` × the write size: 19 GiB for 1 MiB writes on 300 servers. That cost
-has not been measured.
+server's capacity is below about 64 × `server_count` × the write size: 19 GiB for 1 MiB writes on 300 servers.
+
+On 15 servers, 300 clients wrote 600 MiB in 1 MiB stripes. The three capacities alternated three times on one 8-vCPU
+machine, with three checkpoints each. The table has medians and ranges.
+
+| Capacity | By the formula | Disks limited to 20 MB/s | Unlimited, on tmpfs |
+|---|---|---|---|
+| 100 GiB | Ample credit | 7.24 s (6.92 to 7.57) | 0.59 s (0.52 to 1.52) |
+| 1,100 MiB | One write in flight per peer | 7.19 s (7.10 to 7.44) | 0.64 s (0.50 to 1.52) |
+| 900 MiB | A hold for every write | 7.40 s (7.24 to 7.62) | 0.65 s (0.52 to 0.75) |
+
+Holds cost about 2% with limited disks and 10% without, both within the spread. A real network adds two round trips to
+each write's latency, which was not measured.
 
 ## `ENOSPC` while compaction could make room
 
