@@ -42,8 +42,14 @@ impl Inode {
     async fn send_resize(self: &Arc<Self>, size: u64, is_grow_only: bool, known_error_count: u64) -> Result<(), Error> {
         self.save_or_discard_writes().await?;
         self.check_hole(size, known_error_count).await?;
+        // After the reply, the size could already be one that another client's later write has set.
+        let (contents, old_size) =
+            self.state.lock().size.limit_reported_size(if is_grow_only { u64::MAX } else { size });
         let result =
             self.save_and_commit(|commit| Operation::Resize { inode_id: self.id, size, is_grow_only, commit }).await;
+        if result.is_err() {
+            self.state.lock().size.record_reported_size(contents, old_size);
+        }
         self.discard_cached_data();
         result.map(drop)
     }

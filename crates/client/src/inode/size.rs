@@ -58,6 +58,21 @@ impl SizeState {
         self.reported_size.max(self.end_offset)
     }
 
+    /// Forgets a reported size above `size`, and returns the earlier one.
+    ///
+    /// That size can include a write that was lost since. A truncation then has nothing to cut, and keeps the contents.
+    pub fn limit_reported_size(&mut self, size: u64) -> (Contents, u64) {
+        let reported_size = self.reported_size;
+        self.reported_size = reported_size.min(size);
+        (self.contents, reported_size)
+    }
+
+    pub fn record_reported_size(&mut self, contents: Contents, size: u64) {
+        if contents == self.contents {
+            self.reported_size = self.reported_size.max(size);
+        }
+    }
+
     pub fn get_last_change_time(&self) -> Timestamp {
         self.last_change_time
     }
@@ -185,9 +200,7 @@ impl SizeState {
             (self.contents, self.awaits_trim) = (contents, false);
             (self.reported_size, self.end_offset, self.saved_end_offset) = (0, 0, 0);
         }
-        if contents == self.contents {
-            self.reported_size = self.reported_size.max(attributes.size);
-        }
+        self.record_reported_size(contents, attributes.size);
         let uncommitted_bytes = self.changed.written_bytes - self.committed.written_bytes;
         let reply_time = attributes.change_time;
         let predates_last_change = reply_time < self.last_change_time;
@@ -305,6 +318,15 @@ mod tests {
         state.record_change(build_contents(0), 100, 100, Timestamp(50));
         let sizes = [300, 200, 0].map(|size| state.merge_attributes(build_attributes(0, size, 60)).size);
         assert_eq!(sizes, [300, 200, 100]);
+    }
+
+    #[test]
+    fn truncation_that_keeps_the_contents_ends_the_size_of_a_lost_write() {
+        let mut state = SizeState::new(build_contents(0));
+        state.merge_attributes(build_attributes(0, 300, 10));
+        assert_eq!(state.limit_reported_size(100), (build_contents(0), 300));
+        state.merge_attributes(build_attributes(0, 100, 20));
+        assert_eq!(state.get_size(), 100);
     }
 
     #[test]
