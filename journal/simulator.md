@@ -62,10 +62,11 @@ eviction is forced. See [replication-protocol.md](replication-protocol.md).
 Fourteen of the third run's 38 were faults of the checks: ten holes after a documented loss of an unsaved shared write,
 two blocks of a buffered shared write that arrived out of order, and two scenarios that waited on a pool that was really full.
 
-One wrong answer of the last run remains. A client has seen the size of a shared write that all members then lose. Its
-truncation removes nothing at the service, so it issues no generation, and the client keeps the larger size. Issuing one for
+In seed 16313 of the last run, a client has seen the size of a shared write that all members then lose. Its
+truncation removes nothing at the service, so it issues no generation, and the client kept the larger size. Issuing one for
 every truncation of a shared file would cost a round to all groups for each rank's `O_TRUNC`. Letting the writer's report
-of the loss issue it is probably cheaper. Neither is built.
+of the loss issue it is probably cheaper. Neither is built. The client now forgets that size at its own truncation, and
+still keeps it otherwise.
 
 ## Wrong guesses
 
