@@ -29,8 +29,8 @@ check takes a bound on the clock difference.
 
 The longest operations on real machines took 6.1, 12.9, 7.3 and 9.4 s. No acknowledged write was lost even in the total
 power losses, so all four histories also pass without `--allow-unsaved-loss`. The last two were checked with a clock
-difference of 100 ms. As a control, the servers then ran with an `fsync` that does nothing: 23 s after one power loss of
-all of them, the first saved files could still not be read.
+difference of 100 ms. As a control, the servers then ran with an `fsync` that does nothing: 25 s after one power loss of
+all of them, a read of 40 files that had just been closed had not finished.
 
 ## A second recorder
 
@@ -42,7 +42,7 @@ Nine deliberate changes of a clean record were all detected.
 | Setting | Faults | Recorded | Violations |
 |---|---|---|---|
 | One machine, at 9a9fc05, six runs | 74: kills, pauses, partitions, old, empty, full and corrupt disks, evictions, drains | 485,208 block observations, 45,463 modelled calls | 0 |
-| One machine, at 79dd76b, four runs | 44, also a full pool | 219,894 block observations, 27,232 modelled calls | 0 |
+| One machine, at 79dd76b, four runs | 40, also a full pool | 219,894 block observations, 27,232 modelled calls | 0 |
 | The 12 machines above, at 9a9fc05 | Those before the total power losses | 39,038 block observations, 3,023 modelled calls | 1: a write's time replaced that of a later `futimens` on a shared file |
 
 Two more runs with a full pool at 9a9fc05 prove nothing. In one, a worker crashed on a file that was shorter than its
