@@ -55,7 +55,7 @@ The kernel's promotion of each page to the active list would explain that; it wa
 
 ## Threads against io_uring
 
-Measured with fio and not built into the store: 2 GiB in 1 MiB writes to 16 files, then `fsync`, at a load average of 114.
+First with fio: 2 GiB in 1 MiB writes to 16 files, then `fsync`, at a load average of 114.
 
 | | 16 threads | One io_uring, depth 16 |
 |---|---|---|
@@ -63,7 +63,29 @@ Measured with fio and not built into the store: 2 GiB in 1 MiB writes to 16 file
 | Disk, direct: system CPU s/GiB | 0.07 to 0.12 | 0.04 to 0.09 |
 | tmpfs: GiB/s | 4.3 to 5.4 | 1.1 to 1.4 |
 
-io_uring could save about 0.03 CPU s/GiB, and was slower. It would also need a second `Disk` implementation. Threads stay.
+Commit 70713d9 then built it into the store, with one ring per directory for segment writes and syncs, and 8ecf31a removed
+it. A whole cluster on an idle 8-vCPU machine with ext4, 1 GiB checkpoints through mounts, six alternating runs:
+
+| | MiB/s | CPU s/GiB, median | 47,008 B shared records, MiB/s |
+|---|---|---|---|
+| Threads | 645, 524, 628, 662, 547, 571 | 7.5 | 81 to 156 |
+| io_uring | 584, 519, 532, 477, 525, 628 | 7.9 | 72 to 142 |
+
+The ring's writes were marked asynchronous, so the kernel ran them and the syncs on its own threads: the thread changes
+only moved. Threads stay.
+
+## Reuse of free segments
+
+The pool was emptied 15 s after the last write, so a real checkpoint interval never used it. With a pool that takes a
+whole checkpoint, against none, on an idle 8-vCPU machine (three clusters, each with three deletions and checkpoints):
+
+| MiB/s, min / median / max | No reuse | Reuse |
+|---|---|---|
+| ext4 | 478 / 570 / 696 | 728 / 801 / 952 |
+| tmpfs | 861 / 1,060 / 1,246 | 1,015 / 1,271 / 1,370 |
+
+It is `storage.keep_free_segments`, and off by default, because `rm` would otherwise not return space to a file system
+that other programs share. It does nothing for the comparison with the peers, whose checkpoint follows no deletion.
 
 ## Thread changes
 
@@ -108,3 +130,7 @@ frame dirties it. `benchmarks/measure-storage-server` therefore reads the device
 
 A single 20 GiB write to the disk ran at 0.8 to 1.1 GiB/s, at an unchanged 0.14 CPU s/GiB, while the 24 GiB cycle, which
 reuses 8 GiB, kept 2.1 to 3.1 GiB/s. The host's allocation of new disk blocks is the suspect; no control run confirms it.
+
+In the cluster's cycle at 80% full, the speed fell by 18 to 22% over 64 checkpoints, on two machines. The deletions start
+at the eighth, and the largest step came after the 32nd. Nothing suggests compaction, with 1.02 bytes written per byte. The
+disk was not probed during those runs, so its own slowdown is not ruled out.

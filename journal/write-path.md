@@ -89,14 +89,75 @@ machine, three alternating runs.
 | 1 thread, io_uring, depth 16 | 2,558, 2,957, 2,685 | 0.05, 0.05, 0.05 |
 | 16 threads, io_uring, depth 4 | 2,601, 3,075, 3,177 | 0.07, 0.07, 0.07 |
 
-The rates are equal, and io_uring would save 0.06 CPU s/GiB per copy. That does not pay for a second disk interface that the
-simulator would have to imitate, so it was not built into the store.
+The rates are equal. Built into the store, it gained nothing either: see `store.md`.
 
-## Left undone
+## Why tmpfs misses 85% of the storage's limit, and a third of the peers' CPU time
 
-- fuser lends its request buffer only during the callback, so the mount copies each byte once more than necessary: 1 to 3%
-  of the profile. Removing it needs a fork of fuser.
-- A third of the remaining time on tmpfs is the kernel's allocation of 4 KiB tmpfs pages. A real server has no such cost.
+The targets are 6,170 MiB/s and 4.6 CPU s/GiB. The limit itself takes much of the machine: 16 writers fill tmpfs at 21,900
+MiB/s and 0.68 CPU s/GiB, and 32 at 21,300 and 1.49. Two C programs without FUSE, checksums or a protocol bound the rest
+(quiet machine, three runs):
+
+| | MiB/s | CPU s/GiB |
+|---|---|---|
+| `benchmarks/plain_replication.c`: receive 256 KiB, forward it and write it on one thread | 5,352, 5,211, 5,231 | 5.1 |
+| The same with `splice` and `tee`, so that no server ever sees the data | 6,141, 6,293, 6,826 | 4.1 to 4.4 |
+
+Only the second meets the targets, and it cannot verify a checksum, so it was not built into the server. Our profile, in
+percent of the samples on all 32 vCPUs: tmpfs writes 26 (16 of it page allocation), TCP sends with the loopback's
+delivery 14, TCP receives 13, CRC-32C 5, FUSE in the kernel 7, fuser's copy 2, futexes 2, idle 14.
+
+Each change by itself, quiet machine, three alternating runs. None is in the product.
+
+| Change | MiB/s | CPU s/GiB |
+|---|---|---|
+| None | 3,475, 3,440, 3,712 | 8.35, 8.74, 7.87 |
+| tmpfs writes on the receiving worker, while the data is in the cache | 3,432, 3,596, 3,759 | 7.97, 7.96, 7.56 |
+| The client's checksum on the FUSE thread, for the same reason | 3,644, 3,531, 3,556 | 7.99, 8.25, 8.39 |
+| `SO_RCVLOWAT` during a payload, for fewer wakeups | 3,592, 3,529, 3,720 | 8.00, 8.19, 8.03 |
+| A 1 MiB pipe for zero-copy sends | 3,493, 3,601, 3,767 | 8.36, 8.24, 7.89 |
+| One connection from a client to a server | 3,567, 3,509, 3,485 | 8.27, 8.42, 8.35 |
+| CUBIC instead of BBR | 3,637, 3,506, 3,814 | 8.04, 8.19, 7.69 |
+| The first four together, with 5 workers per server | 3,868, 3,836, 3,730 | 7.75, 7.85, 8.10 |
+
+I had expected the cache to matter most. One earlier, single run of a similar combination gave 4,435 MiB/s; the repeated
+runs show about 10%, and no single change above the noise. Writing on the worker also blocks it for a whole write.
+
+A fork of fuser that reads each request into a pooled buffer, and hands it over without a copy, was measured on an idle
+8-vCPU machine, with 12 verified 1 GiB checkpoints each. Its medians were 1,149 MiB/s and 6.92 CPU s/GiB, against 1,147 and
+6.99; writing on the receiving worker gave 1,119 and 7.07 there. The fork was not committed, since it is a copy of the crate.
+
+## Why the disk misses its targets
+
+The first comparison (403 MiB/s, 0.65x) ran epochfs directly after 18 GiB of other writes. With a rotated order and equal
+idle time it gives 713 to 916 MiB/s, against 642 to 888 for CephFS. Twice the best peer would exceed the disk's limit, so
+the target is 85% of 1,389 MiB/s; we reach 59%.
+
+- That limit is for overwrites. Direct writes to new files allow 1,169 MiB/s, and reusing segments gains 40% (`store.md`).
+- Frequent syncs are not the cause: fio with 48 writers and 1 MiB writes reached 3,135 to 3,329 MiB/s with `fdatasync` after
+  every second write, and 2,894 to 4,151 without.
+- The store has no stall that recurs with volume. On another such machine, four consecutive 2 GiB checkpoints ran at 1,216,
+  1,135, 1,160 and 1,238 MiB/s. They had no idle time before them, and fio did not run there.
+
+The remaining 30% against new files is not explained; the processor is 84% idle, and the block layer was not traced.
+
+## Connections between servers
+
+With 3 servers and 60 mounts on separate machines, the records are two thirds of a server's input, but had 2 connections
+against the clients' 60 or more. The network drifted, so only figures in one row are comparable. MiB/s:
+
+| Connections per peer | Congestion control | epochfs | Plain TCP |
+|---|---|---|---|
+| 1 | CUBIC | 107, 114 | 148, 188 |
+| 1, five minutes later | CUBIC | 82, 76 | 101 |
+| 8 | CUBIC | 158, 152, 140 | Not run |
+| 16 | CUBIC | 111, 120, 116 | 143, 117, 142 |
+| 32 | CUBIC | 121, 127 | 123 |
+| 1 (48 MiB per client) | BBR | 113 | 89, without two clients that timed out |
+| 16 | BBR | 122, 128, 141 | 88, 96 (without one such client), 101 |
+
+A server now spreads its groups over about 32 connections in all: 16 per peer with 3 servers, and one from 18 servers on.
+With CUBIC that is 82% of plain TCP, below the target of 85%. The median client of plain TCP finishes in about half the
+time of its slowest, so the ratio mostly compares recovery from packet loss. A network without loss was not available.
 
 ## Check of the headline figures
 
