@@ -62,4 +62,5 @@ model while the pool was full. In the other, the files that failed calls had lef
 - Random faults missed a loss of saved data, which reading the cause of a simulator failure showed. A writer that had
   returned its exclusive lease wrote without one, while a dead client's waiting open still had a `Range` lease. That
   client's eviction then cut the file to its committed size, and the writer's `fsync` succeeded. It needs two opens and
-  a crash within one recall, and no commit until the eviction.
+  a crash within one recall, and no commit until the eviction. The service now ends such unused `Range` leases when
+  the exclusive one is returned. 118,144 simulated seeds had not found it.

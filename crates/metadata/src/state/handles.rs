@@ -112,12 +112,12 @@ impl State {
     pub fn complete_open(&self, session_id: SessionId, opened: Opened) -> StateResult<Option<Opened>> {
         let inode_id = opened.attributes.inode_id;
         self.check_session(session_id)?;
-        self.get_handle(inode_id, session_id, opened.handle_id)?;
+        let Handle { lease, .. } = self.get_handle(inode_id, session_id, opened.handle_id)?;
         if !self.is_handle_usable(inode_id, session_id, opened.handle_id) {
             return Ok(None);
         }
         let attributes = self.get_committed_attributes(inode_id)?;
-        Ok(Some(Opened { attributes, minimum_epoch: self.header.minimum_epoch, ..opened }))
+        Ok(Some(Opened { lease, attributes, minimum_epoch: self.header.minimum_epoch, ..opened }))
     }
 
     pub(super) fn open_entry(
@@ -237,7 +237,23 @@ impl State {
         let keeps_ranges = handle.lease == Lease::Exclusive && !self.open_files[&inode_id].summary.has_unclaimed_access;
         let lease = if keeps_ranges { Lease::Range } else { Lease::Uncached };
         self.replace_handle(inode_id, caller.session_id, Handle { lease, granted_by: caller.request_id, ..handle })?;
+        if handle.lease == Lease::Exclusive && lease == Lease::Uncached {
+            self.revoke_unused_range_leases(inode_id, caller.session_id)?;
+        }
         Ok(lease)
+    }
+
+    /// Ends the `Range` leases of the opens that have waited for the `Exclusive` lease of `writer_id`.
+    ///
+    /// That session now writes without a lease, and a trim after another one's eviction would remove those writes.
+    fn revoke_unused_range_leases(&mut self, inode_id: InodeId, writer_id: SessionId) -> StateResult<()> {
+        let handles = self.open_files[&inode_id].iter_handles().map(|(session_id, handle)| (session_id, *handle));
+        let is_unused =
+            |(session_id, handle): &(SessionId, Handle)| *session_id != writer_id && handle.lease == Lease::Range;
+        for (session_id, handle) in Vec::from_iter(handles.filter(is_unused)) {
+            self.replace_handle(inode_id, session_id, Handle { lease: Lease::Uncached, ..handle })?;
+        }
+        Ok(())
     }
 
     pub(super) fn upgrade_lease(

@@ -159,6 +159,25 @@ fn trim_after_an_evicted_range_holder_keeps_what_the_others_commit() {
 }
 
 #[test]
+fn eviction_of_a_waiting_open_does_not_cut_the_writes_of_a_former_exclusive_holder() {
+    let mut fixture = Fixture::new();
+    let writer = open_file_with_size(&mut fixture, 100);
+    let inode_id = writer.inode_id;
+    let evicted = fixture.open_in_new_session("file", Access::Write);
+    assert_eq!(evicted.opened.lease, Lease::Range);
+    fixture.open_in_new_session("file", Access::Read);
+    assert_eq!(fixture.return_lease(writer, None), Lease::Uncached);
+    assert_eq!(fixture.complete_open(evicted).unwrap().lease, Lease::Uncached);
+
+    fixture.evict_session(evicted.session_id, Epoch(8));
+    assert!(matches!(fixture.state.get_repair(inode_id).unwrap(), Some(Repair::RecoverSize { .. })));
+    assert!(!fixture.state.get_status(inode_id).needs_trim);
+    let commit = fixture.build_commit(writer, 900);
+    fixture.mutate(writer.session_id, Operation::Commit { inode_id, commit }).unwrap();
+    assert_eq!(fixture.get_attributes(inode_id).size, 900);
+}
+
+#[test]
 fn discarded_writes_never_take_the_size_below_the_committed_one() {
     for (lost_offset, expected_size) in [(30, 100), (150, 150)] {
         let mut fixture = Fixture::new();
