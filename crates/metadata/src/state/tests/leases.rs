@@ -12,6 +12,8 @@ struct ModelHandle {
     is_writer: bool,
     lease: Lease,
     is_recalled: bool,
+    /// Whether the open has returned. Its reply has the lease, which only the client changes afterwards.
+    has_reply: bool,
 }
 
 fn run_step(fixture: &mut Fixture, handles: &mut Vec<ModelHandle>, sessions: &mut [SessionId], kind: u8, index: Index) {
@@ -22,7 +24,8 @@ fn run_step(fixture: &mut Fixture, handles: &mut Vec<ModelHandle>, sessions: &mu
         (0..=2, _) => {
             let (is_writer, access) = if kind < 2 { (true, Access::Write) } else { (false, Access::Read) };
             let handle = fixture.open_file(sessions[session_index], "file", access);
-            handles.push(ModelHandle { handle, is_writer, lease: handle.opened.lease, is_recalled: false });
+            let lease = handle.opened.lease;
+            handles.push(ModelHandle { handle, is_writer, lease, is_recalled: false, has_reply: false });
         }
         (3..=6, Some(_)) => fixture.close_file(handles.remove(handle_index).handle, None),
         (7..=8, Some(model)) if model.is_recalled => {
@@ -40,6 +43,11 @@ fn run_step(fixture: &mut Fixture, handles: &mut Vec<ModelHandle>, sessions: &mu
             fixture.apply(Change::CloseSession(CloseSession { session_id, has_unsaved_writes: false })).unwrap();
         }
         _ => return,
+    }
+    for model in handles.iter_mut().filter(|model| !model.has_reply) {
+        if let Some(opened) = fixture.complete_open(model.handle) {
+            (model.lease, model.has_reply) = (opened.lease, true);
+        }
     }
     for (_, notification) in fixture.list_notifications() {
         if let Notification::Recall { handle_id, .. } = notification {
