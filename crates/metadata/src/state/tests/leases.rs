@@ -68,9 +68,11 @@ proptest! {
             for model in &handles {
                 let mut others = handles.iter().filter(|other| other.handle.session_id != model.handle.session_id);
                 let has_conflict = others.any(|other| other.lease == Lease::Exclusive || (other.lease == Lease::Read && model.is_writer) || (other.lease == Lease::Range && model.lease == Lease::Uncached));
-                let is_usable = fixture.complete_open(model.handle).is_some();
+                let opened = fixture.complete_open(model.handle);
+                prop_assert!(opened.is_none_or(|opened| opened.lease == model.lease), "{:?} has another lease", model);
+                let is_usable = opened.is_some();
                 prop_assert!(!(is_usable && has_conflict), "{:?} is usable despite a conflict", model);
-                let can_answer_recall = |other: &ModelHandle| other.is_recalled && fixture.complete_open(other.handle).is_some();
+                let can_answer_recall = |other: &ModelHandle| other.is_recalled && other.lease != Lease::Uncached && fixture.complete_open(other.handle).is_some();
                 prop_assert!(is_usable || handles.iter().any(can_answer_recall), "{:?} waits forever", model);
             }
         }
