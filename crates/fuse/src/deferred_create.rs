@@ -9,14 +9,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochfs_client::ReservedInode;
-use epochfs_client::metadata::{InodeId, Name, Permissions};
-use fuser::{Errno, FileHandle, FopenFlags, OpenFlags, ReplyCreate};
+use epochfs_client::metadata::{InodeId, Name};
+use fuser::{Errno, FileHandle, ReplyCreate};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::SetOnce;
 
 use crate::attributes::build_provisional_attributes;
 use crate::convert_error;
+use crate::create::CreateRequest;
 use crate::mount_state::{MountState, convert_open_flags};
 use crate::replies::{KernelAttributes, send_created};
 
@@ -24,16 +25,6 @@ use crate::replies::{KernelAttributes, send_created};
 const CONCURRENCY_TIME: Duration = Duration::from_millis(100);
 
 type Completion = Arc<SetOnce<Result<(), Errno>>>;
-
-/// A `CREATE` request.
-pub struct CreateRequest {
-    pub parent_id: InodeId,
-    pub name: Name,
-    pub permissions: Permissions,
-    pub flags: OpenFlags,
-    pub reply_flags: FopenFlags,
-    pub thread_id: u32,
-}
 
 /// Each entry belongs to a thread that is blocked in `open`, or that was killed there.
 #[derive(Default)]
@@ -82,11 +73,11 @@ impl DeferredCreates {
 }
 
 impl MountState {
-    /// Returns whether to defer the create that `thread_id` waits for.
-    pub fn may_defer_create(&self, thread_id: u32) -> bool {
+    pub fn may_defer_create(&self, request: &CreateRequest) -> bool {
+        let thread_id = request.thread_id;
         let is_useful = self.deferred_creates.0.lock().record_create(thread_id);
-        // A deferred create reports a conflict as `ESTALE`, and the kernel does not repeat a repetition.
-        !self.repeated_calls.take_failure(thread_id)
+        // A deferred create reports a conflict as `ESTALE`.
+        !request.is_repetition
             && is_useful
             && self.attribute_cache.has_seen_check_after_create()
             && self.inspector.find_system_call(thread_id).is_some_and(|call| call.is_creating_open())

@@ -12,7 +12,7 @@ use epochfs_client::metadata::{InodeId, LockKind, NewNode, RenameMode};
 use fuser::*;
 
 use crate::attributes::{build_node, build_permissions};
-use crate::deferred_create::CreateRequest;
+use crate::create::CreateRequest;
 use crate::dispatcher::{Dispatcher, send_ok};
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
@@ -223,6 +223,7 @@ impl Filesystem for FileSystem {
             flags,
             reply_flags: self.choose_open_flags(request, flags),
             thread_id: request.pid(),
+            is_repetition: self.state.repeated_calls.take_failure(request.pid()),
         };
         self.create_file(request, create, reply);
     }

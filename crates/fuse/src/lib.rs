@@ -9,6 +9,8 @@
 mod attribute_cache;
 mod attributes;
 mod caller;
+mod create;
+mod credentials;
 mod data_call;
 mod deferred_create;
 mod directory;

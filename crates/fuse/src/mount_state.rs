@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_client::metadata::{Attributes, FileType, InodeId, MetadataError, Permissions};
+use epochfs_client::metadata::{Attributes, InodeId, MetadataError};
 use epochfs_client::{Client, Error, OpenOptions};
 use fuser::{Errno, FileHandle, OpenAccMode, OpenFlags, SetAttr};
 use tokio::sync::broadcast::error::RecvError;
@@ -33,10 +33,10 @@ pub struct MountState {
 
 /// An open file whose handle the kernel has not received yet. Dropping it closes the file.
 pub struct NewFile {
-    file: epochfs_client::File,
-    is_writable: bool,
+    pub file: epochfs_client::File,
+    pub is_writable: bool,
     /// A lower bound of the kernel's size of the file.
-    kernel_size: u64,
+    pub kernel_size: u64,
 }
 
 impl MountState {
@@ -230,44 +230,6 @@ impl MountState {
         Ok(NewFile { file, is_writable: options.write, kernel_size })
     }
 
-    /// Handles `O_CREAT` for a name that the kernel has just failed to look up.
-    pub async fn create_file(
-        &self,
-        parent_id: InodeId,
-        name: &[u8],
-        permissions: Permissions,
-        flags: OpenFlags,
-    ) -> Result<(NewFile, Attributes), Errno> {
-        let options = OpenOptions { create: true, exclusive: true, ..convert_open_flags(flags) };
-        loop {
-            match self.change_entries(&[name], self.client.create_file(parent_id, name, permissions, options)).await {
-                Ok((file, attributes)) => {
-                    return Ok((NewFile { file, is_writable: options.write, kernel_size: 0 }, attributes));
-                }
-                Err(error) if error.get_errno() == libc::EEXIST && flags.0 & libc::O_EXCL == 0 => {}
-                Err(error) => return Err(convert_error(error)),
-            }
-            // Another client has created the name, and may delete it again.
-            let attributes = match self.client.lookup(parent_id, name).await {
-                Err(error) if error.get_errno() == libc::ENOENT => continue,
-                result => result.map_err(convert_error)?,
-            };
-            // The kernel checks no permission after a create. `ESTALE` makes it repeat the lookup and open normally.
-            if !is_plain_file_of_user(&attributes, permissions.user_id) {
-                return Err(Errno::ESTALE);
-            }
-            match self.open_file(attributes.inode_id, flags, false).await {
-                Err(errno) if errno == Errno::ESTALE => {}
-                // The kernel may have no copy of the inode before this reply.
-                result => {
-                    let file = result?;
-                    let size = file.kernel_size;
-                    return Ok((file, Attributes { size, ..attributes }));
-                }
-            }
-        }
-    }
-
     pub fn register_file(&self, new_file: NewFile) -> FileHandle {
         let handle = self.files.allocate_handle();
         self.files.insert_file(handle, new_file.file, new_file.is_writable, new_file.kernel_size);
@@ -294,9 +256,4 @@ impl MountState {
 pub fn convert_open_flags(flags: OpenFlags) -> OpenOptions {
     let truncate = flags.0 & libc::O_TRUNC != 0;
     OpenOptions { write: truncate || flags.acc_mode() != OpenAccMode::O_RDONLY, truncate, ..OpenOptions::READ }
-}
-
-/// Returns whether `user_id` may open the file in any mode, without clearing a setuid or setgid bit.
-fn is_plain_file_of_user(attributes: &Attributes, user_id: u32) -> bool {
-    attributes.file_type == FileType::Regular && attributes.user_id == user_id && attributes.mode & 0o6600 == 0o600
 }

@@ -2,11 +2,11 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use crate::directory::SharedDirectory;
+use crate::directory::{NOBODY_ID, SharedDirectory};
 use crate::support::TestCluster;
 
 const THREAD_COUNT: usize = 8;
@@ -110,4 +110,33 @@ fn name_that_other_mounts_keep_creating_and_unlinking_can_always_be_created() {
             _ => drop(fs::remove_file(directory.get_path(2, "contended"))),
         },
     );
+}
+
+#[test]
+fn create_that_keeps_losing_to_another_user_is_decided_by_the_mode_of_that_file() {
+    // Only root can act as another user.
+    let is_root = rustix::process::geteuid().is_root();
+    let directory = SharedDirectory::create();
+    fs::set_permissions(directory.get_path(0, ""), fs::Permissions::from_mode(0o777)).unwrap();
+    let open_file = |mount_index, write| {
+        let mut options = OpenOptions::new();
+        options.read(true).write(write).mode(0o644).custom_flags(libc::O_CREAT);
+        options.open(directory.get_path(mount_index, "contended"))
+    };
+    let open_as_other_user = || {
+        nix::unistd::setfsuid(NOBODY_ID.into());
+        (0..4).try_for_each(|_| {
+            open_file(0, false)?;
+            match open_file(0, true) {
+                Ok(file) => assert!(!is_root || file.metadata()?.uid() == NOBODY_ID, "root's file is writable"),
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+                Err(error) => return Err(error),
+            }
+            Ok(())
+        })
+    };
+    access_during_changes(open_as_other_user, |index| match index % 2 {
+        0 => drop(open_file(1 + index % 3, true).unwrap()),
+        _ => drop(fs::remove_file(directory.get_path(1 + index % 3, "contended"))),
+    });
 }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use crate::support::TestCluster;
 
 pub const MOUNT_COUNT: usize = 4;
+pub const NOBODY_ID: u32 = 65_534;
 
 pub struct SharedDirectory {
     cluster: Arc<TestCluster>,

@@ -10,7 +10,7 @@ use memmap2::MmapMut;
 use rustix::fs::{CWD, FallocateFlags, RenameFlags, SeekFrom, XattrFlags};
 use rustix::io::Errno;
 
-use crate::directory::{SharedDirectory, read_range};
+use crate::directory::{NOBODY_ID, SharedDirectory, read_range};
 use crate::support::{generate_random_bytes, wait_until};
 
 #[allow(unsafe_code)]
@@ -149,7 +149,6 @@ fn extended_attributes_are_shared_and_unenforced_namespaces_are_refused() {
 
 #[test]
 fn unprivileged_write_needs_permission_and_clears_the_setuid_bit() {
-    const NOBODY_ID: u32 = 65_534;
     let directory = SharedDirectory::create();
     let file = directory.open_file(0, "file");
     let append_unprivileged = || {

@@ -11,7 +11,7 @@ use fuser::{
 };
 
 use super::FileSystem;
-use crate::deferred_create::CreateRequest;
+use crate::create::CreateRequest;
 use crate::dispatcher::{Reply, send_ok};
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
@@ -93,14 +93,13 @@ impl FileSystem {
 
     pub(super) fn create_file(&self, request: &Request, create: CreateRequest, reply: ReplyCreate) {
         let state = self.state.clone();
-        if state.may_defer_create(create.thread_id) {
+        if state.may_defer_create(&create) {
             let call = async |state: Arc<MountState>| state.client.reserve_inode().await;
             return self
                 .call_client(request, reply, call, |reply, inode| state.start_deferred_create(create, inode, reply));
         }
-        let CreateRequest { parent_id, name, permissions, flags, reply_flags, thread_id } = create;
-        let operation =
-            async move |state: Arc<MountState>| state.create_file(parent_id, &name, permissions, flags).await;
+        let CreateRequest { reply_flags, thread_id, .. } = create;
+        let operation = async move |state: Arc<MountState>| state.create_file(create).await;
         self.run(request, reply, operation, move |reply, (file, attributes)| {
             let handle = state.register_file(file);
             send_created(reply, handle, reply_flags, state.record_creation(&attributes, thread_id));

@@ -1,0 +1,73 @@
+//! `O_CREAT` for a name that the kernel has just failed to look up. Another client can have created it since.
+
+use epochfs_client::OpenOptions;
+use epochfs_client::metadata::{Attributes, FileType, InodeId, Name, Permissions};
+use fuser::{Errno, FopenFlags, OpenFlags};
+
+use crate::attributes::remove_set_id_bits;
+use crate::convert_error;
+use crate::credentials::Credentials;
+use crate::mount_state::{MountState, NewFile, convert_open_flags};
+
+/// A `CREATE` request.
+pub struct CreateRequest {
+    pub parent_id: InodeId,
+    pub name: Name,
+    pub permissions: Permissions,
+    pub flags: OpenFlags,
+    pub reply_flags: FopenFlags,
+    pub thread_id: u32,
+    /// Whether the call may have got `ESTALE` before. The kernel does not repeat a repetition.
+    pub is_repetition: bool,
+}
+
+impl CreateRequest {
+    /// Returns an error unless the request may open the `existing` inode. The kernel checks no permission after a
+    /// create, so `ESTALE` makes it repeat the lookup and open normally, where that is possible.
+    fn check_access(&self, existing: &Attributes) -> Result<(), Errno> {
+        let is_plain_own_file = existing.user_id == self.permissions.user_id && existing.mode & 0o6600 == 0o600;
+        match existing.file_type {
+            FileType::Regular if is_plain_own_file => Ok(()),
+            FileType::Regular if self.is_repetition => {
+                let credentials = Credentials::read_from_thread(self.thread_id).ok_or(Errno::ESTALE)?;
+                credentials.may_open(existing, self.flags).then_some(()).ok_or(Errno::EACCES)
+            }
+            FileType::Directory => Err(Errno::EISDIR),
+            _ => Err(Errno::ESTALE),
+        }
+    }
+}
+
+impl MountState {
+    /// Creates and opens the file, or without `O_EXCL` opens the one that another client has created.
+    pub async fn create_file(&self, request: CreateRequest) -> Result<(NewFile, Attributes), Errno> {
+        let CreateRequest { parent_id, ref name, permissions, flags, .. } = request;
+        let options = OpenOptions { create: true, exclusive: true, ..convert_open_flags(flags) };
+        loop {
+            match self.change_entries(&[name], self.client.create_file(parent_id, name, permissions, options)).await {
+                Ok((file, attributes)) => {
+                    return Ok((NewFile { file, is_writable: options.write, kernel_size: 0 }, attributes));
+                }
+                Err(error) if error.get_errno() == libc::EEXIST && flags.0 & libc::O_EXCL == 0 => {}
+                Err(error) => return Err(convert_error(error)),
+            }
+            // The other client may delete the name again.
+            let attributes = match self.client.lookup(parent_id, name).await {
+                Err(error) if error.get_errno() == libc::ENOENT => continue,
+                result => result.map_err(convert_error)?,
+            };
+            request.check_access(&attributes)?;
+            let has_set_id_bits = remove_set_id_bits(attributes.mode) != attributes.mode;
+            let should_clear_set_id_bits = has_set_id_bits && options.truncate && permissions.user_id != 0;
+            match self.open_file(attributes.inode_id, flags, should_clear_set_id_bits).await {
+                Err(errno) if errno == Errno::ESTALE => {}
+                // The kernel may have no copy of the inode before this reply.
+                result => {
+                    let file = result?;
+                    let size = file.kernel_size;
+                    return Ok((file, Attributes { size, ..attributes }));
+                }
+            }
+        }
+    }
+}
