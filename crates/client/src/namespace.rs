@@ -48,12 +48,15 @@ impl Client {
     ///
     /// If only this client has the file open and has unsaved writes to it, the change is saved together with those.
     pub async fn set_attributes(&self, inode_id: InodeId, changes: AttributeChanges) -> Result<Attributes, Error> {
-        if let Some(inode) = self.get_session().await?.session.find_inode(inode_id)
+        // It is kept until it has learned the new change time from the reply.
+        let inode = self.get_session().await?.session.find_inode(inode_id);
+        if let Some(inode) = &inode
             && let Some(attributes) = inode.defer_changes(changes).await?
         {
             return Ok(attributes);
         }
-        let operation = Operation::SetAttributes { inode_id, changes };
+        let last_stamp = inode.as_ref().map(|inode| inode.get_last_stamp());
+        let operation = Operation::SetAttributes { inode_id, changes, last_stamp };
         match self.mutate_attributes(operation.clone()).await {
             Err(Error::Metadata(MetadataError::LeaseHeld)) => {
                 let _file = self.open_inode(inode_id, OpenOptions::READ).await?;

@@ -95,7 +95,7 @@ impl Session {
             reserved_ids: ReservedIds::default(),
             inodes: Mutex::default(),
         };
-        session.record_renewal(sent_at, service_time);
+        session.record_renewal(sent_at, Duration::ZERO, service_time);
         Ok(SessionHandle::start(Arc::new(session)))
     }
 
@@ -139,8 +139,8 @@ impl Session {
         }
     }
 
-    fn record_renewal(&self, sent_at: Duration, service_time: Timestamp) {
-        self.clock.lock().record_renewal(sent_at, service_time, get_boot_time());
+    fn record_renewal(&self, sent_at: Duration, wait_time: Duration, service_time: Timestamp) {
+        self.clock.lock().record_renewal(sent_at, wait_time, service_time, get_boot_time());
         self.renewed.notify_waiters();
     }
 

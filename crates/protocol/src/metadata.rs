@@ -54,7 +54,8 @@
 //!
 //! All times come from the service's clock. A client estimates that clock as the latest `service_time` or `change_time`
 //! that it has received plus the `CLOCK_BOOTTIME` since, and stamps each write with the estimate. The modification time
-//! is the stamp of the last write, so it is the same before and after `close`, and on every client.
+//! is the stamp of the last write, so it is the same before and after `close`, and on every client. Its order
+//! with a time that a client sets does not depend on the estimates: see [`Notification::ExchangeStamps`].
 //!
 //! # Appends
 //!

@@ -5,6 +5,7 @@ mod files;
 mod locks;
 mod namespace;
 mod streams;
+mod times;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -36,6 +37,7 @@ pub struct ActorCounts {
     pub locks: usize,
     pub namespace: usize,
     pub streams: usize,
+    pub times: usize,
 }
 
 impl ActorCounts {
@@ -48,6 +50,7 @@ impl ActorCounts {
             locks: draw_count(2),
             namespace: draw_count(1),
             streams: draw_count(4),
+            times: draw_count(3),
         }
     }
 }
@@ -77,6 +80,7 @@ impl Workloads {
         this.add_workload(Arc::new(locks::LockWorkload::new(cluster)), counts.locks);
         this.add_workload(Arc::new(namespace::NamespaceWorkload::new(cluster)), counts.namespace.min(1));
         this.add_workload(Arc::new(streams::StreamWorkload::new(cluster)), counts.streams);
+        this.add_workload(Arc::new(times::TimeWorkload::new(cluster)), counts.times);
         this
     }
 
@@ -131,6 +135,13 @@ async fn wait_between_calls(cluster: &Cluster) {
     if cluster.world.draw_bool(0.6) {
         tokio::time::sleep(cluster.world.draw_duration(600) - Duration::from_millis(1)).await;
     }
+}
+
+/// Returns whether all members of a group may have failed at once, which loses its unsaved writes.
+fn has_lost_all_members(cluster: &Cluster) -> bool {
+    ["coordinator: elected among restarted members", "map: last members coordinate"]
+        .iter()
+        .any(|path| cluster.world.get_coverage_count(path) > 0)
 }
 
 /// Opens the file `path`, and creates it if it is missing.

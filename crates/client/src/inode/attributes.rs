@@ -3,7 +3,7 @@
 //! `tar`, `cp -p` and `rsync` make up to three such changes between a file's last write and its close. Other clients see
 //! them at once, because `stat` asks the holder, and their own changes first recall the lease.
 
-use epochfs_protocol::metadata::{AttributeChanges, Attributes, DeferredChanges, Lease};
+use epochfs_protocol::metadata::{AttributeChanges, Attributes, DeferredChanges, Lease, Timestamp};
 
 use super::Inode;
 use crate::Error;
@@ -21,6 +21,17 @@ impl Inode {
             return Ok(state.size.defer_changes(changes, time));
         }
         Ok(None)
+    }
+
+    /// Returns the stamp of this client's last write.
+    pub fn get_last_stamp(&self) -> Timestamp {
+        self.state.lock().size.get_last_change_time()
+    }
+
+    /// Keeps the stamps of later writes from being below `stamp`.
+    pub fn raise_minimum_stamp(&self, stamp: Timestamp) {
+        let size = &mut self.state.lock().size;
+        size.minimum_stamp = size.minimum_stamp.max(stamp);
     }
 }
 

@@ -27,6 +27,8 @@ pub(super) struct SizeState {
     /// Whether the service has been told, and `contents` is still the one that it trims.
     awaits_trim: bool,
     last_change_time: Timestamp,
+    /// The stamp that a write needs to replace a modification time that another client has set.
+    pub minimum_stamp: Timestamp,
     changed: ChangeCursor,
     committed: ChangeCursor,
     /// The newest attributes that the client has seen, with its own changes.
@@ -46,6 +48,7 @@ impl SizeState {
             lost_offset: None,
             awaits_trim: false,
             last_change_time,
+            minimum_stamp: Timestamp::default(),
             changed,
             committed,
             attributes,
@@ -103,7 +106,7 @@ impl SizeState {
     /// Returns `time`, or a later one if that is needed to follow every change of the file that this client knows.
     fn choose_stamp(&self, time: Timestamp) -> Timestamp {
         let known_time = self.attributes.map_or(self.last_change_time, |known| known.change_time);
-        time.max(Timestamp(known_time.max(self.last_change_time).0.saturating_add(1)))
+        time.max(self.minimum_stamp).max(known_time.max(self.last_change_time).get_next())
     }
 
     /// Records that this client has extended `contents` to at least `end_offset`.

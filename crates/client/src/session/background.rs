@@ -62,7 +62,7 @@ impl Session {
             let Ok(result) = self.run_until_ended(self.resources.call_metadata(&request)).await else { break };
             match self.observe_result(result) {
                 Ok(renewal) => {
-                    self.record_renewal(sent_at, renewal.service_time);
+                    self.record_renewal(sent_at, renewal.wait_time, renewal.service_time);
                     cursor = renewal.cursor;
                     for notification in renewal.notifications {
                         spawn(self.clone().handle_notification(notification));
@@ -93,17 +93,28 @@ impl Session {
         }
     }
 
+    /// Returns once the reply to `request_id` has been processed.
+    async fn wait_for_request(&self, request_id: RequestId) {
+        let receiver = self.requests.lock().subscribe_to_request(request_id);
+        // The sender signals by being dropped.
+        let _ = receiver.await;
+    }
+
     async fn apply_notification(&self, notification: Notification) -> Result<(), Error> {
         match notification {
             Notification::Recall { inode_id, handle_id, granted_by } => {
-                let grant_processed = self.requests.lock().subscribe_to_request(granted_by);
-                // The sender signals by being dropped.
-                let _ = grant_processed.await;
+                self.wait_for_request(granted_by).await;
                 let Some(inode) = self.find_inode(inode_id) else { return Ok(()) };
                 inode.return_lease(handle_id, granted_by).await
             }
             Notification::QuerySize { inode_id, query_id } => {
                 let uncommitted = self.find_inode(inode_id).and_then(|inode| inode.get_uncommitted());
+                self.call_metadata(&ReportSize { query_id, uncommitted }).await
+            }
+            Notification::ExchangeStamps { inode_id, handle_id, minimum_stamp, query_id } => {
+                self.wait_for_request(handle_id).await;
+                let inode = self.find_inode(inode_id).inspect(|inode| inode.raise_minimum_stamp(minimum_stamp));
+                let uncommitted = inode.and_then(|inode| inode.get_uncommitted());
                 self.call_metadata(&ReportSize { query_id, uncommitted }).await
             }
             Notification::RecallRanges { inode_id, query_id } => {

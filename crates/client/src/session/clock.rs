@@ -4,9 +4,6 @@ use std::time::Duration;
 
 use epochfs_protocol::metadata::Timestamp;
 
-/// A renewal whose time is this far below the estimate shows that the service's clock has stepped back.
-const CLOCK_STEP_NANOSECONDS: i64 = 10_000_000_000;
-
 /// All `Duration`s that denote a moment are values of `CLOCK_BOOTTIME`.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct SessionClock {
@@ -26,14 +23,12 @@ impl SessionClock {
         Self { timeout, valid_until: Duration::ZERO, offset_nanoseconds: i64::MIN }
     }
 
-    /// Records the reply to a renewal that was first sent at `sent_at`.
-    pub fn record_renewal(&mut self, sent_at: Duration, service_time: Timestamp, now: Duration) {
+    /// Records the reply to a renewal that was first sent at `sent_at`, and that the service held for `wait_time`.
+    pub fn record_renewal(&mut self, sent_at: Duration, wait_time: Duration, service_time: Timestamp, now: Duration) {
         // The margin allows for a service clock that runs up to 1% faster than this one.
         self.valid_until = sent_at + self.timeout - self.timeout / 100;
-        let offset = get_offset(service_time, now);
-        if offset.saturating_add(CLOCK_STEP_NANOSECONDS) < self.offset_nanoseconds {
-            self.offset_nanoseconds = offset;
-        }
+        // The service read its clock after this moment. That limits the error of a clock that runs fast or has jumped.
+        self.offset_nanoseconds = self.offset_nanoseconds.min(get_offset(service_time, sent_at + wait_time));
         self.observe_service_time(service_time, now);
     }
 
@@ -64,7 +59,7 @@ mod tests {
     #[test]
     fn validity_counts_from_the_sending_of_the_renewal() {
         let mut clock = SessionClock::new(60 * SECOND);
-        clock.record_renewal(10 * SECOND, build_timestamp(0), 65 * SECOND);
+        clock.record_renewal(10 * SECOND, SECOND, build_timestamp(0), 65 * SECOND);
         assert!(clock.is_valid(69 * SECOND));
         assert!(!clock.is_valid(70 * SECOND));
     }
@@ -72,10 +67,20 @@ mod tests {
     #[test]
     fn estimate_ignores_a_delayed_reply_but_follows_a_clock_step() {
         let mut clock = SessionClock::new(60 * SECOND);
-        clock.record_renewal(SECOND, build_timestamp(1000), SECOND);
-        clock.record_renewal(SECOND, build_timestamp(1000), 3 * SECOND);
+        clock.record_renewal(SECOND, Duration::ZERO, build_timestamp(1000), SECOND);
+        clock.record_renewal(SECOND, Duration::ZERO, build_timestamp(1000), 3 * SECOND);
         assert_eq!(clock.estimate_service_time(4 * SECOND), build_timestamp(1003));
-        clock.record_renewal(SECOND, build_timestamp(500), 5 * SECOND);
+        clock.record_renewal(SECOND, 4 * SECOND, build_timestamp(500), 5 * SECOND);
         assert_eq!(clock.estimate_service_time(6 * SECOND), build_timestamp(501));
+    }
+
+    #[test]
+    fn error_of_a_fast_clock_does_not_accumulate() {
+        let mut clock = SessionClock::new(60 * SECOND);
+        for index in 1..=5 {
+            let now = 3 * index * SECOND;
+            clock.record_renewal(now - 2 * SECOND, 2 * SECOND, build_timestamp(2 * i64::from(index)), now);
+        }
+        assert_eq!(clock.estimate_service_time(15 * SECOND), build_timestamp(10));
     }
 }

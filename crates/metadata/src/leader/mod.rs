@@ -11,18 +11,21 @@ mod reclamation;
 mod repairs;
 mod requests;
 mod sessions;
+mod shared_queries;
 mod sizes;
+mod stamps;
 mod topics;
 
 use std::sync::Arc;
 
 use backup::OpenBackup;
 use epochfs_protocol::NotLeader;
-use epochfs_protocol::metadata::MetadataError;
+use epochfs_protocol::metadata::{MetadataError, Timestamp};
 use epochfs_runtime::{get_random_u64, spawn_owned};
 pub use notifier::Notifier;
 use proposer::Proposal;
 use ranges::ClaimTables;
+use shared_queries::SharedQueries;
 use sizes::SizeQueries;
 use tokio::sync::{mpsc, watch};
 
@@ -53,6 +56,7 @@ pub struct Leader {
     notifier: Arc<Notifier>,
     proposals: mpsc::Sender<Proposal>,
     size_queries: SizeQueries,
+    stamp_queries: SharedQueries<Option<Timestamp>>,
     open_backup: OpenBackup,
     claim_tables: ClaimTables,
     /// Its sender is dropped when the leadership ends.
@@ -74,13 +78,14 @@ impl Leader {
         let (proposals, proposal_receiver) = mpsc::channel(proposer::QUEUE_CAPACITY);
         let (_stop_sender, stop_signal) = watch::channel(());
         let notifier = service.raft.get_state().attach_notifier();
-        let (size_queries, open_backup, claim_tables) = Default::default();
+        let (size_queries, stamp_queries, open_backup, claim_tables) = Default::default();
         let leader = Arc::new(Self {
             service: service.clone(),
             term,
             notifier,
             proposals,
             size_queries,
+            stamp_queries,
             open_backup,
             claim_tables,
             stop_signal,

@@ -19,7 +19,7 @@ struct SessionLink {
     timeout: Duration,
     last_renewal_time: Instant,
     is_renewable: bool,
-    /// Unacknowledged notifications. Apart from hints, a handle has at most one recall and one size query.
+    /// Unacknowledged notifications. Apart from hints, a handle has at most one of each kind.
     queue: VecDeque<Notification>,
     acknowledged_count: u64,
 }

@@ -15,15 +15,27 @@ use crate::state::{Applied, Change, ChangeResult, Topic, check_request_limits};
 const MAX_PATH_NAME_COUNT: usize = 2048;
 
 impl Leader {
-    pub async fn mutate(self: &Arc<Self>, request: Mutate) -> RequestResult<Outcome> {
+    pub async fn mutate(self: &Arc<Self>, mut request: Mutate) -> RequestResult<Outcome> {
         let (size_bytes, session_id) = (check_request_limits(&request)?, request.session_id);
-        let end_offset = match request.operation {
+        let (mut end_offset, mut time_change) = (None, None);
+        match request.operation {
             Operation::Resize { inode_id, is_grow_only, .. } => {
-                self.prepare_resize(inode_id, session_id, is_grow_only).await?
+                end_offset = self.prepare_resize(inode_id, session_id, is_grow_only).await?;
             }
-            _ => None,
-        };
-        self.finish_mutation(session_id, self.propose(Change::Mutate { request, end_offset }, size_bytes).await?).await
+            Operation::SetAttributes { inode_id, changes, ref mut last_stamp }
+                if changes.modification_time.is_some() =>
+            {
+                let informed_id = last_stamp.map(|_| session_id);
+                *last_stamp = self.exchange_stamps(inode_id, informed_id).await?.max(*last_stamp);
+                time_change = Some((inode_id, informed_id));
+            }
+            _ => {}
+        }
+        let applied = self.propose(Change::Mutate { request, end_offset }, size_bytes).await?;
+        if let Some((inode_id, informed_id)) = time_change {
+            self.exchange_stamps(inode_id, informed_id).await?;
+        }
+        self.finish_mutation(session_id, applied).await
     }
 
     /// Proposes `request` without a task, and passes `context` and the result to `on_result`. Returns both arguments if
@@ -34,9 +46,13 @@ impl Leader {
         context: T,
         on_result: impl FnOnce(T, ChangeResult) + Send + 'static,
     ) -> Option<(Mutate, T)> {
-        let is_resize = matches!(request.operation, Operation::Resize { .. });
+        let may_wait = match request.operation {
+            Operation::Resize { .. } => true,
+            Operation::SetAttributes { changes, .. } => changes.modification_time.is_some(),
+            _ => false,
+        };
         let (false, Ok(size_bytes), Ok(permit)) =
-            (is_resize, check_request_limits(&request), self.proposals.try_reserve())
+            (may_wait, check_request_limits(&request), self.proposals.try_reserve())
         else {
             return Some((request, context));
         };

@@ -40,6 +40,7 @@ impl Leader {
 
     pub async fn poll_session(&self, request: PollSession) -> RequestResult<SessionRenewal> {
         let PollSession { session_id, cursor, is_urgent } = request;
+        let start_time = Instant::now();
         // Any later leader starts its timeouts after this confirmation, and so after the client sent the request.
         self.confirm_leadership().await?;
         let session_timeout = self.notifier.renew_session(session_id, cursor)?;
@@ -52,7 +53,8 @@ impl Leader {
         timeout(MAX_WAIT.min(session_timeout / 4), notified).await.ok();
         let (notifications, cursor) = self.notifier.get_notifications(session_id)?;
         let minimum_epoch = self.read_state(|state| Ok(state.get_minimum_epoch()))?;
-        Ok(SessionRenewal { notifications, cursor, service_time: get_wall_time().into(), minimum_epoch })
+        let wait_time = start_time.elapsed();
+        Ok(SessionRenewal { notifications, cursor, service_time: get_wall_time().into(), wait_time, minimum_epoch })
     }
 
     pub async fn close_session(&self, request: CloseSession) -> RequestResult<()> {

@@ -1,28 +1,23 @@
 //! Finds the current size of a file that has writers.
-//!
-//! A file has at most one running query. Requests that arrive during it share the next one, because only a query that
-//! starts after a request can see every write that preceded the request.
 
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use epochfs_protocol::metadata::{Attributes, Contents, InodeId, Notification, ReportSize, SizeCommit};
 use epochfs_protocol::storage::WriteSummary;
-use epochfs_runtime::{get_random_u64, spawn};
+use epochfs_runtime::get_random_u64;
 use epochfs_types::{MAX_FILE_SIZE_BYTES, SessionId};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 
+use super::shared_queries::SharedQueries;
 use super::{Leader, RequestResult};
 use crate::state::{EndOffset, Event, SizeReport, SizeSource, Topic};
 
 #[derive(Default)]
 pub struct SizeQueries {
-    /// For each file with a query task, the channel of the query that has not started. It is closed without a value if
-    /// the size's source changes.
-    next_queries: Mutex<FxHashMap<InodeId, watch::Sender<Option<SizeReport>>>>,
+    shared: SharedQueries<SizeReport>,
     /// By query ID.
     awaited_reports: Mutex<FxHashMap<u64, oneshot::Sender<Option<SizeCommit>>>>,
 }
@@ -82,32 +77,8 @@ impl Leader {
 
     /// Returns the report of a query that starts after this call, or `None` if the caller must check the state again.
     async fn join_size_query(self: &Arc<Self>, inode_id: InodeId) -> Option<SizeReport> {
-        let mut receiver = match self.size_queries.next_queries.lock().entry(inode_id) {
-            Entry::Occupied(entry) => entry.get().subscribe(),
-            Entry::Vacant(entry) => {
-                let leader = self.clone();
-                spawn(async move { leader.run_until_stopped(leader.run_size_queries(inode_id)).await });
-                entry.insert(watch::Sender::default()).subscribe()
-            }
-        };
-        receiver.changed().await.ok()?;
-        *receiver.borrow()
-    }
-
-    async fn run_size_queries(&self, inode_id: InodeId) -> RequestResult<()> {
-        while let Some(sender) = self.take_next_query(inode_id) {
-            // After an error, the waiting requests read the state again and so get their own errors.
-            sender.send_replace(self.query_size(inode_id).await.ok().flatten());
-        }
-        Ok(())
-    }
-
-    /// Returns the channel of the next query, or ends the file's task if no request waits.
-    fn take_next_query(&self, inode_id: InodeId) -> Option<watch::Sender<Option<SizeReport>>> {
-        let mut next_queries = self.size_queries.next_queries.lock();
-        let sender = next_queries.remove(&inode_id).filter(|sender| !sender.is_closed())?;
-        next_queries.insert(inode_id, watch::Sender::default());
-        Some(sender)
+        let run_query = move |leader: Arc<Self>| async move { leader.query_size(inode_id).await };
+        self.size_queries.shared.join_query(self, inode_id, run_query).await
     }
 
     async fn query_size(&self, inode_id: InodeId) -> RequestResult<Option<SizeReport>> {
@@ -167,7 +138,7 @@ impl Leader {
     }
 
     /// Notifies a session and returns its report, or `None` if `cancellation` completes first.
-    async fn request_report(
+    pub(super) async fn request_report(
         &self,
         session_id: SessionId,
         build_notification: impl FnOnce(u64) -> Notification,

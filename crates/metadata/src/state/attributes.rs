@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use epochfs_protocol::metadata::{AttributeChanges, Attributes, DeferredChanges, InodeId, MetadataError, Name};
+use epochfs_protocol::metadata::{
+    AttributeChanges, Attributes, DeferredChanges, InodeId, MetadataError, Name, Timestamp,
+};
 use epochfs_types::SessionId;
 
 use epochfs_raft::StateError;
@@ -47,11 +49,14 @@ impl State {
         inode_id: InodeId,
         session_id: SessionId,
         changes: AttributeChanges,
+        last_stamp: Option<Timestamp>,
     ) -> StateResult<Attributes> {
         let mut inode = self.get_inode(inode_id)?;
         let holder_id = self.open_files.get(&inode_id).and_then(|file| file.summary.exclusive_session_id);
         require(holder_id.is_none_or(|holder_id| holder_id == session_id), MetadataError::LeaseHeld)?;
-        apply_changes(&mut inode, &DeferredChanges::default().add_changes(changes, self.now));
+        inode.mark_changed(last_stamp.map_or(self.now, |stamp| stamp.get_next().max(self.now)));
+        let changes = DeferredChanges::default().add_changes(changes, inode.change_time);
+        apply_changes(&mut inode, &changes);
         if changes.modification_time.is_some() {
             self.supersede_write_stamps(inode_id, &inode);
         }
@@ -102,7 +107,7 @@ impl State {
 
     fn write_extended_attributes(&mut self, inode_id: InodeId, mut inode: Inode, attributes: &ExtendedAttributes) {
         inode.has_extended_attributes = !attributes.is_empty();
-        inode.change_time = self.now;
+        inode.mark_changed(self.now);
         self.put_inode(inode_id, &inode);
         match attributes.is_empty() {
             true => self.rows.remove(get_extended_attributes_key(inode_id)),

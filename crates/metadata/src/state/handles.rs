@@ -62,6 +62,14 @@ impl State {
             .collect()
     }
 
+    /// Returns each session that has the file open for writing, with one such handle.
+    pub fn list_writers(&self, inode_id: InodeId) -> Vec<(SessionId, RequestId)> {
+        let holders = self.open_files.get(&inode_id).into_iter().flat_map(|file| &file.holders);
+        let find_writer =
+            |holder: &Holder| holder.handles.iter().find(|handle| handle.is_writer).map(|handle| handle.id);
+        holders.filter_map(|holder| Some((holder.session_id, find_writer(holder)?))).collect()
+    }
+
     /// Returns whether any session has a `Range` handle of the file.
     pub fn has_range_lease(&self, inode_id: InodeId) -> bool {
         self.open_files.get(&inode_id).is_some_and(|file| file.summary.has_range_lease)

@@ -79,9 +79,16 @@ impl Inode {
         }
     }
 
+    /// Sets the change time. That of a regular file always rises, because it orders replies and the stamps of writes.
+    pub fn mark_changed(&mut self, now: Timestamp) {
+        let is_regular = matches!(self.body, Body::Regular(_));
+        self.change_time = if is_regular { now.max(self.change_time.get_next()) } else { now };
+    }
+
     /// Sets the modification time and the change time.
     pub fn mark_modified(&mut self, now: Timestamp) {
-        (self.modification_time, self.change_time) = (now, now);
+        self.modification_time = now;
+        self.mark_changed(now);
     }
 }
 

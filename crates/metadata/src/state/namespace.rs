@@ -118,7 +118,7 @@ impl State {
         require(inode.link_count > 0, MetadataError::NotFound)?;
         require(inode.link_count < MAX_LINK_COUNT, MetadataError::TooManyLinks)?;
         inode.link_count += 1;
-        inode.change_time = self.now;
+        inode.mark_changed(self.now);
         self.put_inode(inode_id, &inode);
         self.change_entry(entry.parent_id, (parent, bucket), None, Some((inode_id, &inode)));
         Ok(self.build_attributes(inode_id, &inode))
@@ -152,7 +152,7 @@ impl State {
     /// Accounts for a removed name of `inode`, and deletes it unless it has another name or is open.
     pub(super) fn drop_link(&mut self, inode_id: InodeId, mut inode: Inode) {
         inode.link_count = if inode.is_directory() { 0 } else { inode.link_count - 1 };
-        inode.change_time = self.now;
+        inode.mark_changed(self.now);
         if inode.link_count > 0 || self.open_files.contains_key(&inode_id) {
             self.put_inode(inode_id, &inode);
         } else {

@@ -58,7 +58,7 @@ impl State {
         if inode.is_directory() {
             inode.body = Body::Directory { parent_id: entry.parent_id, name: entry.name.clone() };
         }
-        inode.change_time = self.now;
+        inode.mark_changed(self.now);
         self.put_inode(inode_id, &inode);
         self.replace_entry(entry, replaced, Some((inode_id, &inode)))
     }

@@ -73,6 +73,11 @@ impl State {
         self.open_files.get(&inode_id).map(|file| file.status).unwrap_or_default()
     }
 
+    /// Returns the stamp from which a write sets the modification time of the open file `inode_id`.
+    pub fn get_minimum_write_stamp(&self, inode_id: InodeId) -> Timestamp {
+        self.get_status(inode_id).minimum_write_stamp
+    }
+
     /// Returns whom to ask for the size of `inode_id` on behalf of `session_id`.
     pub fn get_size_source(&self, inode_id: InodeId, session_id: Option<SessionId>) -> SizeSource {
         let Some(file) = self.open_files.get(&inode_id) else { return SizeSource::Committed };
@@ -125,7 +130,7 @@ impl State {
     ///
     /// The limit follows the change time, because stamps are ahead of a clock that has stepped back.
     pub(super) fn supersede_write_stamps(&mut self, inode_id: InodeId, inode: &Inode) {
-        let stamp = Timestamp(inode.change_time.0.saturating_add(1));
+        let stamp = inode.change_time.get_next();
         self.update_status(inode_id, |status| status.minimum_write_stamp = status.minimum_write_stamp.max(stamp));
     }
 

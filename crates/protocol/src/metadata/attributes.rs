@@ -30,6 +30,13 @@ impl std::fmt::Display for InodeId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Timestamp(pub i64);
 
+impl Timestamp {
+    /// Returns the time one nanosecond later.
+    pub fn get_next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
 impl From<SystemTime> for Timestamp {
     fn from(time: SystemTime) -> Self {
         let convert_duration = |duration: Duration| i64::try_from(duration.as_nanos()).unwrap_or(i64::MAX);

@@ -124,7 +124,10 @@ pub enum Operation {
         /// Uncommitted writes, which are committed first.
         commit: Option<SizeCommit>,
     },
-    /// Changes owner, mode or times. Uncommitted earlier writes never override the new times. Returns `Attributes`.
+    /// Changes owner, mode or times. Returns `Attributes`.
+    ///
+    /// A new modification time replaces that of every earlier write, and every later write replaces it. For that, the
+    /// request waits for the other sessions that have the file open for writing.
     ///
     /// It fails with `LeaseHeld` while another session is `Exclusive`, because that one may have deferred changes.
     SetAttributes {
@@ -132,6 +135,8 @@ pub enum Operation {
         inode_id: InodeId,
         /// The changes.
         changes: AttributeChanges,
+        /// The stamp of the client's last write, if it has the file open. The new change time is later.
+        last_stamp: Option<Timestamp>,
     },
     /// Adds a hard link. Returns `Attributes`.
     Link {

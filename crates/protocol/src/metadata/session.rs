@@ -56,6 +56,8 @@ pub struct SessionRenewal {
     pub cursor: NotificationCursor,
     /// The service's clock.
     pub service_time: Timestamp,
+    /// For how long the leader had held the request when it read its clock.
+    pub wait_time: Duration,
     /// Epoch of the latest eviction or size commit.
     pub minimum_epoch: Epoch,
 }
@@ -82,6 +84,17 @@ pub enum Notification {
         /// Identifies the query.
         query_id: u64,
     },
+    /// The client must keep the stamps of later writes from being below `minimum_stamp`, and then send [`ReportSize`].
+    ExchangeStamps {
+        /// The file.
+        inode_id: InodeId,
+        /// An open of the file. If it is still in flight, the client first processes its reply.
+        handle_id: RequestId,
+        /// The file's `minimum_write_stamp`.
+        minimum_stamp: Timestamp,
+        /// Identifies the query.
+        query_id: u64,
+    },
     /// The client must save the file's writes, drop its claims on it, and then send [`ReportSize`].
     RecallRanges {
         /// The file.
@@ -98,7 +111,7 @@ pub enum Notification {
     },
 }
 
-/// Answers a [`Notification::QuerySize`] or [`Notification::RecallRanges`]. It changes no stored state.
+/// Answers a [`Notification`] that has a `query_id`. It changes no stored state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportSize {
     /// From the notification.

@@ -10,7 +10,7 @@ use epochfs_client::{Client, File};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use super::{Workload, open_or_create, read_bytes, wait_between_calls};
+use super::{Workload, has_lost_all_members, open_or_create, read_bytes, wait_between_calls};
 use crate::cluster::Cluster;
 use crate::history::Tick;
 
@@ -119,11 +119,8 @@ impl StreamWorkload {
         assert!(data.len() as u64 >= saved_size, "{path} has {} bytes, and {saved_size} are saved", data.len());
         // An acknowledged shared write is not applied again if all members of its group lose power.
         // With `buffer_shared_writes`, a write can arrive before an earlier one.
-        let has_lost_all_members = ["coordinator: elected among restarted members", "map: last members coordinate"]
-            .iter()
-            .any(|path| self.cluster.world.get_coverage_count(path) > 0);
         let may_have_holes = self.streams[index].lock().has_shared_writes
-            && (self.cluster.settings.buffer_shared_writes || has_lost_all_members);
+            && (self.cluster.settings.buffer_shared_writes || has_lost_all_members(&self.cluster));
         for (offset, byte) in (0..).zip(data) {
             let is_hole = || byte == 0 && may_have_holes && !saved_ranges.iter().any(|range| range.contains(&offset));
             assert!(byte == get_byte(offset) || is_hole(), "{path} has {byte} at offset {offset}");

@@ -1,0 +1,64 @@
+//! Orders a call that sets a modification time among the writes of all clients, without relying on their clocks.
+//!
+//! The leader exchanges stamps with the file's writers twice. Before the call is applied, it learns the stamps of
+//! their writes, so that the new change time exceeds them. Afterwards they learn that change time, so that the stamps of
+//! their next writes exceed it. See `journal/file-times.md`.
+
+use std::sync::Arc;
+
+use epochfs_protocol::metadata::{InodeId, Notification, Timestamp};
+use epochfs_runtime::record_coverage;
+use epochfs_types::{RequestId, SessionId};
+use futures::future::try_join_all;
+
+use super::{Leader, RequestError, RequestResult};
+use crate::state::{SizeSource, Topic};
+
+impl Leader {
+    /// Tells the writers of `inode_id` its change time, and returns the latest stamp of their uncommitted writes.
+    ///
+    /// `informed_id` is a session that exchanges its stamps through its own request.
+    pub(super) async fn exchange_stamps(
+        self: &Arc<Self>,
+        inode_id: InodeId,
+        informed_id: Option<SessionId>,
+    ) -> RequestResult<Option<Timestamp>> {
+        let is_needed = self.read_state(|state| {
+            let has_other_writer = state.list_writers(inode_id).iter().any(|(id, _)| Some(*id) != informed_id);
+            Ok(has_other_writer || state.get_size_source(inode_id, None) == SizeSource::Repair)
+        })?;
+        if !is_needed {
+            return Ok(None);
+        }
+        let run_query = move |leader: Arc<Self>| async move { leader.query_stamps(inode_id).await.map(Some) };
+        self.stamp_queries.join_query(self, inode_id, run_query).await.ok_or(RequestError::NotLeader)
+    }
+
+    async fn query_stamps(&self, inode_id: InodeId) -> RequestResult<Option<Timestamp>> {
+        record_coverage("metadata_stamps_exchanged");
+        let (writers, minimum_stamp) =
+            self.read_state(|state| Ok((state.list_writers(inode_id), state.get_minimum_write_stamp(inode_id))))?;
+        let queries = writers.into_iter().map(|writer| self.query_stamp(inode_id, writer, minimum_stamp));
+        let latest_stamp = try_join_all(queries).await?.into_iter().max().flatten();
+        // The repair after an eviction commits the stamps of a writer that did not answer.
+        self.wait_for_state(&[Topic::File(inode_id)], |state| {
+            Ok((state.get_size_source(inode_id, None) != SizeSource::Repair).then_some(latest_stamp))
+        })
+        .await
+    }
+
+    async fn query_stamp(
+        &self,
+        inode_id: InodeId,
+        (session_id, handle_id): (SessionId, RequestId),
+        minimum_stamp: Timestamp,
+    ) -> RequestResult<Option<Timestamp>> {
+        let topics = [Topic::Session(session_id)];
+        let session_end =
+            self.wait_for_state(&topics, |state| Ok(state.get_session_phase(session_id).is_none().then_some(())));
+        let build_notification =
+            |query_id| Notification::ExchangeStamps { inode_id, handle_id, minimum_stamp, query_id };
+        let report = self.request_report(session_id, build_notification, session_end).await?;
+        Ok(report.flatten().map(|commit| commit.modification_time))
+    }
+}
