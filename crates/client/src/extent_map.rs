@@ -31,7 +31,8 @@ pub(crate) fn slice_chunks(offset: u64, chunks: &[Bytes], range: &Range<u64>) ->
     attach_offsets(offset, chunks).filter_map(|(offset, chunk)| Some(clip_extent(offset, chunk, range)?.1)).collect()
 }
 
-pub(crate) fn get_total_length(chunks: &[Bytes]) -> u64 {
+/// Returns the number of bytes in `chunks`, such as the result of [`crate::File::read`].
+pub fn get_total_length(chunks: &[Bytes]) -> u64 {
     chunks.iter().map(|chunk| chunk.len() as u64).sum()
 }
 

@@ -42,6 +42,7 @@ pub use client::Client;
 pub use epochfs_data_client::{DataError, Statistics, StorageClient};
 pub use epochfs_protocol::metadata;
 pub use error::Error;
+pub use extent_map::get_total_length;
 pub use file::File;
 pub use options::{ClientOptions, OpenOptions};
 pub use reserved_inode::ReservedInode;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use epochfs_protocol::metadata::RangePattern;
 use epochfs_types::MAX_FILE_SIZE_BYTES;
 
-/// The last two runs of accesses. A *run* is a maximal sequence of adjacent accesses.
+/// The last two runs of accesses. A *run* is a maximal sequence of accesses that each extend it without a gap.
 #[derive(Debug, Default)]
 pub(crate) struct StrideDetector {
     pub run: Range<u64>,
@@ -19,7 +19,7 @@ impl StrideDetector {
     pub fn record_access(&mut self, range: Range<u64>) {
         if self.run.is_empty() {
             (self.run, self.previous_run) = (range.start..range.start, range.start..range.start);
-        } else if self.run.end != range.start {
+        } else if !(self.run.start..=self.run.end).contains(&range.start) || range.end <= self.run.end {
             let has_same_stride = range.start.checked_sub(self.run.start) == self.get_stride_bytes();
             self.stride_count = if has_same_stride { self.stride_count + 1 } else { 1 };
             self.previous_run = std::mem::replace(&mut self.run, range.start..range.start);

@@ -82,6 +82,12 @@ mod tests {
     }
 
     #[test]
+    fn writes_that_repeat_the_end_of_their_predecessor_are_sequential() {
+        let claims = list_claims((0..100_000).map(|index| index * 10..index * 10 + 12 - index % 2)).unwrap();
+        assert!(claims.len() < 12 && claims.iter().all(|claim| claim.record_bytes == claim.stride_bytes), "{claims:?}");
+    }
+
+    #[test]
     fn strided_records_of_two_writes_are_claimed_as_one_pattern() {
         let writes = (0..5000).flat_map(|index| [index * 100..index * 100 + 8, index * 100 + 8..index * 100 + 10]);
         let claims = list_claims(writes).unwrap();

@@ -6,6 +6,7 @@ use std::fs::File;
 use std::io::IoSliceMut;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
@@ -89,11 +90,32 @@ pub struct CallInspector {
     memory_read_permits: Semaphore,
     /// Opening the file costs several times as much as reading it.
     files_by_thread_id: Mutex<FxHashMap<u32, Arc<File>>>,
+    has_write_counters: AtomicBool,
 }
 
 impl CallInspector {
     pub fn new(fuse_thread_count: usize) -> Self {
-        Self { memory_read_permits: Semaphore::new(fuse_thread_count - 1), files_by_thread_id: Mutex::default() }
+        Self {
+            memory_read_permits: Semaphore::new(fuse_thread_count - 1),
+            files_by_thread_id: Mutex::default(),
+            has_write_counters: AtomicBool::new(false),
+        }
+    }
+
+    /// Records that the kernel counts direct writes to FUSE files.
+    pub fn enable_write_counters(&self) {
+        self.has_write_counters.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns a number that changes at the start of each write call of `thread_id`, also for io_uring and under Yama.
+    ///
+    /// It can also change during a call, if the thread reclaims memory.
+    pub fn read_write_counter(&self, thread_id: u32) -> Option<u64> {
+        if !self.has_write_counters.load(Ordering::Relaxed) {
+            return None;
+        }
+        let text = std::fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/io")).ok()?;
+        text.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse().ok()
     }
 
     /// Returns a guard for an inspection on a FUSE thread, or `None` if it `reads_memory` and could block the last one.
@@ -140,12 +162,6 @@ impl CallInspector {
         matches!(self.read_state(thread_id), ThreadState::Blocked(call) if call.number == call_number)
     }
 
-    /// Returns false if `thread_id` has certainly returned from `system_call`.
-    pub fn may_be_in_call(&self, thread_id: u32, system_call: SystemCall) -> bool {
-        let state = self.read_state(thread_id);
-        state == ThreadState::Running || state == ThreadState::Blocked(system_call)
-    }
-
     fn read_state(&self, thread_id: u32) -> ThreadState {
         let cached_file = self.files_by_thread_id.lock().get(&thread_id).cloned();
         // The cached descriptor fails once its thread has exited, and a new thread can have the same ID.
@@ -162,6 +178,10 @@ impl CallInspector {
         files.insert(thread_id, file.clone());
         Some(file)
     }
+}
+
+pub fn is_thread_alive(thread_id: u32) -> bool {
+    std::fs::exists(format!("/proc/{thread_id}")).unwrap_or(true)
 }
 
 fn read_syscall_file(file: &File) -> Option<ThreadState> {
@@ -204,8 +224,12 @@ fn read_string(thread_id: u32, address: u64) -> Option<Vec<u8>> {
 
 pub fn read_memory(thread_id: u32, address: u64, buffer: &mut [u8]) -> Option<()> {
     let source = RemoteIoVec { base: address as usize, len: buffer.len() };
-    let length = process_vm_readv(Pid::from_raw(thread_id as i32), &mut [IoSliceMut::new(buffer)], &[source]).ok()?;
-    (length == source.len).then_some(())
+    (gather_memory(thread_id, &[source], buffer) == source.len).then_some(())
+}
+
+/// Copies `sources` from the memory of `thread_id`, and returns the number of bytes before the first unreadable page.
+pub fn gather_memory(thread_id: u32, sources: &[RemoteIoVec], buffer: &mut [u8]) -> usize {
+    process_vm_readv(Pid::from_raw(thread_id as i32), &mut [IoSliceMut::new(buffer)], sources).unwrap_or(0)
 }
 
 #[cfg(test)]

@@ -1,11 +1,16 @@
 //! The arguments of the system call behind a read or write request, which the kernel may have split.
 
-use crate::caller::{SystemCall, read_memory};
+use nix::sys::uio::RemoteIoVec;
+
+use crate::caller::{SystemCall, gather_memory, read_memory};
+use crate::request_limit::RequestLimit;
 
 /// Upper limit of the segments in one vectored call (`IOV_MAX`), and of the operations that are read of one `io_submit`.
 pub const MAX_SEGMENT_COUNT: u64 = 1024;
 /// The kernel shortens a longer call to this length (`MAX_RW_COUNT`).
 const MAX_CALL_BYTES: u64 = 0x7fff_f000;
+/// The bytes at the end of a request that are compared with the caller's memory.
+const COMPARED_BYTE_COUNT: usize = 256;
 /// `IOCB_CMD_PREAD` and `IOCB_CMD_PWRITE`.
 const AIO_PLAIN_OPCODES: [u16; 2] = [0, 1];
 /// `IOCB_CMD_PREADV` and `IOCB_CMD_PWRITEV`.
@@ -36,7 +41,9 @@ impl DataCall {
     }
 
     /// Returns the call that has caused a request for the file offset `offset`, or `None` if that is not certain.
-    pub fn decode(thread_id: u32, system_call: SystemCall, offset: u64) -> Option<Self> {
+    ///
+    /// `has_append_flag` says that the request is a write to a descriptor with `O_APPEND`.
+    pub fn decode(thread_id: u32, system_call: SystemCall, offset: u64, has_append_flag: bool) -> Option<Self> {
         let [_, address, count, _, _, flags] = system_call.arguments;
         let (segments, flags) = match system_call.number {
             _ if !Self::has_arguments_in_memory(system_call) => (vec![Segment { address, length: count }], 0),
@@ -44,7 +51,7 @@ impl DataCall {
                 (read_segments(thread_id, address, count)?, 0)
             }
             libc::SYS_preadv2 | libc::SYS_pwritev2 => (read_segments(thread_id, address, count)?, flags as i32),
-            libc::SYS_io_submit => return find_submitted_operation(thread_id, system_call, offset),
+            libc::SYS_io_submit => return find_submitted_operation(thread_id, system_call, offset, has_append_flag),
             _ => return None,
         };
         Some(Self { thread_id, segments, flags, start_offset: None })
@@ -59,42 +66,68 @@ impl DataCall {
         self.segments.iter().map(|segment| segment.length).fold(0, u64::saturating_add).min(MAX_CALL_BYTES)
     }
 
-    pub fn get_segment_count(&self) -> u64 {
-        self.segments.len() as u64
-    }
-
     /// Returns whether a write appends. FUSE passes on only the descriptor's `O_APPEND`.
     pub fn is_append(&self, has_append_flag: bool) -> bool {
         self.flags & libc::RWF_APPEND != 0 || (has_append_flag && self.flags & libc::RWF_NOAPPEND == 0)
     }
 
-    /// Returns how many bytes of a write remain after `received_byte_count`, which end at the file offset `end_offset`.
+    /// Returns whether `data` is the first of several requests of this call. It reads the caller's memory.
     ///
-    /// The result is zero unless the kernel will send another request: it ends the call without notice at
-    /// `RLIMIT_FSIZE` and at an unreadable page. This function reads the caller's memory.
-    pub fn count_remaining_write_bytes(&self, received_byte_count: u64, end_offset: u64) -> u64 {
-        let remaining_byte_count = self.get_byte_count().saturating_sub(received_byte_count);
-        if remaining_byte_count == 0 || !self.is_byte_readable(received_byte_count) {
-            return 0;
-        }
-        get_file_size_limit(self.thread_id).unwrap_or(0).saturating_sub(end_offset).min(remaining_byte_count)
+    /// A thread in a write call can also cause other writes: its core dump, or those of a stacked file system.
+    pub fn starts_with_request(&self, data: &[u8], limit: RequestLimit) -> bool {
+        let (_, expected_tail) = data.split_at(data.len().saturating_sub(COMPARED_BYTE_COUNT));
+        let mut tail = vec![0; expected_tail.len()];
+        self.get_first_request_length(limit) == data.len() as u64
+            && self.copy_bytes((data.len() - tail.len()) as u64, &mut tail) == tail.len()
+            && tail == expected_tail
     }
 
-    fn is_byte_readable(&self, mut byte_index: u64) -> bool {
-        for segment in &self.segments {
-            if byte_index < segment.length {
-                return read_memory(self.thread_id, segment.address.wrapping_add(byte_index), &mut [0]).is_some();
-            }
-            byte_index -= segment.length;
+    /// Returns the number of bytes in the first `limit.page_count` pages of the segments.
+    fn get_first_request_length(&self, limit: RequestLimit) -> u64 {
+        let (mut length, mut free_page_count) = (0, limit.page_count);
+        for segment in self.segments.iter().filter(|segment| segment.length > 0) {
+            let page_offset = segment.address % limit.page_size_bytes;
+            let part_length = segment.length.min((free_page_count * limit.page_size_bytes).saturating_sub(page_offset));
+            length += part_length;
+            free_page_count =
+                free_page_count.saturating_sub((page_offset + part_length).div_ceil(limit.page_size_bytes));
         }
-        false
+        length
+    }
+
+    /// Fills `buffer` with the call's bytes from `start_index` on, and returns how many of them were readable.
+    pub fn copy_bytes(&self, mut start_index: u64, buffer: &mut [u8]) -> usize {
+        let skip_prefix = |segment: &Segment| {
+            let skipped_length = start_index.min(segment.length);
+            start_index -= skipped_length;
+            let base = segment.address.wrapping_add(skipped_length) as usize;
+            RemoteIoVec { base, len: (segment.length - skipped_length).min(buffer.len() as u64) as usize }
+        };
+        let sources = Vec::from_iter(self.segments.iter().map(skip_prefix).filter(|source| source.len > 0));
+        gather_memory(self.thread_id, &sources, buffer)
+    }
+
+    /// Returns the caller's soft `RLIMIT_FSIZE`, at which the kernel ends a write, or 0 if it is unknown.
+    ///
+    /// The safe wrappers of `prlimit` cannot read a limit without setting it.
+    #[allow(unsafe_code)]
+    pub fn get_file_size_limit(&self) -> u64 {
+        let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+        // SAFETY: a null new limit is permitted, and the old limit is written to a live `rlimit`.
+        unsafe { libc::prlimit(self.thread_id as i32, libc::RLIMIT_FSIZE, std::ptr::null(), &raw mut limit) };
+        limit.rlim_cur
     }
 }
 
 /// Returns the only operation of an `io_submit` that can have caused a request for `offset`.
 ///
 /// The kernel runs the operations one after another during the call, because the mount declines `FUSE_ASYNC_DIO`.
-fn find_submitted_operation(thread_id: u32, system_call: SystemCall, offset: u64) -> Option<DataCall> {
+fn find_submitted_operation(
+    thread_id: u32,
+    system_call: SystemCall,
+    offset: u64,
+    has_append_flag: bool,
+) -> Option<DataCall> {
     let [_, operation_count, list_address, ..] = system_call.arguments;
     if operation_count > MAX_SEGMENT_COUNT {
         return None;
@@ -116,7 +149,7 @@ fn find_submitted_operation(thread_id: u32, system_call: SystemCall, offset: u64
             start_offset: (operation_count > 1).then_some(start_offset),
         };
         let covers_offset = (start_offset..start_offset.saturating_add(call.get_byte_count())).contains(&offset);
-        if covers_offset || call.is_append(false) || operation_count == 1 {
+        if covers_offset || call.is_append(has_append_flag) || operation_count == 1 {
             candidates.push(call);
         }
     }
@@ -137,21 +170,30 @@ fn read_words(thread_id: u32, address: u64, word_count: usize) -> Option<Vec<u64
     Some(bytes.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).collect())
 }
 
-/// Returns the soft `RLIMIT_FSIZE` of `thread_id`. The safe wrappers of `prlimit` cannot read a limit without setting it.
-#[allow(unsafe_code)]
-fn get_file_size_limit(thread_id: u32) -> Option<u64> {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: a null new limit is permitted, and the old limit is written to a live `rlimit`.
-    let result = unsafe { libc::prlimit(thread_id as i32, libc::RLIMIT_FSIZE, std::ptr::null(), &raw mut limit) };
-    (result == 0).then_some(limit.rlim_cur)
-}
-
 #[cfg(test)]
 mod tests {
     use std::io::{IoSlice, Read, Write};
 
     use super::*;
     use crate::caller::CallInspector;
+
+    #[test]
+    fn only_the_bytes_of_the_first_pages_are_the_first_request() {
+        let limit = RequestLimit { page_count: 256, page_size_bytes: 4096 };
+        let storage = vec![1u8; 2 << 20];
+        let address = (storage.as_ptr() as u64).next_multiple_of(4096);
+        let build_call = |segments| DataCall { thread_id: std::process::id(), segments, flags: 0, start_offset: None };
+        for (segments, expected_length) in [
+            (vec![Segment { address: address + 16, length: 1 << 20 }], (1 << 20) - 16),
+            (vec![Segment { address: address + 4095, length: 2 }; 1024], 256),
+            ([0, 64].map(|length| Segment { address: address + 1, length }).repeat(512), 256 * 64),
+        ] {
+            let call = build_call(segments);
+            assert!(call.starts_with_request(&vec![1; expected_length], limit));
+            assert!(!call.starts_with_request(&vec![1; expected_length - 1], limit));
+            assert!(!call.starts_with_request(&vec![2; expected_length], limit));
+        }
+    }
 
     #[test]
     fn finds_the_total_length_of_a_blocked_vectored_write() {
@@ -166,9 +208,10 @@ mod tests {
 
         let inspector = CallInspector::new(2);
         let system_call = inspector.find_system_call(thread_id).unwrap();
-        assert!(inspector.may_be_in_call(thread_id, system_call));
-        let call = DataCall::decode(thread_id, system_call, 0).unwrap();
-        assert_eq!(call.count_remaining_write_bytes(5, 5), (4 << 20) + 2);
+        assert!(inspector.is_blocked_in(thread_id, libc::SYS_writev));
+        let call = DataCall::decode(thread_id, system_call, 0, false).unwrap();
+        let mut tail = [0; 6];
+        assert_eq!((call.copy_bytes((4 << 20) + 2, &mut tail), &tail), (5, b"\x07\x07end\0"));
 
         std::io::copy(&mut reader, &mut std::io::sink()).unwrap();
         assert_eq!((call.get_byte_count(), call.segments.len()), (writing_thread.join().unwrap() as u64, 3));

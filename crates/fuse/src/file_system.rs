@@ -37,6 +37,9 @@ impl FileSystem {
 
 impl Filesystem for FileSystem {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        if config.kernel_abi() >= kernel_settings::WRITE_COUNTER_VERSION {
+            self.state.inspector.enable_write_counters();
+        }
         kernel_settings::configure_kernel(config, self.request_limit)
     }
 
@@ -195,7 +198,6 @@ impl Filesystem for FileSystem {
         let operation = async move |state: Arc<MountState>| {
             state.repeated_calls.take_failure(thread_id);
             let _pin = state.repeated_calls.take_pin(thread_id, InodeId(inode.0));
-            state.complete_returned_calls(InodeId(inode.0), thread_id).await;
             Ok((state.open_file(InodeId(inode.0), flags, should_clear_set_id_bits).await?, state))
         };
         self.run(request, reply, operation, move |reply, (file, state)| {
@@ -246,7 +248,6 @@ impl Filesystem for FileSystem {
             if owner.is_some() {
                 return ReadRequest { thread_id, offset, length }.read(&state, &file, limit).await;
             }
-            file.get_inode().complete_returned_calls(&state.inspector, thread_id).await;
             state.read_pages(&file, offset, length).await
         };
         self.run(request, reply, operation, send_chunks);
@@ -299,17 +300,11 @@ impl Filesystem for FileSystem {
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        let operation = async |file: Arc<OpenFile>| {
-            // The kernel holds the inode lock, so no write call is running.
-            file.get_inode().complete_calls_if(|_, _| true).await;
-            file.sync().await
-        };
-        self.run_on_file(request, reply, handle, operation, send_ok);
+        self.run_on_file(request, reply, handle, async |file| file.sync().await, send_ok);
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
-        let thread_id = request.pid();
-        self.run(request, reply, async move |state| state.sync_all_files(thread_id).await, send_ok);
+        self.run(request, reply, async |state| state.sync_all_files().await, send_ok);
     }
 
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
@@ -463,9 +458,9 @@ impl Filesystem for FileSystem {
         _: CopyFileRangeFlags,
         reply: ReplyCopyFileRange,
     ) {
-        let (state, thread_id) = (self.state.clone(), request.pid());
+        let state = self.state.clone();
         let operation = async move |file: Arc<OpenFile>| {
-            let source = state.get_current_file(source_handle, thread_id).await?;
+            let source = state.files.get_file(source_handle)?;
             source.record_size_dependency();
             // The kernel has limited `length` to its size of the source, and does the same with the next call.
             if source_offset + length >= source.get_inode().kernel_size.get_lower_bound() {

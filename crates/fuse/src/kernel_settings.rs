@@ -2,7 +2,7 @@
 
 use std::io;
 
-use fuser::{InitFlags, KernelConfig};
+use fuser::{InitFlags, KernelConfig, Version};
 
 use crate::request_limit::RequestLimit;
 
@@ -18,6 +18,9 @@ const OPTIONAL_FEATURES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_AUTO_INVAL_DATA)
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     .union(InitFlags::FUSE_HAS_SYNCFS);
+
+/// From this protocol version on (Linux 6.12), a direct write is known to count in `write_bytes` of `/proc/TID/io`.
+pub const WRITE_COUNTER_VERSION: Version = Version(7, 41);
 
 /// The limit of kernels that have no `fs.fuse.max_pages_limit`, and its default.
 const DEFAULT_MAX_PAGE_COUNT: u64 = 256;

@@ -10,14 +10,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_client::File;
+use epochfs_client::{File, get_total_length};
 use fuser::Errno;
 
 use crate::caller::SystemCall;
 use crate::convert_error;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
-use crate::split_read::count_bytes;
 
 /// A call that starts at the kernel's size sends no request, so only polling shows it that the file has grown.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -116,8 +115,8 @@ impl MountState {
             }
         }
         let chunks = file.read(offset, length).await.map_err(convert_error)?;
-        if count_bytes(&chunks) < length {
-            kernel_size.record_reply(offset + count_bytes(&chunks));
+        if get_total_length(&chunks) < length {
+            kernel_size.record_reply(offset + get_total_length(&chunks));
         }
         if !was_cacheable {
             self.page_cache.schedule_invalidation(file.get_inode());

@@ -33,7 +33,8 @@ mod replies;
 mod request_limit;
 mod seek_end;
 mod split_read;
-mod write_joiner;
+mod split_write;
+mod write_ahead;
 mod write_request;
 
 pub use mount::{Mount, MountError, MountOptions};

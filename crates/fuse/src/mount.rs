@@ -61,7 +61,6 @@ pub enum MountError {
 /// A mounted file system.
 pub struct Mount {
     mount_point: PathBuf,
-    state: Arc<MountState>,
     unmounter: SessionUnmounter,
     session_result: oneshot::Receiver<io::Result<()>>,
     _tasks: [Task; 3],
@@ -95,7 +94,7 @@ impl Mount {
         session_thread
             .spawn(move || drop(result_sender.send(session.run())))
             .map_err(|error| MountError::Failed(mount_point.clone(), error))?;
-        Ok(Self { mount_point, state, unmounter, session_result, _tasks: tasks })
+        Ok(Self { mount_point, unmounter, session_result, _tasks: tasks })
     }
 
     /// Serves requests until someone unmounts the file system, or `shutdown` resolves, which detaches it even if it is
@@ -105,9 +104,6 @@ impl Mount {
             result = &mut self.session_result => result.unwrap_or_else(|error| Err(io::Error::other(error))),
             () = shutdown => epochfs_runtime::run_blocking(move || self.unmounter.unmount()).await,
         };
-        for file in self.state.files.list_files() {
-            file.get_inode().complete_returned_calls(&self.state.inspector, 0).await;
-        }
         result.map_err(|error| MountError::Failed(self.mount_point, error))
     }
 }

@@ -71,20 +71,6 @@ impl MountState {
         }
     }
 
-    /// Returns the file of `handle`, once all write calls to it that have returned are visible to `thread_id`.
-    pub async fn get_current_file(&self, handle: FileHandle, thread_id: u32) -> Result<Arc<OpenFile>, Errno> {
-        let file = self.files.get_file(handle)?;
-        file.get_inode().complete_returned_calls(&self.inspector, thread_id).await;
-        Ok(file)
-    }
-
-    /// Makes all write calls to `inode_id` that have returned visible to `thread_id`.
-    pub async fn complete_returned_calls(&self, inode_id: InodeId, thread_id: u32) {
-        if let Some(inode) = self.files.find_inode(inode_id) {
-            inode.complete_returned_calls(&self.inspector, thread_id).await;
-        }
-    }
-
     /// It must be polled first on a FUSE thread.
     pub async fn lookup(&self, parent_id: InodeId, name: &[u8], thread_id: u32) -> Result<Attributes, Error> {
         let attributes = match self.lookup_with_path(parent_id, name, thread_id).await? {
@@ -157,7 +143,6 @@ impl MountState {
         {
             return Ok(KernelAttributes { attributes: convert_attributes(&attributes), lifetime: Duration::ZERO });
         }
-        self.complete_returned_calls(inode_id, thread_id).await;
         let attributes = self.client.get_attributes(inode_id).await.map_err(convert_error)?;
         if let Some(file) = self.files.find_file(inode_id, |_| true) {
             self.raise_kernel_size(file.get_file(), &file.get_inode().kernel_size, attributes.size).await;
@@ -189,10 +174,6 @@ impl MountState {
             && self.may_be_write_rollback(file, size, thread_id)
         {
             return Err(Errno::EOPNOTSUPP);
-        }
-        if let Some(inode) = &inode {
-            // The kernel holds the inode lock, so no write call is running.
-            inode.complete_calls_if(|_, _| true).await;
         }
         if should_clear_set_id_bits && inode.as_ref().is_none_or(|inode| inode.may_have_set_id_bits()) {
             clear_set_id_bits(&self.client, inode_id).await.map_err(convert_error)?;
@@ -243,10 +224,9 @@ impl MountState {
     }
 
     /// `syncfs`. An error also stays on its descriptor, whose `close` must report it.
-    pub async fn sync_all_files(&self, thread_id: u32) -> Result<(), Errno> {
+    pub async fn sync_all_files(&self) -> Result<(), Errno> {
         let mut result = Ok(());
         for file in self.files.list_files() {
-            file.get_inode().complete_returned_calls(&self.inspector, thread_id).await;
             result = result.and(file.sync().await.inspect_err(|errno| file.defer_error(*errno)));
         }
         result

@@ -4,17 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochfs_client::metadata::LockKind;
-use epochfs_client::{Error, File};
+use epochfs_client::{Error, File, get_total_length};
 use epochfs_types::MAX_EXTENT_BYTES;
 use fuser::{Errno, FallocateFlags, FileHandle, LockOwner};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 
 use crate::convert_error;
 use crate::locks::{get_flock_owner, release_locks};
 use crate::open_inode::OpenInode;
-use crate::split_read::{SplitReads, count_bytes};
-use crate::write_joiner::JoinedWrite;
+use crate::split_read::SplitReads;
+use crate::split_write::SplitWrites;
 
 /// Upper limit of one `copy_file_range`, which holds the target's inode lock.
 const MAX_COPY_BYTES: u64 = 256 * 1024 * 1024;
@@ -28,10 +27,9 @@ pub struct OpenFile {
     /// Whether a call that ends at the kernel's size has read from it.
     depends_on_size: AtomicBool,
     pub split_reads: SplitReads,
-    /// The failure of bytes that a `write` had reported as written. The next `fsync` or `close` returns it.
+    pub split_writes: SplitWrites,
+    /// The error of a `syncfs`. The next `fsync` or `close` returns it too.
     deferred_error: Mutex<Option<Errno>>,
-    /// The same failure by thread ID, for the write with which the thread continues after its short count.
-    continuation_errors: Mutex<FxHashMap<u32, Errno>>,
 }
 
 impl OpenFile {
@@ -44,8 +42,8 @@ impl OpenFile {
             is_released: AtomicBool::new(false),
             depends_on_size: AtomicBool::new(false),
             split_reads: SplitReads::default(),
+            split_writes: SplitWrites::default(),
             deferred_error: Mutex::default(),
-            continuation_errors: Mutex::default(),
         }
     }
 
@@ -70,27 +68,8 @@ impl OpenFile {
         !self.is_writable || self.depends_on_size.load(Ordering::Relaxed)
     }
 
-    pub async fn apply_write(&self, write: JoinedWrite) -> Result<(), Errno> {
-        let result = match write.offset {
-            Some(offset) => self.file.write_chunks(offset, write.chunks).await,
-            None => self.file.append_chunks(write.chunks).await.map(drop),
-        };
-        result.map_err(convert_error)
-    }
-
     pub fn defer_error(&self, errno: Errno) {
         self.deferred_error.lock().get_or_insert(errno);
-    }
-
-    /// Records that the call of `thread_id` returns a short count for bytes that were not written.
-    pub fn record_failed_call(&self, thread_id: u32, errno: Errno) {
-        self.defer_error(errno);
-        self.continuation_errors.lock().insert(thread_id, errno);
-    }
-
-    /// Fails the write that follows such a call. It would complete a block whose first part was not written.
-    pub fn check_continuation(&self, thread_id: u32) -> Result<(), Errno> {
-        self.continuation_errors.lock().remove(&thread_id).map_or(Ok(()), Err)
     }
 
     pub fn record_range_lock_owner(&self, owner: LockOwner) {
@@ -122,7 +101,6 @@ impl OpenFile {
         self.is_released.store(true, Ordering::SeqCst);
         let has_range_locks = self.inode.range_lock_owners.lock().values().any(|handle| *handle == self.handle);
         let _release_guard = if has_range_locks { Some(self.inode.range_release_mutex.lock().await) } else { None };
-        self.inode.complete_calls_if(|_, file| file.is_released()).await;
         let sync_result = if self.is_writable { self.sync().await } else { Ok(()) };
         sync_result.and(self.release_all_locks().await.map_err(convert_error))
     }
@@ -167,7 +145,7 @@ impl OpenFile {
             let step_bytes = (MAX_EXTENT_BYTES - step_offset % MAX_EXTENT_BYTES).min(length - copied_bytes);
             let step = async {
                 let chunks = source.file.read(source_offset + copied_bytes, step_bytes).await?;
-                let read_bytes = count_bytes(&chunks);
+                let read_bytes = get_total_length(&chunks);
                 self.file.write_chunks(step_offset, chunks).await.map(|()| read_bytes)
             };
             match step.await {

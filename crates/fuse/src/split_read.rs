@@ -3,6 +3,7 @@
 //! Invariant: an inspected call reads each block from the client library once, so it returns one version of it.
 
 use bytes::Bytes;
+use epochfs_client::get_total_length;
 use epochfs_types::BLOCK_SIZE_BYTES;
 use fuser::Errno;
 use parking_lot::Mutex;
@@ -52,7 +53,6 @@ impl ReadRequest {
             _ if let Some(system_call) = system_call => self.start_call(state, system_call).await,
             _ => None,
         };
-        file.get_inode().complete_returned_calls(&state.inspector, self.thread_id).await;
         match read {
             Some(read) => self.continue_call(read, file).await,
             None => file.get_file().read(self.offset, self.length).await.map_err(convert_error),
@@ -61,7 +61,7 @@ impl ReadRequest {
 
     /// Returns `None` unless the call is known to be longer than this request.
     async fn start_call(self, state: &MountState, system_call: SystemCall) -> Option<UnfinishedRead> {
-        let decode = move || DataCall::decode(self.thread_id, system_call, self.offset);
+        let decode = move || DataCall::decode(self.thread_id, system_call, self.offset, false);
         let call = match state.inspector.try_permit_inspection(DataCall::has_arguments_in_memory(system_call)) {
             Some(_permit) => decode(),
             None => epochfs_runtime::run_blocking(decode).await,
@@ -79,27 +79,23 @@ impl ReadRequest {
 
     async fn continue_call(self, mut read: UnfinishedRead, file: &OpenFile) -> Result<Vec<Bytes>, Errno> {
         let mut chunks = std::mem::take(&mut read.retained_chunks);
-        let (start_offset, end_offset) = (self.offset + count_bytes(&chunks), self.offset + self.length);
+        let (start_offset, end_offset) = (self.offset + get_total_length(&chunks), self.offset + self.length);
         let fetch_end_offset = end_offset.next_multiple_of(BLOCK_SIZE_BYTES).min(read.call_end_offset);
         if start_offset < fetch_end_offset && !read.is_at_end {
             let (length, call_bytes) = (fetch_end_offset - start_offset, read.call_end_offset - start_offset);
             let new_chunks =
                 file.get_file().read_part(start_offset, length, call_bytes).await.map_err(convert_error)?;
-            read.is_at_end = count_bytes(&new_chunks) < length;
+            read.is_at_end = get_total_length(&new_chunks) < length;
             chunks.extend(new_chunks);
         }
         // The kernel ends the call after a short reply or at its length, and otherwise sends another request.
-        let is_full = count_bytes(&chunks) >= self.length;
+        let is_full = get_total_length(&chunks) >= self.length;
         (read.offset, read.retained_chunks) = (end_offset, split_off_chunks(&mut chunks, self.length));
         if is_full && end_offset < read.call_end_offset {
             file.split_reads.0.lock().insert(self.thread_id, read);
         }
         Ok(chunks)
     }
-}
-
-pub fn count_bytes(chunks: &[Bytes]) -> u64 {
-    chunks.iter().map(|chunk| chunk.len() as u64).sum()
 }
 
 /// Leaves the first `length` bytes in `chunks`, and returns the others.

@@ -48,8 +48,8 @@ fn write_and_delete_loop_does_not_grow_disk_use() {
     kept_checkpoint.verify(&cluster);
 }
 
-/// After a lost write, the next one fails. The kernel reports its first request as written, so the rest must fail too.
-fn check_that_a_failed_split_write_is_not_continued(path: &Path) {
+/// After a lost write, the next one fails, and returns no count although the kernel splits it.
+fn check_that_a_failed_split_write_has_no_count(path: &Path) {
     let program = "import contextlib, errno, mmap, os, sys
 first, second = (os.open(sys.argv[1], os.O_WRONLY) for _ in range(2))
 with contextlib.suppress(OSError):
@@ -57,8 +57,7 @@ with contextlib.suppress(OSError):
     os.fsync(first)
 data = memoryview(mmap.mmap(-1, 2 << 20))[100:]
 try:
-    while data:
-        data = data[os.write(second, data):]
+    print(os.write(second, data))
 except OSError as error:
     print(errno.errorcode[error.errno])";
     assert_eq!(expect_success(std::process::Command::new("python3").args(["-c", program]).arg(path)).trim(), "ENOSPC");
@@ -87,7 +86,7 @@ fn full_pool_gives_enospc_loses_nothing_and_recovers_after_a_deletion() {
         cluster.get_status()["diagnoses"].to_string().contains("server_full")
     });
     saved_files.iter().enumerate().for_each(|(index, data)| assert_file_equals(&get_path(1, index), data));
-    check_that_a_failed_split_write_is_not_continued(&get_path(0, 1));
+    check_that_a_failed_split_write_has_no_count(&get_path(0, 1));
 
     for index in [0, 1, saved_files.len()] {
         std::fs::remove_file(get_path(1, index)).unwrap();

@@ -7,7 +7,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
 use io_uring::{IoUring, opcode, types};
 
-use crate::atomicity::{PAGE_BYTES, align_buffer, check_blocks_never_mix};
+use crate::atomicity::{PAGE_BYTES, ReadTime, align_buffer, check_blocks_never_mix, check_blocks_of_each_round};
 use crate::directory::{SharedDirectory, read_range};
 
 /// Writes `length` bytes from `address` with AIO, and returns the count or the negated error number.
@@ -28,7 +28,10 @@ fn write_with_aio(file: &File, address: *const u8, length: usize, offset: u64) -
 
 /// Like [`write_with_aio`], with io_uring.
 fn write_with_io_uring(file: &File, address: *const u8, length: usize, offset: u64) -> i64 {
-    let mut ring = IoUring::new(1).unwrap();
+    write_to_ring(&mut IoUring::new(1).unwrap(), file, address, length, offset)
+}
+
+fn write_to_ring(ring: &mut IoUring, file: &File, address: *const u8, length: usize, offset: u64) -> i64 {
     let entry = opcode::Write::new(types::Fd(file.as_raw_fd()), address, length as u32).offset(offset).build();
     // SAFETY: the kernel only reads the buffer, and the write ends before this function does.
     unsafe { ring.submission().push(&entry) }.unwrap();
@@ -54,6 +57,28 @@ fn aio_writes_never_mix_within_a_block() {
     check_blocks_never_mix(20, 0, |file, data| {
         assert_eq!(write_with_aio(file, data.as_ptr(), data.len(), 0), data.len() as i64);
     });
+}
+
+#[test]
+fn completed_io_uring_writes_are_not_mixed_within_a_block() {
+    check_blocks_of_each_round(40, 0, ReadTime::AfterWrites, |file, data| {
+        assert_eq!(write_with_io_uring(file, data.as_ptr(), data.len(), 0), data.len() as i64);
+    });
+}
+
+#[test]
+fn io_uring_write_does_not_repeat_the_bytes_of_the_previous_call() {
+    const LENGTH: usize = 1 << 20;
+    let directory = SharedDirectory::create();
+    let [writer, other_writer] = [0, 1].map(|mount_index| directory.open_file(mount_index, "file"));
+    let (mut ring, mut storage) = (IoUring::new(1).unwrap(), vec![1; LENGTH + PAGE_BYTES]);
+    let data = align_buffer(&mut storage, 0, LENGTH);
+    let offsets = [0, 1, 2, 3].map(|index| 100 + index * LENGTH as u64);
+    for offset in offsets {
+        other_writer.write_all_at(&[2], offset - 1).unwrap();
+        assert_eq!(write_to_ring(&mut ring, &writer, data.as_ptr(), LENGTH, offset), LENGTH as i64);
+    }
+    assert_eq!(offsets.map(|offset| read_range(&other_writer, offset - 1, 2)), [[2, 1]; 4]);
 }
 
 #[test]

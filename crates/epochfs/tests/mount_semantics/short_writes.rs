@@ -1,10 +1,13 @@
-//! Split writes that the kernel ends before the length that the caller has passed.
+//! Split writes that end before the length that the caller has passed.
 
-use std::fs;
-use std::os::unix::fs::FileExt;
+use std::fs::{self, OpenOptions};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::process::Command;
+use std::sync::Arc;
 
 use crate::directory::{SharedDirectory, read_range};
+use crate::support::{TestCluster, generate_random_bytes};
 
 const MIB: usize = 1 << 20;
 
@@ -37,4 +40,31 @@ fn write_that_an_unreadable_page_shortens_is_visible_when_it_returns() {
     assert_eq!(writer.write_at(&buffer, 100).unwrap(), 2 * MIB);
     assert!(read_range(&reader, 100, 3 * MIB) == vec![1; 2 * MIB]);
     assert_eq!(fs::metadata(directory.get_path(2, "file")).unwrap().len(), 2 * MIB as u64 + 100);
+}
+
+#[test]
+fn split_write_to_a_full_pool_fails_without_a_count() {
+    let cluster = Arc::new(TestCluster::start_with_options(3, 2, &["--capacity", "128MiB", "--groups", "16"]));
+    let (directory, data) = (SharedDirectory::create_on(cluster), generate_random_bytes(9 * MIB as u64));
+    // The cases are a buffered write, an unbuffered one, a synchronous one, and an append.
+    for (name, flags, has_reader) in
+        [("a", 0, false), ("b", 0, true), ("c", libc::O_DSYNC, false), ("d", libc::O_APPEND, true)]
+    {
+        let path = directory.get_path(0, name);
+        let mut writer = OpenOptions::new().write(true).create_new(true).custom_flags(flags).open(path).unwrap();
+        let _reader = has_reader.then(|| fs::File::open(directory.get_path(1, name)).unwrap());
+        let result = std::iter::repeat_with(|| writer.write(&data).map_err(|error| error.kind()))
+            .find(|result| *result != Ok(data.len()));
+        assert_eq!(result, Some(Err(ErrorKind::StorageFull)), "file {name}");
+    }
+}
+
+#[test]
+fn write_of_a_mapping_of_the_same_mount_is_whole() {
+    let directory = SharedDirectory::create();
+    let data = generate_random_bytes(9 * MIB as u64);
+    fs::write(directory.get_path(1, "source"), &data).unwrap();
+    let source = crate::file_operations::map_file(&directory.open_file(0, "source"));
+    assert_eq!(directory.open_file(0, "target").write_at(&source[100..], 0).unwrap(), data.len() - 100);
+    assert!(fs::read(directory.get_path(2, "target")).unwrap() == data[100..]);
 }

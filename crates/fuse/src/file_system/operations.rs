@@ -58,8 +58,8 @@ impl FileSystem {
         start_operation: impl FnOnce(Arc<OpenFile>) -> F + Send + 'static,
         send_result: impl FnOnce(R, T) + Send + 'static,
     ) {
-        let (state, thread_id) = (self.state.clone(), request.pid());
-        let operation = async move { start_operation(state.get_current_file(handle, thread_id).await?).await };
+        let file = self.state.files.get_file(handle);
+        let operation = async move { start_operation(file?).await };
         self.dispatcher.run(request, reply, operation, send_result);
     }
 
@@ -107,7 +107,7 @@ impl FileSystem {
     }
 
     /// Parallel writes let the ranks of one node wait for their round trips to a shared file at the same time. They are
-    /// off where calls probably cannot be inspected, because only the inode lock then keeps their pieces together.
+    /// off where calls probably cannot be inspected, because only the inode lock then keeps their requests together.
     pub(super) fn choose_open_flags(&self, request: &Request, flags: OpenFlags) -> FopenFlags {
         let is_parallel = flags.acc_mode() != OpenAccMode::O_RDONLY
             && flags.0 & libc::O_DIRECT == 0
@@ -125,11 +125,8 @@ impl FileSystem {
         should_wait: bool,
         reply: ReplyEmpty,
     ) {
-        let (state, thread_id) = (self.state.clone(), request.pid());
-        let operation = async move {
-            let file = state.get_current_file(handle, thread_id).await?;
-            locks::set_lock(&file, lock, should_wait).await.map_err(convert_error)
-        };
+        let file = self.state.files.get_file(handle);
+        let operation = async move { locks::set_lock(&*file?, lock, should_wait).await.map_err(convert_error) };
         if should_wait && lock.mode != LockMode::Unlocked {
             self.dispatcher.run_interruptible(request, reply, operation);
         } else {
