@@ -53,7 +53,7 @@ impl MountState {
             }
             // The other client may delete the name again.
             let attributes = match self.client.lookup(parent_id, name).await {
-                Err(error) if error.get_errno() == libc::ENOENT => continue,
+                Err(error) if matches!(error.get_errno(), libc::ENOENT | libc::ESTALE) => continue,
                 result => result.map_err(convert_error)?,
             };
             request.check_access(&attributes)?;

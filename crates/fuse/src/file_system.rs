@@ -14,6 +14,7 @@ use fuser::*;
 use crate::attributes::{build_node, build_permissions};
 use crate::create::CreateRequest;
 use crate::dispatcher::{Dispatcher, send_ok};
+use crate::kernel_inodes::convert_deleted_directory;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::replies::{send_attributes, send_chunks, send_statistics};
@@ -51,8 +52,12 @@ impl Filesystem for FileSystem {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (name, thread_id) = (name.as_bytes().to_vec(), request.pid());
         self.reply_with_entry(request, reply, async move |state| {
-            state.lookup_for_call(InodeId(parent.0), &name, thread_id).await
+            state.lookup_for_call(InodeId(parent.0), &name, thread_id).await.map_err(convert_deleted_directory)
         });
+    }
+
+    fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
+        self.state.kernel_inodes.forget_lookups(inode, lookup_count);
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
@@ -318,7 +323,7 @@ impl Filesystem for FileSystem {
         }
         let entry_count = directory::get_entry_capacity(&reply);
         let call = async move |state: Arc<MountState>| {
-            state.client.read_directory(InodeId(inode.0), offset, entry_count).await
+            state.client.read_directory(InodeId(inode.0), offset, entry_count).await.map_err(convert_deleted_directory)
         };
         self.call_client(request, reply, call, move |reply, page| directory::send_page(reply, inode, offset, &page));
     }

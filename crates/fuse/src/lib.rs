@@ -19,6 +19,7 @@ mod extended_attributes;
 mod fatal_signal;
 mod file_system;
 mod file_table;
+mod kernel_inodes;
 mod kernel_settings;
 mod kernel_size;
 mod locks;

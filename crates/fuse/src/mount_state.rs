@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use epochfs_client::metadata::{Attributes, InodeId, MetadataError};
 use epochfs_client::{Client, Error, OpenOptions};
-use fuser::{Errno, FileHandle, OpenAccMode, OpenFlags, SetAttr};
+use fuser::{Errno, FileHandle, INodeNo, OpenAccMode, OpenFlags, SetAttr};
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::attribute_cache::{AttributeCache, get_kernel_lifetime};
@@ -14,6 +14,7 @@ use crate::caller::CallInspector;
 use crate::convert_error;
 use crate::deferred_create::DeferredCreates;
 use crate::file_table::FileTable;
+use crate::kernel_inodes::{KernelInodes, convert_deleted_directory};
 use crate::open_file::OpenFile;
 use crate::page_cache::PageCache;
 use crate::path_prefetch::PathPrefetcher;
@@ -23,6 +24,7 @@ use crate::replies::KernelAttributes;
 pub struct MountState {
     pub client: Client,
     pub files: FileTable,
+    pub kernel_inodes: KernelInodes,
     pub inspector: CallInspector,
     pub page_cache: Arc<PageCache>,
     pub attribute_cache: AttributeCache,
@@ -44,6 +46,7 @@ impl MountState {
         Self {
             client,
             files: FileTable::default(),
+            kernel_inodes: KernelInodes::default(),
             inspector: CallInspector::new(fuse_thread_count),
             deferred_creates: DeferredCreates::default(),
             repeated_calls: RepeatedCalls::default(),
@@ -130,8 +133,12 @@ impl MountState {
     }
 
     /// Runs `change`, which creates, removes or replaces the entries `names`.
-    pub async fn change_entries<T>(&self, names: &[&[u8]], change: impl Future<Output = T>) -> T {
-        let result = change.await;
+    pub async fn change_entries<T>(
+        &self,
+        names: &[&[u8]],
+        change: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let result = change.await.map_err(convert_deleted_directory);
         names.iter().for_each(|name| self.paths.record_change(name));
         result
     }
@@ -143,11 +150,26 @@ impl MountState {
         {
             return Ok(KernelAttributes { attributes: convert_attributes(&attributes), lifetime: Duration::ZERO });
         }
-        let attributes = self.client.get_attributes(inode_id).await.map_err(convert_error)?;
+        let attributes = match self.client.get_attributes(inode_id).await {
+            Ok(attributes) => attributes,
+            Err(error) => return self.change_deleted_inode(inode_id, &SetAttr::default(), error),
+        };
         if let Some(file) = self.files.find_file(inode_id, |_| true) {
             self.raise_kernel_size(file.get_file(), &file.get_inode().kernel_size, attributes.size).await;
         }
         Ok(self.publish_attributes(&attributes))
+    }
+
+    /// Applies `changes` to the mount's copy of an inode, if `error` says that it is deleted.
+    fn change_deleted_inode(
+        &self,
+        inode_id: InodeId,
+        changes: &SetAttr,
+        error: Error,
+    ) -> Result<KernelAttributes, Errno> {
+        let is_deleted = error == Error::Metadata(MetadataError::StaleInode);
+        let attributes = is_deleted.then(|| self.kernel_inodes.change_deleted_inode(INodeNo(inode_id.0), changes));
+        Ok(KernelAttributes { attributes: attributes.flatten().ok_or(convert_error(error))?, lifetime: Duration::ZERO })
     }
 
     /// Records current `attributes`, and prepares them for the kernel.
@@ -157,7 +179,9 @@ impl MountState {
             inode.record_set_id_bits(remove_set_id_bits(attributes.mode) != attributes.mode);
             inode.kernel_size.record_reply(attributes.size);
         }
-        KernelAttributes { attributes: convert_attributes(attributes), lifetime: get_kernel_lifetime(attributes) }
+        let (attributes, lifetime) = (convert_attributes(attributes), get_kernel_lifetime(attributes));
+        self.kernel_inodes.record_attributes(attributes);
+        KernelAttributes { attributes, lifetime }
     }
 
     pub async fn set_attributes(
@@ -178,7 +202,10 @@ impl MountState {
         if should_clear_set_id_bits && inode.as_ref().is_none_or(|inode| inode.may_have_set_id_bits()) {
             clear_set_id_bits(&self.client, inode_id).await.map_err(convert_error)?;
         }
-        let attributes = change_attributes(&self.client, inode_id, file, request).await.map_err(convert_error)?;
+        let attributes = match change_attributes(&self.client, inode_id, file, request).await {
+            Ok(attributes) => attributes,
+            Err(error) => return self.change_deleted_inode(inode_id, &request, error),
+        };
         if let Some(inode) = inode {
             // The kernel never ignores this reply.
             inode.kernel_size.record_growth(attributes.size);

@@ -3,6 +3,7 @@
 mod asynchronous_io;
 mod atomicity;
 mod creates;
+mod deleted_inodes;
 mod directory;
 mod failures;
 mod file_operations;

@@ -72,7 +72,9 @@ impl FileSystem {
     ) {
         let state = self.state.clone();
         self.call_client(request, reply, start_call, move |reply, attributes| {
-            send_entry(reply, state.publish_attributes(&attributes));
+            let entry = state.publish_attributes(&attributes);
+            state.kernel_inodes.record_entry(entry.attributes);
+            send_entry(reply, entry);
         });
     }
 
