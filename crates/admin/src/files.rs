@@ -5,9 +5,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path};
 
 use anyhow::{Context, Result, bail, ensure};
-use epochfs_map::{ClusterMap, Layout};
+use epochfs_map::{ClusterMap, ExistingFiles, Layout};
 use epochfs_protocol::admin::{DiscardLostData, ListDamagedGroups};
-use epochfs_protocol::metadata::{FileCursor, GetLastDataId, InodeId, ListFiles, ResolvePath};
+use epochfs_protocol::metadata::{FileCursor, InodeId, ListFiles, ResolvePath, RetireDataIds};
 use epochfs_types::{DataId, GroupIndex, ServerId, Version};
 use serde::Serialize;
 
@@ -132,9 +132,14 @@ impl AdminClient {
     pub async fn discard_lost_data(&self) -> Result<u32> {
         loop {
             let epoch = self.get_status().await?.epoch;
-            let last_data_id = self.call_service(Service::Metadata, &GetLastDataId).await??;
-            if let Some(group_count) = self.call_service(Service::Map, &DiscardLostData { epoch, last_data_id }).await?
-            {
+            let files = self.call_service(Service::Metadata, &RetireDataIds).await??;
+            ensure!(
+                files.generations.len() <= ExistingFiles::MAX_GENERATION_COUNT,
+                "more than {} files that have been shrunk are open for writing without a lease; stop their programs, \
+                 or use `epochfs client evict`",
+                ExistingFiles::MAX_GENERATION_COUNT
+            );
+            if let Some(group_count) = self.call_service(Service::Map, &DiscardLostData { epoch, files }).await? {
                 return Ok(group_count);
             }
         }

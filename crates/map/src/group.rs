@@ -1,6 +1,8 @@
 //! One row of the group table.
 
-use epochfs_types::{DataId, Epoch, Incarnation, REPLICA_COUNT, Revision, ServerId, Version};
+use std::collections::BTreeMap;
+
+use epochfs_types::{DataId, Epoch, Generation, Incarnation, REPLICA_COUNT, Revision, ServerId, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -61,14 +63,28 @@ pub struct FormerMember {
 }
 
 /// An operator's decision that a group continues without the data of which no copy is left.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DataLoss {
     /// Epoch of the decision. Every member of a later configuration knows of it.
     pub epoch: Epoch,
     /// Any record up to this version may be missing.
     pub last_version: Version,
-    /// Files with a higher ID have no such record.
+    /// The files that existed at the decision.
+    pub files: ExistingFiles,
+}
+
+/// What a group that has lost records must know about the files that exist at one time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExistingFiles {
+    /// No file has a higher ID, and every later file has one.
     pub last_data_id: DataId,
+    /// The generation of each file that may have a writer that does not know of its last truncation.
+    pub generations: BTreeMap<DataId, Generation>,
+}
+
+impl ExistingFiles {
+    /// Upper limit of the length of `generations`, which the row of each group with a loss repeats.
+    pub const MAX_GENERATION_COUNT: usize = 256;
 }
 
 /// The state of one placement group.
@@ -89,7 +105,12 @@ pub struct Group {
 impl Group {
     /// Returns whether a lost record may supersede a byte of `data_id` that has `version`, which is zero for a hole.
     pub fn may_have_lost(&self, data_id: DataId, version: Version) -> bool {
-        self.data_loss.as_ref().is_some_and(|loss| data_id <= loss.last_data_id && version <= loss.last_version)
+        self.data_loss.as_ref().is_some_and(|loss| data_id <= loss.files.last_data_id && version <= loss.last_version)
+    }
+
+    /// Returns the generation of `data_id` that a lost record may have set.
+    pub fn get_lost_generation(&self, data_id: DataId) -> Generation {
+        self.data_loss.as_ref().and_then(|loss| loss.files.generations.get(&data_id).copied()).unwrap_or_default()
     }
 
     /// Seals the active configuration with a proposal that nobody carries out, so that the map service replaces it.

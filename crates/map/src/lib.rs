@@ -9,7 +9,7 @@ mod planner;
 mod routing;
 
 pub use cluster_map::{ClusterMap, Exclusion, MapDelta, MigrationSettings, Server, ServerState};
-pub use group::{Configuration, DataLoss, FormerMember, Group, Member, Proposal};
+pub use group::{Configuration, DataLoss, ExistingFiles, FormerMember, Group, Member, Proposal};
 pub use placement::Layout;
 pub use planner::{Candidate, GroupPlacement, compute_replica_quotas, plan_placement};
 pub use routing::{Route, RoutingDelta, RoutingMap, RoutingServer};

@@ -94,9 +94,7 @@ impl Routes<'_> {
         self.add_method("list_files", |leader, request: ListFiles| async move {
             leader.query_state(|state| state.list_files(request.cursor)).await
         });
-        self.add_method("get_last_data_id", |leader, _: GetLastDataId| async move {
-            leader.query_state(|state| Ok(state.get_last_data_id())).await
-        });
+        self.add_method("retire_data_ids", |leader, _: RetireDataIds| async move { leader.retire_data_ids().await });
     }
 
     fn add_backup_methods(&mut self) {

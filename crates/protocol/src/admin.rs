@@ -5,8 +5,8 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use epochfs_map::{MapDelta, MigrationSettings, Server};
-use epochfs_types::{DataId, Epoch, GroupIndex, Revision, ServerId};
+use epochfs_map::{ExistingFiles, MapDelta, MigrationSettings, Server};
+use epochfs_types::{Epoch, GroupIndex, Revision, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::LeaderResponse;
@@ -331,12 +331,12 @@ pub struct DamagedGroup {
 /// Lets the groups in which some data has no copy at all continue without their older data.
 ///
 /// Returns their number, or `None` without a change if `epoch` is no longer current.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiscardLostData {
-    /// The epoch before `last_data_id` was read.
+    /// The epoch before `files` was read.
     pub epoch: Epoch,
-    /// The highest data ID that the metadata service had issued.
-    pub last_data_id: DataId,
+    /// The reply of the metadata service to `RetireDataIds`.
+    pub files: ExistingFiles,
 }
 
 /// Returns the map service's state, in a versioned encoding.

@@ -112,7 +112,7 @@ crate::define_methods! {
     554, Administrator: RestoreBackup => MetadataResponse<bool>;
     555, Administrator: ReleaseUnreferencedData => MetadataResponse<()>;
     556, Administrator: AdjustRestoredFiles => MetadataResponse<Name>;
-    557, Administrator: GetLastDataId => MetadataResponse<epochfs_types::DataId>;
+    557, Administrator: RetireDataIds => MetadataResponse<epochfs_map::ExistingFiles>;
 }
 
 /// Longest time for which the leader holds a request that waits for an event.

@@ -61,7 +61,7 @@ impl Replica {
                 return Err(Refusal::WriteLost);
             }
         };
-        let generation = self.get_file_state(data_id).generation;
+        let generation = self.get_file_state(data_id).generation.max(self.get_row().get_lost_generation(data_id));
         if write.generation < generation && is_safeguard_enabled(Safeguard::TruncateGeneration) {
             record_coverage("write: stale generation refused");
             return Err(Refusal::StaleGeneration { generation });

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochfs_data_client::{ReadResult, Reader, split_into_requests};
+use epochfs_data_client::{DataError, ReadResult, Reader, split_into_requests};
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::Lease;
 use epochfs_runtime::{record_coverage, start_task};
@@ -149,7 +149,16 @@ impl Inode {
             // The first attempt probes one request beyond the known size, which spares a growing file the size query.
             let probe_end = split_into_requests(contents.layout, known_size.max(range.start)..range.end).next();
             let end = probe_end.filter(|_| !is_size_current).map_or(range.end.min(known_size), |probe| probe.end);
-            let results = self.read_pieces(contents.layout, range.start..end).await?;
+            let results = match self.read_pieces(contents.layout, range.start..end).await {
+                // The unreadable part may lie beyond the end of the file: a group that has lost data refuses holes.
+                Err(Error::Data(DataError::Unreadable)) if !is_size_current => {
+                    record_coverage("read: retried within the current size");
+                    self.refresh_attributes().await?;
+                    is_size_current = true;
+                    continue;
+                }
+                result => result?,
+            };
             let is_shrunk = results.iter().any(|result| result.generation > contents.generation);
             let valid_end = get_valid_end(range.start, known_size, &results);
             let chunks = Vec::from_iter(results.into_iter().map(|result| result.data));

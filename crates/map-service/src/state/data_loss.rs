@@ -2,6 +2,7 @@
 
 use epochfs_map::{DataLoss, Group};
 use epochfs_protocol::admin::DiscardLostData;
+use epochfs_runtime::record_coverage;
 use epochfs_types::Version;
 
 use super::{Change, CopyHistory, MapState};
@@ -17,14 +18,16 @@ impl MapState {
             let has_member = active.members.iter().any(|member| self.has_trusted_disk(*member));
             let (group, record) = (&mut self.map.groups[index], &mut self.group_records[index]);
             let last_version = if has_member {
+                record_coverage("map: a group continues without its older data");
                 group.require_new_configuration(change.revision);
                 active.base_version
             } else {
                 // The group starts again like a new one, and its former members discard their copies.
+                record_coverage("map: a lost group starts empty");
                 *group = Group::default();
                 Version { epoch: active.epoch, sequence: u64::MAX }
             };
-            let loss = DataLoss { epoch: change.epoch, last_version, last_data_id: request.last_data_id };
+            let loss = DataLoss { epoch: change.epoch, last_version, files: request.files.clone() };
             (group.data_loss, group.changed_revision) = (Some(Box::new(loss)), change.use_revision());
             (record.copies, record.corrupt_tail_holder) = (CopyHistory::default(), None);
         }

@@ -62,6 +62,8 @@ pub enum Change {
     RestorePart(Box<Part>),
     ReleaseUnreferencedData,
     AdjustRestoredFiles(Vec<(EntryName, FileAdjustment)>),
+    /// Gives every later file a data ID above all IDs so far, also if its inode ID was reserved earlier.
+    RetireDataIds,
 }
 
 /// The leader's options that affect the results of changes.

@@ -15,7 +15,7 @@ use super::{State, StateResult, Topic};
 const MAX_REPLY_DELETION_COUNT: usize = 16_384;
 
 impl State {
-    pub(super) fn build_empty_data(&self, data_id: DataId) -> FileData {
+    fn build_empty_data(&self, data_id: DataId) -> FileData {
         let layout = Layout { data_id, stripe_size_bytes: self.header.settings.stripe_size_bytes };
         FileData {
             contents: Contents { layout, generation: Generation(0) },
@@ -28,10 +28,22 @@ impl State {
     /// Empties a file by giving it a new data ID. No client may be using the old one.
     pub(super) fn replace_data(&mut self, inode_id: InodeId, inode: &mut Inode) -> StateResult<()> {
         self.delete_data(inode_id, &inode.get_data()?);
+        (inode.size, inode.body) = (0, Body::Regular(self.create_replacement_data()));
+        Ok(())
+    }
+
+    /// Returns the contents of a new file. Groups that have lost data refuse the holes of a retired ID.
+    pub(super) fn create_first_data(&mut self, inode_id: InodeId) -> FileData {
+        match inode_id.0 > self.header.last_retired_id {
+            true => self.build_empty_data(DataId(inode_id.0)),
+            false => self.create_replacement_data(),
+        }
+    }
+
+    fn create_replacement_data(&mut self) -> FileData {
         let data_id = DataId(self.allocate_id());
         self.rows.put(get_replacement_data_key(data_id), &());
-        (inode.size, inode.body) = (0, Body::Regular(self.build_empty_data(data_id)));
-        Ok(())
+        self.build_empty_data(data_id)
     }
 
     pub(super) fn delete_data(&mut self, inode_id: InodeId, data: &FileData) {

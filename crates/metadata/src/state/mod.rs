@@ -33,7 +33,7 @@ pub use command::*;
 pub use directory::NameHash;
 use epochfs_protocol::metadata::{InodeId, MetadataError, Timestamp};
 use epochfs_raft::StateError;
-use epochfs_types::{DataId, Epoch, SessionId};
+use epochfs_types::{Epoch, SessionId};
 use keys::HEADER_KEY;
 pub use mutation::check_request_limits;
 use open_file::OpenFile;
@@ -93,6 +93,8 @@ struct Header {
     last_id: u64,
     /// A lost namespace may have used the IDs below this one. Only the deletion log reports their contents as deleted.
     protected_id_end: u64,
+    /// `last_id` at the last `Change::RetireDataIds`.
+    last_retired_id: u64,
     last_session_id: u64,
     /// Orders the queued lock requests.
     last_lock_ticket: u64,
@@ -157,6 +159,7 @@ impl State {
             Change::RestorePart(part) => self.restore_part(*part)?,
             Change::AdjustRestoredFiles(files) => self.adjust_restored_files(&files)?,
             Change::ReleaseUnreferencedData => self.release_unreferenced_data(),
+            Change::RetireDataIds => self.header.last_retired_id = self.header.last_id,
             Change::FinishTruncation { inode_id, contents } => self.finish_truncation(inode_id, contents)?,
             Change::FinishSizeRecovery { inode_id, eviction_epoch, end_offset, save_epoch } => {
                 self.header.minimum_epoch = self.header.minimum_epoch.max(save_epoch);
@@ -184,10 +187,6 @@ impl State {
         header.protected_id_end = base + 1;
         header.deletion_positions = base..base;
         self.create_root();
-    }
-
-    pub fn get_last_data_id(&self) -> DataId {
-        DataId(self.header.last_id)
     }
 
     fn allocate_id(&mut self) -> u64 {

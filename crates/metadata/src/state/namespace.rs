@@ -3,7 +3,6 @@
 use epochfs_protocol::metadata::{
     Attributes, EntryName, FileType, InodeId, MetadataError, NewNode, Permissions, RESERVED_ID_COUNT,
 };
-use epochfs_types::DataId;
 
 use super::directory::Bucket;
 use super::inode::{Body, Inode};
@@ -84,7 +83,7 @@ impl State {
         }
         let inode_id = reserved_id.unwrap_or_else(|| InodeId(self.allocate_id()));
         let body = match node {
-            NewNode::Regular => Body::Regular(self.build_empty_data(DataId(inode_id.0))),
+            NewNode::Regular => Body::Regular(self.create_first_data(inode_id)),
             NewNode::Directory => Body::Directory { parent_id: entry.parent_id, name: entry.name.clone() },
             NewNode::SymbolicLink(target) => Body::SymbolicLink(target),
             NewNode::Special { file_type, device } => Body::Special { file_type, device },

@@ -46,9 +46,11 @@ pub struct ListFiles {
     pub cursor: FileCursor,
 }
 
-/// Returns a data ID that is at least as high as that of every file so far, and lower than that of every later one.
+/// Makes the data IDs of later files exceed all IDs so far, and returns what `DiscardLostData` records about the files.
+///
+/// If there are too many generations, it returns one more than the limit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetLastDataId;
+pub struct RetireDataIds;
 
 /// A position in the list of all directory entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
