@@ -21,6 +21,8 @@ pub enum Safeguard {
     ReleaseRule,
     /// A group refuses a write from before a truncation.
     TruncateGeneration,
+    /// The `Range` leases of waiting opens end when an `Exclusive` holder becomes `Uncached`.
+    RangeRevocation,
 }
 
 /// Returns `true`, except in a simulation that disables `safeguard`.

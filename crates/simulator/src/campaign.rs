@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::{Scenario, run_scenario};
 
 /// Every safeguard that a simulation can disable.
-pub const SAFEGUARDS: [Safeguard; 9] = [
+pub const SAFEGUARDS: [Safeguard; 10] = [
     Safeguard::EpochCheck,
     Safeguard::SessionFence,
     Safeguard::Seal,
@@ -20,6 +20,7 @@ pub const SAFEGUARDS: [Safeguard; 9] = [
     Safeguard::Deduplication,
     Safeguard::ReleaseRule,
     Safeguard::TruncateGeneration,
+    Safeguard::RangeRevocation,
 ];
 
 /// A range of seeds of one scenario.

@@ -1,16 +1,18 @@
 //! A simulated epochfs cluster: its nodes, its clients, and the operator's connections.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use epochfs_map::ClusterMap;
+use epochfs_admin::AdminClient;
+use epochfs_map::{ClusterMap, Group, Layout};
 use epochfs_protocol::admin::{GetMap, GetStatus, Status};
 use epochfs_protocol::metadata::{ClientStatus, ListClients};
 use epochfs_protocol::{LeaderResponse, Method, Role};
 use epochfs_transport::{Credentials, Endpoint, EndpointOptions, ServiceClient};
-use epochfs_types::ClusterId;
+use epochfs_types::{ClusterId, Version};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -41,6 +43,12 @@ pub struct Cluster {
     pub metadata_service: ServiceClient,
     /// Notified whenever a sync or close has reported writes as saved.
     pub save_events: Notify,
+    /// Notified whenever several clients are about to open one file.
+    pub open_events: Notify,
+    /// Set before more servers are erased than the promises cover.
+    pub may_lose_data: AtomicBool,
+    /// The group table after the operator's last `discard-lost-data`. It is empty before.
+    pub groups_after_discard: Mutex<Vec<Group>>,
     /// Set before the first disk of a storage server is erased, rolled back or corrupted.
     pub has_lost_copies: AtomicBool,
     /// Set when another program first fills the file system of a storage server.
@@ -63,6 +71,9 @@ impl Cluster {
             settings,
             endpoint,
             save_events: Notify::new(),
+            open_events: Notify::new(),
+            may_lose_data: AtomicBool::new(false),
+            groups_after_discard: Mutex::default(),
             has_lost_copies: AtomicBool::new(false),
             has_filled_file_system: AtomicBool::new(false),
             nodes: Mutex::default(),
@@ -152,6 +163,22 @@ impl Cluster {
         assert!(self.permitted_errors.lock().contains(&error.get_errno()), "unexpected error: {error} ({error:?})");
         self.world.record_coverage("workload: call failed");
         None
+    }
+
+    /// Returns whether `offsets` of a file include a stripe whose data the operator has discarded.
+    pub fn is_discarded(&self, layout: Layout, offsets: Range<u64>) -> bool {
+        let groups = self.groups_after_discard.lock();
+        let get_group = |offset| &groups[layout.get_group(offset, groups.len() as u32).to_usize()];
+        let mut stripe_offsets =
+            (layout.get_stripe_range(offsets.start).start..offsets.end).step_by(layout.stripe_size_bytes as usize);
+        !groups.is_empty()
+            && !offsets.is_empty()
+            && stripe_offsets.any(|offset| get_group(offset).may_have_lost(layout.data_id, Version::ZERO))
+    }
+
+    /// Returns the library of the operator's commands.
+    pub fn create_admin_client(&self) -> AdminClient {
+        AdminClient::from_services(self.endpoint.clone(), self.map_service.clone(), self.metadata_service.clone())
     }
 
     /// Sends `request` to the map service until it is answered.

@@ -48,6 +48,8 @@ pub enum Fault {
     ClockJump,
     /// Evicts a client as the operator.
     Eviction,
+    /// Crashes, pauses or evicts a client while several clients open one file.
+    InterruptedOpen,
     /// Blocks links in one direction or both.
     Partition,
     /// Delays some packets on all links.
@@ -78,7 +80,7 @@ impl Fault {
         [Self::AddServers, Self::DrainServers, Self::CancelDrain, Self::ChangeWeight, Self::PauseMigration];
 
     /// Everything but [`Fault::CHANGES`].
-    pub const FAILURES: [Self; 19] = [
+    pub const FAILURES: [Self; 20] = [
         Self::ReplaceMember,
         Self::Crash,
         Self::TriggeredCrash,
@@ -87,6 +89,7 @@ impl Fault {
         Self::Pause,
         Self::ClockJump,
         Self::Eviction,
+        Self::InterruptedOpen,
         Self::Partition,
         Self::PacketDelay,
         Self::BrokenConnections,
@@ -164,6 +167,7 @@ impl Injector {
             Fault::Pause => self.pause_node(&node, self.draw_outage()).await,
             Fault::ClockJump => self.jump_clocks(&node),
             Fault::Eviction => self.evict_client().await,
+            Fault::InterruptedOpen => self.interrupt_open().await,
             Fault::Partition => self.partition_randomly(&node).await,
             Fault::PacketDelay => self.delay_packets().await,
             Fault::BrokenConnections => self.break_connections().await,

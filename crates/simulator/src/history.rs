@@ -36,7 +36,7 @@ pub enum Effect {
 pub struct Mutation {
     /// The kind of call.
     pub effect: Effect,
-    /// The affected cells.
+    /// The affected cells. Until its offset is known, an append has the empty range after the last cell.
     pub cells: Range<usize>,
     /// From the call to its successful return.
     pub ticks: Range<Tick>,
@@ -127,12 +127,33 @@ impl FileHistory {
     /// Records a read of `cells` that returned `data`, and fails if a cell is not exactly what some write stored.
     pub fn add_read(&mut self, cells: Range<usize>, data: &[u8], ticks: Range<Tick>) -> Result<(), String> {
         let values = self.layout.decode_cells(cells.clone(), data)?;
+        for (cell, value) in (cells.start..).zip(&values) {
+            if let CellValue::Data(id) = *value {
+                self.locate_append(id, cell);
+            }
+        }
         let end_cell = cells.start + values.len();
         let min_cell_count = if values.is_empty() { 0 } else { end_cell };
         let max_cell_count = if end_cell < cells.end { end_cell } else { usize::MAX };
         self.sizes.push(SizeObservation { min_cell_count, max_cell_count, ticks: ticks.clone() });
         self.reads.push(Read { first_cell: cells.start, values, ticks });
         Ok(())
+    }
+
+    /// Records that the append `id` returned `offset` at `tick`, which was therefore the size during the call.
+    pub fn add_append_offset(&mut self, id: usize, offset: u64, tick: Tick) -> Result<(), String> {
+        let cell = self.layout.count_cells(offset)?;
+        self.locate_append(id, cell);
+        let Mutation { cells, ticks, .. } = &self.mutations[id];
+        self.sizes.push(SizeObservation { min_cell_count: cell, max_cell_count: cell, ticks: ticks.start..tick });
+        if cells.start == cell { Ok(()) } else { Err(format!("append {id} returned cell {cell}, and is in {cells:?}")) }
+    }
+
+    /// Sets the cell of mutation `id`, if it is an append whose offset is unknown.
+    fn locate_append(&mut self, id: usize, cell: usize) {
+        if let Some(append) = self.mutations.get_mut(id).filter(|mutation| mutation.cells.is_empty()) {
+            append.cells = cell..cell + 1;
+        }
     }
 
     /// Returns the ID of the saved write that `cell` must hold, if it follows every other mutation of the cell.

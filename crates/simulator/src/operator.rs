@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use epochfs_map::ServerState;
+use epochfs_map::{ClusterMap, ServerState};
 use epochfs_protocol::admin::{ChangeReport, ChangeServers, Health, ServerChange, ServerStatus, SetMigration, Status};
 use epochfs_protocol::raft::ChangeMembers;
-use epochfs_types::REPLICA_COUNT;
+use epochfs_types::{REPLICA_COUNT, ServerId};
+use futures::FutureExt;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
@@ -73,8 +74,23 @@ impl Operator {
     async fn declare_lost(&self, names: &[String]) {
         if let Some(report) = self.change_servers(names, ServerChange::RemoveLost).await {
             self.cluster.world.record_coverage("operator: server declared lost");
-            assert_eq!(report.damaged_group_count, 0, "the loss of {names:?} destroyed the last copy of some data");
+            let is_expected = report.damaged_group_count == 0 || self.cluster.may_lose_data.load(Ordering::Relaxed);
+            assert!(is_expected, "the loss of {names:?} destroyed the last copy of some data");
         }
+    }
+
+    /// Waits until `server_ids`, whose disks are erased, are declared lost, and runs `discard-lost-data`.
+    pub async fn discard_lost_data(&self, server_ids: &[ServerId]) {
+        let cluster = &self.cluster;
+        let is_lost = |map: &ClusterMap, id| map.servers.get(id).is_none_or(|server| server.state == ServerState::Lost);
+        while !cluster.fetch_map().map(|map| server_ids.iter().all(|id| is_lost(&map, id))).await {
+            sleep(POLL_INTERVAL).await;
+        }
+        sleep(cluster.world.draw_duration(10_000)).await;
+        let group_count = cluster.create_admin_client().discard_lost_data().await.expect("the services are up");
+        tracing::info!("discarded the lost data of {group_count} groups");
+        let groups = cluster.fetch_map().await.groups;
+        *cluster.groups_after_discard.lock() = groups;
     }
 
     /// Starts `count` servers, up to a limit. They are added when they register.

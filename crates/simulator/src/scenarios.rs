@@ -1,15 +1,20 @@
 //! The sequences of faults that a simulation can run. All have the same load and the same checks.
 
+mod leases;
+mod lost_data;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_client::OpenOptions;
+use epochfs_client::{Client, Error, OpenOptions};
 use epochfs_map::ServerState;
 use epochfs_runtime::spawn_owned;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join, join_all};
 use tokio::time::sleep;
 
+use self::leases::{eviction_of_a_waiting_open, size_during_a_lease_handover};
+use self::lost_data::discard_after_three_losses;
 use crate::cluster::Cluster;
 use crate::faults::Fault::{self, *};
 use crate::faults::Injector;
@@ -70,6 +75,17 @@ define_scenarios! {
         (settings.client_count, settings.buffer_shared_writes) = (3, false);
         (settings.session_timeout, settings.store.capacity_bytes) = (Duration::from_secs(60), Some(LARGE_CAPACITY_BYTES));
     },
+    eviction_of_a_waiting_open: |settings| {
+        (settings.client_count, settings.session_timeout) = (3, Duration::from_secs(10));
+        settings.store.capacity_bytes = Some(LARGE_CAPACITY_BYTES);
+    },
+    interrupted_opens: |settings| {
+        (settings.actor_counts.handovers, settings.session_timeout) = (5, Duration::from_secs(5));
+    },
+    discard_after_three_losses: |settings| {
+        (settings.server_count, settings.group_count, settings.domain_count) = (6, 7, None);
+        settings.store.capacity_bytes = Some(LARGE_CAPACITY_BYTES);
+    },
     overwrites_in_a_small_pool: |settings| {
         (settings.server_count, settings.store.capacity_bytes) = (3, Some(SMALL_CAPACITY_BYTES));
         (settings.store.journal_bytes, settings.store.segment_bytes) = (Some(1 << 20), Some(1 << 20));
@@ -86,6 +102,14 @@ pub fn find_scenario(name: &str) -> Option<&'static Scenario> {
 async fn inject_during_changes(injector: &Arc<Injector>, faults: &[Fault]) {
     let changes = injector.inject_faults(&Fault::CHANGES, FAULT_PERIOD);
     join(changes, injector.inject_faults(faults, FAULT_PERIOD)).await;
+}
+
+/// Runs `operation` on the client `node`, which must not crash, and requires it to succeed.
+async fn run_without_error<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
+    node: &Node,
+    operation: impl FnOnce(Client) -> F,
+) -> T {
+    node.run_client(operation).await.expect("the client does not crash").expect("errors are forbidden")
 }
 
 /// Each seed enables its own subset of the faults, since some faults prevent the states that others need.
@@ -340,6 +364,11 @@ async fn buffered_shared_writes(injector: Arc<Injector>) {
     inject_during_changes(&injector, &[Crash, PowerOutage, BrokenConnections, Eviction]).await;
 }
 
+/// Clients crash, pause and are evicted while their opens wait for a recall.
+async fn interrupted_opens(injector: Arc<Injector>) {
+    injector.inject_faults(&[InterruptedOpen], 2 * FAULT_PERIOD).await;
+}
+
 /// At the default `group_count`, a change takes few epochs, and the map service keeps its leader.
 async fn changes_of_a_full_size_map(injector: Arc<Injector>) {
     const MAX_EPOCH_COUNT: u64 = 20;
@@ -352,36 +381,4 @@ async fn changes_of_a_full_size_map(injector: Arc<Injector>) {
     let epoch_count = cluster.fetch_status().await.epoch.0 - old_epoch.0;
     assert!(epoch_count <= MAX_EPOCH_COUNT, "one addition and one drain caused {epoch_count} epochs");
     assert_eq!(count_elections(), old_election_count, "a change of the map caused an election");
-}
-
-/// A client writes after it has returned its `Exclusive` lease, while a paused client still has a `Range` lease.
-async fn size_during_a_lease_handover(injector: Arc<Injector>) {
-    const PATH: &str = "/handover";
-    const STEP_TIME: Duration = Duration::from_millis(500);
-    let cluster = &injector.cluster;
-    let [writer, paused_writer, reader] = cluster.world.take_items(cluster.list_nodes(&[NodeKind::Client]));
-    let open_file = async |node: &Node, options: OpenOptions| {
-        let file = node.run_client(|client| async move { client.open_path(PATH, options).await }).await;
-        file.expect("no client crashes").expect("errors are forbidden")
-    };
-    let file = open_file(&writer, OpenOptions::CREATE).await;
-    // Both opens reach the service before the writer answers the recall.
-    let open_for_writing =
-        join(injector.pause_node(&writer, 2 * STEP_TIME), open_file(&paused_writer, OpenOptions::WRITE));
-    let open_for_reading = async {
-        sleep(STEP_TIME).await;
-        join(injector.pause_node(&paused_writer, 10 * STEP_TIME), open_file(&reader, OpenOptions::READ)).await
-    };
-    let check_size = async {
-        sleep(3 * STEP_TIME).await;
-        let write = writer.run_client(|_| async move { file.write(0, "data".into()).await.map(|()| file) }).await;
-        let _file = write.expect("no client crashes").expect("errors are forbidden");
-        let attributes = reader.run_client(|client| async move { client.resolve_path(PATH).await }).await;
-        assert_eq!(
-            attributes.expect("no client crashes").expect("errors are forbidden").size,
-            4,
-            "wrong size of {PATH}"
-        );
-    };
-    futures::join!(open_for_writing, open_for_reading, check_size);
 }

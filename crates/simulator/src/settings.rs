@@ -7,6 +7,7 @@ use epochfs_store::StoreOptions;
 use epochfs_types::BLOCK_SIZE_BYTES;
 
 use crate::node::NodeKind;
+use crate::workloads::ActorCounts;
 use crate::world::World;
 
 /// The capacity of a server in a pool that a simulation can afford to fill.
@@ -35,6 +36,7 @@ pub struct Settings {
     pub domain_count: Option<usize>,
     pub store: StoreOptions,
     pub migration: SetMigration,
+    pub actor_counts: ActorCounts,
 }
 
 impl Settings {
@@ -69,6 +71,7 @@ impl Settings {
                 max_bytes_per_second: Some(world.draw_option([None, None, Some(1 << 20)])),
                 ..SetMigration::default()
             },
+            actor_counts: ActorCounts::draw(world),
         }
     }
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use epochfs_admin::AdminClient;
 use epochfs_client::Client;
 use epochfs_client::metadata::FileType;
 use epochfs_runtime::{Safeguard, spawn_owned};
@@ -16,7 +15,7 @@ use crate::node::{Node, NodeKind};
 use crate::observer::{check_domains, observe_maps};
 use crate::scenarios::Scenario;
 use crate::settings::Settings;
-use crate::workloads::{ActorCounts, Workloads};
+use crate::workloads::Workloads;
 use crate::world::{Outcome, World, run_simulation};
 
 /// Virtual time after which a phase counts as stuck. It exceeds the interval at which servers look for orphaned data.
@@ -43,7 +42,7 @@ async fn run_phases(world: Arc<World>, scenario: &Scenario) {
     })
     .await;
 
-    let mut workloads = Workloads::start(&cluster, ActorCounts::draw(&cluster));
+    let mut workloads = Workloads::start(&cluster);
     let copy_checks = workloads.start_copy_checks();
     run_phase(&cluster, "faults", (scenario.inject_faults)(injector.clone())).await;
     run_phase(&cluster, "pending calls", workloads.stop()).await;
@@ -110,11 +109,6 @@ async fn run_phase(cluster: &Cluster, name: &str, phase: impl Future<Output = ()
 
 async fn compare_copies(cluster: &Cluster) {
     check_domains(&cluster.fetch_map().await);
-    let client = AdminClient::from_services(
-        cluster.endpoint.clone(),
-        cluster.map_service.clone(),
-        cluster.metadata_service.clone(),
-    );
-    let report = client.verify_copies(|_, _| {}).await.expect("the cluster is healthy");
+    let report = cluster.create_admin_client().verify_copies(|_, _| {}).await.expect("the cluster is healthy");
     assert!(report.problems.is_empty(), "unequal copies: {:?}", report.problems);
 }

@@ -2,23 +2,25 @@
 
 mod appends;
 mod files;
+mod handovers;
 mod locks;
 mod namespace;
 mod streams;
 mod times;
+mod tracked_file;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
-use epochfs_client::{Client, File, OpenOptions};
+use epochfs_client::{Client, DataError, Error, File, OpenOptions};
 use epochfs_runtime::{Task, spawn_owned};
 use futures::future::{BoxFuture, join_all};
 
 use crate::cluster::Cluster;
 use crate::copies::check_copies;
 use crate::node::NodeKind;
+use crate::world::World;
 
 /// A program that several actors run concurrently, each step on a random client.
 trait Workload: Send + Sync {
@@ -34,6 +36,7 @@ trait Workload: Send + Sync {
 pub struct ActorCounts {
     pub files: usize,
     pub appends: usize,
+    pub handovers: usize,
     pub locks: usize,
     pub namespace: usize,
     pub streams: usize,
@@ -42,11 +45,12 @@ pub struct ActorCounts {
 
 impl ActorCounts {
     /// Draws a mix, which always includes reads and writes.
-    pub fn draw(cluster: &Cluster) -> Self {
-        let draw_count = |count| if cluster.world.draw_bool(0.25) { count } else { 0 };
+    pub fn draw(world: &World) -> Self {
+        let draw_count = |count| if world.draw_bool(0.25) { count } else { 0 };
         Self {
-            files: cluster.world.draw_value(2..=4),
+            files: world.draw_value(2..=4),
             appends: draw_count(2),
+            handovers: draw_count(5),
             locks: draw_count(2),
             namespace: draw_count(1),
             streams: draw_count(4),
@@ -66,7 +70,8 @@ pub struct Workloads {
 
 impl Workloads {
     /// Starts the actors.
-    pub fn start(cluster: &Arc<Cluster>, counts: ActorCounts) -> Self {
+    pub fn start(cluster: &Arc<Cluster>) -> Self {
+        let counts = cluster.settings.actor_counts;
         let files = Arc::new(files::FileWorkload::new(cluster));
         let mut this = Self {
             cluster: cluster.clone(),
@@ -77,6 +82,7 @@ impl Workloads {
         };
         this.add_workload(files, counts.files);
         this.add_workload(Arc::new(appends::AppendWorkload::new(cluster)), counts.appends);
+        this.add_workload(Arc::new(handovers::HandoverWorkload::new(cluster)), counts.handovers);
         this.add_workload(Arc::new(locks::LockWorkload::new(cluster)), counts.locks);
         this.add_workload(Arc::new(namespace::NamespaceWorkload::new(cluster)), counts.namespace.min(1));
         this.add_workload(Arc::new(streams::StreamWorkload::new(cluster)), counts.streams);
@@ -149,6 +155,15 @@ async fn open_or_create(cluster: &Cluster, client: &Client, path: &str) -> Optio
     cluster.check_result(client.open_path(path, OpenOptions::CREATE).await)
 }
 
-async fn read_bytes(cluster: &Cluster, file: &File, offset: u64, length: u64) -> Option<Vec<u8>> {
-    cluster.check_result(file.read(offset, length).await).map(|chunks: Vec<Bytes>| chunks.concat())
+/// Returns `None` after a permitted error. A read of data that the operator has discarded may always fail.
+pub async fn read_bytes(cluster: &Cluster, file: &File, offset: u64, length: u64) -> Option<Vec<u8>> {
+    let result = file.read(offset, length).await;
+    if result == Err(Error::Data(DataError::Unreadable)) {
+        let size = cluster.check_result(file.get_size().await)?;
+        if cluster.is_discarded(file.get_layout(), offset..size.min(offset + length)) {
+            cluster.world.record_coverage("workload: discarded data refused");
+            return None;
+        }
+    }
+    cluster.check_result(result).map(|chunks| chunks.concat())
 }

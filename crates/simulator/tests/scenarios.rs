@@ -90,3 +90,8 @@ fn missing_release_rule_is_detected() {
 fn missing_truncate_generation_is_detected() {
     require_detection(Safeguard::TruncateGeneration, "duplicated_requests");
 }
+
+#[test]
+fn missing_range_revocation_is_detected() {
+    require_detection(Safeguard::RangeRevocation, "eviction_of_a_waiting_open");
+}

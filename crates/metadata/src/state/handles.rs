@@ -5,6 +5,7 @@ use epochfs_protocol::metadata::{
     SizeCommit,
 };
 use epochfs_raft::StateError;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::{RequestId, SessionId};
 
 use super::directory::Bucket;
@@ -245,7 +246,7 @@ impl State {
         let keeps_ranges = handle.lease == Lease::Exclusive && !self.open_files[&inode_id].summary.has_unclaimed_access;
         let lease = if keeps_ranges { Lease::Range } else { Lease::Uncached };
         self.replace_handle(inode_id, caller.session_id, Handle { lease, granted_by: caller.request_id, ..handle })?;
-        if handle.lease == Lease::Exclusive && lease == Lease::Uncached {
+        if handle.lease == Lease::Exclusive && !keeps_ranges && is_safeguard_enabled(Safeguard::RangeRevocation) {
             self.revoke_unused_range_leases(inode_id, caller.session_id)?;
         }
         Ok(lease)
@@ -259,6 +260,7 @@ impl State {
         let is_unused =
             |(session_id, handle): &(SessionId, Handle)| *session_id != writer_id && handle.lease == Lease::Range;
         for (session_id, handle) in Vec::from_iter(handles.filter(is_unused)) {
+            record_coverage("lease: unused range lease revoked");
             self.replace_handle(inode_id, session_id, Handle { lease: Lease::Uncached, ..handle })?;
         }
         Ok(())

@@ -83,6 +83,21 @@ impl Injector {
         node.machine.jump_clocks(self.cluster.world.draw_duration(100_000));
     }
 
+    pub(super) async fn interrupt_open(&self) {
+        let (cluster, world) = (&self.cluster, &self.cluster.world);
+        if timeout(Duration::from_secs(5), cluster.open_events.notified()).await.is_err() {
+            return;
+        }
+        sleep(world.draw_duration(30)).await;
+        world.record_coverage("fault: interrupted open");
+        let node = cluster.draw_node(&[NodeKind::Client]);
+        match world.draw_value(0..5) {
+            0 => self.evict_client().await,
+            1 => self.pause_node(&node, self.draw_outage()).await,
+            _ => self.crash_node(&node).await,
+        }
+    }
+
     pub(super) async fn evict_client(&self) {
         let service = &self.cluster.metadata_service;
         if let Some(client) = self.cluster.world.draw_item(&self.cluster.list_sessions().await) {

@@ -22,6 +22,8 @@ pub struct CellLayout {
     file_id: u16,
     /// Ascending, from 0 to the largest size. Every block boundary is among them.
     boundaries: Vec<u64>,
+    /// Whether a mutation stores the same bytes in every cell, so that an append need not know its offset.
+    is_uniform: bool,
 }
 
 impl CellLayout {
@@ -34,7 +36,13 @@ impl CellLayout {
             }
         }
         boundaries.sort_unstable();
-        Self { file_id, boundaries }
+        Self { file_id, boundaries, is_uniform: false }
+    }
+
+    /// Creates `cell_count` cells of `cell_bytes`, which divides the block size.
+    pub fn create_uniform(file_id: u16, cell_count: usize, cell_bytes: u64) -> Self {
+        let boundaries = (0..=cell_count as u64).map(|index| index * cell_bytes).collect();
+        Self { file_id, boundaries, is_uniform: true }
     }
 
     /// Returns the number of cells.
@@ -65,7 +73,8 @@ impl CellLayout {
         let mut data = vec![0; (offsets.end - offsets.start) as usize];
         for cell in cells {
             let Range { start, end } = self.get_offsets(cell..cell + 1);
-            let header = id as u64 | (cell as u64) << 32 | u64::from(self.file_id) << 48;
+            let cell_tag = if self.is_uniform { 0 } else { cell as u64 };
+            let header = id as u64 | cell_tag << 32 | u64::from(self.file_id) << 48;
             let (words, remainder) =
                 data[(start - offsets.start) as usize..(end - offsets.start) as usize].as_chunks_mut();
             for (index, word) in words.iter_mut().enumerate() {

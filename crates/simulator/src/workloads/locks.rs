@@ -19,6 +19,12 @@ pub(super) struct LockWorkload {
     saved_values: Mutex<Vec<u64>>,
 }
 
+/// Returns an exclusive lock of the whole file for a new owner.
+pub(super) fn create_lock(cluster: &Cluster, kind: LockKind) -> Lock {
+    let owner = cluster.take_tick();
+    Lock { kind, owner, process_id: 1, mode: LockMode::Exclusive, first_offset: 0, last_offset: u64::MAX }
+}
+
 impl LockWorkload {
     pub fn new(cluster: &Arc<Cluster>) -> Self {
         let kind = cluster.world.draw_option([LockKind::Range, LockKind::WholeFile]);
@@ -31,11 +37,6 @@ impl LockWorkload {
         let value = data.try_into().map_or(0, u64::from_le_bytes);
         assert!(value >= last_value, "the counter is {value}, but {last_value} was saved");
         Some(value)
-    }
-
-    fn create_lock(&self) -> Lock {
-        let (owner, last_offset) = (self.cluster.take_tick(), u64::MAX);
-        Lock { kind: self.kind, owner, process_id: 1, mode: LockMode::Exclusive, first_offset: 0, last_offset }
     }
 
     async fn increment_counter(&self, file: &File) -> Option<()> {
@@ -54,7 +55,7 @@ impl LockWorkload {
     /// Increments the counter under the lock. With `is_interruptible`, the wait for the lock may be abandoned.
     async fn run_session(&self, client: &Client, is_interruptible: bool) -> Option<()> {
         let file = open_or_create(&self.cluster, client, PATH).await?;
-        let lock = self.create_lock();
+        let lock = create_lock(&self.cluster, self.kind);
         let timeout = if is_interruptible { self.cluster.world.draw_duration(1000) } else { std::time::Duration::MAX };
         self.cluster.check_result(tokio::time::timeout(timeout, file.set_lock(lock, true)).await.ok()?)?;
         self.increment_counter(&file).await;

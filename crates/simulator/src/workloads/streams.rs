@@ -154,7 +154,7 @@ impl Workload for StreamWorkload {
         Box::pin(async move {
             for index in 0..FILE_COUNT {
                 let file = open_or_create(&self.cluster, &client, &get_path(index)).await;
-                self.check_contents(&file.expect("errors are forbidden"), index).await.expect("errors are forbidden");
+                self.check_contents(&file.expect("errors are forbidden"), index).await;
                 self.check_times(index);
             }
         })

@@ -1,0 +1,71 @@
+//! An `Exclusive` lease that is returned while an open with a `Range` lease and one for reading wait for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_client::{File, OpenOptions};
+use futures::future::join;
+use tokio::time::sleep;
+
+use super::run_without_error;
+use crate::faults::Injector;
+use crate::node::{Node, NodeKind};
+
+const PATH: &str = "/handover";
+const STEP_TIME: Duration = Duration::from_millis(500);
+
+async fn open_file(node: &Node, options: OpenOptions) -> File {
+    run_without_error(node, |client| async move { client.open_path(PATH, options).await }).await
+}
+
+async fn write_data(node: &Node, file: File) -> File {
+    run_without_error(node, |_| async move { file.write(0, "data".into()).await.map(|()| file) }).await
+}
+
+/// A client writes after it has returned its `Exclusive` lease, while a paused client's open waits.
+pub(super) async fn size_during_a_lease_handover(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    let [writer, paused_writer, reader] = cluster.world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let file = open_file(&writer, OpenOptions::CREATE).await;
+    // Both opens reach the service before the writer answers the recall.
+    let open_for_writing =
+        join(injector.pause_node(&writer, 2 * STEP_TIME), open_file(&paused_writer, OpenOptions::WRITE));
+    let open_for_reading = async {
+        sleep(STEP_TIME).await;
+        join(injector.pause_node(&paused_writer, 10 * STEP_TIME), open_file(&reader, OpenOptions::READ)).await
+    };
+    let check_size = async {
+        sleep(3 * STEP_TIME).await;
+        let _file = write_data(&writer, file).await;
+        let attributes = run_without_error(&reader, |client| async move { client.resolve_path(PATH).await }).await;
+        assert_eq!(attributes.size, 4, "wrong size of {PATH}");
+    };
+    futures::join!(open_for_writing, open_for_reading, check_size);
+}
+
+/// The client whose open waits crashes instead. Its eviction must not cut the write, which is saved afterwards.
+pub(super) async fn eviction_of_a_waiting_open(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    let [writer, crashed_writer, reader] = cluster.world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let file = open_file(&writer, OpenOptions::CREATE).await;
+    cluster.permit_error(libc::EIO);
+    let open_for_writing =
+        crashed_writer.run_client(|client| async move { client.open_path(PATH, OpenOptions::WRITE).await });
+    let open_for_reading = async {
+        sleep(STEP_TIME).await;
+        crashed_writer.machine.lose_power();
+        open_file(&reader, OpenOptions::READ).await
+    };
+    let write_and_close = async {
+        injector.pause_node(&writer, 2 * STEP_TIME).await;
+        sleep(STEP_TIME).await;
+        let file = write_data(&writer, file).await;
+        let eviction_count = cluster.world.get_coverage_count("metadata_writer_evicted");
+        sleep(2 * cluster.settings.session_timeout).await;
+        assert!(cluster.world.get_coverage_count("metadata_writer_evicted") > eviction_count, "no writer was evicted");
+        run_without_error(&writer, |_| file.close()).await;
+    };
+    let ((), _, file) = futures::join!(write_and_close, open_for_writing, open_for_reading);
+    let data = run_without_error(&reader, |_| async move { file.read(0, 100).await }).await;
+    assert_eq!(data.concat(), b"data", "an eviction has cut the saved write to {PATH}");
+}
