@@ -34,6 +34,31 @@ Three wrong answers had one cause: the size and time that a client knew were not
 - An unbuffered write that three simultaneous power losses take is not trimmed. No lease stops the other writers, so a
   cut could remove a write that they later save.
 
+## A size that outlives its write
+
+A client kept the highest size that it had seen of each generation. When three power losses took an unbuffered write,
+the generation stayed, so the client read zeros up to the old size, and kept that size under its next lease. The
+scenario `size_of_a_lost_write` failed in 12 of 12 seeds. A first fix had covered only `ftruncate`, by lowering the size
+before the request and restoring it after an error.
+
+| Option | Outcome |
+|---|---|
+| Start a new generation after a loss | Rejected. Only the writer learns of the loss, and it may have crashed. Readers would reach the servers first anyway |
+| Lower the one known size at each new epoch | Rejected. Under a lease that size is exact, and replies to a lease upgrade and to a `stat` arrive in any order, so an old reply could raise it again or a partial one lower it |
+| Ask for the size at each read of a hole | Rejected. It costs a query of every server and a second read, in every read-modify-write of a sparse shared file |
+| Let the service stamp each size with the epoch of its query | Rejected. Sizes from lease holders have no such epoch, and a new leader's map can be older than the last one's |
+| **Keep the sizes apart by what can invalidate them** | Chosen |
+
+- Each reply names its committed size. That and the client's own saved or leased writes only grow within a generation,
+  and they alone give the size under a lease. A lease upgrade therefore lowers nothing, and no commit depends on a reply.
+- A queried size has the epoch of the client's map when it sent the query. A write is lost only with a new configuration,
+  and a read of that configuration raises the client's epoch. So the reader compares the epochs *after* its read.
+  An epoch change costs one more query for a reader that meets a hole above the committed size, and nothing otherwise.
+- The writer can get the service's lower size before its own write is reported as lost, and raised the reply to that
+  write's end. Its next append then left a hole. It now waits for its writes if a reply lacks one: 42 times in 24 seeds.
+- A commit was limited to the end of the writes that were not known to be lost. An unsaved write after a lost one lifted
+  that limit again. The limit is now the end of the saved writes.
+
 ## Modification time
 
 Asking the unbuffered writers would let a paused client block `stat` and every append. Each such write carries its stamp

@@ -85,7 +85,7 @@ impl File {
 
     /// Returns the size that this client last learned, without a request. Other clients may have changed it since.
     pub fn get_known_size(&self) -> u64 {
-        self.inode.get_known_size().1
+        self.inode.get_latest_size()
     }
 
     /// Returns whether no other client can change the file before [`crate::Client::subscribe_lease_losses`] reports it.

@@ -10,6 +10,7 @@ mod read;
 mod resize;
 mod seek;
 mod size;
+mod size_bounds;
 mod sync;
 mod write;
 
@@ -19,7 +20,8 @@ use std::sync::Arc;
 
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::{Attributes, Contents, GetAttributes, InodeId, Lease, SizeCommit};
-use epochfs_types::{BLOCK_SIZE_BYTES, RequestId};
+use epochfs_runtime::record_coverage;
+use epochfs_types::{BLOCK_SIZE_BYTES, Epoch, RequestId};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, watch};
 
@@ -84,7 +86,7 @@ impl Inode {
     }
 
     pub fn get_layout(&self) -> Layout {
-        self.state.lock().size.contents.layout
+        self.state.lock().size.bounds.contents.layout
     }
 
     pub fn get_lease(&self) -> Lease {
@@ -105,6 +107,11 @@ impl Inode {
         self.state.lock().size.merge_attributes(attributes)
     }
 
+    /// Records the reply to a query that was sent at `epoch`, after [`Self::merge_attributes`] has.
+    pub fn record_size_query(&self, attributes: &Attributes, epoch: Epoch) {
+        self.state.lock().size.bounds.record_query(attributes, epoch);
+    }
+
     pub fn discard_cached_data(&self) {
         self.session.resources.read_cache.lock_entries().invalidate_range(self.id, 0..u64::MAX);
     }
@@ -115,15 +122,22 @@ impl Inode {
         Ok(self.resolve_size().await?.1)
     }
 
-    pub fn get_known_size(&self) -> (Contents, u64) {
+    /// Returns the size under a `Read` or `Exclusive` lease, and otherwise a lower bound.
+    fn get_known_size(&self) -> (Contents, u64) {
+        let bounds = &self.state.lock().size.bounds;
+        (bounds.contents, bounds.get_size())
+    }
+
+    /// Returns the size that this client last learned.
+    pub fn get_latest_size(&self) -> u64 {
         let state = self.state.lock();
-        (state.size.contents, state.size.get_size())
+        if state.lease >= Lease::Read { state.size.bounds.get_size() } else { state.size.bounds.get_latest_size() }
     }
 
     /// Returns the current contents and size. It asks the service unless a lease covers them. The gate must be held.
     async fn resolve_size(&self) -> Result<(Contents, u64), Error> {
         if self.get_lease() < Lease::Read {
-            let attributes = self.refresh_attributes().await?;
+            let attributes = self.query_size().await?;
             let contents = attributes.contents.ok_or_else(|| Error::from_unexpected_reply(attributes))?;
             return Ok((contents, attributes.size));
         }
@@ -131,10 +145,29 @@ impl Inode {
         Ok(self.get_known_size())
     }
 
+    /// Like [`Self::refresh_attributes`], but the size includes no write of this client that was lost before the call.
+    async fn query_size(&self) -> Result<Attributes, Error> {
+        let (volatile_end_offset, end_index) = {
+            let state = self.state.lock();
+            (state.size.bounds.get_volatile_end_offset(), state.buffer.get_next_write_index())
+        };
+        let epoch = self.session.resources.storage.get_epoch();
+        let attributes = self.session.call_metadata(&self.build_attribute_query()).await?;
+        if attributes.size < volatile_end_offset {
+            // The service can learn of a loss before the writer does.
+            record_coverage("size: waited for a write that the servers lack");
+            self.wait_for_writes(end_index).await;
+        }
+        Ok(self.session.merge_query_reply(attributes, epoch))
+    }
+
     /// Updates the known contents and size. It waits for a running truncation.
     pub async fn refresh_attributes(&self) -> Result<Attributes, Error> {
-        let request = GetAttributes { session_id: Some(self.session.id), inode_id: self.id };
-        self.session.query_attributes(&request).await
+        self.session.query_attributes(&self.build_attribute_query()).await
+    }
+
+    fn build_attribute_query(&self) -> GetAttributes {
+        GetAttributes { session_id: Some(self.session.id), inode_id: self.id }
     }
 }
 

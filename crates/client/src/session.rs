@@ -15,7 +15,7 @@ use epochfs_protocol::metadata::{
     SLOT_COUNT, SessionGrant, Timestamp,
 };
 use epochfs_runtime::{get_boot_time, get_random_u64, record_coverage, spawn};
-use epochfs_types::{RequestId, SessionId};
+use epochfs_types::{Epoch, RequestId, SessionId};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -191,8 +191,17 @@ impl Session {
         &self,
         request: &impl Method<Response = MetadataResponse<Attributes>>,
     ) -> Result<Attributes, Error> {
-        let _guard = self.begin_request();
-        Ok(self.merge_attributes(self.call_metadata(request).await?))
+        let (_guard, epoch) = (self.begin_request(), self.resources.storage.get_epoch());
+        Ok(self.merge_query_reply(self.call_metadata(request).await?, epoch))
+    }
+
+    /// Like [`Self::merge_attributes`], for the reply to a query that was sent while this client's map had `epoch`.
+    pub fn merge_query_reply(&self, attributes: Attributes, epoch: Epoch) -> Attributes {
+        let merged_attributes = self.merge_attributes(attributes);
+        if let Some(inode) = self.find_inode(attributes.inode_id) {
+            inode.record_size_query(&attributes, epoch);
+        }
+        merged_attributes
     }
 
     /// Learns from `attributes`, and adds this session's writes to them. The request's guard must still be held.

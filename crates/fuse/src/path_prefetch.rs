@@ -163,6 +163,7 @@ mod tests {
         link_count: 2,
         device: 0,
         size: 0,
+        committed_size: 0,
         allocated_bytes: 0,
         access_time: Timestamp(0),
         modification_time: Timestamp(0),

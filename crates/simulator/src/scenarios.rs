@@ -2,6 +2,7 @@
 
 mod leases;
 mod lost_data;
+mod lost_writes;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use tokio::time::sleep;
 
 use self::leases::{eviction_of_a_waiting_open, size_during_a_lease_handover};
 use self::lost_data::discard_after_three_losses;
+use self::lost_writes::size_of_a_lost_write;
 use crate::cluster::Cluster;
 use crate::faults::Fault::{self, *};
 use crate::faults::Injector;
@@ -85,6 +87,10 @@ define_scenarios! {
     discard_after_three_losses: |settings| {
         (settings.server_count, settings.group_count, settings.domain_count) = (6, 7, None);
         settings.store.capacity_bytes = Some(LARGE_CAPACITY_BYTES);
+    },
+    size_of_a_lost_write: |settings| {
+        (settings.server_count, settings.client_count, settings.buffer_shared_writes) = (3, 2, false);
+        (settings.session_timeout, settings.store.capacity_bytes) = (Duration::from_secs(60), Some(LARGE_CAPACITY_BYTES));
     },
     overwrites_in_a_small_pool: |settings| {
         (settings.server_count, settings.store.capacity_bytes) = (3, Some(SMALL_CAPACITY_BYTES));

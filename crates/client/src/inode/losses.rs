@@ -42,7 +42,7 @@ impl Inode {
         state.error_count += 1;
         state.last_error = Some(error.into());
         if is_shared {
-            state.size.record_lost_shared_write();
+            state.size.bounds.discard_volatile_writes();
         } else if state.size.record_lost_leased_write(offset) {
             let inode = self.clone();
             // It fails only if the session has ended, and then the eviction trims the file.

@@ -137,39 +137,40 @@ impl Inode {
 
     /// Reads while other clients may write, extend or shrink the file.
     ///
-    /// A hole counts as zeros only if the file was known to extend beyond it *before* the read. Otherwise a write that
-    /// lands between the read and the size query would appear as zeros.
+    /// A hole counts as zeros only if the file was known to extend beyond it *before* the read, and at the read's epoch.
+    /// Otherwise a write that lands between the read and the size query, or a lost write, would appear as zeros.
     async fn read_uncached(self: &Arc<Self>, range: Range<u64>) -> Result<Vec<Bytes>, Error> {
-        let mut is_size_current = false;
+        let storage = &self.session.resources.storage;
+        let mut queried_size = None;
         loop {
             self.session.check_active()?;
-            let (contents, known_size) = self.get_known_size();
-            // `known_size` includes this client's buffered writes, also those that returned during an earlier attempt.
+            // A size includes this client's buffered writes, also those that returned during an earlier attempt.
             self.publish_shared_writes().await;
-            // The first attempt probes one request beyond the known size, which spares a growing file the size query.
-            let probe_end = split_into_requests(contents.layout, known_size.max(range.start)..range.end).next();
-            let end = probe_end.filter(|_| !is_size_current).map_or(range.end.min(known_size), |probe| probe.end);
+            let bounds = self.state.lock().size.bounds;
+            let contents = bounds.contents;
+            let current_size = queried_size.filter(|(queried, _)| *queried == contents).map(|(_, size)| size);
+            // The first attempt probes one request beyond the latest size, which spares a growing file the size query.
+            let probe =
+                split_into_requests(contents.layout, bounds.get_latest_size().max(range.start)..range.end).next();
+            let end = current_size.or(probe.map(|probe| probe.end)).map_or(range.end, |end| end.min(range.end));
             let results = match self.read_pieces(contents.layout, range.start..end).await {
                 // The unreadable part may lie beyond the end of the file: a group that has lost data refuses holes.
-                Err(Error::Data(DataError::Unreadable)) if !is_size_current => {
+                Err(Error::Data(DataError::Unreadable)) if current_size.is_none() => {
                     record_coverage("read: retried within the current size");
-                    self.refresh_attributes().await?;
-                    is_size_current = true;
+                    queried_size = Some(self.resolve_size().await?);
                     continue;
                 }
                 result => result?,
             };
             let is_shrunk = results.iter().any(|result| result.generation > contents.generation);
-            let valid_end = get_valid_end(range.start, known_size, &results);
+            let valid_end = get_valid_end(range.start, bounds.get_confirmed_size(storage.get_epoch()), &results);
             let chunks = Vec::from_iter(results.into_iter().map(|result| result.data));
             if is_shrunk {
                 record_coverage("read: retried after a truncation");
-            } else if valid_end == range.end || is_size_current {
+            } else if valid_end == range.end || current_size.is_some_and(|size| size <= valid_end) {
                 return Ok(chunks);
             }
-            self.refresh_attributes().await?;
-            is_size_current = true;
-            let (new_contents, size) = self.get_known_size();
+            let (new_contents, size) = *queried_size.insert(self.resolve_size().await?);
             if !is_shrunk && new_contents == contents && size <= valid_end {
                 return Ok(slice_chunks(range.start, &chunks, &(range.start..size)));
             }

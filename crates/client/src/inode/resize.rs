@@ -8,6 +8,7 @@ use epochfs_protocol::metadata::{Lease, MetadataError, Operation};
 use futures::future::join_all;
 
 use super::Inode;
+use super::size_bounds::Durability;
 use super::write::remove_written_pieces;
 use crate::Error;
 
@@ -18,8 +19,8 @@ impl Inode {
         let keeps_ranges = self.get_lease() == Lease::Range && (is_grow_only || size >= self.get_size().await?);
         if keeps_ranges {
             let _gate = self.gate.write().await;
-            let (contents, time) = (self.get_known_size().0, self.session.estimate_service_time());
-            self.state.lock().size.record_change(contents, 0, 0, time);
+            let time = self.session.estimate_service_time();
+            self.state.lock().size.record_change(0, time);
             match self.send_resize(size, true, known_error_count).await {
                 Err(Error::Metadata(MetadataError::LeaseHeld)) => {}
                 result => return result,
@@ -31,7 +32,9 @@ impl Inode {
             if size >= old_size || is_grow_only {
                 self.check_hole(size, known_error_count).await?;
                 let time = self.session.estimate_service_time();
-                self.state.lock().size.record_change(contents, size, 0, time);
+                let mut state = self.state.lock();
+                state.size.record_end_offset(contents, size, Durability::Stable);
+                state.size.record_change(0, time);
                 return Ok(());
             }
         }
@@ -42,14 +45,8 @@ impl Inode {
     async fn send_resize(self: &Arc<Self>, size: u64, is_grow_only: bool, known_error_count: u64) -> Result<(), Error> {
         self.save_or_discard_writes().await?;
         self.check_hole(size, known_error_count).await?;
-        // After the reply, the size could already be one that another client's later write has set.
-        let (contents, old_size) =
-            self.state.lock().size.limit_reported_size(if is_grow_only { u64::MAX } else { size });
         let result =
             self.save_and_commit(|commit| Operation::Resize { inode_id: self.id, size, is_grow_only, commit }).await;
-        if result.is_err() {
-            self.state.lock().size.record_reported_size(contents, old_size);
-        }
         self.discard_cached_data();
         result.map(drop)
     }

@@ -4,6 +4,7 @@ use epochfs_protocol::metadata::{AttributeChanges, Attributes, Contents, Deferre
 use epochfs_types::Epoch;
 
 use super::attributes::apply_changes;
+use super::size_bounds::{Durability, SizeBounds};
 
 /// A point in the sequence of a client's changes to a file.
 #[derive(Clone, Copy, Debug, Default)]
@@ -14,14 +15,7 @@ pub(super) struct ChangeCursor {
 
 #[derive(Debug)]
 pub(super) struct SizeState {
-    /// The newest contents that the client has seen.
-    pub contents: Contents,
-    /// The highest size of `contents` that the service has reported.
-    reported_size: u64,
-    /// Highest end offset of this client's changes to `contents`.
-    end_offset: u64,
-    /// Highest end offset of its saved writes to `contents`.
-    saved_end_offset: u64,
+    pub bounds: SizeBounds,
     /// Lowest offset of the writes under a lease that are lost, until the service has been told.
     lost_offset: Option<u64>,
     /// Whether the service has been told, and `contents` is still the one that it trims.
@@ -41,10 +35,7 @@ impl SizeState {
     pub fn new(contents: Contents) -> Self {
         let (last_change_time, changed, committed, attributes, deferred) = Default::default();
         Self {
-            contents,
-            reported_size: 0,
-            end_offset: 0,
-            saved_end_offset: 0,
+            bounds: SizeBounds::new(contents),
             lost_offset: None,
             awaits_trim: false,
             last_change_time,
@@ -56,39 +47,13 @@ impl SizeState {
         }
     }
 
-    /// Returns the size of `contents` under a `Read` or `Exclusive` lease, and otherwise a lower bound.
-    pub fn get_size(&self) -> u64 {
-        self.reported_size.max(self.end_offset)
-    }
-
-    /// Forgets a reported size above `size`, and returns the earlier one.
-    ///
-    /// That size can include a write that was lost since. A truncation then has nothing to cut, and keeps the contents.
-    pub fn limit_reported_size(&mut self, size: u64) -> (Contents, u64) {
-        let reported_size = self.reported_size;
-        self.reported_size = reported_size.min(size);
-        (self.contents, reported_size)
-    }
-
-    pub fn record_reported_size(&mut self, contents: Contents, size: u64) {
-        if contents == self.contents {
-            self.reported_size = self.reported_size.max(size);
-        }
-    }
-
     pub fn get_last_change_time(&self) -> Timestamp {
         self.last_change_time
     }
 
-    /// Records a change to `contents` that extends them to at least `end_offset`, and returns its stamp.
-    pub fn record_change(
-        &mut self,
-        contents: Contents,
-        end_offset: u64,
-        written_bytes: u64,
-        time: Timestamp,
-    ) -> Timestamp {
-        self.record_written_bytes(contents, end_offset, written_bytes);
+    /// Records a change of the file, and returns its stamp.
+    pub fn record_change(&mut self, written_bytes: u64, time: Timestamp) -> Timestamp {
+        self.record_written_bytes(written_bytes);
         self.last_change_time = self.choose_stamp(time);
         if let Some((changes, _)) = &mut self.deferred {
             changes.modification_time = None;
@@ -97,8 +62,7 @@ impl SizeState {
     }
 
     /// Records the effect of a change that has its stamp already.
-    pub fn record_written_bytes(&mut self, contents: Contents, end_offset: u64, written_bytes: u64) {
-        self.record_end_offset(contents, end_offset);
+    pub fn record_written_bytes(&mut self, written_bytes: u64) {
         self.changed.change_count += 1;
         self.changed.written_bytes += written_bytes;
     }
@@ -110,23 +74,10 @@ impl SizeState {
     }
 
     /// Records that this client has extended `contents` to at least `end_offset`.
-    pub fn record_end_offset(&mut self, contents: Contents, end_offset: u64) {
-        if contents == self.contents && end_offset > self.end_offset {
-            self.end_offset = end_offset;
+    pub fn record_end_offset(&mut self, contents: Contents, end_offset: u64, durability: Durability) {
+        if self.bounds.record_end_offset(contents, end_offset, durability) {
             self.changed.change_count += 1;
         }
-    }
-
-    pub fn record_saved_write(&mut self, contents: Contents, end_offset: u64) {
-        self.record_end_offset(contents, end_offset);
-        if contents == self.contents {
-            self.saved_end_offset = self.saved_end_offset.max(end_offset);
-        }
-    }
-
-    /// Forgets the end offsets of the shared writes that are not saved. Those that will be saved record theirs again.
-    pub fn record_lost_shared_write(&mut self) {
-        self.end_offset = self.saved_end_offset;
     }
 
     /// Records the loss of a write under a lease, and returns whether it is the first that the service must be told of.
@@ -144,21 +95,21 @@ impl SizeState {
         self.has_uncommitted_loss() || self.awaits_trim
     }
 
-    /// Returns `commit` without the end offsets of the writes that are known to be lost by now.
+    /// Returns `commit` without the end offsets of the shared writes that are not saved, and of lost writes.
     pub fn exclude_lost_writes(&self, commit: SizeCommit) -> SizeCommit {
-        let limit = self.end_offset.min(self.lost_offset.unwrap_or(u64::MAX));
+        let limit = self.bounds.get_stable_end_offset().min(self.lost_offset.unwrap_or(u64::MAX));
         SizeCommit { end_offset: commit.end_offset.min(limit), ..commit }
     }
 
     /// Records that the service will trim the file.
     pub fn record_discard(&mut self) {
-        self.end_offset = self.end_offset.min(self.lost_offset.take().unwrap_or(u64::MAX));
+        self.bounds.discard_writes_from(self.lost_offset.take().unwrap_or(u64::MAX));
         self.awaits_trim = true;
     }
 
     /// Adds `changes` to the next commit, and returns the resulting attributes.
     pub fn defer_changes(&mut self, changes: AttributeChanges, time: Timestamp) -> Option<Attributes> {
-        let attributes = self.merge_attributes(Attributes { size: self.get_size(), ..self.attributes? });
+        let attributes = self.merge_attributes(Attributes { size: self.bounds.get_size(), ..self.attributes? });
         let change_time = self.choose_stamp(time);
         let combined = self.get_uncommitted_changes().unwrap_or_default().add_changes(changes, change_time);
         self.changed.change_count += 1;
@@ -181,8 +132,8 @@ impl SizeState {
     /// Returns the commit of all changes so far, unless they are committed.
     pub fn build_commit(&self, epoch: Epoch) -> Option<SizeCommit> {
         (!self.is_committed(self.changed)).then_some(SizeCommit {
-            contents: self.contents,
-            end_offset: self.end_offset,
+            contents: self.bounds.contents,
+            end_offset: self.bounds.get_end_offset(),
             written_bytes: self.changed.written_bytes - self.committed.written_bytes,
             modification_time: self.last_change_time,
             epoch,
@@ -199,11 +150,9 @@ impl SizeState {
     /// Learns from `attributes`, which may be older than earlier ones, and returns them with this client's changes.
     pub fn merge_attributes(&mut self, mut attributes: Attributes) -> Attributes {
         let Some(contents) = attributes.contents else { return attributes };
-        if contents.get_order_key() > self.contents.get_order_key() {
-            (self.contents, self.awaits_trim) = (contents, false);
-            (self.reported_size, self.end_offset, self.saved_end_offset) = (0, 0, 0);
+        if self.bounds.record_reply(contents, attributes.committed_size) {
+            self.awaits_trim = false;
         }
-        self.record_reported_size(contents, attributes.size);
         let uncommitted_bytes = self.changed.written_bytes - self.committed.written_bytes;
         let reply_time = attributes.change_time;
         let predates_last_change = reply_time < self.last_change_time;
@@ -215,9 +164,13 @@ impl SizeState {
             attributes.change_time = attributes.change_time.max(self.last_change_time);
         }
         // An earlier reply can have included another client's writes that have been lost since.
-        let size = if contents == self.contents { attributes.size.max(self.end_offset) } else { self.get_size() };
+        let size = match contents == self.bounds.contents {
+            true => attributes.size.max(self.bounds.get_end_offset()),
+            false => self.bounds.get_latest_size(),
+        };
         let allocated_bytes = attributes.allocated_bytes.saturating_add(missing_bytes).min(size);
-        attributes = Attributes { contents: Some(self.contents), size, allocated_bytes, ..attributes };
+        let (contents, committed_size) = (Some(self.bounds.contents), self.bounds.get_committed_size().min(size));
+        attributes = Attributes { contents, size, committed_size, allocated_bytes, ..attributes };
         if let Some((changes, cursor)) = &self.deferred
             && (!self.is_committed(*cursor) || reply_time < changes.change_time)
         {
@@ -255,6 +208,7 @@ mod tests {
             link_count: 1,
             device: 0,
             size,
+            committed_size: size,
             allocated_bytes: size,
             access_time: Timestamp(0),
             modification_time: Timestamp(1),
@@ -265,10 +219,22 @@ mod tests {
         }
     }
 
+    fn record_leased_write(state: &mut SizeState, generation: u64, end_offset: u64, written_bytes: u64, time: i64) {
+        state.record_end_offset(build_contents(generation), end_offset, Durability::Stable);
+        state.record_change(written_bytes, Timestamp(time));
+    }
+
+    /// Records a reply in which `size` comes from writes that are not committed.
+    fn record_query(state: &mut SizeState, size: u64, epoch: u64) {
+        let attributes = Attributes { committed_size: 10, ..build_attributes(0, size, 10) };
+        state.merge_attributes(attributes);
+        state.bounds.record_query(&attributes, Epoch(epoch));
+    }
+
     #[test]
     fn reply_from_before_a_commit_is_corrected() {
         let mut state = SizeState::new(build_contents(0));
-        state.record_change(build_contents(0), 100, 100, Timestamp(50));
+        record_leased_write(&mut state, 0, 100, 100, 50);
         state.record_commit(state.get_cursor());
         let merged = state.merge_attributes(build_attributes(0, 0, 10));
         assert_eq!((merged.size, merged.allocated_bytes, merged.modification_time), (100, 100, Timestamp(50)));
@@ -278,9 +244,9 @@ mod tests {
     #[test]
     fn truncation_discards_the_sizes_of_older_contents() {
         let mut state = SizeState::new(build_contents(0));
-        state.record_change(build_contents(0), 100, 100, Timestamp(50));
+        record_leased_write(&mut state, 0, 100, 100, 50);
         assert_eq!(state.merge_attributes(build_attributes(1, 7, 60)).size, 7);
-        state.record_change(build_contents(0), 200, 100, Timestamp(55));
+        record_leased_write(&mut state, 0, 200, 100, 55);
         assert_eq!(state.merge_attributes(build_attributes(0, 300, 60)).size, 7);
         assert_eq!(state.build_commit(Epoch(1)).map(|commit| commit.end_offset), Some(0));
     }
@@ -289,14 +255,14 @@ mod tests {
     fn deferred_changes_accumulate_and_apply_until_a_reply_includes_their_commit() {
         let mut state = SizeState::new(build_contents(0));
         state.merge_attributes(build_attributes(0, 0, 10));
-        state.record_change(build_contents(0), 1, 1, Timestamp(50));
+        record_leased_write(&mut state, 0, 1, 1, 50);
         let time_change = AttributeChanges { modification_time: Some(NewTime::At(Timestamp(7))), ..Default::default() };
         state.defer_changes(time_change, Timestamp(60));
         let result = state.defer_changes(AttributeChanges { mode: Some(0o600), ..Default::default() }, Timestamp(60));
         let summarize = |result: Attributes| (result.mode, result.modification_time.0, result.change_time.0);
         assert_eq!(result.map(summarize), Some((0o600, 7, 61)));
 
-        state.record_change(build_contents(0), 2, 1, Timestamp(70));
+        record_leased_write(&mut state, 0, 2, 1, 70);
         let changes = state.build_commit(Epoch(1)).unwrap().deferred_changes.unwrap();
         assert_eq!((changes.mode, changes.modification_time), (Some(0o600), None));
         state.record_commit(state.get_cursor());
@@ -307,40 +273,45 @@ mod tests {
     #[test]
     fn explicit_modification_time_holds_until_the_next_change() {
         let mut state = SizeState::new(build_contents(0));
-        state.record_change(build_contents(0), 1, 1, Timestamp(50));
+        record_leased_write(&mut state, 0, 1, 1, 50);
         assert_eq!(state.merge_attributes(build_attributes(0, 0, 60)).modification_time, Timestamp(50));
         let explicit_attributes = Attributes { minimum_write_stamp: Timestamp(60), ..build_attributes(0, 0, 60) };
         assert_eq!(state.merge_attributes(explicit_attributes).modification_time, Timestamp(1));
-        state.record_change(build_contents(0), 1, 1, Timestamp(70));
+        record_leased_write(&mut state, 0, 1, 1, 70);
         assert_eq!(state.merge_attributes(explicit_attributes).modification_time, Timestamp(70));
     }
 
     #[test]
     fn reply_is_not_raised_to_the_size_of_an_earlier_one() {
         let mut state = SizeState::new(build_contents(0));
-        state.record_change(build_contents(0), 100, 100, Timestamp(50));
+        record_leased_write(&mut state, 0, 100, 100, 50);
         let sizes = [300, 200, 0].map(|size| state.merge_attributes(build_attributes(0, size, 60)).size);
         assert_eq!(sizes, [300, 200, 100]);
     }
 
     #[test]
-    fn truncation_that_keeps_the_contents_ends_the_size_of_a_lost_write() {
+    fn queried_size_expires_with_its_epoch_and_does_not_apply_under_a_lease() {
         let mut state = SizeState::new(build_contents(0));
-        state.merge_attributes(build_attributes(0, 300, 10));
-        assert_eq!(state.limit_reported_size(100), (build_contents(0), 300));
-        state.merge_attributes(build_attributes(0, 100, 20));
-        assert_eq!(state.get_size(), 100);
+        record_query(&mut state, 300, 5);
+        record_query(&mut state, 200, 5);
+        assert_eq!([5, 6].map(|epoch| state.bounds.get_confirmed_size(Epoch(epoch))), [300, 10]);
+        assert_eq!(state.bounds.get_size(), 10);
+        record_query(&mut state, 100, 6);
+        record_query(&mut state, 300, 5);
+        assert_eq!((state.bounds.get_confirmed_size(Epoch(6)), state.bounds.get_latest_size()), (100, 100));
     }
 
     #[test]
     fn commit_covers_only_the_shared_writes_that_are_saved() {
         let (mut state, contents) = (SizeState::new(build_contents(0)), build_contents(0));
-        state.record_change(contents, 300, 300, Timestamp(50));
+        state.record_end_offset(contents, 300, Durability::Volatile);
         let commit = state.build_commit(Epoch(1)).unwrap();
-        state.record_saved_write(contents, 100);
-        state.record_lost_shared_write();
-        assert_eq!((state.exclude_lost_writes(commit).end_offset, state.get_size()), (100, 100));
-        state.record_saved_write(contents, 200);
-        assert_eq!((state.exclude_lost_writes(commit).end_offset, state.get_size()), (200, 200));
+        state.record_end_offset(contents, 100, Durability::Stable);
+        state.bounds.discard_volatile_writes();
+        assert_eq!((state.exclude_lost_writes(commit).end_offset, state.bounds.get_size()), (100, 100));
+        state.record_end_offset(contents, 200, Durability::Stable);
+        assert_eq!((state.exclude_lost_writes(commit).end_offset, state.bounds.get_size()), (200, 200));
+        state.record_end_offset(contents, 400, Durability::Volatile);
+        assert_eq!((state.exclude_lost_writes(commit).end_offset, state.bounds.get_size()), (200, 400));
     }
 }

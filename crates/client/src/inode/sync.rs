@@ -61,10 +61,15 @@ impl Inode {
             self.flush_dirty(&mut state);
             (state.size.build_commit(storage.get_epoch()), state.size.get_cursor(), state.buffer.get_next_write_index())
         };
-        let mut receiver = self.unfinished_write_index.subscribe();
-        receiver.wait_for(|index| *index >= end_index).await.map(drop).expect("self is the sender");
+        self.wait_for_writes(end_index).await;
         let commit = commit.map(|commit| self.state.lock().size.exclude_lost_writes(commit));
         (commit.map(|commit| SizeCommit { epoch: storage.get_epoch(), ..commit }), cursor)
+    }
+
+    /// Waits until the writes with an index below `end_index` are saved or have failed.
+    pub(super) async fn wait_for_writes(&self, end_index: u64) {
+        let mut receiver = self.unfinished_write_index.subscribe();
+        receiver.wait_for(|index| *index >= end_index).await.map(drop).expect("self is the sender");
     }
 
     /// Saves all writes, and sends an operation that carries their commit. The gate must be held exclusively.

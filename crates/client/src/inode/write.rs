@@ -13,6 +13,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use super::size_bounds::Durability;
 use super::{Inode, State, split_range};
 use crate::Error;
 use crate::extent_map::{get_total_length, slice_chunks};
@@ -40,8 +41,13 @@ fn get_write_range(offset: u64, chunks: &[Bytes]) -> Result<Range<u64>, Error> {
     Ok(offset..end.ok_or(MetadataError::FileTooLarge)?)
 }
 
+/// Returns the durability of a write under `lease` that is not saved yet.
+fn get_durability(lease: Lease) -> Durability {
+    if matches!(lease, Lease::Exclusive | Lease::Range) { Durability::Stable } else { Durability::Volatile }
+}
+
 fn build_target(Contents { layout, generation }: Contents, lease: Lease, time: Timestamp) -> WriteTarget {
-    let is_shared = !matches!(lease, Lease::Exclusive | Lease::Range);
+    let is_shared = get_durability(lease) == Durability::Volatile;
     WriteTarget { layout, generation, shared_write_time: is_shared.then_some(time) }
 }
 
@@ -168,8 +174,9 @@ impl Inode {
             self.session.wait_valid().await?;
             let (segment_chunks, time) = (slice_chunks(offset, chunks, &segment), self.session.estimate_service_time());
             let mut state = self.state.lock();
-            let contents = state.size.contents;
-            state.size.record_change(contents, segment.end, segment.end - segment.start, time);
+            let (contents, durability) = (state.size.bounds.contents, get_durability(state.lease));
+            state.size.record_end_offset(contents, segment.end, durability);
+            state.size.record_change(segment.end - segment.start, time);
             if state.buffer.add_dirty(segment, &segment_chunks, permit) {
                 self.flush_dirty(&mut state);
             } else if !std::mem::replace(&mut state.has_flush_timer, true) {
@@ -194,18 +201,19 @@ impl Inode {
     /// Sends the buffered writes.
     pub(super) fn flush_dirty(self: &Arc<Self>, state: &mut State) {
         let Some((dirty, mut permit)) = state.buffer.take_dirty() else { return };
-        let target = build_target(state.size.contents, state.lease, state.size.get_last_change_time());
+        let target = build_target(state.size.bounds.contents, state.lease, state.size.get_last_change_time());
         for data in build_requests(target.layout, dirty) {
             let share: u64 = data.get_ranges().iter().map(|range| range.end - range.start + WRITE_OVERHEAD_BYTES).sum();
             let mut request_permit = permit.split(permit.num_permits().min(share as usize));
             let (write_index, span) = (state.buffer.begin_write(Some(data.clone())), data.get_span());
-            let (inode, mut contents) = (self.clone(), state.size.contents);
+            let (inode, mut contents, durability) =
+                (self.clone(), state.size.bounds.contents, get_durability(state.lease));
             self.session.writer.start_write(target, data, move |event| match event {
                 WriteEvent::GenerationRequired(sender) => drop(spawn(inode.clone().supply_generation(sender))),
                 // The write may have been ordered after a truncation that discarded its recorded end offset.
                 WriteEvent::Acknowledged(generation) if generation != contents.generation => {
                     contents.generation = generation;
-                    inode.state.lock().size.record_end_offset(contents, span.end);
+                    inode.state.lock().size.record_end_offset(contents, span.end, durability);
                 }
                 WriteEvent::Acknowledged(_) => {}
                 WriteEvent::Finished(result) => {
@@ -269,9 +277,9 @@ impl Inode {
         let (mut sender, inode, time) = (Some(sender), self.clone(), self.session.estimate_service_time());
         let mut state = self.state.lock();
         // The service must learn of the contents even if the write fails.
-        let time = state.size.record_change(contents, 0, 0, time);
+        let time = state.size.record_change(0, time);
         let write_index = state.buffer.begin_write(None);
-        let target = build_target(contents, state.lease, time);
+        let (target, durability) = (build_target(contents, state.lease, time), get_durability(state.lease));
         self.session.writer.start_write(target, data, move |event| {
             let result = match event {
                 // The caller retries, with a new size.
@@ -279,7 +287,9 @@ impl Inode {
                 WriteEvent::Acknowledged(_) => {
                     // A hole keeps the size.
                     let end_offset = if written_bytes > 0 { range.end } else { 0 };
-                    inode.state.lock().size.record_written_bytes(contents, end_offset, written_bytes);
+                    let mut state = inode.state.lock();
+                    state.size.record_end_offset(contents, end_offset, durability);
+                    state.size.record_written_bytes(written_bytes);
                     Ok(())
                 }
                 WriteEvent::Finished(result) => {
@@ -308,7 +318,7 @@ impl Inode {
             self.session.resources.read_cache.lock_entries().invalidate_range(self.id, range.clone());
         }
         match outcome {
-            WriteOutcome::Saved(contents) => state.size.record_saved_write(contents, range.end),
+            WriteOutcome::Saved(contents) => state.size.record_end_offset(contents, range.end, Durability::Stable),
             WriteOutcome::Lost(error) => {
                 self.record_loss(&mut state, range.start, target.shared_write_time.is_some(), error);
             }

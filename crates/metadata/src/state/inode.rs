@@ -118,6 +118,7 @@ impl State {
             link_count: inode.link_count,
             device,
             size: inode.size,
+            committed_size: inode.size,
             allocated_bytes: data.map_or(0, |data| data.allocated_bytes),
             access_time: inode.access_time,
             modification_time: inode.modification_time,

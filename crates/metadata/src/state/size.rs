@@ -104,6 +104,7 @@ impl State {
     /// Returns the attributes with `report` merged in, or `None` if a truncation has made it obsolete.
     pub fn merge_size_report(&self, inode_id: InodeId, report: SizeReport) -> StateResult<Option<Attributes>> {
         let (mut inode, mut status) = (self.get_inode(inode_id)?, self.get_status(inode_id));
+        let committed_size = inode.size;
         match report {
             _ if status.needs_repair() => return Ok(None),
             SizeReport::Shared(end_offset) if end_offset.contents != inode.get_data()?.contents => return Ok(None),
@@ -115,7 +116,7 @@ impl State {
         }
         let attributes = self.build_attributes(inode_id, &inode);
         let minimum_write_stamp = attributes.minimum_write_stamp.max(status.minimum_write_stamp);
-        Ok(Some(Attributes { minimum_write_stamp, ..attributes }))
+        Ok(Some(Attributes { committed_size, minimum_write_stamp, ..attributes }))
     }
 
     /// Keeps the stamps that the storage servers still have from earlier opens from setting the modification time.

@@ -110,6 +110,8 @@ pub struct Attributes {
     pub device: u32,
     /// Bytes of a regular file or of a link's target; number of entries of a directory.
     pub size: u64,
+    /// `size` without the writes that are not committed. It falls only with a change of `contents`.
+    pub committed_size: u64,
     /// An upper bound of the bytes outside holes, at most `size`. `st_blocks` is this divided by 512, rounded up.
     pub allocated_bytes: u64,
     /// `st_atime`. Reads do not change it.

@@ -63,6 +63,7 @@ impl AppendWorkload {
     async fn read_tail(&self, file: &File) -> Option<()> {
         let offset = self.cluster.check_result(file.get_size().await)?.saturating_sub(TAIL_BYTES / 2);
         let data = read_bytes(&self.cluster, file, offset, TAIL_BYTES).await?;
+        assert_ne!(data.last().filter(|_| data.len() < TAIL_BYTES as usize), Some(&0), "{PATH} ends with a hole");
         let zero_offset = data.iter().position(|&byte| byte == 0).map(|index| offset + index as u64);
         self.records.lock().zero_offsets.extend(zero_offset);
         Some(())

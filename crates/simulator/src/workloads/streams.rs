@@ -117,8 +117,9 @@ impl StreamWorkload {
         let saved_size = saved_ranges.last().map_or(0, |range| range.end);
         let data = read_bytes(&self.cluster, file, 0, 1 << 30).await?;
         assert!(data.len() as u64 >= saved_size, "{path} has {} bytes, and {saved_size} are saved", data.len());
-        // An acknowledged shared write is not applied again if all members of its group lose power.
-        // With `buffer_shared_writes`, a write can arrive before an earlier one.
+        assert_ne!(data.last(), Some(&0), "{path} ends with a hole at offset {}", data.len());
+        // A later write can leave a hole below it. An acknowledged shared write is not applied again if all members of
+        // its group lose power, and with `buffer_shared_writes` a write can arrive before an earlier one.
         let may_have_holes = self.streams[index].lock().has_shared_writes
             && (self.cluster.settings.buffer_shared_writes || has_lost_all_members(&self.cluster));
         for (offset, byte) in (0..).zip(data) {

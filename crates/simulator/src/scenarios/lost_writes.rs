@@ -1,0 +1,135 @@
+//! Scenarios in which every member of a group loses an unbuffered write that has returned.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_client::{File, OpenOptions};
+use futures::future::join;
+use tokio::time::sleep;
+
+use crate::faults::Injector;
+use crate::node::{Node, NodeKind};
+
+const SAVED_DATA: &str = "saved,";
+const UNSAVED_DATA: &str = "unsaved,";
+const APPENDED_DATA: &str = "appended";
+/// Longer than a write and a size query take, so that no member syncs the write before the power loss.
+const DISK_DELAY: Duration = Duration::from_secs(1);
+/// Longer than the delay after which a client upgrades its lease.
+const UPGRADE_TIME: Duration = Duration::from_secs(3);
+
+/// What the clients do after the loss.
+#[derive(Clone, Copy, Debug)]
+enum Sequel {
+    ReadOnBothClients,
+    AppendOnWriter,
+    AppendOnObserver,
+    UpgradeObserver,
+    UpgradeWriter,
+    TruncateOnObserver,
+}
+
+/// An open file, and the client in whose process its calls run.
+struct ClientFile {
+    node: Arc<Node>,
+    file: Arc<File>,
+}
+
+impl ClientFile {
+    async fn open(node: Arc<Node>, path: String, options: OpenOptions) -> Self {
+        let file = node.run_client(|client| async move { client.open_path(&path, options).await }).await;
+        Self { node, file: Arc::new(file.expect("no client crashes").expect("the file can be opened")) }
+    }
+
+    async fn run_call<T: Send + 'static, F>(&self, call: impl FnOnce(Arc<File>) -> F) -> T
+    where
+        F: Future<Output = T> + Send + 'static,
+    {
+        self.node.run_client(|_| call(self.file.clone())).await.expect("no client crashes")
+    }
+
+    /// Checks that the file is a prefix of the written bytes that includes the saved ones, and that its size agrees.
+    async fn check_contents(&self, suffix: &str) {
+        let data = self.run_call(|file| async move { file.read(0, 100).await }).await.expect("reads succeed").concat();
+        let expected_texts = ["", UNSAVED_DATA].map(|unsaved_data| [SAVED_DATA, unsaved_data, suffix].concat());
+        let text = String::from_utf8_lossy(&data);
+        assert!(expected_texts.iter().any(|expected| *expected == text), "read {text:?} after a lost write");
+        let size = self.run_call(|file| async move { file.get_size().await }).await;
+        assert_eq!(size, Ok(data.len() as u64), "wrong size after a lost write");
+    }
+
+    /// Appends, and repeats the call if it reports the earlier loss.
+    async fn append_data(&self) {
+        let append = || self.run_call(|file| async move { file.append(APPENDED_DATA.into()).await });
+        if append().await.is_err() {
+            append().await.expect("a write reports a loss once");
+        }
+    }
+}
+
+/// Two clients have seen the size of a write that all servers then lose. Neither may read zeros or append after them.
+pub(super) async fn size_of_a_lost_write(injector: Arc<Injector>) {
+    use Sequel::*;
+    injector.cluster.permit_error(libc::EIO);
+    for sequel in
+        [ReadOnBothClients, AppendOnWriter, AppendOnObserver, UpgradeObserver, UpgradeWriter, TruncateOnObserver]
+    {
+        let (writer, observer) = lose_write(&injector, sequel).await;
+        check_sequel(sequel, writer, observer).await;
+        injector.operator.wait_until_clean().await;
+    }
+}
+
+/// Returns the files of the writer and of the observer when the servers have lost power.
+async fn lose_write(injector: &Injector, sequel: Sequel) -> (ClientFile, ClientFile) {
+    let (cluster, path) = (&injector.cluster, format!("/lost-{sequel:?}"));
+    let [writer_node, observer_node] = cluster.world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let writer = ClientFile::open(writer_node, path.clone(), OpenOptions::CREATE).await;
+    let is_read_only = matches!(sequel, Sequel::UpgradeObserver) && cluster.world.draw_bool(0.5);
+    let options = if is_read_only { OpenOptions::READ } else { OpenOptions::WRITE };
+    let observer = ClientFile::open(observer_node, path, options).await;
+    let save = |file: Arc<File>| async move { file.append(SAVED_DATA.into()).await.and(file.sync().await) };
+    writer.run_call(save).await.expect("no server fails");
+
+    let servers = cluster.list_nodes(&[NodeKind::Storage]);
+    servers.iter().for_each(|node| node.machine.set_extra_disk_delay(DISK_DELAY));
+    writer.run_call(|file| async move { file.append(UNSAVED_DATA.into()).await }).await.expect("no server fails");
+    for client_file in [&writer, &observer] {
+        let size = client_file.run_call(|file| async move { file.get_size().await }).await;
+        assert_eq!(size, Ok((SAVED_DATA.len() + UNSAVED_DATA.len()) as u64));
+    }
+    injector.power_off_nodes(&servers, cluster.world.draw_duration(3000)).await;
+    servers.iter().for_each(|node| node.machine.set_extra_disk_delay(Duration::ZERO));
+    (writer, observer)
+}
+
+async fn check_sequel(sequel: Sequel, writer: ClientFile, observer: ClientFile) {
+    match sequel {
+        Sequel::ReadOnBothClients => drop(join(writer.check_contents(""), observer.check_contents("")).await),
+        Sequel::AppendOnWriter => {
+            writer.append_data().await;
+            observer.check_contents(APPENDED_DATA).await;
+        }
+        Sequel::AppendOnObserver => {
+            observer.append_data().await;
+            observer.check_contents(APPENDED_DATA).await;
+        }
+        Sequel::UpgradeObserver => check_upgrade(observer, writer).await,
+        Sequel::UpgradeWriter => check_upgrade(writer, observer).await,
+        Sequel::TruncateOnObserver => {
+            let result = observer.run_call(|file| async move { file.set_size(SAVED_DATA.len() as u64).await }).await;
+            result.expect("the observer has lost no write");
+            observer.check_contents("").await;
+            check_upgrade(observer, writer).await;
+        }
+    }
+}
+
+/// Closes `other_file`, and checks `file` once it has a lease.
+async fn check_upgrade(file: ClientFile, other_file: ClientFile) {
+    drop(other_file);
+    while !file.run_call(|file| async move { file.is_cacheable() }).await {
+        sleep(UPGRADE_TIME).await;
+    }
+    file.check_contents("").await;
+}
