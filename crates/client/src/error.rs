@@ -85,6 +85,7 @@ fn get_metadata_errno(error: &MetadataError) -> i32 {
         MetadataError::NotRegularFile | MetadataError::Invalid(_) => libc::EINVAL,
         MetadataError::NameTooLong => libc::ENAMETOOLONG,
         MetadataError::NotPermitted => libc::EPERM,
+        MetadataError::AccessDenied => libc::EACCES,
         MetadataError::TooManyLinks => libc::EMLINK,
         MetadataError::NoSpace => libc::ENOSPC,
         MetadataError::FileTooLarge => libc::EFBIG,

@@ -5,7 +5,7 @@ use epochfs_protocol::metadata::{
     self, AttributeChanges, Attributes, DirectoryPage, EntryName, GetAttributes, GetExtendedAttribute, GetStatistics,
     InodeId, ListExtendedAttributes, Lookup, LookupPath, MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES,
     MAX_NAME_BYTES, MetadataError, MetadataResponse, Name, NewNode, Operation, Permissions, ReadDirectory, ReadLink,
-    RenameMode, ResolvePath,
+    RenameMode, ResolvePath, User,
 };
 
 use crate::session::run_to_completion;
@@ -47,6 +47,7 @@ impl Client {
     /// Changes an inode's owner, mode or times.
     ///
     /// If only this client has the file open and has unsaved writes to it, the change is saved together with those.
+    /// A change of the owner saves them at once.
     pub async fn set_attributes(&self, inode_id: InodeId, changes: AttributeChanges) -> Result<Attributes, Error> {
         // It is kept until it has learned the new change time from the reply.
         let inode = self.get_session().await?.session.find_inode(inode_id);
@@ -115,12 +116,24 @@ impl Client {
 
     /// Removes an entry that is not a directory.
     pub async fn unlink(&self, parent_id: InodeId, name: &[u8]) -> Result<(), Error> {
-        self.mutate(Operation::Unlink(build_entry(parent_id, name)?)).await
+        self.remove_entry_as(None, parent_id, name, false).await
     }
 
     /// Removes an empty directory.
     pub async fn remove_directory(&self, parent_id: InodeId, name: &[u8]) -> Result<(), Error> {
-        self.mutate(Operation::RemoveDirectory(build_entry(parent_id, name)?)).await
+        self.remove_entry_as(None, parent_id, name, true).await
+    }
+
+    /// [`Self::remove_directory`] if `is_directory`, and otherwise [`Self::unlink`]. The sticky bit applies to `user`.
+    pub async fn remove_entry_as(
+        &self,
+        user: Option<User>,
+        parent_id: InodeId,
+        name: &[u8],
+        is_directory: bool,
+    ) -> Result<(), Error> {
+        let build_operation = if is_directory { Operation::RemoveDirectory } else { Operation::Unlink };
+        self.mutate(build_operation(build_entry(parent_id, name)?, user)).await
     }
 
     /// Renames an entry atomically.
@@ -132,8 +145,19 @@ impl Client {
         new_name: &[u8],
         mode: RenameMode,
     ) -> Result<(), Error> {
+        self.rename_as(None, (parent_id, name), (new_parent_id, new_name), mode).await
+    }
+
+    /// Like [`Self::rename`]. The sticky bit applies to `user`, who must be able to write a directory that changes its parent.
+    pub async fn rename_as(
+        &self,
+        user: Option<User>,
+        (parent_id, name): (InodeId, &[u8]),
+        (new_parent_id, new_name): (InodeId, &[u8]),
+        mode: RenameMode,
+    ) -> Result<(), Error> {
         let (source, target) = (build_entry(parent_id, name)?, build_entry(new_parent_id, new_name)?);
-        self.mutate(Operation::Rename { source, target, mode }).await
+        self.mutate(Operation::Rename { source, target, mode, user }).await
     }
 
     /// Returns a directory's entries after the one with `after_cookie`. A listing starts with 0.

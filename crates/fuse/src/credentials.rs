@@ -4,7 +4,7 @@ use epochfs_client::metadata::Attributes;
 use fuser::{OpenAccMode, OpenFlags};
 use procfs::process::Process;
 
-const CAP_DAC_OVERRIDE_MASK: u64 = 1 << 1;
+pub const CAP_DAC_OVERRIDE_MASK: u64 = 1 << 1;
 
 /// The identity with which a thread accesses files.
 pub struct Credentials {

@@ -14,6 +14,7 @@ use fuser::*;
 use crate::attributes::{build_node, build_permissions};
 use crate::create::CreateRequest;
 use crate::dispatcher::{Dispatcher, send_ok};
+use crate::entry_change::Requester;
 use crate::kernel_inodes::convert_deleted_directory;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
@@ -151,18 +152,14 @@ impl Filesystem for FileSystem {
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let name = name.as_bytes().to_vec();
-        let call = async move |state: Arc<MountState>| {
-            state.change_entries(&[&name], state.client.unlink(InodeId(parent.0), &name)).await
-        };
+        let (requester, entry) = (Requester::new(request), (InodeId(parent.0), name.as_bytes().to_vec()));
+        let call = async move |state: Arc<MountState>| state.remove_entry(requester, entry, false).await;
         self.call_client(request, reply, call, send_ok);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let name = name.as_bytes().to_vec();
-        let call = async move |state: Arc<MountState>| {
-            state.change_entries(&[&name], state.client.remove_directory(InodeId(parent.0), &name)).await
-        };
+        let (requester, entry) = (Requester::new(request), (InodeId(parent.0), name.as_bytes().to_vec()));
+        let call = async move |state: Arc<MountState>| state.remove_entry(requester, entry, true).await;
         self.call_client(request, reply, call, send_ok);
     }
 
@@ -183,11 +180,9 @@ impl Filesystem for FileSystem {
             _ if flags.is_empty() => RenameMode::Replace,
             _ => return reply.error(Errno::EINVAL),
         };
-        let (name, new_name) = (name.as_bytes().to_vec(), new_name.as_bytes().to_vec());
-        let call = async move |state: Arc<MountState>| {
-            let rename = state.client.rename(InodeId(parent.0), &name, InodeId(new_parent.0), &new_name, mode);
-            state.change_entries(&[&name, &new_name], rename).await
-        };
+        let (requester, source) = (Requester::new(request), (InodeId(parent.0), name.as_bytes().to_vec()));
+        let target = (InodeId(new_parent.0), new_name.as_bytes().to_vec());
+        let call = async move |state: Arc<MountState>| state.rename_entry(requester, source, target, mode).await;
         self.call_client(request, reply, call, send_ok);
     }
 

@@ -15,6 +15,7 @@ mod data_call;
 mod deferred_create;
 mod directory;
 mod dispatcher;
+mod entry_change;
 mod extended_attributes;
 mod fatal_signal;
 mod file_system;

@@ -70,6 +70,7 @@ mod mutation;
 mod query;
 mod ranges;
 mod session;
+mod user;
 
 use std::time::Duration;
 
@@ -81,6 +82,7 @@ pub use mutation::*;
 pub use query::*;
 pub use ranges::*;
 pub use session::*;
+pub use user::*;
 
 use crate::LeaderResponse;
 

@@ -3,6 +3,8 @@
 //! `tar`, `cp -p` and `rsync` make up to three such changes between a file's last write and its close. Other clients see
 //! them at once, because `stat` asks the holder, and their own changes first recall the lease.
 
+use std::sync::Arc;
+
 use epochfs_protocol::metadata::{AttributeChanges, Attributes, DeferredChanges, Lease, Timestamp};
 
 use super::Inode;
@@ -11,7 +13,19 @@ use crate::Error;
 impl Inode {
     /// Records `changes` and returns the new attributes, if a commit under an exclusive lease is due anyway.
     /// Otherwise the caller must send them.
-    pub async fn defer_changes(&self, changes: AttributeChanges) -> Result<Option<Attributes>, Error> {
+    ///
+    /// A new owner is committed at once, because the service needs it for the sticky bit.
+    pub async fn defer_changes(self: &Arc<Self>, changes: AttributeChanges) -> Result<Option<Attributes>, Error> {
+        let previous_user_id = self.state.lock().size.get_user_id();
+        let attributes = self.record_changes(changes).await?;
+        if attributes.is_some_and(|attributes| Some(attributes.user_id) != previous_user_id) {
+            // The descriptors report a lost write.
+            self.sync(u64::MAX).await?;
+        }
+        Ok(attributes)
+    }
+
+    async fn record_changes(&self, changes: AttributeChanges) -> Result<Option<Attributes>, Error> {
         // A returned lease holds the gate until its commit is applied, so the caller's request cannot overtake that.
         let _gate = self.gate.read().await;
         self.session.wait_valid().await?;

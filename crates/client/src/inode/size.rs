@@ -117,6 +117,11 @@ impl SizeState {
         Some(self.merge_attributes(attributes))
     }
 
+    /// Returns the file's owner, as of the last attributes.
+    pub fn get_user_id(&self) -> Option<u32> {
+        self.attributes.map(|attributes| attributes.user_id)
+    }
+
     fn get_uncommitted_changes(&self) -> Option<DeferredChanges> {
         self.deferred.filter(|(_, cursor)| !self.is_committed(*cursor)).map(|(changes, _)| changes)
     }

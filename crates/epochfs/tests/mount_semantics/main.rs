@@ -9,6 +9,7 @@ mod failures;
 mod file_operations;
 mod kernel_size;
 mod locks;
+mod permissions;
 mod short_writes;
 #[path = "../support/mod.rs"]
 mod support;

@@ -15,6 +15,7 @@ mod locks;
 mod mutation;
 mod namespace;
 mod open_file;
+mod permissions;
 mod queries;
 mod rename;
 mod repairs;

@@ -1,8 +1,8 @@
 //! Exactly-once execution of clients' requests.
 
 use epochfs_protocol::metadata::{
-    MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MetadataError, Mutate, NewNode, Operation,
-    Outcome, SLOT_COUNT,
+    MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MAX_USER_LIST_LENGTH, MetadataError, Mutate,
+    NewNode, Operation, Outcome, SLOT_COUNT, User,
 };
 use epochfs_types::{RequestId, SessionId};
 
@@ -14,6 +14,19 @@ use super::{Applied, EndOffset, State, StateResult, split_failure};
 pub struct Caller {
     pub session_id: SessionId,
     pub request_id: RequestId,
+}
+
+/// Refuses an oversized list, and otherwise returns an upper bound of the lists' encoded size.
+fn check_user_limits(user: Option<&User>) -> Result<usize, MetadataError> {
+    const MAX_ELEMENT_BYTES: usize = 10;
+    let Some(user) = user else { return Ok(0) };
+    let lengths =
+        [user.group_ids.as_ref().map_or(0, Vec::len), user.owner_override_ids.len(), user.mode_override_ids.len()];
+    if lengths.iter().any(|length| *length > MAX_USER_LIST_LENGTH) {
+        let message = format!("the ID lists of user have the lengths {lengths:?}; the limit is {MAX_USER_LIST_LENGTH}");
+        return Err(MetadataError::Invalid(message));
+    }
+    Ok(lengths.iter().sum::<usize>() * MAX_ELEMENT_BYTES)
 }
 
 /// Refuses a request with an oversized field, and otherwise returns an upper bound of its encoded size.
@@ -31,10 +44,13 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
         Operation::Create { entry, .. }
         | Operation::OpenEntry { entry, .. }
         | Operation::CreateReserved { entry, .. }
-        | Operation::Link { entry, .. }
-        | Operation::Unlink(entry)
-        | Operation::RemoveDirectory(entry) => check_name(&entry.name)?,
-        Operation::Rename { source, target, .. } => check_name(&source.name)? + check_name(&target.name)?,
+        | Operation::Link { entry, .. } => check_name(&entry.name)?,
+        Operation::Unlink(entry, user) | Operation::RemoveDirectory(entry, user) => {
+            check_name(&entry.name)? + check_user_limits(user.as_ref())?
+        }
+        Operation::Rename { source, target, user, .. } => {
+            check_name(&source.name)? + check_name(&target.name)? + check_user_limits(user.as_ref())?
+        }
         Operation::SetExtendedAttribute { name, value, .. } => {
             check_name(name)? + check_length(value, MAX_EXTENDED_ATTRIBUTE_BYTES, MetadataError::ValueTooLarge)?
         }
@@ -114,9 +130,11 @@ impl State {
                 self.set_attributes(inode_id, session_id, changes, last_stamp).map(Outcome::Attributes)
             }
             Operation::Link { inode_id, entry } => self.link(inode_id, &entry).map(Outcome::Attributes),
-            Operation::Unlink(entry) => finish(self.remove_entry(&entry, false)),
-            Operation::RemoveDirectory(entry) => finish(self.remove_entry(&entry, true)),
-            Operation::Rename { source, target, mode } => finish(self.rename(&source, &target, mode)),
+            Operation::Unlink(entry, user) => finish(self.remove_entry(&entry, false, user.as_ref())),
+            Operation::RemoveDirectory(entry, user) => finish(self.remove_entry(&entry, true, user.as_ref())),
+            Operation::Rename { source, target, mode, user } => {
+                finish(self.rename(&source, &target, mode, user.as_ref()))
+            }
             Operation::SetExtendedAttribute { inode_id, name, value, must_exist } => {
                 finish(self.set_extended_attribute(inode_id, name, value, must_exist))
             }

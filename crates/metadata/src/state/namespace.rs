@@ -1,12 +1,13 @@
 //! Creation and removal of inodes and their names.
 
 use epochfs_protocol::metadata::{
-    Attributes, EntryName, FileType, InodeId, MetadataError, NewNode, Permissions, RESERVED_ID_COUNT,
+    Attributes, EntryName, FileType, InodeId, MetadataError, NewNode, Permissions, RESERVED_ID_COUNT, User,
 };
 
 use super::directory::Bucket;
 use super::inode::{Body, Inode};
 use super::keys::{get_extended_attributes_key, get_inode_key};
+use super::permissions::check_sticky_bit;
 use super::{State, StateResult, require};
 
 pub const MODE_MASK: u16 = 0o7777;
@@ -124,10 +125,16 @@ impl State {
     }
 
     /// Implements `rmdir` if `is_directory`, and otherwise `unlink`.
-    pub(super) fn remove_entry(&mut self, entry: &EntryName, is_directory: bool) -> StateResult<()> {
+    pub(super) fn remove_entry(
+        &mut self,
+        entry: &EntryName,
+        is_directory: bool,
+        user: Option<&User>,
+    ) -> StateResult<()> {
         let (parent, bucket) = self.locate_entry(entry)?;
         let inode_id = bucket.get_target().ok_or(MetadataError::NotFound)?;
         let inode = self.get_inode(inode_id)?;
+        check_sticky_bit(user, &parent, &inode)?;
         check_removable(&inode, is_directory)?;
         self.change_entry(entry.parent_id, (parent, bucket), Some(&inode), None);
         self.drop_link(inode_id, inode);

@@ -1,15 +1,22 @@
 //! `renameat2`.
 
-use epochfs_protocol::metadata::{EntryName, InodeId, MetadataError, RenameMode};
+use epochfs_protocol::metadata::{EntryName, InodeId, MetadataError, RenameMode, User};
 
 use super::inode::{Body, Inode};
 use super::namespace::check_removable;
+use super::permissions::{check_parent_change, check_sticky_bit};
 use super::{State, StateResult};
 
 impl State {
-    pub(super) fn rename(&mut self, source: &EntryName, target: &EntryName, mode: RenameMode) -> StateResult<()> {
-        let (_, source_bucket) = self.locate_entry(source)?;
-        let (_, target_bucket) = self.locate_entry(target)?;
+    pub(super) fn rename(
+        &mut self,
+        source: &EntryName,
+        target: &EntryName,
+        mode: RenameMode,
+        user: Option<&User>,
+    ) -> StateResult<()> {
+        let (source_parent, source_bucket) = self.locate_entry(source)?;
+        let (target_parent, target_bucket) = self.locate_entry(target)?;
         let moved_id = source_bucket.get_target().ok_or(MetadataError::NotFound)?;
         let replaced_id = target_bucket.get_target();
         match (mode, replaced_id) {
@@ -20,12 +27,18 @@ impl State {
         }
         let moved = self.get_inode(moved_id)?;
         self.check_not_ancestor(moved_id, &moved, target.parent_id)?;
+        check_sticky_bit(user, &source_parent, &moved)?;
+        let moving_user = user.filter(|_| source.parent_id != target.parent_id);
         let Some(replaced_id) = replaced_id else {
+            check_parent_change(moving_user, &moved)?;
             self.replace_entry(source, Some(&moved), None)?;
             return self.move_inode(moved_id, moved, target, None);
         };
         let replaced = self.get_inode(replaced_id)?;
+        check_sticky_bit(user, &target_parent, &replaced)?;
+        check_parent_change(moving_user, &moved)?;
         if mode == RenameMode::Exchange {
+            check_parent_change(moving_user, &replaced)?;
             self.check_not_ancestor(replaced_id, &replaced, source.parent_id)?;
             self.move_inode(replaced_id, replaced.clone(), source, Some(&moved))?;
             return self.move_inode(moved_id, moved, target, Some(&replaced));

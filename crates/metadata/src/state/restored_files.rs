@@ -13,7 +13,7 @@ impl State {
         for (entry, adjustment) in files {
             let Some(inode_id) = self.locate_entry(entry)?.1.get_target() else { continue };
             match *adjustment {
-                FileAdjustment::Remove => self.remove_entry(entry, false)?,
+                FileAdjustment::Remove => self.remove_entry(entry, false, None)?,
                 FileAdjustment::LimitSize(size) => self.limit_size(inode_id, size)?,
                 FileAdjustment::Quarantine => self.quarantine_file(entry, inode_id)?,
             }
@@ -38,7 +38,7 @@ impl State {
             self.link(inode_id, &target)?;
         }
         if *entry != target {
-            self.remove_entry(entry, false)?;
+            self.remove_entry(entry, false, None)?;
         }
         self.limit_size(inode_id, u64::MAX)
     }

@@ -38,8 +38,8 @@ pub enum MetadataError {
     /// `ENAMETOOLONG`.
     #[error("the name or the link target is too long")]
     NameTooLong,
-    /// A hard link to a directory. `EPERM`.
-    #[error("the operation is not permitted on this file type")]
+    /// A hard link to a directory, or a removal of another user's entry from a sticky directory. `EPERM`.
+    #[error("the operation is not permitted on this file")]
     NotPermitted,
     /// `EMLINK`.
     #[error("too many links")]
@@ -77,4 +77,7 @@ pub enum MetadataError {
     /// A lease must end first. Have it recalled, and send the request again.
     #[error("another client has a lease on the file")]
     LeaseHeld,
+    /// The user may not write a directory whose parent would change. `EACCES`.
+    #[error("the user may not write the directory that would move")]
+    AccessDenied,
 }

@@ -3,7 +3,7 @@
 use epochfs_types::{Epoch, RequestId, SessionId};
 use serde::{Deserialize, Serialize};
 
-use super::{Attributes, FileType, InodeId, Lock, LockStatus, Name, SizeCommit, Timestamp};
+use super::{Attributes, FileType, InodeId, Lock, LockStatus, Name, SizeCommit, Timestamp, User};
 
 /// Applies `operation` exactly once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,10 +145,10 @@ pub enum Operation {
         /// The new entry.
         entry: EntryName,
     },
-    /// Removes an entry that is not a directory.
-    Unlink(EntryName),
-    /// Removes an empty directory.
-    RemoveDirectory(EntryName),
+    /// Removes an entry that is not a directory. The sticky bit applies if there is a user.
+    Unlink(EntryName, Option<User>),
+    /// Removes an empty directory. The sticky bit applies if there is a user.
+    RemoveDirectory(EntryName, Option<User>),
     /// `renameat2`.
     Rename {
         /// The existing entry.
@@ -157,6 +157,8 @@ pub enum Operation {
         target: EntryName,
         /// What to do if `target` exists.
         mode: RenameMode,
+        /// The user to whom the sticky bit applies, and who must be able to write a directory that changes its parent.
+        user: Option<User>,
     },
     /// `setxattr`.
     SetExtendedAttribute {

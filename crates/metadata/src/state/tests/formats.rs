@@ -36,7 +36,7 @@ fn build_sample() -> Fixture {
         last_offset: 6,
     };
     for operation in [
-        Operation::Unlink(build_entry(InodeId::ROOT, "unlinked")),
+        Operation::Unlink(build_entry(InodeId::ROOT, "unlinked"), None),
         build_create("directory", NewNode::Directory),
         build_create("latest", NewNode::SymbolicLink(b"forecast.nc".to_vec())),
         build_create("null", NewNode::Special { file_type: FileType::CharacterDevice, device: 259 }),
@@ -136,7 +136,7 @@ fn interrupted_restore_admits_no_client_and_can_be_repeated() {
 
     restore_parts(&mut restored, &parts).unwrap();
     let session_id = restored.open_session();
-    restored.mutate(session_id, Operation::Unlink(build_entry(InodeId::ROOT, "null"))).unwrap();
+    restored.mutate(session_id, Operation::Unlink(build_entry(InodeId::ROOT, "null"), None)).unwrap();
     restore_parts(&mut restored, &parts).unwrap();
     assert!(restore_parts(&mut restored, &read_backup(&sample.database, 2)).is_err());
     assert_eq!(restored.state.get_sizes().inode_count, 4);

@@ -109,7 +109,7 @@ fn unlinked_file_is_deleted_when_its_last_holder_is_evicted() {
     let writer = fixture.open_in_new_session("file", Access::Write);
     let commit = fixture.build_commit(writer, 10);
     fixture.mutate(writer.session_id, Operation::Commit { inode_id: writer.inode_id, commit }).unwrap();
-    fixture.mutate(writer.session_id, Operation::Unlink(build_entry(InodeId::ROOT, "file"))).unwrap();
+    fixture.mutate(writer.session_id, Operation::Unlink(build_entry(InodeId::ROOT, "file"), None)).unwrap();
     let data_id = commit.contents.layout.data_id;
     fixture.apply(Change::StartEviction(writer.session_id)).unwrap();
     assert_eq!(fixture.get_attributes(writer.inode_id).link_count, 0);

@@ -5,6 +5,7 @@ mod leases;
 mod locks;
 mod namespace;
 mod namespace_model;
+mod permissions;
 mod rows;
 mod sizes;
 

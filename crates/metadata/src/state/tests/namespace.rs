@@ -33,11 +33,11 @@ fn build_operation(step: &Step, inode_ids: &[InodeId], model: &Model) -> Operati
         0 | 1 => Operation::Create { entry, node: NewNode::Regular, permissions: PERMISSIONS },
         2 | 3 => Operation::Create { entry, node: NewNode::Directory, permissions: PERMISSIONS },
         4 => Operation::Link { inode_id: *step.parents[1].get(inode_ids), entry },
-        5 => Operation::Unlink(entry),
-        6 => Operation::RemoveDirectory(entry),
-        7 => Operation::Rename { source: entry, target, mode: RenameMode::NoReplace },
-        8 => Operation::Rename { source: entry, target, mode: RenameMode::Exchange },
-        _ => Operation::Rename { source: entry, target, mode: RenameMode::Replace },
+        5 => Operation::Unlink(entry, None),
+        6 => Operation::RemoveDirectory(entry, None),
+        7 => Operation::Rename { source: entry, target, mode: RenameMode::NoReplace, user: None },
+        8 => Operation::Rename { source: entry, target, mode: RenameMode::Exchange, user: None },
+        _ => Operation::Rename { source: entry, target, mode: RenameMode::Replace, user: None },
     }
 }
 
@@ -86,7 +86,7 @@ proptest! {
     }
 }
 
-fn create_node(
+pub(super) fn create_node(
     fixture: &mut Fixture,
     entry: EntryName,
     node: NewNode,
@@ -120,7 +120,7 @@ fn listing_returns_each_colliding_name_once_while_the_directory_changes() {
             break;
         }
         cookie = page.entries.last().unwrap().cookie;
-        fixture.mutate(session_id, Operation::Unlink(build_entry(InodeId::ROOT, names.last().unwrap()))).unwrap();
+        fixture.mutate(session_id, Operation::Unlink(build_entry(InodeId::ROOT, names.last().unwrap()), None)).unwrap();
         create_file(&mut fixture, &format!("new-{cookie}")).unwrap();
     }
     names.retain(|name| name.starts_with("old"));
@@ -133,7 +133,7 @@ fn delayed_duplicate_does_not_repeat_an_unlink() {
     let mut fixture = Fixture::new();
     let session_id = fixture.open_session();
     create_file(&mut fixture, "file").unwrap();
-    let unlink = fixture.build_request(session_id, Operation::Unlink(build_entry(InodeId::ROOT, "file")));
+    let unlink = fixture.build_request(session_id, Operation::Unlink(build_entry(InodeId::ROOT, "file"), None));
     fixture.send_request(unlink.clone(), None).unwrap();
     let second_file = create_file(&mut fixture, "file").unwrap();
     assert_eq!(fixture.send_request(unlink, None), Err(MetadataError::Duplicate));
