@@ -36,6 +36,7 @@ mod request_limit;
 mod seek_end;
 mod split_read;
 mod split_write;
+mod watchdog;
 mod write_ahead;
 mod write_request;
 

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::file_system::FileSystem;
 use crate::mount_state::MountState;
+use crate::watchdog::Watchdog;
 
 /// The settings of one mount.
 #[derive(Clone, Debug)]
@@ -75,7 +76,7 @@ impl Mount {
             mount_point.canonicalize().map_err(|error| MountError::BadMountPoint(mount_point.clone(), error))?;
         let state = Arc::new(MountState::new(
             client,
-            absolute_path.into_os_string().into_encoded_bytes(),
+            absolute_path.as_os_str().as_encoded_bytes().to_vec(),
             options.thread_count.max(1),
         ));
         let mut session = Session::new(FileSystem::new(state.clone()), &mount_point, &build_config(options))
@@ -88,11 +89,17 @@ impl Mount {
             spawn_owned(state.clone().forward_invalidations()),
             spawn_owned(state.clone().poll_sizes()),
         ];
+        let watchdog = Watchdog::start(&absolute_path).inspect_err(|error| {
+            tracing::warn!(%error, "cannot start the watchdog: if this process is killed, calls can hang until `umount -f`");
+        });
         let unmounter = session.unmount_callable();
         let (result_sender, session_result) = oneshot::channel();
         let session_thread = std::thread::Builder::new().name("fuse-session".to_owned());
         session_thread
-            .spawn(move || drop(result_sender.send(session.run())))
+            .spawn(move || {
+                let _watchdog = watchdog;
+                result_sender.send(session.run()).ok();
+            })
             .map_err(|error| MountError::Failed(mount_point.clone(), error))?;
         Ok(Self { mount_point, unmounter, session_result, _tasks: tasks })
     }

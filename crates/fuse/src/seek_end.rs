@@ -20,21 +20,13 @@ pub async fn lower_kernel_size(inspector: &CallInspector, thread_id: u32, size: 
     if query_size(&path, AtFlags::STATX_DONT_SYNC).is_none_or(|kernel_size| kernel_size <= size) {
         return Ok(());
     }
-    let run_thread = move || std::thread::Builder::new().spawn(move || adopt_current_size(&path)).ok()?.join().ok()?;
-    epochfs_runtime::run_blocking(run_thread).await.ok_or_else(|| {
+    epochfs_runtime::run_blocking(move || adopt_current_size(&path)).await.ok_or_else(|| {
         tracing::warn!(thread_id, size, "SEEK_END fails, because the kernel keeps a size from before a truncation");
         Errno::EIO
     })
 }
 
-/// It must run on a new thread that wakes no task, because it closes that thread's descriptors. If the mount were
-/// killed during a request to itself, the waiting thread would otherwise keep `/dev/fuse` open for ever.
-#[allow(unsafe_code)]
 fn adopt_current_size(path: &str) -> Option<()> {
-    // SAFETY: the other threads keep their descriptor table, and this thread uses no descriptor.
-    if unsafe { libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_UNSHARE as i32) } != 0 {
-        return None;
-    }
     for _ in 0..MAX_ATTEMPT_COUNT {
         let current_size = query_size(path, AtFlags::STATX_FORCE_SYNC)?;
         if query_size(path, AtFlags::STATX_DONT_SYNC)? <= current_size {

@@ -1,7 +1,7 @@
 //! Blocked calls and locks while nodes fail.
 
 use std::fs::TryLockError;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
@@ -55,6 +55,30 @@ fn process_blocked_on_an_unavailable_cluster_can_be_killed() {
     signal_nodes("storage", Signal::CONT);
     signal_nodes("metadata", Signal::CONT);
     assert_eq!(std::fs::read(directory.get_path(0, "file")).unwrap(), [0; 512]);
+}
+
+#[test]
+fn mount_that_is_killed_while_a_notification_waits_for_a_page_ends_its_calls() {
+    let cluster = Arc::new(TestCluster::start(3, 2));
+    let directory = SharedDirectory::create_on(cluster.clone());
+    let writer = directory.open_file(1, "file");
+    writer.write_all_at(b"old", 0).unwrap();
+    let reader = directory.open_file(0, "file");
+    let mapping = crate::file_operations::map_file(&reader);
+    writer.write_all_at(b" and new", 3).unwrap();
+    drop(writer);
+    list_node_names(&cluster, "storage").iter().for_each(|name| cluster.send_signal(name, Signal::STOP));
+    // The kernel reports a failed page fault in a system call as an error, and not as a signal.
+    let (_pipe_reader, mut pipe_writer) = std::io::pipe().unwrap();
+    let reading_thread = std::thread::spawn(move || pipe_writer.write(&mapping).map_err(|error| error.raw_os_error()));
+
+    let task_directory = format!("/proc/{}/task", cluster.get_node("mount-0").pid.unwrap());
+    wait_until("a thread of the mount waits for the page", || {
+        let tasks = std::fs::read_dir(&task_directory).unwrap().flatten();
+        tasks.flat_map(|task| std::fs::read_to_string(task.path().join("wchan"))).any(|name| name.contains("_wait_bit"))
+    });
+    cluster.kill_node("mount-0");
+    assert_eq!(reading_thread.join().unwrap(), Err(Some(libc::EFAULT)));
 }
 
 #[test]

@@ -1,0 +1,79 @@
+//! Aborts the FUSE connection when the mount's process dies.
+//!
+//! The kernel does that itself only at the last close of `/dev/fuse`. A thread that waits for one of the mount's own
+//! requests prevents that close, and cannot be killed. Notifications wait like that for a page that is being read, and
+//! so can a copy from a caller's memory. Another process must therefore abort the connection.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags};
+
+const CONTROL_DIRECTORY: &str = "/sys/fs/fuse/connections";
+
+/// A shell that waits for the end of its standard input. Dropping this value aborts the connection too.
+pub struct Watchdog {
+    _stop_sender: mpsc::Sender<()>,
+}
+
+impl Watchdog {
+    /// Starts the watchdog of the FUSE file system at `mount_point`.
+    pub fn start(mount_point: &Path) -> io::Result<Self> {
+        // With this flag the kernel sends no request. A connection's ID is its device's minor number.
+        let connection_id =
+            rustix::fs::statx(CWD, mount_point, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_dev_minor;
+        let ((stop_sender, stop_receiver), (result_sender, result_receiver)) = (mpsc::channel(), mpsc::channel());
+        std::thread::Builder::new().name("fuse-watchdog".to_owned()).spawn(move || {
+            match start_shell(connection_id) {
+                Err(error) => drop(result_sender.send(Err(error))),
+                Ok(mut shell) => {
+                    result_sender.send(Ok(())).ok();
+                    stop_receiver.recv().ok();
+                    // It closes the standard input first.
+                    shell.wait().ok();
+                }
+            }
+        })?;
+        result_receiver.recv().map_err(io::Error::other)?.map(|()| Self { _stop_sender: stop_sender })
+    }
+}
+
+/// Gives the calling thread a descriptor table of its own, so that the shell's input ends with this thread, even if
+/// other threads remain. The thread must be new, and must wake no task.
+#[allow(unsafe_code)]
+fn start_shell(connection_id: u32) -> io::Result<Child> {
+    // SAFETY: the other threads keep their descriptor table, and this thread has used no descriptor.
+    if unsafe { libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_UNSHARE as i32) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    // A daemon's parent waits for the end of its output.
+    let null_device = File::options().write(true).open("/dev/null")?;
+    rustix::stdio::dup2_stdout(&null_device)?;
+    rustix::stdio::dup2_stderr(&null_device)?;
+    // With its own process group, it survives a signal to the mount's group.
+    Command::new("/bin/sh")
+        .args(["-c", "read -r line; echo 1", "epochfs-watchdog"])
+        .stdin(Stdio::piped())
+        .stdout(open_abort_file(connection_id)?)
+        .current_dir("/")
+        .process_group(0)
+        .spawn()
+}
+
+/// Opens the file whose write aborts the connection. Containers lack `CONTROL_DIRECTORY`, so a privileged process uses
+/// a mount of that file system that is attached nowhere.
+fn open_abort_file(connection_id: u32) -> io::Result<OwnedFd> {
+    let (path, flags) = (format!("{connection_id}/abort"), OFlags::WRONLY | OFlags::CLOEXEC);
+    let Ok(context) = rustix::mount::fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC) else {
+        return Ok(rustix::fs::open(Path::new(CONTROL_DIRECTORY).join(path), flags, Mode::empty())?);
+    };
+    rustix::mount::fsconfig_create(&context)?;
+    let directory = rustix::mount::fsmount(context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
+    Ok(rustix::fs::openat(directory, path, flags, Mode::empty())?)
+}
