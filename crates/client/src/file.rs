@@ -93,6 +93,12 @@ impl File {
         self.inode.get_lease() >= Lease::Read && self.session_handle.session.is_valid()
     }
 
+    /// Returns a count that rises before another client's call that sets a setuid or setgid bit returns, if this client
+    /// has the file open for writing. Other attribute changes can raise it too.
+    pub fn get_attribute_change_count(&self) -> u64 {
+        self.inode.get_attribute_change_count()
+    }
+
     /// Returns `length` bytes from `offset`, or fewer at the end of the file. Holes are zeros.
     pub async fn read(&self, offset: u64, length: u64) -> Result<Vec<Bytes>, Error> {
         self.read_part(offset, length, length).await

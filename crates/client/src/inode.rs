@@ -56,6 +56,8 @@ struct State {
     size: SizeState,
     buffer: WriteBuffer,
     has_flush_timer: bool,
+    /// Number of times that the service has announced a change of the attributes.
+    attribute_change_count: u64,
     /// Number of writes that failed after they had returned to the application.
     error_count: u64,
     last_error: Option<Error>,
@@ -70,6 +72,7 @@ impl Inode {
             size: SizeState::new(contents),
             buffer: WriteBuffer::default(),
             has_flush_timer: false,
+            attribute_change_count: 0,
             error_count: 0,
             last_error: None,
         };

@@ -431,7 +431,7 @@ impl Filesystem for FileSystem {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.run_on_file(request, reply, handle, async move |file| file.allocate(offset, length, mode).await, send_ok);
+        self.change_file(request, reply, handle, async move |file| file.allocate(offset, length, mode).await, send_ok);
     }
 
     fn lseek(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
@@ -468,6 +468,6 @@ impl Filesystem for FileSystem {
             }
             file.copy_from(&source, source_offset, offset, length).await
         };
-        self.run_on_file(request, reply, handle, operation, ReplyCopyFileRange::copied);
+        self.change_file(request, reply, handle, operation, ReplyCopyFileRange::copied);
     }
 }

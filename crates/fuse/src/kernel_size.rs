@@ -6,10 +6,11 @@
 //! Invariant: the size is raised only while no cached page ends with the zeros that follow an earlier end of the file.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use epochfs_client::metadata::InodeId;
 use epochfs_client::{File, get_total_length};
 use fuser::Errno;
 
@@ -17,9 +18,13 @@ use crate::caller::SystemCall;
 use crate::convert_error;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
+use crate::open_inode::OpenInode;
 
 /// A call that starts at the kernel's size sends no request, so only polling shows it that the file has grown.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Number of `POLL_INTERVAL`s between the polls of a shared file that this mount has only written. Each one asks all of
+/// its writers.
+const WRITER_POLL_PERIOD: u64 = 10;
 const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What the mount knows about the kernel's copy of one inode.
@@ -28,6 +33,7 @@ pub struct KernelSize {
     lower_bound: AtomicU64,
     /// The highest end offset of a read into the page cache.
     page_read_end_offset: AtomicU64,
+    is_poll_running: AtomicBool,
 }
 
 impl KernelSize {
@@ -75,19 +81,37 @@ impl MountState {
         Ok(())
     }
 
-    /// Refreshes the sizes of the files that this mount reads. Other shared files are exempt, because each of
-    /// thousands of writers would ask the metadata service.
+    /// Refreshes the sizes of all open files. One that waits for a paused client does not delay the others.
     pub async fn poll_sizes(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            let is_read = |file: &OpenFile| file.may_depend_on_size() || file.get_file().is_cacheable();
+            let includes_writers = wait_for_next_interval().await.is_multiple_of(WRITER_POLL_PERIOD);
+            let needs_poll = |file: &OpenFile| match file.get_file().is_cacheable() {
+                true => file.get_file().get_known_size() > file.get_inode().kernel_size.get_lower_bound(),
+                false => includes_writers || file.may_depend_on_size(),
+            };
             for inode_id in self.files.list_inodes() {
-                if let Some(file) = self.files.find_file(inode_id, is_read)
-                    && let Err(errno) = self.refresh_kernel_size(&file).await
+                if let Some(file) = self.files.find_file(inode_id, needs_poll)
+                    && !file.get_inode().kernel_size.is_poll_running.swap(true, Ordering::SeqCst)
                 {
-                    tracing::debug!(%inode_id, ?errno, "cannot refresh the kernel's file size");
+                    epochfs_runtime::spawn(self.clone().poll_size(inode_id, file.get_inode().clone()));
                 }
             }
+        }
+    }
+
+    /// It asks like `stat`, because `File::get_size` would delay a recall while it waits for another client.
+    async fn poll_size(self: Arc<Self>, inode_id: InodeId, inode: Arc<OpenInode>) {
+        match self.client.get_attributes(inode_id).await {
+            Ok(attributes) => self.raise_size_of_open_file(inode_id, attributes.size).await,
+            Err(error) => tracing::debug!(%inode_id, %error, "cannot refresh the kernel's file size"),
+        }
+        inode.kernel_size.is_poll_running.store(false, Ordering::SeqCst);
+    }
+
+    /// Makes the kernel's size of `inode_id` at least `size`, if the file is open.
+    pub async fn raise_size_of_open_file(&self, inode_id: InodeId, size: u64) {
+        if let Some(file) = self.files.find_file(inode_id, |_| true) {
+            self.raise_kernel_size(file.get_file(), &file.get_inode().kernel_size, size).await;
         }
     }
 
@@ -138,4 +162,13 @@ impl MountState {
             tokio::time::sleep(BLOCKED_CHECK_INTERVAL).await;
         }
     }
+}
+
+/// Waits for the next multiple of `POLL_INTERVAL` on the wall clock, and returns its index.
+///
+/// The polls of all mounts thereby arrive together, and the metadata service answers them with a few shared queries.
+async fn wait_for_next_interval() -> u64 {
+    let (time, interval) = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos(), POLL_INTERVAL.as_nanos());
+    tokio::time::sleep(Duration::from_nanos((interval - time % interval) as u64)).await;
+    (time / interval + 1) as u64
 }

@@ -154,9 +154,7 @@ impl MountState {
             Ok(attributes) => attributes,
             Err(error) => return self.change_deleted_inode(inode_id, &SetAttr::default(), error),
         };
-        if let Some(file) = self.files.find_file(inode_id, |_| true) {
-            self.raise_kernel_size(file.get_file(), &file.get_inode().kernel_size, attributes.size).await;
-        }
+        self.raise_size_of_open_file(inode_id, attributes.size).await;
         Ok(self.publish_attributes(&attributes))
     }
 
@@ -199,7 +197,7 @@ impl MountState {
         {
             return Err(Errno::EOPNOTSUPP);
         }
-        if should_clear_set_id_bits && inode.as_ref().is_none_or(|inode| inode.may_have_set_id_bits()) {
+        if should_clear_set_id_bits && self.files.find_file(inode_id, |file| !file.may_have_set_id_bits()).is_none() {
             clear_set_id_bits(&self.client, inode_id).await.map_err(convert_error)?;
         }
         let attributes = match change_attributes(&self.client, inode_id, file, request).await {
@@ -215,7 +213,7 @@ impl MountState {
 
     /// Clears the setuid and setgid bits for an unprivileged write. Only a file's first write costs a request.
     pub async fn clear_set_id_bits_of_file(&self, file: &OpenFile) -> Result<(), Errno> {
-        if file.get_inode().may_have_set_id_bits() {
+        if file.may_have_set_id_bits() {
             clear_set_id_bits(&self.client, file.get_file().get_inode()).await.map_err(convert_error)?;
             file.get_inode().record_set_id_bits(false);
         }

@@ -59,6 +59,11 @@ impl OpenFile {
         self.is_released.load(Ordering::SeqCst)
     }
 
+    /// Returns false if the file has no setuid or setgid bit that a write must clear. Only writers learn of new ones.
+    pub fn may_have_set_id_bits(&self) -> bool {
+        !self.is_writable || self.inode.may_have_set_id_bits(&self.file)
+    }
+
     pub fn record_size_dependency(&self) {
         self.depends_on_size.store(true, Ordering::Relaxed);
     }

@@ -1,7 +1,8 @@
 //! The state that all descriptors of one inode share on this mount.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use epochfs_client::File;
 use fuser::FileHandle;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -12,6 +13,8 @@ use crate::kernel_size::KernelSize;
 pub struct OpenInode {
     /// Whether the file is known to have no setuid or setgid bit that a write must clear.
     has_no_set_id_bits: AtomicBool,
+    /// The result of `File::get_attribute_change_count` that `has_no_set_id_bits` reflects.
+    attribute_change_count: AtomicU64,
     pub kernel_size: KernelSize,
     /// The owners that may hold `fcntl` locks, each with the descriptor of its last request.
     pub range_lock_owners: Mutex<FxHashMap<u64, FileHandle>>,
@@ -20,11 +23,17 @@ pub struct OpenInode {
 }
 
 impl OpenInode {
-    pub fn may_have_set_id_bits(&self) -> bool {
-        !self.has_no_set_id_bits.load(Ordering::Relaxed)
+    /// `file` is any open file of this inode.
+    pub fn may_have_set_id_bits(&self, file: &File) -> bool {
+        let change_count = file.get_attribute_change_count();
+        if self.attribute_change_count.load(Ordering::SeqCst) != change_count {
+            self.record_set_id_bits(true);
+            self.attribute_change_count.store(change_count, Ordering::SeqCst);
+        }
+        !self.has_no_set_id_bits.load(Ordering::SeqCst)
     }
 
     pub fn record_set_id_bits(&self, are_present: bool) {
-        self.has_no_set_id_bits.store(!are_present, Ordering::Relaxed);
+        self.has_no_set_id_bits.store(!are_present, Ordering::SeqCst);
     }
 }

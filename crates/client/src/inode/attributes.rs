@@ -47,6 +47,14 @@ impl Inode {
         let size = &mut self.state.lock().size;
         size.minimum_stamp = size.minimum_stamp.max(stamp);
     }
+
+    pub fn record_attribute_change(&self) {
+        self.state.lock().attribute_change_count += 1;
+    }
+
+    pub fn get_attribute_change_count(&self) -> u64 {
+        self.state.lock().attribute_change_count
+    }
 }
 
 pub(super) fn apply_changes(attributes: Attributes, changes: &DeferredChanges) -> Attributes {

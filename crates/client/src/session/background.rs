@@ -113,7 +113,10 @@ impl Session {
             }
             Notification::ExchangeStamps { inode_id, handle_id, minimum_stamp, query_id } => {
                 self.wait_for_request(handle_id).await;
-                let inode = self.find_inode(inode_id).inspect(|inode| inode.raise_minimum_stamp(minimum_stamp));
+                let inode = self.find_inode(inode_id).inspect(|inode| {
+                    inode.raise_minimum_stamp(minimum_stamp);
+                    inode.record_attribute_change();
+                });
                 let uncommitted = inode.and_then(|inode| inode.get_uncommitted());
                 self.call_metadata(&ReportSize { query_id, uncommitted }).await
             }

@@ -165,3 +165,28 @@ fn unprivileged_write_needs_permission_and_clears_the_setuid_bit() {
     assert!(append_unprivileged());
     assert_eq!((file.metadata().unwrap().mode() & 0o7777, read_range(&file, 0, 100)), (0o666, b"line\n".to_vec()));
 }
+
+#[test]
+fn each_unprivileged_change_clears_a_setuid_bit_that_another_mount_has_set_since_the_open() {
+    const PROGRAM: &str = "import os, sys
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+for change in (
+    lambda: os.write(descriptor, b'data'),
+    lambda: os.write(descriptor, b'data'),
+    lambda: os.ftruncate(descriptor, 5),
+    lambda: os.posix_fallocate(descriptor, 0, 100),
+    lambda: os.copy_file_range(descriptor, descriptor, 2, 0, 50),
+):
+    os.chmod(sys.argv[2], 0o6755)
+    change()
+    print(oct(os.stat(sys.argv[2]).st_mode))";
+    let directory = SharedDirectory::create();
+    let file = directory.open_file(0, "file");
+    let mut command = Command::new("/usr/bin/python3");
+    command.args(["-c", PROGRAM]).args([1, 2].map(|mount_index| directory.get_path(mount_index, "file")));
+    if rustix::process::geteuid().is_root() {
+        std::os::unix::fs::fchown(&file, Some(NOBODY_ID), Some(NOBODY_ID)).unwrap();
+        command.uid(NOBODY_ID).gid(NOBODY_ID);
+    }
+    assert_eq!(crate::support::expect_success(&mut command), "0o100755\n".repeat(5));
+}

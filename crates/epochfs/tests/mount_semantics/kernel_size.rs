@@ -88,6 +88,17 @@ fn sendfile_at_the_old_end_continues_without_a_stat() {
 }
 
 #[test]
+fn writable_descriptor_learns_the_size_without_a_stat() {
+    let directory = SharedDirectory::create();
+    let [writer, reader, target] =
+        [(0, "file"), (1, "file"), (1, "target")].map(|(index, name)| directory.open_file(index, name));
+    writer.write_all_at(b"new", 0).unwrap();
+    wait_until("copy_file_range copies the data", || {
+        rustix::fs::copy_file_range(&reader, None, &target, None, 10) == Ok(3)
+    });
+}
+
+#[test]
 fn seek_to_the_end_is_current_with_cached_pages_and_keeps_stores_to_a_mapping() {
     let directory = SharedDirectory::create();
     let [writer, mut seeker, observer] = [0, 1, 1].map(|mount_index| directory.open_file(mount_index, "file"));

@@ -63,6 +63,26 @@ impl FileSystem {
         self.dispatcher.run(request, reply, operation, send_result);
     }
 
+    /// Like [`Self::run_on_file`], for a change of the contents whose request does not say whether its caller may keep
+    /// the setuid and setgid bits. Only root does.
+    pub(super) fn change_file<R: Reply, T: Send + 'static, F: Future<Output = Result<T, Errno>> + Send + 'static>(
+        &self,
+        request: &Request,
+        reply: R,
+        handle: FileHandle,
+        start_change: impl FnOnce(Arc<OpenFile>) -> F + Send + 'static,
+        send_result: impl FnOnce(R, T) + Send + 'static,
+    ) {
+        let (state, is_root) = (self.state.clone(), request.uid() == Some(0));
+        let operation = async move |file: Arc<OpenFile>| {
+            if !is_root {
+                state.clear_set_id_bits_of_file(&file).await?;
+            }
+            start_change(file).await
+        };
+        self.run_on_file(request, reply, handle, operation, send_result);
+    }
+
     /// Like [`Self::call_client`], for a call that returns a directory entry.
     pub(super) fn reply_with_entry<F: Future<Output = Result<Attributes, Error>> + Send + 'static>(
         &self,

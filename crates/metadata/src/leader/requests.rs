@@ -22,9 +22,7 @@ impl Leader {
             Operation::Resize { inode_id, is_grow_only, .. } => {
                 end_offset = self.prepare_resize(inode_id, session_id, is_grow_only).await?;
             }
-            Operation::SetAttributes { inode_id, changes, ref mut last_stamp }
-                if changes.modification_time.is_some() =>
-            {
+            Operation::SetAttributes { inode_id, changes, ref mut last_stamp } if changes.concerns_writers() => {
                 let informed_id = last_stamp.map(|_| session_id);
                 *last_stamp = self.exchange_stamps(inode_id, informed_id).await?.max(*last_stamp);
                 time_change = Some((inode_id, informed_id));
@@ -48,7 +46,7 @@ impl Leader {
     ) -> Option<(Mutate, T)> {
         let may_wait = match request.operation {
             Operation::Resize { .. } => true,
-            Operation::SetAttributes { changes, .. } => changes.modification_time.is_some(),
+            Operation::SetAttributes { changes, .. } => changes.concerns_writers(),
             _ => false,
         };
         let (false, Ok(size_bytes), Ok(permit)) =

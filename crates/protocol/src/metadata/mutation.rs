@@ -307,6 +307,14 @@ pub struct AttributeChanges {
     pub modification_time: Option<NewTime>,
 }
 
+impl AttributeChanges {
+    /// Returns whether the file's writers must learn of the changes, because their next write replaces the modification
+    /// time and clears the setuid and setgid bits.
+    pub fn concerns_writers(self) -> bool {
+        self.modification_time.is_some() || self.mode.is_some_and(|mode| mode & 0o6000 != 0)
+    }
+}
+
 /// A time for `utimensat`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NewTime {
