@@ -3,8 +3,9 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
-use epochfs_client::metadata::Name;
-use fuser::{Errno, ReplyXattr};
+use epochfs_client::metadata::{InodeId, MetadataError, Name};
+use epochfs_client::{Client, Error};
+use fuser::{Errno, ReplyXattr, XattrFlags};
 
 const PRIVILEGED_PREFIX: &[u8] = b"trusted.";
 
@@ -12,11 +13,26 @@ const PRIVILEGED_PREFIX: &[u8] = b"trusted.";
 /// because nothing enforces it. Refusing them here also saves `ls` and `cp` a round trip per file.
 pub fn check_name(name: &OsStr) -> Result<Name, Errno> {
     let name = name.as_bytes();
-    if name.starts_with(b"user.") || name.starts_with(PRIVILEGED_PREFIX) {
-        Ok(name.to_vec())
-    } else {
-        Err(Errno::EOPNOTSUPP)
+    match name.strip_prefix(b"user.").or(name.strip_prefix(PRIVILEGED_PREFIX)) {
+        Some(b"") => Err(Errno::EINVAL),
+        Some(_) => Ok(name.to_vec()),
+        None => Err(Errno::EOPNOTSUPP),
     }
+}
+
+/// `setxattr`. With both `XATTR_CREATE` and `XATTR_REPLACE` it fails as the flag does whose condition is not met.
+pub async fn set_value(
+    client: &Client,
+    inode_id: InodeId,
+    name: &[u8],
+    value: Vec<u8>,
+    flags: XattrFlags,
+) -> Result<(), Error> {
+    if flags.contains(XattrFlags::XATTR_CREATE | XattrFlags::XATTR_REPLACE) {
+        return client.get_xattr(inode_id, name).await.and(Err(MetadataError::AlreadyExists.into()));
+    }
+    let must_exist = (!flags.is_empty()).then_some(flags.contains(XattrFlags::XATTR_REPLACE));
+    client.set_xattr(inode_id, name, value, must_exist).await
 }
 
 /// Returns the `listxattr` result for `user_id`.

@@ -338,10 +338,11 @@ impl Filesystem for FileSystem {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        let must_exist = (!flags.is_empty()).then_some(flags.contains(XattrFlags::XATTR_REPLACE));
         let (name, value) = (extended_attributes::check_name(name), value.to_vec());
         let operation = async move |state: Arc<MountState>| {
-            state.client.set_xattr(InodeId(inode.0), &name?, value, must_exist).await.map_err(convert_error)
+            extended_attributes::set_value(&state.client, InodeId(inode.0), &name?, value, flags)
+                .await
+                .map_err(convert_error)
         };
         self.run(request, reply, operation, send_ok);
     }

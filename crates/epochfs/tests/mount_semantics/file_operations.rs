@@ -190,3 +190,18 @@ for change in (
     }
     assert_eq!(crate::support::expect_success(&mut command), "0o100755\n".repeat(5));
 }
+
+#[test]
+fn setxattr_refuses_an_empty_name_and_contradictory_flags() {
+    use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+    use rustix::io::Errno;
+
+    let directory = SharedDirectory::create();
+    let (file, both_flags) = (directory.open_file(0, "file"), XattrFlags::CREATE | XattrFlags::REPLACE);
+    assert_eq!(fsetxattr(&file, "user.", b"new", XattrFlags::empty()), Err(Errno::INVAL));
+    assert_eq!(fsetxattr(&file, "user.name", b"new", both_flags), Err(Errno::NODATA));
+    fsetxattr(&file, "user.name", b"old", XattrFlags::CREATE).unwrap();
+    assert_eq!(fsetxattr(&file, "user.name", b"new", both_flags), Err(Errno::EXIST));
+    let mut value = [0; 3];
+    assert_eq!((fgetxattr(&file, "user.name", &mut value), &value), (Ok(3), b"old"));
+}
