@@ -27,6 +27,9 @@ pub enum Error {
     /// A path leads through a loop of symbolic links.
     #[error("the path has too many levels of symbolic links")]
     TooManySymbolicLinks,
+    /// A lock request was interrupted while it waited for a conflicting lock.
+    #[error("the wait for the lock was interrupted")]
+    Interrupted,
     /// An argument is invalid. The text names the values.
     #[error("invalid argument: {0}")]
     InvalidArgument(String),
@@ -61,6 +64,7 @@ impl Error {
             Self::Data(DataError::NoSpace) => libc::ENOSPC,
             Self::NotWritable => libc::EBADF,
             Self::TooManySymbolicLinks => libc::ELOOP,
+            Self::Interrupted => libc::EINTR,
             Self::InvalidArgument(_) => libc::EINVAL,
             Self::Data(_) | Self::Transport(_) | Self::SessionEnded | Self::UnexpectedReply(_) => libc::EIO,
         }

@@ -212,13 +212,24 @@ impl File {
     /// On a conflict it waits if `should_wait`, and otherwise fails with `EAGAIN`. Dropping the future withdraws the
     /// request. Releasing is free if the owner holds no lock. The client's last close of the file releases all.
     pub async fn set_lock(&self, lock: Lock, should_wait: bool) -> Result<(), Error> {
+        self.set_lock_interruptibly(lock, should_wait, std::future::pending()).await
+    }
+
+    /// Like [`Self::set_lock`], but once `interrupt` completes, a request that waits for a conflicting lock fails with
+    /// `EINTR`. The owner's range locks are then unchanged. A request that is granted first succeeds.
+    pub async fn set_lock_interruptibly(
+        &self,
+        lock: Lock,
+        should_wait: bool,
+        interrupt: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<(), Error> {
         if lock.first_offset > lock.last_offset {
             let Lock { first_offset, last_offset, .. } = lock;
             return Err(Error::InvalidArgument(format!(
                 "first_offset {first_offset} is above last_offset {last_offset}"
             )));
         }
-        self.inode.set_lock(lock, should_wait).await
+        self.inode.set_lock(lock, should_wait, interrupt).await
     }
 
     /// Returns a lock of another owner that conflicts with `lock`.

@@ -14,6 +14,9 @@ use crate::fatal_signal::is_being_killed;
 /// Interval at which the caller of a blocked operation is checked for a fatal signal.
 const KILL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Completes when the caller of a request has received a signal.
+pub type Interrupt = oneshot::Receiver<()>;
+
 /// A fuser reply object.
 pub trait Reply: Send + 'static {
     fn send_error(self, errno: Errno);
@@ -69,26 +72,28 @@ impl Dispatcher {
         });
     }
 
-    /// Like [`Self::run`], but any signal drops `operation` and makes the call fail with `EINTR`.
-    pub fn run_interruptible(
+    /// Like [`Self::run`], but the operation learns of any signal, and is dropped if its caller is being killed.
+    pub fn run_interruptible<F: Future<Output = Result<(), Errno>> + Send + 'static>(
         &self,
         request: &Request,
         reply: fuser::ReplyEmpty,
-        operation: impl Future<Output = Result<(), Errno>> + Send + 'static,
+        start_operation: impl FnOnce(Interrupt) -> F,
     ) {
-        let (request_id, requests) = (request.request_id(), self.interruptible_requests.clone());
-        let (interrupt_sender, interrupted) = oneshot::channel();
+        let _runtime_context = self.runtime.enter();
+        let (thread_id, request_id, requests) =
+            (request.pid(), request.request_id(), self.interruptible_requests.clone());
+        let (interrupt_sender, interrupt) = oneshot::channel();
         requests.lock().insert(request_id, interrupt_sender);
-        let interruptible_operation = async move {
+        let operation = start_operation(interrupt);
+        epochfs_runtime::start_detached_task(async move {
             let result = tokio::select! {
                 biased;
                 result = operation => result,
-                _ = interrupted => Err(Errno::EINTR),
+                () = wait_until_killed(thread_id) => Err(Errno::EINTR),
             };
             requests.lock().remove(&request_id);
-            result
-        };
-        self.run(request, reply, interruptible_operation, send_ok);
+            send_reply(reply, result, send_ok);
+        });
     }
 
     /// Handles `FUSE_INTERRUPT`. fuser repeats the call if it came before the request's handler had returned.

@@ -7,6 +7,7 @@ use epochfs_client::metadata::{Lock, LockKind, LockMode};
 use epochfs_client::{Error, File};
 use fuser::{FileHandle, LockOwner, LockType, ReplyLock};
 
+use crate::dispatcher::Interrupt;
 use crate::open_file::OpenFile;
 
 pub const WHOLE_FILE: RangeInclusive<u64> = 0..=u64::MAX;
@@ -38,17 +39,21 @@ pub fn build_lock(
     Lock { kind, owner: owner.0, process_id, mode, first_offset: *range.start(), last_offset: *range.end() }
 }
 
-pub async fn set_lock(open_file: &OpenFile, lock: Lock, should_wait: bool) -> Result<(), Error> {
+/// With an `interrupt`, the request waits for conflicting locks until that completes.
+pub async fn set_lock(open_file: &OpenFile, lock: Lock, interrupt: Option<Interrupt>) -> Result<(), Error> {
     let file = open_file.get_file();
     if lock.mode == LockMode::Unlocked {
-        return file.set_lock(lock, should_wait).await;
+        return file.set_lock(lock, false).await;
     }
     if lock.kind == LockKind::Range {
         // A new process or open file description can have the owner of an earlier one, whose locks must end first.
         drop(open_file.get_inode().range_release_mutex.lock().await);
         open_file.record_range_lock_owner(LockOwner(lock.owner));
     }
-    acquire_lock(file, lock, should_wait).await?;
+    match interrupt {
+        Some(interrupt) => file.set_lock_interruptibly(lock, true, async { drop(interrupt.await) }).await?,
+        None => try_lock(file, lock).await?,
+    }
     if lock.kind == LockKind::Range {
         // Another thread's `close` removes the record of an owner that is still waiting.
         open_file.record_range_lock_owner(LockOwner(lock.owner));
@@ -57,8 +62,8 @@ pub async fn set_lock(open_file: &OpenFile, lock: Lock, should_wait: bool) -> Re
     if open_file.is_released() { open_file.release_all_locks().await } else { Ok(()) }
 }
 
-async fn acquire_lock(file: &File, lock: Lock, should_wait: bool) -> Result<(), Error> {
-    if lock.kind == LockKind::WholeFile && !should_wait {
+async fn try_lock(file: &File, lock: Lock) -> Result<(), Error> {
+    if lock.kind == LockKind::WholeFile {
         for delay in FLOCK_RETRY_DELAYS {
             match file.set_lock(lock, false).await {
                 Err(error) if error.get_errno() == libc::EAGAIN => tokio::time::sleep(delay).await,
@@ -66,7 +71,7 @@ async fn acquire_lock(file: &File, lock: Lock, should_wait: bool) -> Result<(), 
             }
         }
     }
-    file.set_lock(lock, should_wait).await
+    file.set_lock(lock, false).await
 }
 
 /// Releases all locks of `kind` that `owner` holds. It sends no request if there are none.

@@ -80,7 +80,13 @@ impl Drop for CancellationGuard<'_> {
 
 impl Inode {
     /// Acquires, converts or releases a lock. If the future of an acquisition is dropped, the request is undone.
-    pub async fn set_lock(self: &Arc<Self>, lock: Lock, is_blocking: bool) -> Result<(), Error> {
+    /// `interrupt` only removes it from the queue.
+    pub async fn set_lock(
+        self: &Arc<Self>,
+        lock: Lock,
+        is_blocking: bool,
+        interrupt: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<(), Error> {
         let inode = self.clone();
         if lock.mode == LockMode::Unlocked && !self.locks.held.lock().contains_key(&(lock.kind, lock.owner)) {
             return Ok(());
@@ -93,7 +99,7 @@ impl Inode {
         }
         let (result_sender, result_receiver) = oneshot::channel();
         let (cancellation_sender, cancellation) = oneshot::channel();
-        spawn(inode.run_lock_request(lock, is_blocking, result_sender, cancellation));
+        spawn(inode.run_lock_request(lock, is_blocking, interrupt, result_sender, cancellation));
         let mut guard = CancellationGuard { locks: &self.locks, sender: Some(cancellation_sender) };
         let result = result_receiver.await.map_err(|_| Error::SessionEnded)?;
         guard.sender = None;
@@ -121,13 +127,21 @@ impl Inode {
         self: Arc<Self>,
         lock: Lock,
         is_blocking: bool,
+        interrupt: impl Future<Output = ()>,
         mut result_sender: oneshot::Sender<Result<(), Error>>,
         cancellation: oneshot::Receiver<()>,
     ) {
-        let result = self.request_lock(lock, is_blocking, result_sender.closed()).await;
-        let is_granted = result == Ok(true);
+        let cancelled = async {
+            tokio::select! {
+                biased;
+                () = result_sender.closed() => {}
+                () = interrupt => record_coverage("lock: interrupted in the queue"),
+            }
+        };
+        let result = self.request_lock(lock, is_blocking, cancelled).await;
+        let is_granted = result.is_ok();
         // If the caller is gone, `cancellation` says so.
-        let _ = result_sender.send(result.and_then(|is_granted| is_granted.then_some(()).ok_or(Error::SessionEnded)));
+        let _ = result_sender.send(result);
         if cancellation.await.is_err() {
             return;
         }
@@ -146,16 +160,16 @@ impl Inode {
     async fn apply_lock(&self, lock: Lock) -> Result<(), Error> {
         // An unlock is recorded first, so that it cannot erase the record of a lock that is granted after it.
         self.locks.record_lock(lock);
-        self.request_lock(lock, false, std::future::pending()).await.map(drop)
+        self.request_lock(lock, false, std::future::pending()).await
     }
 
-    /// Returns whether the request was granted. It leaves the queue when `cancelled` completes.
+    /// When `cancelled` completes, a request that is still queued leaves the queue and fails with `Interrupted`.
     async fn request_lock(
         &self,
         lock: Lock,
         is_blocking: bool,
         cancelled: impl Future<Output = ()>,
-    ) -> Result<bool, Error> {
+    ) -> Result<(), Error> {
         let (session, inode_id) = (&self.session, self.id);
         let (mut outcome, lock_request_id) = {
             let (outcome, guard) = session.send_mutation(Operation::SetLock { inode_id, lock, is_blocking }).await?;
@@ -166,15 +180,18 @@ impl Inode {
             outcome = tokio::select! {
                 biased;
                 status = session.call_metadata(&wait_request) => Outcome::Lock(status?),
-                () = cancelled => session.send_mutation(Operation::CancelLock { inode_id, lock_request_id }).await?.0,
+                () = cancelled => match session.send_mutation(Operation::CancelLock { inode_id, lock_request_id }).await?.0 {
+                    Outcome::Lock(LockStatus::Cancelled) => return Err(Error::Interrupted),
+                    outcome => outcome,
+                },
             };
         }
         match outcome {
             Outcome::Lock(LockStatus::Granted { minimum_epoch }) => {
                 session.resources.storage.get_routing(minimum_epoch).await;
-                Ok(true)
+                Ok(())
             }
-            Outcome::Lock(LockStatus::Cancelled) if is_blocking => Ok(false),
+            Outcome::Lock(LockStatus::Cancelled) if is_blocking => Err(Error::SessionEnded),
             _ => Err(Error::from_unexpected_reply(outcome)),
         }
     }

@@ -3,10 +3,13 @@
 use std::fs::{File, TryLockError};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
+use nix::sys::pthread::{pthread_kill, pthread_self};
+use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction};
 
 use crate::directory::{MOUNT_COUNT, SharedDirectory, read_range};
 use crate::file_operations::map_file;
@@ -151,4 +154,64 @@ fn signal_interrupts_a_lock_wait_and_leaves_no_lock() {
     assert_eq!(waiter.status().unwrap().code(), Some(75));
     holder.unlock().unwrap();
     next_holder.try_lock().unwrap();
+}
+
+/// Calls `function`, while this thread keeps receiving a signal that does not restart system calls.
+#[allow(unsafe_code)]
+fn run_during_signals<T>(function: impl FnOnce() -> T) -> T {
+    extern "C" fn ignore_signal(_: libc::c_int) {}
+    let action = SigAction::new(SigHandler::Handler(ignore_signal), SaFlags::empty(), SigSet::empty());
+    // SAFETY: the handler does nothing, and no test has another one.
+    unsafe { sigaction(Signal::SIGUSR1, &action) }.unwrap();
+    let (thread, (running, finished)) = (pthread_self(), mpsc::channel::<()>());
+    std::thread::scope(move |scope| {
+        // Dropping it, also in a panic, ends the signals.
+        let _running = running;
+        scope.spawn(move || {
+            while finished.recv_timeout(Duration::from_micros(100)) == Err(mpsc::RecvTimeoutError::Timeout) {
+                pthread_kill(thread, Signal::SIGUSR1).unwrap();
+            }
+        });
+        function()
+    })
+}
+
+fn wait_for_range_lock(file: &File, lock_type: i32) -> nix::Result<()> {
+    fcntl(file, FcntlArg::F_SETLKW(&build_lock(lock_type, 0, 0))).map(drop)
+}
+
+#[test]
+fn signal_does_not_interrupt_a_lock_request_without_a_conflict() {
+    let directory = SharedDirectory::create();
+    let file = directory.open_file(0, "file");
+    run_during_signals(|| {
+        for _ in 0..20 {
+            for lock_type in [libc::F_WRLCK, libc::F_RDLCK, libc::F_UNLCK] {
+                assert_eq!(wait_for_range_lock(&file, lock_type), Ok(()), "lock type {lock_type}");
+            }
+            file.lock().and_then(|()| file.lock_shared()).and_then(|()| file.unlock()).unwrap();
+        }
+    });
+}
+
+#[test]
+fn upgrade_during_signals_has_an_effect_only_if_it_succeeds() {
+    let directory = SharedDirectory::create();
+    let [file, reader, observer] = [0, 1, 2].map(|mount_index| directory.open_file(mount_index, "file"));
+    for round in 0..30 {
+        [&file, &reader].iter().for_each(|file| try_lock_range(file, libc::F_RDLCK, 0, 0).unwrap());
+        assert_eq!(run_during_signals(|| wait_for_range_lock(&file, libc::F_WRLCK)), Err(Errno::EINTR));
+        let result = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                // The delays make the grant come before, during and after the cancellation.
+                std::thread::sleep(Duration::from_micros(round * 200));
+                try_lock_range(&reader, libc::F_UNLCK, 0, 0).unwrap();
+            });
+            run_during_signals(|| wait_for_range_lock(&file, libc::F_WRLCK))
+        });
+        let mut lock = build_lock(libc::F_WRLCK, 0, 0);
+        fcntl(&observer, FcntlArg::F_GETLK(&mut lock)).unwrap();
+        let outcome = (result, i32::from(lock.l_type));
+        assert!(matches!(outcome, (Ok(()), libc::F_WRLCK) | (Err(Errno::EINTR), libc::F_RDLCK)), "{outcome:?}");
+    }
 }

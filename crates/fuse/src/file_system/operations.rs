@@ -148,11 +148,12 @@ impl FileSystem {
         reply: ReplyEmpty,
     ) {
         let file = self.state.files.get_file(handle);
-        let operation = async move { locks::set_lock(&*file?, lock, should_wait).await.map_err(convert_error) };
+        let start_operation =
+            async move |interrupt| locks::set_lock(&*file?, lock, interrupt).await.map_err(convert_error);
         if should_wait && lock.mode != LockMode::Unlocked {
-            self.dispatcher.run_interruptible(request, reply, operation);
+            self.dispatcher.run_interruptible(request, reply, |interrupt| start_operation(Some(interrupt)));
         } else {
-            self.dispatcher.run(request, reply, operation, send_ok);
+            self.dispatcher.run(request, reply, start_operation(None), send_ok);
         }
     }
 }

@@ -52,12 +52,26 @@ impl LockWorkload {
         Some(())
     }
 
+    /// After `timeout`, it drops the request of an even owner, and interrupts that of an odd one.
+    async fn acquire_lock(&self, file: &File, lock: Lock, timeout: std::time::Duration) -> Option<()> {
+        if lock.owner.is_multiple_of(2) {
+            return self.cluster.check_result(tokio::time::timeout(timeout, file.set_lock(lock, true)).await.ok()?);
+        }
+        let result = file.set_lock_interruptibly(lock, true, tokio::time::sleep(timeout)).await;
+        if result != Err(epochfs_client::Error::Interrupted) {
+            return self.cluster.check_result(result);
+        }
+        let held_lock = self.cluster.check_result(file.test_lock(create_lock(&self.cluster, self.kind)).await)?;
+        assert_ne!(held_lock, Some(lock), "an interrupted request holds its lock");
+        None
+    }
+
     /// Increments the counter under the lock. With `is_interruptible`, the wait for the lock may be abandoned.
     async fn run_session(&self, client: &Client, is_interruptible: bool) -> Option<()> {
         let file = open_or_create(&self.cluster, client, PATH).await?;
         let lock = create_lock(&self.cluster, self.kind);
         let timeout = if is_interruptible { self.cluster.world.draw_duration(1000) } else { std::time::Duration::MAX };
-        self.cluster.check_result(tokio::time::timeout(timeout, file.set_lock(lock, true)).await.ok()?)?;
+        self.acquire_lock(&file, lock, timeout).await?;
         self.increment_counter(&file).await;
         self.cluster.check_result(file.set_lock(Lock { mode: LockMode::Unlocked, ..lock }, false).await)?;
         self.cluster.check_result(file.close().await)
