@@ -30,6 +30,11 @@ pub struct SystemCall {
 }
 
 impl SystemCall {
+    /// Returns whether the call changes an open file description lock.
+    pub fn sets_description_lock(self) -> bool {
+        self.number == libc::SYS_fcntl && matches!(self.arguments[1] as i32, libc::F_OFD_SETLK | libc::F_OFD_SETLKW)
+    }
+
     /// Returns whether the thread runs an operation of AIO or io_uring.
     pub fn is_asynchronous_io(self) -> bool {
         matches!(self.number, libc::SYS_io_submit | libc::SYS_io_uring_enter)

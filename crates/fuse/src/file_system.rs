@@ -402,6 +402,7 @@ impl Filesystem for FileSystem {
         should_wait: bool,
         reply: ReplyEmpty,
     ) {
+        let process_id = locks::choose_process_id(&self.state.inspector, request.pid(), process_id);
         let lock = locks::build_lock(LockKind::Range, owner, first_offset..=last_offset, lock_type, process_id);
         self.set_lock(request, handle, lock, should_wait, reply);
     }

@@ -3,10 +3,11 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use epochfs_client::metadata::{Lock, LockKind, LockMode};
+use epochfs_client::metadata::{Lock, LockKind, LockMode, NO_PROCESS_ID};
 use epochfs_client::{Error, File};
 use fuser::{FileHandle, LockOwner, LockType, ReplyLock};
 
+use crate::caller::{CallInspector, SystemCall};
 use crate::dispatcher::Interrupt;
 use crate::open_file::OpenFile;
 
@@ -22,6 +23,12 @@ const FLOCK_RETRY_DELAYS: [Duration; 4] =
 /// The kernel's own value is derived from an address, which the next `open` can reuse before the release arrives.
 pub fn get_flock_owner(handle: FileHandle) -> LockOwner {
     LockOwner(handle.0)
+}
+
+/// Returns the process ID of the `fcntl` lock that `thread_id` sets. FUSE does not mark an open file description lock.
+pub fn choose_process_id(inspector: &CallInspector, thread_id: u32, process_id: u32) -> u32 {
+    let is_description_lock = inspector.find_system_call(thread_id).is_some_and(SystemCall::sets_description_lock);
+    if is_description_lock { NO_PROCESS_ID } else { process_id }
 }
 
 pub fn build_lock(

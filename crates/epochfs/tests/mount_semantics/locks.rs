@@ -82,6 +82,31 @@ fn open_file_description_lock_ends_with_its_description() {
     assert_eq!(fcntl(&waiting_file, FcntlArg::F_OFD_SETLKW(&lock)), Ok(0));
 }
 
+#[test]
+fn open_file_description_locks_have_no_process_and_no_deadlock() {
+    let directory = SharedDirectory::create();
+    let files = [0, 1].map(|mount_index| directory.open_file(mount_index, "file"));
+    for (offset, file) in (0..).zip(&files) {
+        fcntl(file, FcntlArg::F_OFD_SETLK(&build_lock(libc::F_WRLCK, offset, 1))).unwrap();
+    }
+    let mut lock = build_lock(libc::F_WRLCK, 0, 0);
+    fcntl(&files[0], FcntlArg::F_GETLK(&mut lock)).unwrap();
+    assert_eq!(lock.l_pid, 0);
+    let wait_for_byte = |file, offset| fcntl(file, FcntlArg::F_OFD_SETLKW(&build_lock(libc::F_WRLCK, offset, 1)));
+    std::thread::scope(|scope| {
+        let waiters = [(0, 1), (1, 0)].map(|(index, offset)| {
+            let file = &files[index];
+            scope.spawn(move || wait_for_byte(file, offset))
+        });
+        // The assertion also holds if the waits start later.
+        std::thread::sleep(Duration::from_millis(300));
+        for (offset, file) in (0..).zip(&files) {
+            fcntl(file, FcntlArg::F_OFD_SETLK(&build_lock(libc::F_UNLCK, offset, 1))).unwrap();
+        }
+        assert_eq!(waiters.map(|waiter| waiter.join().unwrap()), [Ok(0), Ok(0)]);
+    });
+}
+
 /// Gives this thread an empty descriptor table. Otherwise the children that other tests start would inherit its
 /// descriptors, and hold their locks until `execve` has closed them.
 #[allow(unsafe_code)]

@@ -1,6 +1,8 @@
 //! Advisory locks and their queues.
 
-use epochfs_protocol::metadata::{HeldLock, InodeId, Lock, LockKind, LockMode, LockStatus, MetadataError};
+use epochfs_protocol::metadata::{
+    HeldLock, InodeId, Lock, LockKind, LockMode, LockStatus, MetadataError, NO_PROCESS_ID,
+};
 use epochfs_types::{RequestId, SessionId};
 
 use super::keys::RowKind;
@@ -27,6 +29,10 @@ fn conflicts(held: &HeldLock, request: &HeldLock) -> bool {
     matches!(modes, (LockMode::Exclusive, LockMode::Shared) | (_, LockMode::Exclusive))
         && overlaps(&held.lock, &request.lock)
         && !has_same_owner(held, request)
+}
+
+fn can_deadlock(request: &Lock) -> bool {
+    request.kind == LockKind::Range && request.process_id != NO_PROCESS_ID
 }
 
 fn iter_locks(file: &OpenFile) -> impl Iterator<Item = HeldLock> {
@@ -118,7 +124,7 @@ impl State {
             return self.set_lock(caller, inode_id, lock, is_blocking);
         }
         require(is_blocking, MetadataError::WouldBlock)?;
-        require(lock.kind != LockKind::Range || !self.would_deadlock(inode_id, &request), MetadataError::Deadlock)?;
+        require(!can_deadlock(&lock) || !self.would_deadlock(inode_id, &request), MetadataError::Deadlock)?;
         self.header.last_lock_ticket += 1;
         let queued = QueuedLock { ticket: self.header.last_lock_ticket, request_id, lock };
         self.update_locks(inode_id, session_id, |holder| holder.queued_locks.push(queued));
@@ -149,7 +155,7 @@ impl State {
             self.files_with_queued_locks.iter().find_map(|inode_id| {
                 let queued_locks = &self.get_holder(*inode_id, blocker.session_id).ok()?.queued_locks;
                 let mut locks = queued_locks.iter().map(|queued| queued.lock);
-                let lock = locks.find(|lock| lock.kind == LockKind::Range && lock.owner == blocker.lock.owner)?;
+                let lock = locks.find(|lock| can_deadlock(lock) && lock.owner == blocker.lock.owner)?;
                 self.find_conflicting_lock(*inode_id, &HeldLock { lock, ..*blocker })
             })
         };

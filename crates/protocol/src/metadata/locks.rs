@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::InodeId;
 
+/// The `process_id` of an open file description lock, which is -1 on Linux. Any thread can release such a lock while
+/// another one waits, so its requests are not part of a deadlock.
+pub const NO_PROCESS_ID: u32 = u32::MAX;
+
 /// Locks of different kinds never conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LockKind {
@@ -37,7 +41,7 @@ pub struct Lock {
     pub kind: LockKind,
     /// Identifies the owner within its session.
     pub owner: u64,
-    /// Reported by `F_GETLK`.
+    /// Reported by `F_GETLK`. It can be [`NO_PROCESS_ID`].
     pub process_id: u32,
     /// The mode.
     pub mode: LockMode,

@@ -102,6 +102,23 @@ fn cycle_of_range_locks_is_refused() {
 }
 
 #[test]
+fn cycle_with_a_request_of_an_open_file_description_is_queued() {
+    for process_ids in [[NO_PROCESS_ID, 1], [1, NO_PROCESS_ID]] {
+        let mut fixture = Fixture::new();
+        let handles = open_handles::<2>(&mut fixture);
+        for (offsets, expected_is_queued) in [([0, 1], false), ([1, 0], true)] {
+            for ((handle, process_id), offset) in handles.into_iter().zip(process_ids).zip(offsets) {
+                let lock = Lock { process_id, ..build_lock(Exclusive, offset, offset) };
+                assert_eq!(
+                    set_lock(&mut fixture, handle, lock, true).unwrap() == LockStatus::Queued,
+                    expected_is_queued
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn two_whole_file_upgrades_do_not_deadlock_and_ignore_range_locks() {
     let mut fixture = Fixture::new();
     let [first, second] = open_handles(&mut fixture);
