@@ -32,12 +32,13 @@ fn create_public_directories() -> Option<SharedDirectory> {
 /// Races `remove`, by the owner of an entry of `parent`, with an exchange of that entry for one of root's.
 fn race_removal_with_exchange(parent: &str, create: fn(&Path), remove: impl Fn(&Path, &Path) -> io::Result<()> + Sync) {
     let Some(directory) = create_public_directories() else { return };
+    // Each step has its own mount. A kernel that knows a directory's previous name can fail a lookup with `ESTALE`.
     for round in 0..ROUND_COUNT {
         let [name, root_name, own_name] = [parent, "public", "public"].map(|parent| format!("{parent}/{round}"));
         let (root_name, own_name) = (root_name + ".root", own_name + ".own");
         for (name, user_id) in [(&name, NOBODY_ID), (&root_name, 0), (&own_name, NOBODY_ID)] {
-            create(&directory.get_path(0, name));
-            chown(directory.get_path(0, name), Some(user_id), None).unwrap();
+            create(&directory.get_path(3, name));
+            chown(directory.get_path(3, name), Some(user_id), None).unwrap();
         }
         let results = directory.run_on_all_mounts(|mount_index| {
             let [path, root_path, own_path] =
@@ -51,9 +52,10 @@ fn race_removal_with_exchange(parent: &str, create: fn(&Path), remove: impl Fn(&
                 _ => Ok(()),
             }
         });
-        let get_owner = |name| directory.get_path(0, name).metadata().map(|metadata| metadata.uid()).ok();
+        let get_owner =
+            |name| directory.get_path(2, name).metadata().map(|metadata| metadata.uid()).map_err(|error| error.kind());
         let root_entry_name = if results[1].is_ok() { &name } else { &root_name };
-        assert_eq!(get_owner(root_entry_name), Some(0), "round {round}: {results:?}");
+        assert_eq!(get_owner(root_entry_name), Ok(0), "round {round}: {results:?}");
         assert!(results[0].as_ref().err().is_none_or(|error| error.kind() == io::ErrorKind::PermissionDenied));
     }
 }
