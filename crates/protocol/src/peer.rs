@@ -233,8 +233,19 @@ pub struct FetchExtents {
     pub fence: GroupFence,
     /// Extents with at most `MAX_EXTENT_BYTES` of payload in all.
     pub extents: Vec<Extent>,
-    /// Whether the request may compete with client I/O.
-    pub is_urgent: bool,
+    /// It decides what the request waits for.
+    pub purpose: FetchPurpose,
+}
+
+/// The reason for a [`FetchExtents`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FetchPurpose {
+    /// A configuration change, a client's read or a repair. It waits for nothing, so no backfill can delay it.
+    Foreground,
+    /// Backfill that may compete with client I/O. It waits for memory for its reply.
+    UrgentBackfill,
+    /// Backfill that also yields to client I/O.
+    PacedBackfill,
 }
 
 /// Checks that the receiver answers.

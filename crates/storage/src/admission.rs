@@ -62,12 +62,12 @@ impl Server {
         if bytes <= MAX_UNQUEUED_BYTES {
             return None;
         }
-        let epochs = Epochs { request: request_epoch, configuration: self.groups.lock(group).get_phase().epoch };
-        let permit = self.write_window.acquire_permit(bytes, epochs).await;
+        let get_epochs = || Epochs { request: request_epoch, configuration: self.groups.lock(group).get_phase().epoch };
+        let permit = self.write_window.acquire_permit(bytes, get_epochs).await;
         let Some(peer) = self.find_lagging_member(group) else { return Some(permit) };
         record_coverage("write: waited for a lagging member");
         drop(permit);
-        Some(peer.lag.window.acquire_permit(bytes, Epochs::default()).await)
+        Some(peer.lag.window.acquire_permit(bytes, Epochs::default).await)
     }
 
     fn find_lagging_member(&self, group: GroupIndex) -> Option<Arc<Peer>> {

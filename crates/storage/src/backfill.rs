@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use epochfs_map::{Group, ServerState};
 use epochfs_protocol::map::ReportComplete;
+use epochfs_protocol::peer::FetchPurpose;
 use epochfs_replication::{Phase, Update};
 use epochfs_runtime::{get_wall_time, record_coverage, spawn_owned};
 use epochfs_types::{Epoch, Extent, GroupIndex, REPLICA_COUNT, VersionRange};
@@ -218,7 +219,8 @@ impl Server {
             record_coverage("backfill: no space");
             return None;
         }
-        let fetched = self.fetch_from_sources(sources, &extents, is_urgent).await?;
+        let purpose = if is_urgent { FetchPurpose::UrgentBackfill } else { FetchPurpose::PacedBackfill };
+        let fetched = self.fetch_from_sources(sources, &extents, purpose).await?;
         let disk_permit = loop {
             let (fetch, settings) = observe_state()?;
             if let Some(disk_permit) = self.pacer.request_write_permit(&fetch, &settings).await {

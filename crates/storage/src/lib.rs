@@ -75,9 +75,10 @@ impl Options {
     /// Returns the size of each budget for buffers.
     ///
     /// Requests from clients, records from primaries, replies to reads, fetched extents and retained payloads have one
-    /// each. A sixth share covers the rounding of buffer sizes and the unused buffers of the pool.
+    /// each, and replies to backfill have half of one. Another covers the rounding of buffer sizes and the unused buffers
+    /// of the pool.
     fn get_budget_bytes(&self) -> usize {
-        (self.memory_limit_bytes.saturating_sub(BASE_MEMORY_BYTES) / 6).max(2 * MAX_EXTENT_BYTES) as usize
+        (self.memory_limit_bytes.saturating_sub(BASE_MEMORY_BYTES) / 13 * 2).max(2 * MAX_EXTENT_BYTES) as usize
     }
 }
 

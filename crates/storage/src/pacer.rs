@@ -260,7 +260,7 @@ impl Pacer {
 
     /// Returns `None` if clients have started to write meanwhile.
     async fn enter_window<'a>(&'a self, window: &'a Window, bytes: u64) -> Option<DiskPermit<'a>> {
-        let permit = window.acquire_permit(bytes, Epochs::default()).await;
+        let permit = window.acquire_permit(bytes, Epochs::default).await;
         (!self.state.lock().is_busy(Instant::now())).then_some(DiskPermit { pacer: self, permit: Some(permit) })
     }
 }

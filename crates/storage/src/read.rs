@@ -40,9 +40,22 @@ struct Query {
 struct Selection {
     pieces: Vec<(Range<u64>, StoredExtent)>,
     generation: Generation,
+    /// The group's durable version when `pieces` were selected.
+    durable_version: Version,
 }
 
 impl Selection {
+    /// Returns whether this is the file's content even if the group's configuration has been replaced.
+    ///
+    /// The configuration is at least as new as every saved write, so it has them all. It can lack a later truncation,
+    /// which the generation shows, and a hole can be a deletion that followed the reader's eviction.
+    fn is_current(&self, query: &Query) -> bool {
+        query.peers.is_some()
+            && query.saved_generation == Some(self.generation)
+            && self.covers_range(&query.range)
+            && self.get_highest_version() <= self.durable_version
+    }
+
     fn iter_versions(&self) -> impl Iterator<Item = (&Range<u64>, Version)> {
         self.pieces.iter().map(|(range, stored)| (range, stored.get_extent().version))
     }
@@ -138,7 +151,7 @@ impl Server {
     async fn read_confirmed(self: &Arc<Self>, query: &Query) -> Result<(Selection, Bytes), Refusal> {
         self.pull_missing_extents(query).await?;
         let early_selection = self.select_extents(query)?;
-        if self.is_selection_current(query, &early_selection) {
+        if early_selection.is_current(query) {
             record_coverage("read: needed no confirmation");
             let data = self.assemble_data(query, &early_selection).await?;
             return Ok((early_selection, data));
@@ -152,19 +165,6 @@ impl Server {
         record_coverage("read: selection changed during the confirmation");
         let data = self.assemble_data(query, &selection).await?;
         Ok((selection, data))
-    }
-
-    /// Returns whether `selection` is the file's content even if this configuration has been replaced.
-    ///
-    /// The configuration is at least as new as every saved write, so it has them all. It can lack a later truncation,
-    /// which the generation shows, and a hole can be a deletion that followed the reader's eviction.
-    fn is_selection_current(&self, query: &Query, selection: &Selection) -> bool {
-        let locked = self.groups.lock(query.group);
-        query.peers.is_some()
-            && query.saved_generation == Some(selection.generation)
-            && selection.covers_range(&query.range)
-            && locked.get_phase() == query.phase
-            && selection.get_highest_version() <= locked.get_durable_version()
     }
 
     /// Copies the extents of the range that this member's gaps may hide. A missing extent is never returned as zeros.
@@ -273,5 +273,6 @@ fn resolve_query(locked: &LockedGroup, query: &Query) -> Selection {
     Selection {
         pieces: locked.extents.resolve_range(query.data_id, query.range.clone()),
         generation: locked.get_file_state(query.data_id).generation,
+        durable_version: locked.get_durable_version(),
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_protocol::peer::PeerRefusal;
+use epochfs_protocol::peer::FetchPurpose;
 use epochfs_runtime::record_coverage;
 use epochfs_store::{NewExtent, Operation, StoreError, StoredExtent};
 use epochfs_types::{Extent, ExtentKind, GroupIndex, compute_checksums, split_into_blocks};
@@ -34,19 +34,18 @@ impl Server {
     pub async fn read_or_repair(&self, group: GroupIndex, stored: &StoredExtent, range: Range<u64>) -> Option<Bytes> {
         match self.groups.store.read_extent(stored, range.clone()).await {
             Ok(data) => Some(data),
-            Err(error) => self.repair_extent(group, stored, range, &error).await,
+            Err(error) => self.repair_and_read(group, stored, range, &error).await,
         }
     }
 
-    /// Repairs `stored` in the background, and returns the refusal for the request that could not read it.
-    pub fn start_repair(&self, group: GroupIndex, stored: &StoredExtent, error: &StoreError) -> PeerRefusal {
+    /// Makes the background task check `stored`, and repair it if it is still unreadable.
+    pub fn report_corrupt_extent(&self, group: GroupIndex, stored: &StoredExtent, error: &StoreError) {
         let (extent, mut extents) = (stored.get_extent(), self.corrupt_extents.extents.lock());
         if extents.len() < MAX_CORRUPT_EXTENTS && extents.insert((group, extent)) {
             tracing::warn!(%group, data_id = %extent.data_id, offset = extent.offset, %error, "cannot read an extent");
             self.metrics.corrupt_extents.inc();
             self.corrupt_extents.inserted.notify_one();
         }
-        PeerRefusal::Corrupt
     }
 
     /// Retries the repair of each corrupt extent until it is readable, or is no longer stored.
@@ -71,61 +70,68 @@ impl Server {
         let mut is_readable = true;
         for stored in extents.iter().filter(|stored| stored.get_extent().kind == ExtentKind::Data) {
             if let Err(error) = self.groups.store.read_extent_once(stored, stored.get_extent().get_range()).await {
-                self.repair_extent(group, stored, 0..0, &error).await;
+                self.repair_extent(group, stored, &error).await;
                 is_readable = false;
             }
         }
         is_readable
     }
 
-    /// Replaces the unreadable blocks of `stored`, and returns its bytes in `range`.
-    pub async fn repair_extent(
+    /// Repairs `stored`, whose read has failed with `error`, and returns its bytes in `range`.
+    pub async fn repair_and_read(
         &self,
         group: GroupIndex,
         stored: &StoredExtent,
         range: Range<u64>,
         error: &StoreError,
     ) -> Option<Bytes> {
-        self.start_repair(group, stored, error);
+        // The store may not have accepted the replacements.
+        let replacements = self.repair_extent(group, stored, error).await;
+        let mut data = Vec::new();
+        for part in split_into_blocks(range) {
+            data.extend_from_slice(
+                &match replacements.iter().find(|new| new.extent.get_range().contains(&part.start)) {
+                    Some(NewExtent { extent, payload, .. }) => {
+                        payload.slice((part.start - extent.offset) as usize..(part.end - extent.offset) as usize)
+                    }
+                    None => self.groups.store.read_extent(stored, part).await.ok()?,
+                },
+            );
+        }
+        Some(data.into())
+    }
+
+    /// Fetches the unreadable blocks of `stored`, tries to store them, and returns them.
+    async fn repair_extent(&self, group: GroupIndex, stored: &StoredExtent, error: &StoreError) -> Vec<NewExtent> {
         let extent = stored.get_extent();
         let phase = self.groups.lock(group).get_phase();
-        let sources = self.list_sources(group, phase);
+        let (sources, mut replacements) = (self.list_sources(group, phase), Vec::new());
         // Each block is repaired by itself. The extent then survives even if every copy has a corrupt block, or if the
         // other copies have reclaimed a superseded one.
-        let (mut data, mut replacements) = (Some(Vec::new()), Vec::new());
         for block in split_into_blocks(extent.get_range()) {
-            let mut payload = self.groups.store.read_extent(stored, block.clone()).await.ok();
-            if payload.is_none() {
+            if self.groups.store.read_extent(stored, block.clone()).await.is_err() {
                 let fragment = Extent { offset: block.start, length: block.end - block.start, ..extent };
-                let fetched = self.fetch_block(&sources, fragment).await;
-                payload = fetched.as_ref().map(|new| new.payload.clone());
-                replacements.extend(fetched);
-            }
-            let part = block.start.max(range.start)..block.end.min(range.end);
-            match (&mut data, payload) {
-                _ if part.is_empty() => {}
-                (Some(data), Some(payload)) => {
-                    data.extend_from_slice(
-                        &payload[(part.start - block.start) as usize..(part.end - block.start) as usize],
-                    );
-                }
-                _ => data = None,
+                replacements.extend(self.fetch_block(&sources, fragment).await);
             }
         }
         let is_current = |locked: &LockedGroup<'_>| extent.version <= locked.get_log_end() && !replacements.is_empty();
         if let Some(mut locked) = self.lock_in_phase(group, phase).filter(is_current) {
-            let operations = self.remove_deleted_extents(replacements).into_iter().map(Operation::Put).collect();
+            let operations =
+                self.remove_deleted_extents(replacements.clone()).into_iter().map(Operation::Put).collect();
             if locked.extents.commit(operations, None).is_ok() {
                 record_coverage("scrub: extent repaired");
             }
         }
-        data.map(Bytes::from)
+        // An earlier report would make the background task fetch the same blocks.
+        self.report_corrupt_extent(group, stored, error);
+        replacements
     }
 
     /// Returns `fragment`, which lies within one block, from the first of `sources` that has all of it.
     async fn fetch_block(&self, sources: &[Source], fragment: Extent) -> Option<NewExtent> {
         for source in sources {
-            let fetched = self.fetch_extents(source, vec![fragment], true).await.unwrap_or_default();
+            let fetched =
+                self.fetch_extents(source, vec![fragment], FetchPurpose::Foreground).await.unwrap_or_default();
             let payload = Bytes::from(Vec::from_iter(fetched.into_iter().map(|new| new.payload)).concat());
             if payload.len() as u64 == fragment.length {
                 let checksums = compute_checksums(fragment.offset, &payload);

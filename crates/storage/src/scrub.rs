@@ -93,7 +93,7 @@ impl Server {
             }
             match self.groups.store.read_extent_once(&stored, range.clone()).await {
                 Ok(data) => hasher.update(&data),
-                Err(error) => match self.repair_extent(group, &stored, range, &error).await {
+                Err(error) => match self.repair_and_read(group, &stored, range, &error).await {
                     Some(data) => {
                         hasher.update(&data);
                         group_digest.repaired_extent_count += 1;

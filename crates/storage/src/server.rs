@@ -58,6 +58,8 @@ pub struct Server {
     pub read_budget: Arc<Semaphore>,
     /// One permit for each byte that this server is fetching from others.
     pub fetch_budget: Arc<Semaphore>,
+    /// One permit for each byte of the replies to other servers' backfill.
+    pub backfill_reply_budget: Arc<Semaphore>,
     /// Signals that the set of groups that need backfill may have changed.
     pub backfill_changed: Notify,
     /// Signals that a peer has begun to refuse connections, which the next heartbeat should report at once.

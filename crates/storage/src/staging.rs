@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochfs_protocol::peer::{PeerRefusal, StageTails, StagedCopy, Tail};
+use epochfs_protocol::peer::{FetchPurpose, PeerRefusal, StageTails, StagedCopy, Tail};
 use epochfs_replication::{Update, VersionSet};
 use epochfs_runtime::record_coverage;
 use epochfs_store::Operation;
@@ -49,7 +49,7 @@ impl Server {
             let source = Source { peer: self.get_peer(coordinator)?, group, epoch: phase.epoch };
             let list = source.list_extents(&remaining_versions, None).await?;
             for extents in split_into_fetches(list.extents) {
-                let fetched = self.fetch_extents(&source, extents, true).await.ok()?;
+                let fetched = self.fetch_extents(&source, extents, FetchPurpose::Foreground).await.ok()?;
                 self.metrics.tail_bytes.inc_by(fetched.iter().map(|new| new.payload.len() as u64).sum());
                 let mut locked = self.lock_in_phase(group, phase)?;
                 let operations = self.remove_deleted_extents(fetched).into_iter().map(Operation::Stage).collect();

@@ -84,6 +84,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         recent_deletions: Default::default(),
         read_budget: Arc::new(Semaphore::new(budget_bytes)),
         fetch_budget: Arc::new(Semaphore::new(budget_bytes)),
+        backfill_reply_budget: Arc::new(Semaphore::new(budget_bytes / 2)),
         backfill_changed: Default::default(),
         peer_refused: Default::default(),
         corrupt_extents: Default::default(),

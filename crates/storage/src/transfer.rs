@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochfs_protocol::peer::{ExtentList, FetchExtents, GroupFence, ListExtents, PeerRefusal};
+use epochfs_protocol::peer::{ExtentList, FetchExtents, FetchPurpose, GroupFence, ListExtents, PeerRefusal};
 use epochfs_replication::{Phase, VersionSet};
 use epochfs_runtime::{attach_permit, get_random_u64, record_coverage};
 use epochfs_store::{LogPosition, NewExtent, Operation};
@@ -80,12 +80,12 @@ impl Server {
         &self,
         source: &Source,
         extents: Vec<Extent>,
-        is_urgent: bool,
+        purpose: FetchPurpose,
     ) -> Result<Vec<NewExtent>, PeerRefusal> {
         let expected_bytes = extents.iter().map(Extent::get_payload_bytes).sum::<u64>().min(MAX_EXTENT_BYTES);
         let permit =
             self.fetch_budget.clone().acquire_many_owned(expected_bytes as u32).await.expect("the budget stays open");
-        let request = FetchExtents { fence: source.get_fence(), extents, is_urgent };
+        let request = FetchExtents { fence: source.get_fence(), extents, purpose };
         let call = source.peer.transfer.start_call(&request, Payload::default());
         let reply = source.peer.receive_watched(call, DISK_CALL_TIMEOUT).await.ok_or(PeerRefusal::WrongServer)?;
         let Reply { response, payload } = reply;
@@ -104,10 +104,10 @@ impl Server {
         &self,
         sources: &[Source],
         extents: &[Extent],
-        is_urgent: bool,
+        purpose: FetchPurpose,
     ) -> Option<Vec<NewExtent>> {
         for source in sources {
-            match self.fetch_extents(source, extents.to_vec(), is_urgent).await {
+            match self.fetch_extents(source, extents.to_vec(), purpose).await {
                 Ok(fetched) => return Some(fetched),
                 Err(_) => record_coverage("transfer: source failed"),
             }
@@ -175,7 +175,7 @@ impl Server {
             };
             self.retain_missing_extents(group, &mut list.extents);
             for extents in split_into_fetches(list.extents) {
-                let fetched = self.fetch_from_sources(&sources, &extents, true).await;
+                let fetched = self.fetch_from_sources(&sources, &extents, FetchPurpose::Foreground).await;
                 if fetched.and_then(|fetched| self.store_fetched_extents(group, phase, fetched)).is_none() {
                     return false;
                 }

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochfs_protocol::peer::{ExtentList, FetchExtents, GroupFence, ListExtents, PeerRefusal};
+use epochfs_protocol::peer::{ExtentList, FetchExtents, FetchPurpose, GroupFence, ListExtents, PeerRefusal};
+use epochfs_runtime::attach_permit;
 use epochfs_store::StoredExtent;
 use epochfs_transport::{Request, Responder};
 use epochfs_types::{Checksums, Extent, ExtentKind, MAX_EXTENT_BYTES, compute_checksums};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use crate::group::LockedGroup;
@@ -58,34 +60,51 @@ impl Server {
         self: &Arc<Self>,
         request: FetchExtents,
     ) -> Result<(Vec<(Extent, Checksums)>, Vec<Bytes>), PeerRefusal> {
-        let FetchExtents { fence, extents, is_urgent } = request;
+        let FetchExtents { fence, extents, purpose } = request;
         let payload_bytes = extents.iter().try_fold(0u64, |sum, extent| {
             extent.offset.checked_add(extent.length).filter(|_| extent.version.sequence > 0)?;
             sum.checked_add(extent.get_payload_bytes())
         });
         let payload_bytes = payload_bytes.filter(|bytes| *bytes <= MAX_EXTENT_BYTES).ok_or(PeerRefusal::Invalid)?;
         self.admit_group_request(&fence).await?;
-        let disk_permit = match is_urgent {
-            true => None,
-            false => Some(
-                timeout(HOLD_TIMEOUT, self.pacer.wait_for_read_permit(payload_bytes))
-                    .await
-                    .map_err(|_| PeerRefusal::Busy)?,
-            ),
-        };
+        let permits = timeout(HOLD_TIMEOUT, self.acquire_fetch_permits(purpose, payload_bytes)).await;
+        let (mut memory_permit, disk_permit) = permits.map_err(|_| PeerRefusal::Busy)?;
         let (mut fragments, mut payloads) = (Vec::new(), Vec::new());
         for (fragment, stored) in self.find_fragments(&fence, &extents)? {
             let mut payload = Bytes::new();
             if fragment.kind == ExtentKind::Data {
                 let result = self.groups.store.read_extent_once(&stored, fragment.get_range()).await;
                 // The reply does not wait for the repair, which could otherwise wait for this server in turn.
-                payload = result.map_err(|error| self.start_repair(fence.group, &stored, &error))?;
+                payload = result.map_err(|error| {
+                    self.report_corrupt_extent(fence.group, &stored, &error);
+                    PeerRefusal::Corrupt
+                })?;
+            }
+            if let Some(share) = memory_permit.as_mut().and_then(|permit| permit.split(payload.len())) {
+                payload = attach_permit(payload, share);
             }
             fragments.push((fragment, compute_checksums(fragment.offset, &payload)));
             payloads.push(payload);
         }
         disk_permit.into_iter().for_each(DiskPermit::finish);
         Ok((fragments, payloads))
+    }
+
+    /// Returns the shares of `backfill_reply_budget` and of the disk that a fetch of `bytes` needs.
+    async fn acquire_fetch_permits(
+        &self,
+        purpose: FetchPurpose,
+        bytes: u64,
+    ) -> (Option<OwnedSemaphorePermit>, Option<DiskPermit<'_>>) {
+        if purpose == FetchPurpose::Foreground {
+            return (None, None);
+        }
+        let budget = self.backfill_reply_budget.clone();
+        let memory_permit = Some(budget.acquire_many_owned(bytes as u32).await.expect("the budget stays open"));
+        match purpose {
+            FetchPurpose::PacedBackfill => (memory_permit, Some(self.pacer.wait_for_read_permit(bytes).await)),
+            _ => (memory_permit, None),
+        }
     }
 
     /// Returns the disjoint parts of `extents` that the store holds.

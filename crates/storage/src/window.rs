@@ -134,11 +134,12 @@ impl Window {
         Self { min_operation_count, state: Arc::new(Mutex::new(state)) }
     }
 
-    pub async fn acquire_permit(&self, bytes: u64, epochs: Epochs) -> WindowPermit {
+    /// It calls `get_epochs` only if the operation has to wait.
+    pub async fn acquire_permit(&self, bytes: u64, get_epochs: impl FnOnce() -> Epochs) -> WindowPermit {
         if let Some(permit) = self.try_acquire_permit(bytes, None) {
             return permit;
         }
-        let signal = Arc::new(Notify::new());
+        let (signal, epochs) = (Arc::new(Notify::new()), get_epochs());
         let waiter = Waiter { window: self, key: self.state.lock().enqueue_waiter(epochs, signal.clone()) };
         loop {
             if let Some(permit) = self.try_acquire_permit(bytes, Some(&waiter)) {
@@ -209,7 +210,7 @@ mod tests {
         window.state.lock().size_bytes = initial_bytes as f64;
         let queue_end_time = Mutex::new(start_time);
         let run_operation = async |_| {
-            let permit = window.acquire_permit(OPERATION_BYTES, Epochs::default()).await;
+            let permit = window.acquire_permit(OPERATION_BYTES, Epochs::default).await;
             let operation_start_time = Instant::now();
             let end_time = (*queue_end_time.lock()).max(Instant::now()) + transfer_time;
             *queue_end_time.lock() = end_time;
@@ -240,20 +241,20 @@ mod tests {
     async fn window_stays_small_under_a_light_load_and_restarts_after_a_pause() {
         let window = Window::new(1, Duration::MAX);
         for _ in 0..100 {
-            window.acquire_permit(OPERATION_BYTES, Epochs::default()).await.finish(Duration::from_millis(20));
+            window.acquire_permit(OPERATION_BYTES, Epochs::default).await.finish(Duration::from_millis(20));
         }
         assert_eq!(window.state.lock().size_bytes, 2.0 * OPERATION_BYTES as f64);
         tokio::time::sleep(2 * RESTART_TIME).await;
-        let _permit = window.acquire_permit(OPERATION_BYTES, Epochs::default()).await;
+        let _permit = window.acquire_permit(OPERATION_BYTES, Epochs::default).await;
         assert!(window.try_acquire_permit(OPERATION_BYTES, None).is_none());
     }
 
     #[tokio::test(start_paused = true)]
     async fn stuck_operation_leaves_the_window_and_a_later_one_stays() {
         let (window, start_time) = (Window::new(2, Duration::ZERO), Instant::now());
-        let stuck_permit = window.acquire_permit(OPERATION_BYTES, Epochs::default()).await;
+        let stuck_permit = window.acquire_permit(OPERATION_BYTES, Epochs::default).await;
         tokio::time::sleep(Duration::from_millis(100)).await;
-        let _later_permit = window.acquire_permit(OPERATION_BYTES, Epochs::default()).await;
+        let _later_permit = window.acquire_permit(OPERATION_BYTES, Epochs::default).await;
         assert!(window.try_acquire_permit(OPERATION_BYTES, None).is_none());
         window.finish_older_operations(start_time, Duration::from_millis(20));
         let _next_permit = window.try_acquire_permit(OPERATION_BYTES, None).unwrap();
