@@ -14,7 +14,7 @@ use epochfs_protocol::{LeaderResponse, Method, Role};
 use epochfs_transport::{Credentials, Endpoint, EndpointOptions, ServiceClient};
 use epochfs_types::{ClusterId, Version};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, broadcast};
 
 use crate::history::Tick;
 use crate::node::{Node, NodeKind};
@@ -43,8 +43,8 @@ pub struct Cluster {
     pub metadata_service: ServiceClient,
     /// Notified whenever a sync or close has reported writes as saved.
     pub save_events: Notify,
-    /// Notified whenever several clients are about to open one file.
-    pub open_events: Notify,
+    /// Receives each client that starts to open, for writing, a file that another program has just written.
+    pub opening_clients: broadcast::Sender<Arc<Node>>,
     /// Set before more servers are erased than the promises cover.
     pub may_lose_data: AtomicBool,
     /// The group table after the operator's last `discard-lost-data`. It is empty before.
@@ -71,7 +71,7 @@ impl Cluster {
             settings,
             endpoint,
             save_events: Notify::new(),
-            open_events: Notify::new(),
+            opening_clients: broadcast::Sender::new(16),
             may_lose_data: AtomicBool::new(false),
             groups_after_discard: Mutex::default(),
             has_lost_copies: AtomicBool::new(false),

@@ -48,7 +48,7 @@ pub enum Fault {
     ClockJump,
     /// Evicts a client as the operator.
     Eviction,
-    /// Crashes, pauses or evicts a client while several clients open one file.
+    /// Crashes or pauses a client whose open waits for a recall, or evicts any client at that time.
     InterruptedOpen,
     /// Blocks links in one direction or both.
     Partition,

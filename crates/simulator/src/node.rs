@@ -212,8 +212,8 @@ impl Node {
                     metadata_addresses,
                     store,
                     scrub_interval,
+                    memory_limit_bytes: settings.memory_limit_bytes,
                     failure_domain: Some(self.failure_domain.clone()),
-                    ..Default::default()
                 };
                 describe_exit(epochfs_storage::run(options, resources).await)
             }

@@ -1,5 +1,6 @@
 //! The sequences of faults that a simulation can run. All have the same load and the same checks.
 
+mod fetches;
 mod leases;
 mod lost_data;
 mod lost_writes;
@@ -14,6 +15,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join, join_all};
 use tokio::time::sleep;
 
+use self::fetches::{repair_of_a_corrupt_block, stalled_backfill_replies};
 use self::leases::{eviction_of_a_waiting_open, size_during_a_lease_handover};
 use self::lost_data::discard_after_three_losses;
 use self::lost_writes::size_of_a_lost_write;
@@ -21,7 +23,7 @@ use crate::cluster::Cluster;
 use crate::faults::Fault::{self, *};
 use crate::faults::Injector;
 use crate::node::{Node, NodeKind};
-use crate::settings::{LARGE_CAPACITY_BYTES, SMALL_CAPACITY_BYTES, Settings};
+use crate::settings::{LARGE_CAPACITY_BYTES, MIN_MEMORY_LIMIT_BYTES, SMALL_CAPACITY_BYTES, Settings};
 
 /// A sequence of faults, whose details the seed chooses.
 #[derive(Debug)]
@@ -82,7 +84,7 @@ define_scenarios! {
         settings.store.capacity_bytes = Some(LARGE_CAPACITY_BYTES);
     },
     interrupted_opens: |settings| {
-        (settings.actor_counts.handovers, settings.session_timeout) = (5, Duration::from_secs(5));
+        (settings.actor_counts.handovers, settings.session_timeout) = (2, Duration::from_secs(5));
     },
     discard_after_three_losses: |settings| {
         (settings.server_count, settings.group_count, settings.domain_count) = (6, 7, None);
@@ -91,6 +93,14 @@ define_scenarios! {
     size_of_a_lost_write: |settings| {
         (settings.server_count, settings.client_count, settings.buffer_shared_writes) = (3, 2, false);
         (settings.session_timeout, settings.store.capacity_bytes) = (Duration::from_secs(60), Some(LARGE_CAPACITY_BYTES));
+    },
+    repair_of_a_corrupt_block: |settings| {
+        (settings.server_count, settings.store.capacity_bytes) = (3, Some(LARGE_CAPACITY_BYTES));
+        settings.scrub_interval = Duration::from_secs(604_800);
+    },
+    stalled_backfill_replies: |settings| {
+        (settings.server_count, settings.group_count, settings.stripe_size_bytes) = (3, 1, 256 << 10);
+        (settings.memory_limit_bytes, settings.store.capacity_bytes) = (MIN_MEMORY_LIMIT_BYTES, Some(LARGE_CAPACITY_BYTES));
     },
     overwrites_in_a_small_pool: |settings| {
         (settings.server_count, settings.store.capacity_bytes) = (3, Some(SMALL_CAPACITY_BYTES));
@@ -372,7 +382,9 @@ async fn buffered_shared_writes(injector: Arc<Injector>) {
 
 /// Clients crash, pause and are evicted while their opens wait for a recall.
 async fn interrupted_opens(injector: Arc<Injector>) {
-    injector.inject_faults(&[InterruptedOpen], 2 * FAULT_PERIOD).await;
+    for _ in 0..10 {
+        injector.clone().inject_fault(InterruptedOpen).await;
+    }
 }
 
 /// At the default `group_count`, a change takes few epochs, and the map service keeps its leader.

@@ -15,6 +15,9 @@ pub const SMALL_CAPACITY_BYTES: u64 = 8 << 20;
 /// A capacity that the workloads do not fill.
 pub const LARGE_CAPACITY_BYTES: u64 = 256 << 20;
 
+/// The lowest `storage.memory_limit`.
+pub const MIN_MEMORY_LIMIT_BYTES: u64 = 128 << 20;
+
 /// The size and the tunables of a cluster.
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "each field is the option of the same name")]
@@ -31,6 +34,7 @@ pub struct Settings {
     pub session_timeout: Duration,
     pub scrub_interval: Duration,
     pub write_buffer_bytes: u64,
+    pub memory_limit_bytes: u64,
     pub buffer_shared_writes: bool,
     /// The number of failure domains. With `None`, each server is one.
     pub domain_count: Option<usize>,
@@ -56,6 +60,7 @@ impl Settings {
             session_timeout: draw_seconds([5, 10, 60]),
             scrub_interval: draw_seconds([20, 600, 604_800]),
             write_buffer_bytes: world.draw_option([1 << 20, 64 << 20]),
+            memory_limit_bytes: world.draw_option([MIN_MEMORY_LIMIT_BYTES, 1 << 30]),
             buffer_shared_writes: world.draw_bool(0.15),
             domain_count: world.draw_option([None, None, None, Some(3), Some(4)]),
             store: StoreOptions {

@@ -50,7 +50,7 @@ impl ActorCounts {
         Self {
             files: world.draw_value(2..=4),
             appends: draw_count(2),
-            handovers: draw_count(5),
+            handovers: draw_count(2),
             locks: draw_count(2),
             namespace: draw_count(1),
             streams: draw_count(4),
@@ -64,6 +64,8 @@ pub struct Workloads {
     cluster: Arc<Cluster>,
     workloads: Vec<Arc<dyn Workload>>,
     files: Arc<files::FileWorkload>,
+    /// Its steps use several clients.
+    handovers: Arc<handovers::HandoverWorkload>,
     actors: Vec<Task>,
     is_stopping: Arc<AtomicBool>,
 }
@@ -73,16 +75,18 @@ impl Workloads {
     pub fn start(cluster: &Arc<Cluster>) -> Self {
         let counts = cluster.settings.actor_counts;
         let files = Arc::new(files::FileWorkload::new(cluster));
+        let handovers = Arc::new(handovers::HandoverWorkload::new(cluster));
         let mut this = Self {
             cluster: cluster.clone(),
             files: files.clone(),
+            handovers: handovers.clone(),
             workloads: Vec::new(),
             actors: Vec::new(),
             is_stopping: Arc::default(),
         };
         this.add_workload(files, counts.files);
         this.add_workload(Arc::new(appends::AppendWorkload::new(cluster)), counts.appends);
-        this.add_workload(Arc::new(handovers::HandoverWorkload::new(cluster)), counts.handovers);
+        this.add_actors(counts.handovers, move || handovers.clone().run_step());
         this.add_workload(Arc::new(locks::LockWorkload::new(cluster)), counts.locks);
         this.add_workload(Arc::new(namespace::NamespaceWorkload::new(cluster)), counts.namespace.min(1));
         this.add_workload(Arc::new(streams::StreamWorkload::new(cluster)), counts.streams);
@@ -91,17 +95,29 @@ impl Workloads {
     }
 
     fn add_workload(&mut self, workload: Arc<dyn Workload>, actor_count: usize) {
+        if actor_count > 0 {
+            self.workloads.push(workload.clone());
+        }
+        let cluster = self.cluster.clone();
+        self.add_actors(actor_count, move || {
+            let (node, workload) = (cluster.draw_node(&[NodeKind::Client]), workload.clone());
+            async move { node.run_client(|client| workload.run_step(client)).await.unwrap_or_default() }
+        });
+    }
+
+    fn add_actors<F: Future<Output = ()> + Send>(
+        &mut self,
+        actor_count: usize,
+        run_step: impl Fn() -> F + Clone + Send + 'static,
+    ) {
         for _ in 0..actor_count {
-            let (cluster, workload, is_stopping) = (self.cluster.clone(), workload.clone(), self.is_stopping.clone());
+            let (cluster, run_step, is_stopping) = (self.cluster.clone(), run_step.clone(), self.is_stopping.clone());
             self.actors.push(spawn_owned(async move {
                 while !is_stopping.load(Ordering::Relaxed) {
-                    cluster.draw_node(&[NodeKind::Client]).run_client(|client| workload.clone().run_step(client)).await;
+                    run_step().await;
                     tokio::time::sleep(cluster.world.draw_duration(2000)).await;
                 }
             }));
-        }
-        if actor_count > 0 {
-            self.workloads.push(workload);
         }
     }
 
@@ -120,6 +136,9 @@ impl Workloads {
     /// Reads everything through a random client, and checks the histories.
     pub async fn check_final_state(&self) {
         self.check_workloads(&self.workloads).await;
+        let node = self.cluster.draw_node(&[NodeKind::Client]);
+        let result = node.run_client(|client| self.handovers.clone().check_final_state(client)).await;
+        result.expect("no client crashes after the faults");
     }
 
     /// Like [`Workloads::check_final_state`], but only for the first workload, whose check writes nothing.

@@ -19,7 +19,7 @@ fn list_links(senders: &[Arc<Node>], receivers: &[Arc<Node>]) -> Vec<(Arc<str>, 
 
 impl Injector {
     /// Blocks `links` until `wait` returns.
-    async fn block_links(&self, links: Vec<(Arc<str>, Arc<str>)>, wait: impl Future<Output = ()>) {
+    pub async fn block_links(&self, links: Vec<(Arc<str>, Arc<str>)>, wait: impl Future<Output = ()>) {
         let world = &self.cluster.world;
         world.record_coverage("fault: partition");
         self.cluster.permit_error(libc::EIO);

@@ -85,12 +85,11 @@ impl Injector {
 
     pub(super) async fn interrupt_open(&self) {
         let (cluster, world) = (&self.cluster, &self.cluster.world);
-        if timeout(Duration::from_secs(5), cluster.open_events.notified()).await.is_err() {
+        let Ok(Ok(node)) = timeout(Duration::from_secs(5), cluster.opening_clients.subscribe().recv()).await else {
             return;
-        }
-        sleep(world.draw_duration(30)).await;
+        };
+        sleep(world.draw_duration(50)).await;
         world.record_coverage("fault: interrupted open");
-        let node = cluster.draw_node(&[NodeKind::Client]);
         match world.draw_value(0..5) {
             0 => self.evict_client().await,
             1 => self.pause_node(&node, self.draw_outage()).await,
