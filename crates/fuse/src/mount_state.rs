@@ -197,10 +197,14 @@ impl MountState {
         {
             return Err(Errno::EOPNOTSUPP);
         }
-        if should_clear_set_id_bits && self.files.find_file(inode_id, |file| !file.may_have_set_id_bits()).is_none() {
-            clear_set_id_bits(&self.client, inode_id).await.map_err(convert_error)?;
-        }
-        let attributes = match change_attributes(&self.client, inode_id, file, request).await {
+        let change = async {
+            if should_clear_set_id_bits && self.files.find_file(inode_id, |file| !file.may_have_set_id_bits()).is_none()
+            {
+                clear_set_id_bits(&self.client, inode_id).await?;
+            }
+            change_attributes(&self.client, inode_id, file, request).await
+        };
+        let attributes = match change.await {
             Ok(attributes) => attributes,
             Err(error) => return self.change_deleted_inode(inode_id, &request, error),
         };

@@ -16,6 +16,7 @@ fn deleted_fifo_stays_usable() {
         rustix::fs::mknodat(CWD, directory.get_path(0, "queue"), FileType::Fifo, Mode::RWXU, 0).unwrap();
         let mut fifo = directory.open_file(0, "queue");
         fs::remove_file(directory.get_path(mount_index, "queue")).unwrap();
+        std::os::unix::fs::fchown(&fifo, Some(rustix::process::geteuid().as_raw()), None).unwrap();
         fifo.set_permissions(Permissions::from_mode(0o640)).unwrap();
         let metadata = fifo.metadata().unwrap();
         assert_eq!((metadata.mode(), metadata.nlink()), (libc::S_IFIFO | 0o640, 0));
