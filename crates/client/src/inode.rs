@@ -2,6 +2,7 @@
 
 mod attributes;
 mod buffer;
+mod extension;
 mod lease;
 mod locks;
 mod losses;

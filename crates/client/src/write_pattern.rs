@@ -25,6 +25,8 @@ pub(crate) struct WritePattern {
     expected_plane: Option<RangePattern>,
     write_count: u64,
     claim_count: u64,
+    /// Whether a write has started beyond the size that the client knew, as those of most ranks of a job do.
+    pub is_sparse: bool,
 }
 
 impl WritePattern {

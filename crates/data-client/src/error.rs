@@ -19,7 +19,7 @@ pub enum DataError {
         /// The group's generation of the file.
         generation: Generation,
     },
-    /// All members lost power before they had synced a shared write.
+    /// All members lost power before they had synced a shared write, or the one that it follows.
     #[error("an acknowledged write was lost before it was saved")]
     WriteLost,
     /// No server returned data that matches its checksums.

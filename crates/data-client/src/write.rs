@@ -10,7 +10,7 @@ use std::sync::Arc;
 use epochfs_map::{Layout, Route};
 use epochfs_protocol::metadata::Timestamp;
 use epochfs_protocol::storage::{Refusal, Write, WriteContent, WriteStage};
-use epochfs_runtime::{record_coverage, spawn};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_transport::Payload;
 use epochfs_types::{Epoch, Generation, GroupIndex, RequestId, SessionId};
 use parking_lot::Mutex;
@@ -34,6 +34,8 @@ pub struct WriteTarget {
     /// The stamp of a shared write. If it is `None`, the caller must keep its exclusive lease or its claim until the
     /// write has finished. The write is then applied again if all members lose it.
     pub shared_write_time: Option<Timestamp>,
+    /// A configuration from after this epoch gets the write only after [`WriteEvent::ConfirmationRequired`].
+    pub confirmed_epoch: Option<Epoch>,
 }
 
 /// The progress of a write.
@@ -42,6 +44,9 @@ pub enum WriteEvent {
     /// The file was shrunk, and the write had no effect. Send the new generation to retry it in its original order, or
     /// drop the sender to fail it with [`DataError::StaleGeneration`].
     GenerationRequired(oneshot::Sender<Generation>),
+    /// The group may have lost earlier writes. Signal the sender to continue, or drop it to fail the write with
+    /// [`DataError::WriteLost`]. An earlier attempt may have taken effect, and none can do so any more.
+    ConfirmationRequired(oneshot::Sender<()>),
     /// Every later read returns the write. This event occurs at most once, and always before a successful finish.
     Acknowledged(Generation),
     /// The write is saved on three servers, or has failed. This event is the last.
@@ -158,6 +163,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
             let (map, route) = client.wait_for_route(group).await;
             let attempt_epoch = map.epoch;
             drop(map);
+            self.confirm_route(route).await?;
             let result = tokio::select! {
                 biased;
                 result = self.make_attempt(route) => Some(result),
@@ -191,11 +197,24 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
         Ok(())
     }
 
+    /// Asks the observer whether the write may enter the configuration of `route`, if its target requires that.
+    async fn confirm_route(&mut self, route: Route) -> Result<(), DataError> {
+        let is_confirmed = self.write.target.confirmed_epoch.is_none_or(|epoch| epoch >= route.epoch);
+        if is_confirmed || self.is_acknowledged || !is_safeguard_enabled(Safeguard::PredecessorCheck) {
+            return Ok(());
+        }
+        let (sender, receiver) = oneshot::channel();
+        (self.observer)(WriteEvent::ConfirmationRequired(sender));
+        self.write.target.confirmed_epoch = Some(route.epoch);
+        receiver.await.map_err(|_| DataError::WriteLost)
+    }
+
     /// Sends the write to the primary of `route`, and returns when it is saved.
     async fn make_attempt(&mut self, route: Route) -> Result<(), Failure> {
         let client = &self.shared.client;
-        let PendingWrite { request_id, target: WriteTarget { layout, generation, shared_write_time }, offset, .. } =
-            self.write;
+        let PendingWrite {
+            request_id, target: WriteTarget { layout, generation, shared_write_time, .. }, offset, ..
+        } = self.write;
         let (content, payload) = match self.retry_state.get_query() {
             Some(content) => (content, Payload::default()),
             None => (self.write.content.clone(), self.write.payload.clone()),

@@ -23,6 +23,10 @@ pub enum Safeguard {
     TruncateGeneration,
     /// The `Range` leases of waiting opens end when an `Exclusive` holder becomes `Uncached`.
     RangeRevocation,
+    /// A write that extends a file checks its predecessor before it enters a later configuration.
+    PredecessorCheck,
+    /// A write that extends a file to the end of a stripe returns only when it is saved.
+    StripeEndSave,
 }
 
 /// Returns `true`, except in a simulation that disables `safeguard`.

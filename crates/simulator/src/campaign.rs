@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::{Scenario, run_scenario};
 
 /// Every safeguard that a simulation can disable.
-pub const SAFEGUARDS: [Safeguard; 10] = [
+pub const SAFEGUARDS: [Safeguard; 12] = [
     Safeguard::EpochCheck,
     Safeguard::SessionFence,
     Safeguard::Seal,
@@ -21,6 +21,8 @@ pub const SAFEGUARDS: [Safeguard; 10] = [
     Safeguard::ReleaseRule,
     Safeguard::TruncateGeneration,
     Safeguard::RangeRevocation,
+    Safeguard::PredecessorCheck,
+    Safeguard::StripeEndSave,
 ];
 
 /// A range of seeds of one scenario.

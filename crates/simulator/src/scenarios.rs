@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use self::fetches::{repair_of_a_corrupt_block, stalled_backfill_replies};
 use self::leases::{eviction_of_a_waiting_open, size_during_a_lease_handover};
 use self::lost_data::discard_after_three_losses;
-use self::lost_writes::size_of_a_lost_write;
+use self::lost_writes::{growth_during_power_losses, size_of_a_lost_write};
 use crate::cluster::Cluster;
 use crate::faults::Fault::{self, *};
 use crate::faults::Injector;
@@ -101,6 +101,10 @@ define_scenarios! {
     stalled_backfill_replies: |settings| {
         (settings.server_count, settings.group_count, settings.stripe_size_bytes) = (3, 1, 256 << 10);
         (settings.memory_limit_bytes, settings.store.capacity_bytes) = (MIN_MEMORY_LIMIT_BYTES, Some(LARGE_CAPACITY_BYTES));
+    },
+    growth_during_power_losses: |settings| {
+        (settings.server_count, settings.buffer_shared_writes) = (5, false);
+        (settings.session_timeout, settings.store.capacity_bytes) = (Duration::from_secs(60), Some(LARGE_CAPACITY_BYTES));
     },
     overwrites_in_a_small_pool: |settings| {
         (settings.server_count, settings.store.capacity_bytes) = (3, Some(SMALL_CAPACITY_BYTES));

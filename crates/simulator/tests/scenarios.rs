@@ -95,3 +95,13 @@ fn missing_truncate_generation_is_detected() {
 fn missing_range_revocation_is_detected() {
     require_detection(Safeguard::RangeRevocation, "eviction_of_a_waiting_open");
 }
+
+#[test]
+fn missing_predecessor_check_is_detected() {
+    require_detection(Safeguard::PredecessorCheck, "growth_during_power_losses");
+}
+
+#[test]
+fn missing_save_at_the_end_of_a_stripe_is_detected() {
+    require_detection(Safeguard::StripeEndSave, "growth_during_power_losses");
+}

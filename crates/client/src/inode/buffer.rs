@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use epochfs_data_client::WriteData;
+use epochfs_types::Epoch;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::extent_map::{ExtentMap, slice_chunks};
@@ -19,8 +20,8 @@ const SCATTERED_FLUSH_THRESHOLD_BYTES: usize = 4 << 20;
 pub(super) struct WriteBuffer {
     dirty: ExtentMap,
     dirty_permit: Option<OwnedSemaphorePermit>,
-    /// By write index: the data, unless reads can get it from the servers.
-    in_flight: BTreeMap<u64, Option<WriteData>>,
+    /// By write index: the client's epoch at the start, and the data unless reads can get it from the servers.
+    in_flight: BTreeMap<u64, (Epoch, Option<WriteData>)>,
     next_write_index: u64,
     /// By read index: the range of a running read, and the writes that the servers may not return to it.
     overlays: BTreeMap<u64, (Range<u64>, ExtentMap)>,
@@ -52,8 +53,8 @@ impl WriteBuffer {
     }
 
     /// Records that a write was sent, and returns its index.
-    pub fn begin_write(&mut self, data: Option<WriteData>) -> u64 {
-        self.in_flight.insert(self.next_write_index, data);
+    pub fn begin_write(&mut self, epoch: Epoch, data: Option<WriteData>) -> u64 {
+        self.in_flight.insert(self.next_write_index, (epoch, data));
         self.next_write_index += 1;
         self.next_write_index - 1
     }
@@ -71,6 +72,11 @@ impl WriteBuffer {
         self.in_flight.first_key_value().map_or(self.next_write_index, |(index, _)| *index)
     }
 
+    /// Returns the epoch at which the oldest unfinished write has started.
+    pub fn get_oldest_write_epoch(&self) -> Option<Epoch> {
+        self.in_flight.values().next().map(|(epoch, _)| *epoch)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.dirty.is_empty() && self.in_flight.is_empty()
     }
@@ -80,7 +86,7 @@ impl WriteBuffer {
     /// The overlay also collects later writes. Otherwise a read could combine one of them with older bytes of its block.
     pub fn begin_read(&mut self, range: Range<u64>) -> Result<Vec<Bytes>, u64> {
         let mut overlay = ExtentMap::default();
-        for data in self.in_flight.values().flatten() {
+        for data in self.in_flight.values().filter_map(|(_, data)| data.as_ref()) {
             insert_write(&mut overlay, data, &range);
         }
         overlay.insert_from(&self.dirty, &range);
@@ -124,7 +130,10 @@ mod tests {
 
     fn begin_write(buffer: &mut WriteBuffer, bounds: &[(u64, u64)], texts: &[&'static str]) -> u64 {
         let ranges = bounds.iter().map(|(start, end)| *start..*end).collect();
-        buffer.begin_write(Some(WriteData::Chunks { ranges, chunks: texts.iter().copied().map(Bytes::from).collect() }))
+        buffer.begin_write(
+            Epoch(1),
+            Some(WriteData::Chunks { ranges, chunks: texts.iter().copied().map(Bytes::from).collect() }),
+        )
     }
 
     #[test]

@@ -72,7 +72,8 @@ impl Inode {
         let (contents, size) = self.resolve_size().await?;
         pieces.retain(|piece| piece.start < piece.end.min(size));
         pieces.iter_mut().for_each(|piece| piece.end = piece.end.min(size));
-        let start_piece = |piece: &Range<u64>| self.write_through(contents, WriteData::Zeros(piece.clone()), None);
+        let start_piece =
+            |piece: &Range<u64>| self.write_through(contents, WriteData::Zeros(piece.clone()), None, None);
         let results = join_all(Vec::from_iter(pieces.iter().map(start_piece))).await;
         remove_written_pieces(pieces, results)
     }

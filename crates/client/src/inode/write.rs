@@ -7,12 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochfs_data_client::{DataError, WriteData, WriteEvent, WriteTarget, split_into_requests};
 use epochfs_protocol::metadata::{Contents, Lease, MetadataError, Timestamp};
-use epochfs_runtime::{record_coverage, spawn};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_types::{Generation, MAX_FILE_SIZE_BYTES};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use super::extension::Predecessors;
 use super::size_bounds::Durability;
 use super::{Inode, State, split_range};
 use crate::Error;
@@ -48,7 +49,7 @@ fn get_durability(lease: Lease) -> Durability {
 
 fn build_target(Contents { layout, generation }: Contents, lease: Lease, time: Timestamp) -> WriteTarget {
     let is_shared = get_durability(lease) == Durability::Volatile;
-    WriteTarget { layout, generation, shared_write_time: is_shared.then_some(time) }
+    WriteTarget { layout, generation, shared_write_time: is_shared.then_some(time), confirmed_epoch: None }
 }
 
 /// Removes those of the first `pieces` whose `results` are successes, and returns the first error.
@@ -76,14 +77,20 @@ impl Inode {
         if range.is_empty() {
             return Ok(());
         }
-        let prediction = pattern.lock().record_write(range.clone());
+        let starts_beyond_end = offset > self.get_latest_size() && self.check_errors(known_error_count).is_ok();
+        let (prediction, is_sparse) = {
+            let mut pattern = pattern.lock();
+            pattern.is_sparse |= starts_beyond_end;
+            (pattern.record_write(range.clone()), pattern.is_sparse)
+        };
+        let predecessors = (!is_sparse).then_some(Predecessors { known_error_count, query_epoch: None });
         loop {
             let gate = self.gate.read().await;
             self.check_hole(offset, known_error_count).await?;
             match self.get_lease() {
                 Lease::Range if !self.state.lock().claims.contains_range(&range) => drop(gate),
                 Lease::Uncached | Lease::Read if !self.session.resources.options.buffer_shared_writes => {
-                    return self.write_unbuffered(offset, chunks).await;
+                    return self.write_unbuffered(offset, chunks, predecessors).await;
                 }
                 _ => return self.write_buffered(offset, chunks).await,
             }
@@ -94,10 +101,15 @@ impl Inode {
         }
     }
 
-    async fn write_unbuffered(self: &Arc<Self>, offset: u64, chunks: &[Bytes]) -> Result<(), Error> {
+    async fn write_unbuffered(
+        self: &Arc<Self>,
+        offset: u64,
+        chunks: &[Bytes],
+        predecessors: Option<Predecessors>,
+    ) -> Result<(), Error> {
         let mut pieces = self.split_into_pieces(offset, chunks)?;
         loop {
-            let result = self.write_shared(self.get_known_size(), &mut pieces, offset, chunks).await;
+            let result = self.write_shared(self.get_known_size(), &mut pieces, offset, chunks, predecessors).await;
             if !self.prepare_retry(&result).await? {
                 return result;
             }
@@ -129,14 +141,17 @@ impl Inode {
     async fn write_at_end(self: &Arc<Self>, chunks: &[Bytes]) -> Result<u64, Error> {
         self.publish_shared_writes().await;
         loop {
+            let query_epoch = Some(self.session.resources.storage.get_epoch());
+            let predecessors = Some(Predecessors { known_error_count: self.get_error_count(), query_epoch });
             let (contents, size) = self.resolve_size().await?;
-            let result = match self.get_lease() {
-                Lease::Exclusive => self.write_buffered(size, chunks).await,
-                _ => {
-                    self.write_shared((contents, size), &mut self.split_into_pieces(size, chunks)?, size, chunks).await
-                }
-            };
-            if !self.prepare_retry(&result).await? {
+            if self.get_lease() == Lease::Exclusive {
+                return self.write_buffered(size, chunks).await.map(|()| size);
+            }
+            let mut pieces = self.split_into_pieces(size, chunks)?;
+            let piece_count = pieces.len();
+            let result = self.write_shared((contents, size), &mut pieces, size, chunks, predecessors).await;
+            let has_lost_predecessor = result == Err(DataError::WriteLost.into()) && pieces.len() == piece_count;
+            if !has_lost_predecessor && !self.prepare_retry(&result).await? {
                 return result.map(|()| size);
             }
         }
@@ -202,10 +217,11 @@ impl Inode {
     pub(super) fn flush_dirty(self: &Arc<Self>, state: &mut State) {
         let Some((dirty, mut permit)) = state.buffer.take_dirty() else { return };
         let target = build_target(state.size.bounds.contents, state.lease, state.size.get_last_change_time());
+        let epoch = self.session.resources.storage.get_epoch();
         for data in build_requests(target.layout, dirty) {
             let share: u64 = data.get_ranges().iter().map(|range| range.end - range.start + WRITE_OVERHEAD_BYTES).sum();
             let mut request_permit = permit.split(permit.num_permits().min(share as usize));
-            let (write_index, span) = (state.buffer.begin_write(Some(data.clone())), data.get_span());
+            let (write_index, span) = (state.buffer.begin_write(epoch, Some(data.clone())), data.get_span());
             let (inode, mut contents, durability) =
                 (self.clone(), state.size.bounds.contents, get_durability(state.lease));
             self.session.writer.start_write(target, data, move |event| match event {
@@ -215,7 +231,7 @@ impl Inode {
                     contents.generation = generation;
                     inode.state.lock().size.record_end_offset(contents, span.end, durability);
                 }
-                WriteEvent::Acknowledged(_) => {}
+                WriteEvent::Acknowledged(_) | WriteEvent::ConfirmationRequired(_) => {}
                 WriteEvent::Finished(result) => {
                     let outcome = result.map_or_else(WriteOutcome::Lost, |()| WriteOutcome::Saved(contents));
                     inode.finish_write(write_index, target, span.clone(), outcome);
@@ -241,15 +257,19 @@ impl Inode {
 
     /// Writes `pieces` without a lease, and removes those that succeed, so that a retry does not apply them twice.
     ///
-    /// `known_size` is a lower bound of the size of `contents`. `chunks` starts at `offset`.
+    /// `known_size` is a lower bound of the size of `contents`. `chunks` starts at `offset`. With `predecessors`, the
+    /// pieces beyond that size do not survive the loss of the bytes before them.
     async fn write_shared(
         self: &Arc<Self>,
         (contents, known_size): (Contents, u64),
         pieces: &mut Vec<Range<u64>>,
         offset: u64,
         chunks: &[Bytes],
+        predecessors: Option<Predecessors>,
     ) -> Result<(), Error> {
-        while let Some((_, later_pieces)) = pieces.split_first() {
+        while let Some((first_piece, later_pieces)) = pieces.split_first() {
+            let predecessors = predecessors.filter(|_| first_piece.end > known_size);
+            let fills_stripe = first_piece.end == contents.layout.get_stripe_range(first_piece.start).end;
             // A piece that extends the file must not overtake an earlier one, or a reader could see zeros there.
             let piece_count = 1 + later_pieces.iter().take_while(|piece| piece.end <= known_size).count();
             let mut acknowledgements = Vec::new();
@@ -257,9 +277,12 @@ impl Inode {
                 let permit = self.reserve_buffer(piece).await;
                 let data =
                     WriteData::Chunks { ranges: vec![piece.clone()], chunks: slice_chunks(offset, chunks, piece) };
-                acknowledgements.push(self.write_through(contents, data, Some(permit)));
+                acknowledgements.push(self.write_through(contents, data, Some(permit), predecessors));
             }
             remove_written_pieces(pieces, join_all(acknowledgements).await)?;
+            if predecessors.is_some() && fills_stripe && is_safeguard_enabled(Safeguard::StripeEndSave) {
+                self.save_writes().await;
+            }
         }
         Ok(())
     }
@@ -270,6 +293,7 @@ impl Inode {
         contents: Contents,
         data: WriteData,
         mut permit: Option<OwnedSemaphorePermit>,
+        predecessors: Option<Predecessors>,
     ) -> impl Future<Output = Result<(), Error>> + use<> {
         let range = data.get_span();
         let written_bytes = if matches!(data, WriteData::Chunks { .. }) { range.end - range.start } else { 0 };
@@ -278,12 +302,19 @@ impl Inode {
         let mut state = self.state.lock();
         // The service must learn of the contents even if the write fails.
         let time = state.size.record_change(0, time);
-        let write_index = state.buffer.begin_write(None);
-        let (target, durability) = (build_target(contents, state.lease, time), get_durability(state.lease));
+        let (epoch, durability) = (self.session.resources.storage.get_epoch(), get_durability(state.lease));
+        let confirmed_epoch = predecessors.map(|predecessors| predecessors.get_confirmed_epoch(&state, epoch));
+        let target = WriteTarget { confirmed_epoch, ..build_target(contents, state.lease, time) };
+        let write_index = state.buffer.begin_write(epoch, None);
         self.session.writer.start_write(target, data, move |event| {
             let result = match event {
                 // The caller retries, with a new size.
                 WriteEvent::GenerationRequired(_) => return,
+                WriteEvent::ConfirmationRequired(sender) => {
+                    let predecessors = predecessors.expect("only they give the target a confirmed epoch");
+                    let start = (contents, range.start);
+                    return drop(spawn(inode.clone().confirm_predecessors(predecessors, start, write_index, sender)));
+                }
                 WriteEvent::Acknowledged(_) => {
                     // A hole keeps the size.
                     let end_offset = if written_bytes > 0 { range.end } else { 0 };

@@ -15,8 +15,12 @@ async fn start_writer() -> (Servers, Writer) {
 
 fn start_write(writer: &Writer, is_shared: bool, offset: u64, text: &'static str) -> Events {
     let (sender, events) = mpsc::unbounded_channel();
-    let target =
-        WriteTarget { layout: LAYOUT, generation: Generation(0), shared_write_time: is_shared.then(Default::default) };
+    let target = WriteTarget {
+        layout: LAYOUT,
+        generation: Generation(0),
+        shared_write_time: is_shared.then(Default::default),
+        confirmed_epoch: None,
+    };
     let range = offset..offset + text.len() as u64;
     writer.start_write(target, WriteData::Chunks { ranges: vec![range], chunks: vec![text.into()] }, move |event| {
         drop(sender.send(event))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_client::{File, OpenOptions};
-use futures::future::join;
+use futures::future::{join, join_all};
 use tokio::time::sleep;
 
 use crate::faults::Injector;
@@ -17,6 +17,9 @@ const APPENDED_DATA: &str = "appended";
 const DISK_DELAY: Duration = Duration::from_secs(1);
 /// Longer than the delay after which a client upgrades its lease.
 const UPGRADE_TIME: Duration = Duration::from_secs(3);
+
+const RECORD_COUNT: usize = 20;
+const RECORD_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What the clients do after the loss.
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +59,24 @@ impl ClientFile {
         assert!(expected_texts.iter().any(|expected| *expected == text), "read {text:?} after a lost write");
         let size = self.run_call(|file| async move { file.get_size().await }).await;
         assert_eq!(size, Ok(data.len() as u64), "wrong size after a lost write");
+    }
+
+    async fn check_no_zeros(&self) {
+        let data =
+            self.run_call(|file| async move { file.read(0, 1 << 30).await }).await.expect("reads succeed").concat();
+        assert_eq!(data.iter().position(|byte| *byte == 0), None, "{:?} has a hole", self.file);
+    }
+
+    /// Adds records of `length` bytes like a program that ignores errors.
+    async fn extend_file(&self, length: usize, is_append: bool) {
+        self.run_call(|file| async move {
+            for index in 0..RECORD_COUNT {
+                let (offset, data) = ((index * length) as u64, vec![1; length].into());
+                let _ = if is_append { file.append(data).await.map(drop) } else { file.write(offset, data).await };
+                sleep(RECORD_INTERVAL).await;
+            }
+        })
+        .await;
     }
 
     /// Appends, and repeats the call if it reports the earlier loss.
@@ -132,4 +153,37 @@ async fn check_upgrade(file: ClientFile, other_file: ClientFile) {
         sleep(UPGRADE_TIME).await;
     }
     file.check_contents("").await;
+}
+
+/// One file grows by sequential writes and one by two clients' appends, while servers with unequally slow disks lose
+/// power. No write that survives may follow a lost one.
+pub(super) async fn growth_during_power_losses(injector: Arc<Injector>) {
+    let (cluster, world) = (&injector.cluster, &injector.cluster.world);
+    cluster.permit_error(libc::EIO);
+    for round_index in 0..3 {
+        let nodes: [_; 2] = world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+        let open_files = |name| {
+            let path = format!("/{name}-{round_index}");
+            join_all(nodes.clone().map(|node| ClientFile::open(node, path.clone(), OpenOptions::CREATE)))
+        };
+        let (written_files, appended_files) = (open_files("written").await, open_files("appended").await);
+        // It ends the `Range` leases.
+        written_files[1].check_no_zeros().await;
+
+        let servers = cluster.list_nodes(&[NodeKind::Storage]);
+        servers.iter().for_each(|node| node.machine.set_extra_disk_delay(world.draw_duration(200)));
+        let cut_power = async {
+            sleep(world.draw_duration(500)).await;
+            let failed_servers = &servers[..world.draw_value(3..=servers.len())];
+            injector.power_off_nodes(failed_servers, world.draw_duration(1000)).await;
+            servers.iter().for_each(|node| node.machine.set_extra_disk_delay(Duration::ZERO));
+        };
+        let length = world.draw_option([1000, 16 << 10, 70_000]);
+        let appends = join_all(appended_files.iter().map(|file| file.extend_file(length, true)));
+        futures::join!(written_files[0].extend_file(length, false), appends, cut_power);
+        for file in written_files.iter().chain(&appended_files) {
+            file.check_no_zeros().await;
+        }
+        injector.operator.wait_until_clean().await;
+    }
 }

@@ -19,13 +19,17 @@ struct Records {
     saved: BTreeMap<u64, Vec<u8>>,
     /// The number of appends that have started and were not reported as saved.
     unsaved_count: usize,
-    /// Offsets at which a reader got a zero, which no record contains.
-    zero_offsets: Vec<u64>,
 }
 
 pub(super) struct AppendWorkload {
     cluster: Arc<Cluster>,
     records: Mutex<Records>,
+}
+
+/// No record contains a zero, and a lost append leaves no hole.
+fn check_no_zeros(offset: u64, data: &[u8]) {
+    let zero_offset = data.iter().position(|&byte| byte == 0).map(|index| offset + index as u64);
+    assert_eq!(zero_offset, None, "zeros were read from a file that only has appends");
 }
 
 impl AppendWorkload {
@@ -63,9 +67,7 @@ impl AppendWorkload {
     async fn read_tail(&self, file: &File) -> Option<()> {
         let offset = self.cluster.check_result(file.get_size().await)?.saturating_sub(TAIL_BYTES / 2);
         let data = read_bytes(&self.cluster, file, offset, TAIL_BYTES).await?;
-        assert_ne!(data.last().filter(|_| data.len() < TAIL_BYTES as usize), Some(&0), "{PATH} ends with a hole");
-        let zero_offset = data.iter().position(|&byte| byte == 0).map(|index| offset + index as u64);
-        self.records.lock().zero_offsets.extend(zero_offset);
+        check_no_zeros(offset, &data);
         Some(())
     }
 }
@@ -86,10 +88,10 @@ impl Workload for AppendWorkload {
                 let stored_record = data.get(offset as usize..offset as usize + record.len());
                 assert!(stored_record == Some(record), "the saved append at offset {offset} is damaged or missing");
             }
-            // An append that was lost leaves a hole, or an offset that a later append uses again.
+            check_no_zeros(0, &data);
+            // An append that was not reported as saved may be missing.
             if records.unsaved_count == 0 {
                 assert_eq!(data.len(), records.saved.values().map(Vec::len).sum::<usize>(), "wrong size after appends");
-                assert_eq!(records.zero_offsets, [0u64; 0], "zeros were read from a file that only has appends");
             }
         })
     }

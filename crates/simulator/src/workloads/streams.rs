@@ -20,6 +20,8 @@ const FILE_COUNT: usize = 2;
 struct Stream {
     /// The bytes of each session whose writes were saved, in ascending order.
     saved_ranges: Vec<Range<u64>>,
+    /// The offset of each session's first write.
+    start_offsets: Vec<u64>,
     /// Whether a write may have been sent without a lease or claim.
     has_shared_writes: bool,
     /// From the call of each saved write until it had to be visible.
@@ -77,6 +79,7 @@ impl StreamWorkload {
         let file = open_or_create(cluster, client, &get_path(index)).await?;
         let (mut offset, mut write_ticks) = (cluster.check_result(file.get_size().await)?, Vec::new());
         let start_offset = offset;
+        self.streams[index].lock().start_offsets.push(start_offset);
         for _ in 0..world.draw_value(1..12) {
             wait_between_calls(cluster).await;
             let length = world.draw_option([20, 20, 3000, 3000, 70_000]);
@@ -118,16 +121,27 @@ impl StreamWorkload {
         let data = read_bytes(&self.cluster, file, 0, 1 << 30).await?;
         assert!(data.len() as u64 >= saved_size, "{path} has {} bytes, and {saved_size} are saved", data.len());
         assert_ne!(data.last(), Some(&0), "{path} ends with a hole at offset {}", data.len());
-        // A later write can leave a hole below it. An acknowledged shared write is not applied again if all members of
-        // its group lose power, and with `buffer_shared_writes` a write can arrive before an earlier one.
-        let may_have_holes = self.streams[index].lock().has_shared_writes
-            && (self.cluster.settings.buffer_shared_writes || has_lost_all_members(&self.cluster));
+        let may_have_holes = self.may_have_holes(index, &data);
         for (offset, byte) in (0..).zip(data) {
             let is_hole = || byte == 0 && may_have_holes && !saved_ranges.iter().any(|range| range.contains(&offset));
             assert!(byte == get_byte(offset) || is_hole(), "{path} has {byte} at offset {offset}");
         }
         self.cluster.world.record_coverage("workload: stream checked");
         Some(())
+    }
+
+    /// Returns whether `data`, which is the whole file, may have holes below later writes.
+    ///
+    /// With `buffer_shared_writes`, a write can arrive before an earlier one. Otherwise the first hole must reach the
+    /// start of a session, which took the size from a crashed writer's shared write before all members lost that.
+    fn may_have_holes(&self, index: usize, data: &[u8]) -> bool {
+        let Stream { has_shared_writes, start_offsets, .. } = &*self.streams[index].lock();
+        let hole_start = data.iter().take_while(|byte| **byte != 0).count();
+        let hole_end = hole_start + data[hole_start..].iter().take_while(|byte| **byte == 0).count();
+        let reaches_session =
+            start_offsets.iter().any(|offset| (hole_start + 1..=hole_end).contains(&(*offset as usize)));
+        *has_shared_writes
+            && (self.cluster.settings.buffer_shared_writes || (reaches_session && has_lost_all_members(&self.cluster)))
     }
 
     fn check_times(&self, index: usize) {
