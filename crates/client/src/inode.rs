@@ -113,7 +113,9 @@ impl Inode {
 
     /// Records the reply to a query that was sent at `epoch`, after [`Self::merge_attributes`] has.
     pub fn record_size_query(&self, attributes: &Attributes, epoch: Epoch) {
-        self.state.lock().size.bounds.record_query(attributes, epoch);
+        if let Some(contents) = attributes.contents {
+            self.state.lock().size.bounds.record_query(contents, attributes.size, epoch);
+        }
     }
 
     pub fn discard_cached_data(&self) {

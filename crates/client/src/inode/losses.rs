@@ -52,7 +52,7 @@ impl Inode {
 
     /// Returns when the file is trimmed below the writes that were lost so far. The gate must not be held.
     pub async fn trim_lost_writes(self: &Arc<Self>) -> Result<(), Error> {
-        if !self.state.lock().size.needs_trim() {
+        if !self.state.lock().size.bounds.needs_trim() {
             return Ok(());
         }
         let inode = self.clone();
@@ -70,7 +70,7 @@ impl Inode {
     /// Waits for all writes, and has the service trim the file if one is lost. The gate must be held exclusively.
     pub(super) async fn save_or_discard_writes(self: &Arc<Self>) -> Result<(), Error> {
         self.save_writes().await;
-        if !self.state.lock().size.has_uncommitted_loss() {
+        if !self.state.lock().size.bounds.has_uncommitted_loss() {
             return Ok(());
         }
         record_coverage("write: lost write trimmed");
@@ -82,7 +82,7 @@ impl Inode {
         {
             let mut state = self.state.lock();
             state.size.record_commit(cursor);
-            state.size.record_discard();
+            state.size.bounds.record_discard(commit.contents);
             state.size.merge_attributes(attributes);
             state.claims.drop_all();
         }

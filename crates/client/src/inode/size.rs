@@ -1,4 +1,4 @@
-//! What a client knows about a file's size, and which of its changes the metadata service has yet to learn.
+//! The changes of a file that the metadata service has yet to learn, and their effect on its replies.
 
 use epochfs_protocol::metadata::{AttributeChanges, Attributes, Contents, DeferredChanges, SizeCommit, Timestamp};
 use epochfs_types::Epoch;
@@ -16,10 +16,6 @@ pub(super) struct ChangeCursor {
 #[derive(Debug)]
 pub(super) struct SizeState {
     pub bounds: SizeBounds,
-    /// Lowest offset of the writes under a lease that are lost, until the service has been told.
-    lost_offset: Option<u64>,
-    /// Whether the service has been told, and `contents` is still the one that it trims.
-    awaits_trim: bool,
     last_change_time: Timestamp,
     /// The stamp that a write needs to replace a modification time that another client has set.
     pub minimum_stamp: Timestamp,
@@ -36,8 +32,6 @@ impl SizeState {
         let (last_change_time, changed, committed, attributes, deferred) = Default::default();
         Self {
             bounds: SizeBounds::new(contents),
-            lost_offset: None,
-            awaits_trim: false,
             last_change_time,
             minimum_stamp: Timestamp::default(),
             changed,
@@ -83,28 +77,7 @@ impl SizeState {
     /// Records the loss of a write under a lease, and returns whether it is the first that the service must be told of.
     pub fn record_lost_leased_write(&mut self, offset: u64) -> bool {
         self.changed.change_count += 1;
-        self.lost_offset.replace(self.lost_offset.map_or(offset, |lost_offset| lost_offset.min(offset))).is_none()
-    }
-
-    pub fn has_uncommitted_loss(&self) -> bool {
-        self.lost_offset.is_some()
-    }
-
-    /// Returns whether the size may still cover a lost write.
-    pub fn needs_trim(&self) -> bool {
-        self.has_uncommitted_loss() || self.awaits_trim
-    }
-
-    /// Returns `commit` without the end offsets of the shared writes that are not saved, and of lost writes.
-    pub fn exclude_lost_writes(&self, commit: SizeCommit) -> SizeCommit {
-        let limit = self.bounds.get_stable_end_offset().min(self.lost_offset.unwrap_or(u64::MAX));
-        SizeCommit { end_offset: commit.end_offset.min(limit), ..commit }
-    }
-
-    /// Records that the service will trim the file.
-    pub fn record_discard(&mut self) {
-        self.bounds.discard_writes_from(self.lost_offset.take().unwrap_or(u64::MAX));
-        self.awaits_trim = true;
+        self.bounds.record_lost_leased_write(offset)
     }
 
     /// Adds `changes` to the next commit, and returns the resulting attributes.
@@ -155,9 +128,7 @@ impl SizeState {
     /// Learns from `attributes`, which may be older than earlier ones, and returns them with this client's changes.
     pub fn merge_attributes(&mut self, mut attributes: Attributes) -> Attributes {
         let Some(contents) = attributes.contents else { return attributes };
-        if self.bounds.record_reply(contents, attributes.committed_size) {
-            self.awaits_trim = false;
-        }
+        self.bounds.record_reply(contents, attributes.committed_size);
         let uncommitted_bytes = self.changed.written_bytes - self.committed.written_bytes;
         let reply_time = attributes.change_time;
         let predates_last_change = reply_time < self.last_change_time;
@@ -168,14 +139,12 @@ impl SizeState {
             attributes.modification_time = self.last_change_time;
             attributes.change_time = attributes.change_time.max(self.last_change_time);
         }
-        // An earlier reply can have included another client's writes that have been lost since.
-        let size = match contents == self.bounds.contents {
-            true => attributes.size.max(self.bounds.get_end_offset()),
-            false => self.bounds.get_latest_size(),
-        };
+        let size = self.bounds.correct_size(contents, attributes.size);
         let allocated_bytes = attributes.allocated_bytes.saturating_add(missing_bytes).min(size);
-        let (contents, committed_size) = (Some(self.bounds.contents), self.bounds.get_committed_size().min(size));
-        attributes = Attributes { contents, size, committed_size, allocated_bytes, ..attributes };
+        if contents != self.bounds.contents {
+            attributes.committed_size = self.bounds.get_committed_size();
+        }
+        attributes = Attributes { contents: Some(self.bounds.contents), size, allocated_bytes, ..attributes };
         if let Some((changes, cursor)) = &self.deferred
             && (!self.is_committed(*cursor) || reply_time < changes.change_time)
         {
@@ -190,18 +159,10 @@ impl SizeState {
 
 #[cfg(test)]
 mod tests {
-    use epochfs_map::Layout;
     use epochfs_protocol::metadata::{FileType, InodeId, NewTime};
-    use epochfs_types::{DataId, Generation};
 
     use super::*;
-
-    fn build_contents(generation: u64) -> Contents {
-        Contents {
-            layout: Layout { data_id: DataId(1), stripe_size_bytes: 1 << 20 },
-            generation: Generation(generation),
-        }
-    }
+    use crate::inode::size_bounds::tests::build_contents;
 
     fn build_attributes(generation: u64, size: u64, change_time: i64) -> Attributes {
         Attributes {
@@ -227,13 +188,6 @@ mod tests {
     fn record_leased_write(state: &mut SizeState, generation: u64, end_offset: u64, written_bytes: u64, time: i64) {
         state.record_end_offset(build_contents(generation), end_offset, Durability::Stable);
         state.record_change(written_bytes, Timestamp(time));
-    }
-
-    /// Records a reply in which `size` comes from writes that are not committed.
-    fn record_query(state: &mut SizeState, size: u64, epoch: u64) {
-        let attributes = Attributes { committed_size: 10, ..build_attributes(0, size, 10) };
-        state.merge_attributes(attributes);
-        state.bounds.record_query(&attributes, Epoch(epoch));
     }
 
     #[test]
@@ -292,31 +246,5 @@ mod tests {
         record_leased_write(&mut state, 0, 100, 100, 50);
         let sizes = [300, 200, 0].map(|size| state.merge_attributes(build_attributes(0, size, 60)).size);
         assert_eq!(sizes, [300, 200, 100]);
-    }
-
-    #[test]
-    fn queried_size_expires_with_its_epoch_and_does_not_apply_under_a_lease() {
-        let mut state = SizeState::new(build_contents(0));
-        record_query(&mut state, 300, 5);
-        record_query(&mut state, 200, 5);
-        assert_eq!([5, 6].map(|epoch| state.bounds.get_confirmed_size(Epoch(epoch))), [300, 10]);
-        assert_eq!(state.bounds.get_size(), 10);
-        record_query(&mut state, 100, 6);
-        record_query(&mut state, 300, 5);
-        assert_eq!((state.bounds.get_confirmed_size(Epoch(6)), state.bounds.get_latest_size()), (100, 100));
-    }
-
-    #[test]
-    fn commit_covers_only_the_shared_writes_that_are_saved() {
-        let (mut state, contents) = (SizeState::new(build_contents(0)), build_contents(0));
-        state.record_end_offset(contents, 300, Durability::Volatile);
-        let commit = state.build_commit(Epoch(1)).unwrap();
-        state.record_end_offset(contents, 100, Durability::Stable);
-        state.bounds.discard_volatile_writes();
-        assert_eq!((state.exclude_lost_writes(commit).end_offset, state.bounds.get_size()), (100, 100));
-        state.record_end_offset(contents, 200, Durability::Stable);
-        assert_eq!((state.exclude_lost_writes(commit).end_offset, state.bounds.get_size()), (200, 200));
-        state.record_end_offset(contents, 400, Durability::Volatile);
-        assert_eq!((state.exclude_lost_writes(commit).end_offset, state.bounds.get_size()), (200, 400));
     }
 }

@@ -3,7 +3,7 @@
 //! Within one [`Contents`], the size falls only if all members of a group lose a shared write that is not saved. That
 //! takes a new configuration, and so a new epoch. A size that can include such a write is therefore valid for one epoch.
 
-use epochfs_protocol::metadata::{Attributes, Contents};
+use epochfs_protocol::metadata::Contents;
 use epochfs_types::Epoch;
 
 /// Whether a write can be lost without a change of the file's [`Contents`].
@@ -26,11 +26,23 @@ pub(super) struct SizeBounds {
     stable_end_offset: u64,
     /// Highest end offset of its [`Durability::Volatile`] writes since the last loss of one.
     volatile_end_offset: u64,
+    /// Lowest offset of its writes under a lease that are lost, until the service has been told.
+    lost_offset: Option<u64>,
+    /// Whether the service has been told, and `contents` is still the one that it trims.
+    awaits_trim: bool,
 }
 
 impl SizeBounds {
     pub fn new(contents: Contents) -> Self {
-        Self { contents, committed_size: 0, queried_size: (Epoch(0), 0), stable_end_offset: 0, volatile_end_offset: 0 }
+        Self {
+            contents,
+            committed_size: 0,
+            queried_size: (Epoch(0), 0),
+            stable_end_offset: 0,
+            volatile_end_offset: 0,
+            lost_offset: None,
+            awaits_trim: false,
+        }
     }
 
     /// Returns the size under a `Read` or `Exclusive` lease, and otherwise a lower bound until a loss is reported.
@@ -58,30 +70,31 @@ impl SizeBounds {
         self.committed_size
     }
 
-    pub fn get_stable_end_offset(&self) -> u64 {
-        self.stable_end_offset
-    }
-
     pub fn get_volatile_end_offset(&self) -> u64 {
         self.volatile_end_offset
     }
 
-    /// Learns from a reply, which may be older than earlier ones, and returns whether it has newer contents.
-    pub fn record_reply(&mut self, contents: Contents, committed_size: u64) -> bool {
-        let is_newer = contents.get_order_key() > self.contents.get_order_key();
-        if is_newer {
-            *self = Self::new(contents);
+    /// Learns from a reply, which may be older than earlier ones.
+    pub fn record_reply(&mut self, contents: Contents, committed_size: u64) {
+        if contents.get_order_key() > self.contents.get_order_key() {
+            *self = Self { lost_offset: self.lost_offset, ..Self::new(contents) };
         }
         if contents == self.contents {
             self.committed_size = self.committed_size.max(committed_size);
         }
-        is_newer
+    }
+
+    /// Returns the `size` of a recorded reply with this client's changes.
+    ///
+    /// It is not raised to that of an earlier reply, which can have included writes that have been lost since.
+    pub fn correct_size(&self, contents: Contents, size: u64) -> u64 {
+        if contents == self.contents { size.max(self.get_end_offset()) } else { self.get_latest_size() }
     }
 
     /// Records the reply to a size query that the client has sent while its map had `epoch`.
-    pub fn record_query(&mut self, attributes: &Attributes, epoch: Epoch) {
-        if attributes.contents == Some(self.contents) {
-            self.queried_size = self.queried_size.max((epoch, attributes.size));
+    pub fn record_query(&mut self, contents: Contents, size: u64, epoch: Epoch) {
+        if contents == self.contents {
+            self.queried_size = self.queried_size.max((epoch, size));
         }
     }
 
@@ -104,9 +117,83 @@ impl SizeBounds {
         self.volatile_end_offset = 0;
     }
 
-    /// Forgets this client's changes from `offset` on, which the service will trim.
-    pub fn discard_writes_from(&mut self, offset: u64) {
-        self.stable_end_offset = self.stable_end_offset.min(offset);
-        self.volatile_end_offset = self.volatile_end_offset.min(offset);
+    /// Records the loss of a write under a lease, and returns whether it is the first that the service must be told of.
+    pub fn record_lost_leased_write(&mut self, offset: u64) -> bool {
+        self.lost_offset.replace(self.lost_offset.map_or(offset, |lost_offset| lost_offset.min(offset))).is_none()
+    }
+
+    pub fn has_uncommitted_loss(&self) -> bool {
+        self.lost_offset.is_some()
+    }
+
+    /// Returns whether the size may still cover a lost write.
+    pub fn needs_trim(&self) -> bool {
+        self.has_uncommitted_loss() || self.awaits_trim
+    }
+
+    /// Returns the highest end offset for a commit. It covers no volatile write, and no lost one.
+    pub fn get_commit_limit(&self) -> u64 {
+        self.stable_end_offset.min(self.lost_offset.unwrap_or(u64::MAX))
+    }
+
+    /// Records that the service trims `contents`. Another reply may already have shown the result.
+    pub fn record_discard(&mut self, contents: Contents) {
+        self.stable_end_offset = self.get_commit_limit();
+        (self.volatile_end_offset, self.lost_offset, self.awaits_trim) = (0, None, contents == self.contents);
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use epochfs_map::Layout;
+    use epochfs_types::{DataId, Generation};
+
+    use super::*;
+
+    pub fn build_contents(generation: u64) -> Contents {
+        Contents {
+            layout: Layout { data_id: DataId(1), stripe_size_bytes: 1 << 20 },
+            generation: Generation(generation),
+        }
+    }
+
+    #[test]
+    fn queried_size_expires_with_its_epoch_and_does_not_apply_under_a_lease() {
+        let (mut bounds, contents) = (SizeBounds::new(build_contents(0)), build_contents(0));
+        bounds.record_reply(contents, 10);
+        bounds.record_query(contents, 300, Epoch(5));
+        bounds.record_query(contents, 200, Epoch(5));
+        assert_eq!([5, 6].map(|epoch| bounds.get_confirmed_size(Epoch(epoch))), [300, 10]);
+        assert_eq!(bounds.get_size(), 10);
+        bounds.record_query(contents, 100, Epoch(6));
+        bounds.record_query(contents, 300, Epoch(5));
+        assert_eq!((bounds.get_confirmed_size(Epoch(6)), bounds.get_latest_size()), (100, 100));
+    }
+
+    #[test]
+    fn commit_covers_only_the_shared_writes_that_are_saved() {
+        let (mut bounds, contents) = (SizeBounds::new(build_contents(0)), build_contents(0));
+        bounds.record_end_offset(contents, 300, Durability::Volatile);
+        bounds.record_end_offset(contents, 100, Durability::Stable);
+        bounds.discard_volatile_writes();
+        assert_eq!((bounds.get_commit_limit(), bounds.get_size()), (100, 100));
+        bounds.record_end_offset(contents, 200, Durability::Stable);
+        assert_eq!((bounds.get_commit_limit(), bounds.get_size()), (200, 200));
+        bounds.record_end_offset(contents, 400, Durability::Volatile);
+        assert_eq!((bounds.get_commit_limit(), bounds.get_size()), (200, 400));
+    }
+
+    #[test]
+    fn trim_is_awaited_until_any_reply_has_the_new_contents() {
+        for is_reply_first in [false, true] {
+            let mut bounds = SizeBounds::new(build_contents(0));
+            bounds.record_lost_leased_write(100);
+            bounds.record_reply(build_contents(is_reply_first.into()), 100);
+            assert!(bounds.has_uncommitted_loss());
+            bounds.record_discard(build_contents(0));
+            assert_eq!(bounds.needs_trim(), !is_reply_first);
+            bounds.record_reply(build_contents(1), 100);
+            assert!(!bounds.needs_trim());
+        }
     }
 }

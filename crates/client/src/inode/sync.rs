@@ -40,7 +40,9 @@ impl Inode {
 
         let (commit, cursor) = self.save_writes().await;
         // After a loss, the trim makes the commit.
-        let Some(commit) = commit.filter(|_| !self.state.lock().size.has_uncommitted_loss()) else { return Ok(()) };
+        let Some(commit) = commit.filter(|_| !self.state.lock().size.bounds.has_uncommitted_loss()) else {
+            return Ok(());
+        };
         self.session.send_mutation(Operation::Commit { inode_id: self.id, commit }).await?;
         self.state.lock().size.record_commit(cursor);
         Ok(())
@@ -62,8 +64,8 @@ impl Inode {
             (state.size.build_commit(storage.get_epoch()), state.size.get_cursor(), state.buffer.get_next_write_index())
         };
         self.wait_for_writes(end_index).await;
-        let commit = commit.map(|commit| self.state.lock().size.exclude_lost_writes(commit));
-        (commit.map(|commit| SizeCommit { epoch: storage.get_epoch(), ..commit }), cursor)
+        let (limit, epoch) = (self.state.lock().size.bounds.get_commit_limit(), storage.get_epoch());
+        (commit.map(|commit| SizeCommit { end_offset: commit.end_offset.min(limit), epoch, ..commit }), cursor)
     }
 
     /// Waits until the writes with an index below `end_index` are saved or have failed.
