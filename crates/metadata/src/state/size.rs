@@ -91,7 +91,7 @@ impl State {
     }
 
     /// Returns whether a writer of `inode_id` has no lease. One that has returned an `Exclusive` lease writes at once,
-    /// also while another session still has a `Range` lease.
+    /// also while the reply to its own open with a `Range` lease is on its way.
     pub fn has_uncached_writer(&self, inode_id: InodeId) -> bool {
         self.open_files.get(&inode_id).is_some_and(|file| file.summary.has_uncached_writer)
     }

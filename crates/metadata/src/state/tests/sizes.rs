@@ -178,6 +178,18 @@ fn eviction_of_a_waiting_open_does_not_cut_the_writes_of_a_former_exclusive_hold
 }
 
 #[test]
+fn former_exclusive_holder_can_be_uncached_beside_its_own_range_lease() {
+    let mut fixture = Fixture::new();
+    let writer = open_file_with_size(&mut fixture, 100);
+    fixture.open_in_new_session("file", Access::Write);
+    assert_eq!(fixture.open_file(writer.session_id, "file", Access::Write).opened.lease, Lease::Range);
+    fixture.open_in_new_session("file", Access::Read);
+    assert_eq!(fixture.return_lease(writer, None), Lease::Uncached);
+    assert_eq!(fixture.state.get_size_source(writer.inode_id, None), SizeSource::Claims);
+    assert!(fixture.state.has_uncached_writer(writer.inode_id));
+}
+
+#[test]
 fn discarded_writes_never_take_the_size_below_the_committed_one() {
     for (lost_offset, expected_size) in [(30, 100), (150, 150)] {
         let mut fixture = Fixture::new();
