@@ -4,19 +4,30 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochfs_data_client::split_into_requests;
+use epochfs_map::Layout;
+use epochfs_types::{BLOCK_SIZE_BYTES, MAX_EXTENT_BYTES};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Inode;
 use crate::Error;
 
-/// Upper limit of the requests of one search. The file beyond them counts as data.
-const MAX_REQUEST_COUNT: usize = 65_536;
+/// The number of request-sized pieces in a search interval. See [`get_search_interval`].
+const INTERVAL_PIECE_COUNT: u64 = 65_536;
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 16;
 
-/// The result of a search through the request-sized pieces of a file.
-enum Search {
-    Found { piece_start: u64, data_end_offset: u64 },
-    NotFound { searched_end_offset: u64 },
+/// Returns the distance that limits a search. The block at each of its positive multiples counts as data, so that
+/// `SEEK_DATA` ends there and `SEEK_HOLE` agrees.
+fn get_search_interval(layout: Layout) -> u64 {
+    INTERVAL_PIECE_COUNT * u64::from(layout.stripe_size_bytes).min(MAX_EXTENT_BYTES)
+}
+
+/// Returns the end offset of what counts as data in `piece`, whose stored bytes end at `stored_end_offset`.
+fn get_data_end(layout: Layout, piece: &Range<u64>, stored_end_offset: u64) -> u64 {
+    let interval_bytes = get_search_interval(layout);
+    match (piece.end - 1) / interval_bytes * interval_bytes {
+        0 => stored_end_offset,
+        block_start => stored_end_offset.max(piece.end.min(block_start + BLOCK_SIZE_BYTES)),
+    }
 }
 
 impl Inode {
@@ -25,10 +36,8 @@ impl Inode {
         if offset >= attributes.size || attributes.allocated_bytes >= attributes.size {
             return Ok((offset < attributes.size).then_some(offset));
         }
-        Ok(match self.search_pieces(offset..attributes.size, |piece, data_end| data_end > piece.start).await? {
-            Search::Found { piece_start, .. } => Some(piece_start),
-            Search::NotFound { searched_end_offset } => Some(searched_end_offset).filter(|end| *end < attributes.size),
-        })
+        let found = self.search_pieces(offset..attributes.size, |piece, data_end| data_end > piece.start).await?;
+        Ok(found.map(|data_range| data_range.start))
     }
 
     pub async fn seek_hole(self: &Arc<Self>, offset: u64) -> Result<Option<u64>, Error> {
@@ -36,18 +45,18 @@ impl Inode {
         if offset >= attributes.size || attributes.allocated_bytes >= attributes.size {
             return Ok((offset < attributes.size).then_some(attributes.size));
         }
-        Ok(Some(match self.search_pieces(offset..attributes.size, |piece, data_end| data_end < piece.end).await? {
-            Search::Found { data_end_offset, .. } => data_end_offset,
-            Search::NotFound { .. } => attributes.size,
-        }))
+        let end_offset = attributes.size.min(offset + get_search_interval(self.get_layout()));
+        let found = self.search_pieces(offset..end_offset, |piece, data_end| data_end < piece.end).await?;
+        Ok(Some(found.map_or(attributes.size, |data_range| data_range.end)))
     }
 
     /// Finds the first piece of `range` that `is_match` accepts, given the end offset of the data in it.
+    /// Returns the piece up to that offset.
     async fn search_pieces(
         self: &Arc<Self>,
         range: Range<u64>,
         is_match: fn(&Range<u64>, u64) -> bool,
-    ) -> Result<Search, Error> {
+    ) -> Result<Option<Range<u64>>, Error> {
         // Other clients may have buffered writes under their claims.
         drop(self.enter_shared().await?);
         let error_count = self.get_error_count();
@@ -55,17 +64,17 @@ impl Inode {
         let (layout, session, reader) = (self.get_layout(), &self.session, self.get_reader());
         let probe_piece = |piece: Range<u64>| async move {
             let result = session.resources.storage.find_data_end(layout, piece.clone(), reader).await;
-            session.observe_result(result).map(|data_end_offset| (piece, data_end_offset))
+            session
+                .observe_result(result)
+                .map(|stored_end_offset| (get_data_end(layout, &piece, stored_end_offset), piece))
         };
-        let mut searched_end_offset = range.start;
-        let pieces = stream::iter(split_into_requests(layout, range).take(MAX_REQUEST_COUNT));
+        let pieces = stream::iter(split_into_requests(layout, range));
         let mut probes = pieces.map(probe_piece).buffered(MAX_CONCURRENT_REQUEST_COUNT);
-        while let Some((piece, data_end_offset)) = probes.try_next().await? {
+        while let Some((data_end_offset, piece)) = probes.try_next().await? {
             if is_match(&piece, data_end_offset) {
-                return Ok(Search::Found { piece_start: piece.start, data_end_offset });
+                return Ok(Some(piece.start..data_end_offset));
             }
-            searched_end_offset = piece.end;
         }
-        Ok(Search::NotFound { searched_end_offset })
+        Ok(None)
     }
 }

@@ -179,3 +179,15 @@ fn strided_reads_fetch_only_their_records_and_see_later_writes() {
         assert!(client.get_statistics().read_bytes < model.len() as u64 / 4);
     });
 }
+
+#[test]
+fn seeks_agree_where_the_search_of_a_long_hole_ends() {
+    const SEARCH_INTERVAL_BYTES: u64 = 65_536 * STRIPE_BYTES;
+    run_with_cluster(async |cluster| {
+        let file = cluster.connect_client().await.open_path(PATH, OpenOptions::CREATE).await.unwrap();
+        file.set_size(1 << 50).await.unwrap();
+        assert_eq!(file.seek_hole(0).await, Ok(Some(0)));
+        assert_eq!(file.seek_data(SEARCH_INTERVAL_BYTES - 10 * STRIPE_BYTES).await, Ok(Some(SEARCH_INTERVAL_BYTES)));
+        assert_eq!(file.seek_hole(SEARCH_INTERVAL_BYTES).await, Ok(Some(SEARCH_INTERVAL_BYTES + 65_536)));
+    });
+}
