@@ -22,6 +22,19 @@ const YIELD_ATTEMPT_COUNT: u32 = 8;
 const MAX_ATTEMPT_COUNT: u32 = 100_000;
 const RETRY_DELAY: Duration = Duration::from_micros(20);
 
+/// The sender of a request.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    pub thread_id: u32,
+    pub user_id: Option<u32>,
+}
+
+impl From<&fuser::Request> for Caller {
+    fn from(request: &fuser::Request) -> Self {
+        Self { thread_id: request.pid(), user_id: request.uid() }
+    }
+}
+
 /// A system call in which a thread is blocked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SystemCall {

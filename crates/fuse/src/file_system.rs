@@ -14,7 +14,6 @@ use fuser::*;
 use crate::attributes::{build_node, build_permissions};
 use crate::create::CreateRequest;
 use crate::dispatcher::{Dispatcher, send_ok};
-use crate::entry_change::Requester;
 use crate::kernel_inodes::convert_deleted_directory;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
@@ -152,14 +151,14 @@ impl Filesystem for FileSystem {
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (requester, entry) = (Requester::new(request), (InodeId(parent.0), name.as_bytes().to_vec()));
-        let call = async move |state: Arc<MountState>| state.remove_entry(requester, entry, false).await;
+        let (caller, entry) = (request.into(), (InodeId(parent.0), name.as_bytes().to_vec()));
+        let call = async move |state: Arc<MountState>| state.remove_entry(caller, entry, false).await;
         self.call_client(request, reply, call, send_ok);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (requester, entry) = (Requester::new(request), (InodeId(parent.0), name.as_bytes().to_vec()));
-        let call = async move |state: Arc<MountState>| state.remove_entry(requester, entry, true).await;
+        let (caller, entry) = (request.into(), (InodeId(parent.0), name.as_bytes().to_vec()));
+        let call = async move |state: Arc<MountState>| state.remove_entry(caller, entry, true).await;
         self.call_client(request, reply, call, send_ok);
     }
 
@@ -180,9 +179,9 @@ impl Filesystem for FileSystem {
             _ if flags.is_empty() => RenameMode::Replace,
             _ => return reply.error(Errno::EINVAL),
         };
-        let (requester, source) = (Requester::new(request), (InodeId(parent.0), name.as_bytes().to_vec()));
+        let (caller, source) = (request.into(), (InodeId(parent.0), name.as_bytes().to_vec()));
         let target = (InodeId(new_parent.0), new_name.as_bytes().to_vec());
-        let call = async move |state: Arc<MountState>| state.rename_entry(requester, source, target, mode).await;
+        let call = async move |state: Arc<MountState>| state.rename_entry(caller, source, target, mode).await;
         self.call_client(request, reply, call, send_ok);
     }
 

@@ -13,9 +13,9 @@ use crate::open_file::OpenFile;
 
 pub const WHOLE_FILE: RangeInclusive<u64> = 0..=u64::MAX;
 
-/// `close` returns before the kernel tells the mount to release the file's `flock`. HDF5 and netCDF-4 fail to open a
-/// file if one non-blocking attempt fails, so such an attempt is repeated after each of these delays.
-const FLOCK_RETRY_DELAYS: [Duration; 4] =
+/// `close` returns before the kernel tells the mount to release the locks of an open file description. HDF5 and netCDF-4
+/// fail to open a file if one non-blocking attempt fails, so such an attempt is repeated after each of these delays.
+const RETRY_DELAYS: [Duration; 4] =
     [Duration::from_millis(2), Duration::from_millis(8), Duration::from_millis(40), Duration::from_millis(200)];
 
 /// Returns the owner of the `flock` of the open file description `handle`.
@@ -70,15 +70,21 @@ pub async fn set_lock(open_file: &OpenFile, lock: Lock, interrupt: Option<Interr
 }
 
 async fn try_lock(file: &File, lock: Lock) -> Result<(), Error> {
-    if lock.kind == LockKind::WholeFile {
-        for delay in FLOCK_RETRY_DELAYS {
-            match file.set_lock(lock, false).await {
-                Err(error) if error.get_errno() == libc::EAGAIN => tokio::time::sleep(delay).await,
-                result => return result,
+    for delay in RETRY_DELAYS {
+        match file.set_lock(lock, false).await {
+            Err(error) if error.get_errno() == libc::EAGAIN && may_conflict_be_closed(file, lock).await? => {
+                tokio::time::sleep(delay).await;
             }
+            result => return result,
         }
     }
     file.set_lock(lock, false).await
+}
+
+/// Returns whether the lock that has refused `lock` can belong to a description whose `close` has returned.
+async fn may_conflict_be_closed(file: &File, lock: Lock) -> Result<bool, Error> {
+    let is_description_lock = |conflict: Lock| conflict.process_id == NO_PROCESS_ID;
+    Ok(lock.kind == LockKind::WholeFile || file.test_lock(lock).await?.is_none_or(is_description_lock))
 }
 
 /// Releases all locks of `kind` that `owner` holds. It sends no request if there are none.

@@ -131,6 +131,29 @@ fn flock_is_free_for_another_mount_once_close_has_returned() {
 }
 
 #[test]
+fn range_lock_of_a_description_is_free_once_close_has_returned() {
+    let directory = SharedDirectory::create();
+    let lock_after_close = || {
+        unshare_descriptors();
+        let [writer, other_file] = [0, 1].map(|mount_index| directory.open_file(mount_index, "file"));
+        writer.set_len(1).unwrap();
+        let holder = directory.open_file(0, "file");
+        fcntl(&holder, FcntlArg::F_OFD_SETLK(&build_lock(libc::F_WRLCK, 0, 0))).unwrap();
+        // The mapping postpones the release, as a slow mount would.
+        let mapping = map_file(&holder);
+        drop(holder);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(Duration::from_millis(10));
+                drop(mapping);
+            });
+            assert_eq!(try_lock_range(&other_file, libc::F_WRLCK, 0, 0), Ok(()));
+        });
+    };
+    std::thread::scope(|scope| scope.spawn(lock_after_close).join().unwrap());
+}
+
+#[test]
 fn release_of_a_closed_description_keeps_the_flock_of_the_next_one() {
     let directory = SharedDirectory::create();
     let [writer, other_file] = [0, 0].map(|mount_index| directory.open_file(mount_index, "file"));

@@ -6,7 +6,7 @@ use epochfs_map::Layout;
 use epochfs_types::{DataId, Epoch, Generation};
 use serde::{Deserialize, Serialize};
 
-use super::{AttributeChanges, NewTime};
+use super::{AttributeChanges, NewTime, Permissions};
 
 /// The name of a directory entry or an extended attribute. It need not be UTF-8.
 pub type Name = Vec<u8>;
@@ -126,6 +126,13 @@ pub struct Attributes {
     pub contents: Option<Contents>,
     /// Whether a handle for writing exists. In a directory listing, the size and times may then be out of date.
     pub has_writers: bool,
+}
+
+impl Attributes {
+    /// Returns the owner and the mode.
+    pub fn get_permissions(&self) -> Permissions {
+        Permissions { mode: self.mode, user_id: self.user_id, group_id: self.group_id }
+    }
 }
 
 /// The effect of a client's writes, hole punches and allocations since its previous commit.

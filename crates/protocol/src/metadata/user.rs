@@ -4,6 +4,13 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use super::Permissions;
+
+/// The mode bit of other users for reading.
+pub const READ_ACCESS: u16 = 0o4;
+/// The mode bit of other users for writing.
+pub const WRITE_ACCESS: u16 = 0o2;
+
 /// Upper limit of the length of each list in a [`User`].
 pub const MAX_USER_LIST_LENGTH: usize = 4096;
 
@@ -26,5 +33,16 @@ impl User {
     /// Returns a user with unknown groups and no capabilities.
     pub fn new(user_id: u32) -> Self {
         Self { user_id, group_ids: None, owner_override_ids: Vec::new(), mode_override_ids: Vec::new() }
+    }
+
+    /// Returns whether the mode of an inode, or a capability, grants all of `access_bits`.
+    pub fn may_access(&self, Permissions { mode, user_id, group_id }: Permissions, access_bits: u16) -> bool {
+        let granted_bits = match &self.group_ids {
+            _ if user_id == self.user_id => mode >> 6,
+            Some(group_ids) if group_ids.contains(&group_id) => mode >> 3,
+            Some(_) => mode,
+            None => mode >> 3 | mode,
+        };
+        granted_bits & access_bits == access_bits || self.mode_override_ids.iter().any(|ids| ids.contains(&user_id))
     }
 }
