@@ -21,7 +21,7 @@ use crate::replies::{send_attributes, send_chunks, send_statistics};
 use crate::request_limit::RequestLimit;
 use crate::split_read::ReadRequest;
 use crate::write_request::WriteRequest;
-use crate::{convert_error, directory, extended_attributes, kernel_settings, locks, seek_end};
+use crate::{convert_error, directory, extended_attributes, kernel_settings, locks};
 
 pub struct FileSystem {
     state: Arc<MountState>,
@@ -68,8 +68,8 @@ impl Filesystem for FileSystem {
             }
             let attributes = state.get_attributes(InodeId(inode.0), thread_id).await?;
             // With direct I/O, only `SEEK_END` names the handle of a regular file.
-            if handle.is_some() {
-                seek_end::lower_kernel_size(&state.inspector, thread_id, attributes.attributes.size).await?;
+            if let Some(Ok(file)) = handle.map(|handle| state.files.get_file(handle)) {
+                state.lower_kernel_size(&file, thread_id).await?;
             }
             Ok(attributes)
         };
@@ -247,7 +247,7 @@ impl Filesystem for FileSystem {
             if owner.is_some() {
                 return ReadRequest { thread_id, offset, length }.read(&state, &file, limit).await;
             }
-            state.read_pages(&file, offset, length).await
+            state.read_pages(&file, offset, length, thread_id).await
         };
         self.run(request, reply, operation, send_chunks);
     }

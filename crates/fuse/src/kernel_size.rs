@@ -25,12 +25,14 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Number of `POLL_INTERVAL`s between the polls of a shared file that this mount has only written. Each one asks all of
 /// its writers.
 const WRITER_POLL_PERIOD: u64 = 10;
-const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_millis(1);
+pub const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What the mount knows about the kernel's copy of one inode.
 #[derive(Default)]
 pub struct KernelSize {
     lower_bound: AtomicU64,
+    /// The highest size that the kernel was given since the open, or since its size was last lowered.
+    upper_bound: AtomicU64,
     /// The highest end offset of a read into the page cache.
     page_read_end_offset: AtomicU64,
     is_poll_running: AtomicBool,
@@ -41,6 +43,10 @@ impl KernelSize {
         self.lower_bound.load(Ordering::SeqCst)
     }
 
+    pub fn get_upper_bound(&self) -> u64 {
+        self.upper_bound.load(Ordering::SeqCst)
+    }
+
     pub fn has_cached_pages(&self) -> bool {
         self.page_read_end_offset.load(Ordering::SeqCst) > 0
     }
@@ -48,11 +54,18 @@ impl KernelSize {
     /// Records that the kernel raises its size to at least `size`.
     pub fn record_growth(&self, size: u64) {
         self.lower_bound.fetch_max(size, Ordering::SeqCst);
+        self.upper_bound.fetch_max(size, Ordering::SeqCst);
     }
 
     /// Records a reply with `size`, which the kernel may adopt or ignore.
     pub fn record_reply(&self, size: u64) {
         self.lower_bound.fetch_min(size, Ordering::SeqCst);
+        self.upper_bound.fetch_max(size, Ordering::SeqCst);
+    }
+
+    /// Records that the kernel's size was at most `size`, unless the upper bound has risen since it was `old_bound`.
+    pub fn record_reduction(&self, old_bound: u64, size: u64) {
+        self.upper_bound.compare_exchange(old_bound, size, Ordering::SeqCst, Ordering::SeqCst).ok();
     }
 }
 
@@ -85,9 +98,10 @@ impl MountState {
     pub async fn poll_sizes(self: Arc<Self>) {
         loop {
             let includes_writers = wait_for_next_interval().await.is_multiple_of(WRITER_POLL_PERIOD);
-            let needs_poll = |file: &OpenFile| match file.get_file().is_cacheable() {
-                true => file.get_file().get_known_size() > file.get_inode().kernel_size.get_lower_bound(),
-                false => includes_writers || file.may_depend_on_size(),
+            let needs_poll = |file: &OpenFile| {
+                let (size, kernel_size) = (file.get_file().get_known_size(), &file.get_inode().kernel_size);
+                let is_current = size <= kernel_size.get_lower_bound() && size >= kernel_size.get_upper_bound();
+                (includes_writers || file.may_depend_on_size()) && !(is_current && file.get_file().is_cacheable())
             };
             for inode_id in self.files.list_inodes() {
                 if let Some(file) = self.files.find_file(inode_id, needs_poll)
@@ -104,6 +118,11 @@ impl MountState {
         match self.client.get_attributes(inode_id).await {
             Ok(attributes) => self.raise_size_of_open_file(inode_id, attributes.size).await,
             Err(error) => tracing::debug!(%inode_id, %error, "cannot refresh the kernel's file size"),
+        }
+        let has_shrunk = |file: &OpenFile| file.get_file().get_known_size() < inode.kernel_size.get_upper_bound();
+        if let Some(file) = self.files.find_file(inode_id, has_shrunk) {
+            // It logs its error, and the next poll tries again.
+            self.lower_kernel_size(&file, 0).await.ok();
         }
         inode.kernel_size.is_poll_running.store(false, Ordering::SeqCst);
     }
@@ -125,7 +144,13 @@ impl MountState {
     }
 
     /// Reads pages for a mapping or for `sendfile`. A read of the last page extends the file to its current size.
-    pub async fn read_pages(&self, open_file: &OpenFile, offset: u64, length: u64) -> Result<Vec<Bytes>, Errno> {
+    pub async fn read_pages(
+        self: &Arc<Self>,
+        open_file: &OpenFile,
+        offset: u64,
+        length: u64,
+        thread_id: u32,
+    ) -> Result<Vec<Bytes>, Errno> {
         let (file, kernel_size) = (open_file.get_file(), &open_file.get_inode().kernel_size);
         let (end_offset, was_cacheable) = (offset + length, file.is_cacheable());
         open_file.record_size_dependency();
@@ -133,14 +158,15 @@ impl MountState {
         if end_offset >= kernel_size.get_lower_bound() {
             let size = file.get_size().await.map_err(convert_error)?;
             let is_last_page = kernel_size.page_read_end_offset.load(Ordering::SeqCst) == end_offset;
-            if is_last_page && size > kernel_size.get_lower_bound() {
+            // After a truncation, the page that ends with zeros can lie before this read.
+            if is_last_page && (offset..size).contains(&kernel_size.get_lower_bound()) {
                 self.raise_size_during_page_read(file, size).await;
                 kernel_size.record_growth(size);
             }
         }
-        let chunks = file.read(offset, length).await.map_err(convert_error)?;
+        let chunks = self.read_within_kernel_size(open_file, offset, length, thread_id).await?;
         if get_total_length(&chunks) < length {
-            kernel_size.record_reply(offset + get_total_length(&chunks));
+            kernel_size.record_reply(file.get_known_size().min(offset + get_total_length(&chunks)));
         }
         if !was_cacheable {
             self.page_cache.schedule_invalidation(file.get_inode());

@@ -74,11 +74,7 @@ impl Mount {
         check_mount_point(&mount_point)?;
         let absolute_path =
             mount_point.canonicalize().map_err(|error| MountError::BadMountPoint(mount_point.clone(), error))?;
-        let state = Arc::new(MountState::new(
-            client,
-            absolute_path.as_os_str().as_encoded_bytes().to_vec(),
-            options.thread_count.max(1),
-        ));
+        let state = Arc::new(MountState::new(client, absolute_path, options.thread_count.max(1)));
         let mut session = Session::new(FileSystem::new(state.clone()), &mount_point, &build_config(options))
             .map_err(|error| MountError::Refused(mount_point.clone(), error))?;
         let device = session.as_fd().try_clone_to_owned();
@@ -89,7 +85,7 @@ impl Mount {
             spawn_owned(state.clone().forward_invalidations()),
             spawn_owned(state.clone().poll_sizes()),
         ];
-        let watchdog = Watchdog::start(&absolute_path).inspect_err(|error| {
+        let watchdog = state.path_descriptors.identify_mount().and_then(Watchdog::start).inspect_err(|error| {
             tracing::warn!(%error, "cannot start the watchdog: if this process is killed, calls can hang until `umount -f`");
         });
         let unmounter = session.unmount_callable();

@@ -1,5 +1,6 @@
 //! The state that all requests share, and the operations that involve several parts of it.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,9 +18,11 @@ use crate::file_table::FileTable;
 use crate::kernel_inodes::{KernelInodes, convert_deleted_directory};
 use crate::open_file::OpenFile;
 use crate::page_cache::PageCache;
+use crate::path_descriptors::PathDescriptors;
 use crate::path_prefetch::PathPrefetcher;
 use crate::repeated_call::RepeatedCalls;
 use crate::replies::KernelAttributes;
+use crate::size_reduction::ReducingThreads;
 
 pub struct MountState {
     pub client: Client,
@@ -27,6 +30,8 @@ pub struct MountState {
     pub kernel_inodes: KernelInodes,
     pub inspector: CallInspector,
     pub page_cache: Arc<PageCache>,
+    pub path_descriptors: PathDescriptors,
+    pub reducing_threads: ReducingThreads,
     pub attribute_cache: AttributeCache,
     pub deferred_creates: DeferredCreates,
     pub repeated_calls: RepeatedCalls,
@@ -42,7 +47,7 @@ pub struct NewFile {
 }
 
 impl MountState {
-    pub fn new(client: Client, mount_point: Vec<u8>, fuse_thread_count: usize) -> Self {
+    pub fn new(client: Client, mount_point: PathBuf, fuse_thread_count: usize) -> Self {
         Self {
             client,
             files: FileTable::default(),
@@ -50,7 +55,9 @@ impl MountState {
             inspector: CallInspector::new(fuse_thread_count),
             deferred_creates: DeferredCreates::default(),
             repeated_calls: RepeatedCalls::default(),
-            paths: PathPrefetcher::new(mount_point),
+            paths: PathPrefetcher::new(mount_point.as_os_str().as_encoded_bytes().to_vec()),
+            path_descriptors: PathDescriptors::new(mount_point),
+            reducing_threads: ReducingThreads::default(),
             page_cache: Arc::default(),
             attribute_cache: AttributeCache::default(),
         }
@@ -154,7 +161,9 @@ impl MountState {
             Ok(attributes) => attributes,
             Err(error) => return self.change_deleted_inode(inode_id, &SetAttr::default(), error),
         };
-        self.raise_size_of_open_file(inode_id, attributes.size).await;
+        if !self.reducing_threads.contains_thread(thread_id) {
+            self.raise_size_of_open_file(inode_id, attributes.size).await;
+        }
         Ok(self.publish_attributes(&attributes))
     }
 

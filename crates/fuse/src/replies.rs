@@ -12,7 +12,7 @@ use crate::attributes::PREFERRED_IO_BYTES;
 /// The kernel looks a name up each time that it uses it, because another client can change it.
 const NAME_LIFETIME: Duration = Duration::ZERO;
 /// Inode numbers are never reused.
-const GENERATION: Generation = Generation(0);
+pub const GENERATION: Generation = Generation(0);
 /// The unit of the figures of `statfs`.
 const STATFS_UNIT_BYTES: u64 = 4096;
 

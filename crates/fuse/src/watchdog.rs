@@ -12,7 +12,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::fs::{Mode, OFlags};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags};
 
 const CONTROL_DIRECTORY: &str = "/sys/fs/fuse/connections";
@@ -23,11 +23,7 @@ pub struct Watchdog {
 }
 
 impl Watchdog {
-    /// Starts the watchdog of the FUSE file system at `mount_point`.
-    pub fn start(mount_point: &Path) -> io::Result<Self> {
-        // With this flag the kernel sends no request. A connection's ID is its device's minor number.
-        let connection_id =
-            rustix::fs::statx(CWD, mount_point, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_dev_minor;
+    pub fn start(connection_id: u32) -> io::Result<Self> {
         let ((stop_sender, stop_receiver), (result_sender, result_receiver)) = (mpsc::channel(), mpsc::channel());
         std::thread::Builder::new().name("fuse-watchdog".to_owned()).spawn(move || {
             match start_shell(connection_id) {

@@ -131,6 +131,37 @@ fn seek_to_the_end_is_current_after_a_truncation() {
 }
 
 #[test]
+fn sendfile_ends_at_a_truncation_beside_a_local_writer() {
+    let directory = SharedDirectory::create();
+    let [writer, local_writer] = [0, 1].map(|mount_index| directory.open_file(mount_index, "file"));
+    let check = || {
+        for size in (1..20).map(|index| index * 1000) {
+            writer.write_all_at(&[1; 20_000], 0).unwrap();
+            let reader = File::open(directory.get_path(1, "file")).unwrap();
+            writer.set_len(size as u64).unwrap();
+            let data = read_with_sendfile(&reader, 20_000);
+            assert!(data == vec![1; size], "{} bytes at size {size}", data.len());
+        }
+    };
+    run_beside(|| local_writer.write_all_at(&[1], 0).unwrap(), check);
+}
+
+#[test]
+fn offset_of_an_append_follows_a_truncation_without_a_stat() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: the mount opens the file by its handle, which needs root");
+    }
+    let directory = SharedDirectory::create();
+    let (writer, _reader) = open_writer_and_reader(&directory, &[1; 1_000_000]);
+    let mut appender = OpenOptions::new().append(true).open(directory.get_path(1, "file")).unwrap();
+    writer.set_len(0).unwrap();
+    wait_until("the offset is the file's size", || {
+        appender.write_all(b"x").unwrap();
+        appender.stream_position().unwrap() == writer.metadata().unwrap().len()
+    });
+}
+
+#[test]
 fn append_corrects_the_offset_of_the_next_append() {
     let directory = SharedDirectory::create();
     let [mut first_file, mut second_file] = [0, 1].map(|mount_index| {

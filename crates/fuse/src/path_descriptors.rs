@@ -1,0 +1,79 @@
+//! `O_PATH` descriptors of the mount's own files, through which it reads and updates the kernel's copy of an inode.
+
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use epochfs_client::metadata::InodeId;
+use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
+
+use crate::caller::CallInspector;
+use crate::replies::GENERATION;
+
+/// `FILEID_INO64_GEN`, the type of a FUSE file system's handles.
+const HANDLE_TYPE: u32 = 0x81;
+
+pub struct PathDescriptors {
+    mount_point: PathBuf,
+    /// The major and the minor number of the mount's device.
+    device: OnceLock<(u32, u32)>,
+}
+
+impl PathDescriptors {
+    pub fn new(mount_point: PathBuf) -> Self {
+        Self { mount_point, device: OnceLock::new() }
+    }
+
+    /// Records the device of the mount, which must have just been attached, and returns the ID of its FUSE connection.
+    pub fn identify_mount(&self) -> io::Result<u32> {
+        let root = query_attributes(&open_path(&self.mount_point)?, AtFlags::STATX_DONT_SYNC)?;
+        Ok(self.device.get_or_init(|| (root.stx_dev_major, root.stx_dev_minor)).1)
+    }
+
+    /// Opens `inode_id` through the descriptor that `thread_id` seeks or sends, or else by its handle, which needs root.
+    ///
+    /// It can wait for a request to the mount.
+    pub fn open_inode(&self, inode_id: InodeId, inspector: &CallInspector, thread_id: u32) -> Option<OwnedFd> {
+        let is_inode = |descriptor: &OwnedFd| {
+            query_attributes(descriptor, AtFlags::STATX_DONT_SYNC).is_ok_and(|found| {
+                found.stx_ino == inode_id.0 && self.device.get() == Some(&(found.stx_dev_major, found.stx_dev_minor))
+            })
+        };
+        open_caller_descriptor(inspector, thread_id)
+            .filter(is_inode)
+            .or_else(|| self.open_handle(inode_id).filter(is_inode))
+    }
+
+    #[allow(unsafe_code)]
+    fn open_handle(&self, inode_id: InodeId) -> Option<OwnedFd> {
+        let root = std::fs::File::open(&self.mount_point).ok()?;
+        // The layout of `struct file_handle`: the length of the payload, its type, and the payload.
+        let mut handle = [12, HANDLE_TYPE, (inode_id.0 >> 32) as u32, inode_id.0 as u32, GENERATION.0 as u32];
+        // SAFETY: `handle` has the length that it states, and a non-negative result is a new descriptor.
+        unsafe {
+            let result =
+                libc::open_by_handle_at(root.as_raw_fd(), handle.as_mut_ptr().cast(), libc::O_PATH | libc::O_CLOEXEC);
+            (result >= 0).then(|| OwnedFd::from_raw_fd(result))
+        }
+    }
+}
+
+fn open_caller_descriptor(inspector: &CallInspector, thread_id: u32) -> Option<OwnedFd> {
+    let call = inspector.find_system_call(thread_id)?;
+    let descriptor = match call.number {
+        libc::SYS_lseek | libc::SYS_splice => call.arguments[0],
+        libc::SYS_sendfile => call.arguments[1],
+        _ => return None,
+    };
+    open_path(format!("/proc/{thread_id}/fd/{}", descriptor as u32).as_ref()).ok()
+}
+
+fn open_path(path: &Path) -> io::Result<OwnedFd> {
+    Ok(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)
+}
+
+/// Returns the attributes of `descriptor`. With `STATX_DONT_SYNC` in `flags`, the kernel sends no request.
+pub fn query_attributes(descriptor: &OwnedFd, flags: AtFlags) -> io::Result<Statx> {
+    Ok(rustix::fs::statx(descriptor, "", flags | AtFlags::EMPTY_PATH, StatxFlags::SIZE | StatxFlags::INO)?)
+}

@@ -1,0 +1,100 @@
+//! Lowers the kernel's size of a file that has shrunk on another mount.
+//!
+//! The kernel ignores a lower size in a reply, and a short read, if anything has updated the inode since the request.
+//! `SEEK_END` would then return the old size, and `sendfile` would return zeros up to it. No notification lowers a size,
+//! so the mount calls `statx` on the file until the kernel has adopted one of its replies.
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochfs_client::get_total_length;
+use fuser::Errno;
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use rustix::fs::AtFlags;
+
+use crate::convert_error;
+use crate::kernel_size::BLOCKED_CHECK_INTERVAL;
+use crate::mount_state::MountState;
+use crate::open_file::OpenFile;
+use crate::path_descriptors::query_attributes;
+
+const MAX_ATTEMPT_COUNT: usize = 1000;
+
+/// The mount's own threads that are calling `statx`. Their requests must not wait for a page read.
+#[derive(Default)]
+pub struct ReducingThreads(Mutex<FxHashSet<u32>>);
+
+impl ReducingThreads {
+    pub fn contains_thread(&self, thread_id: u32) -> bool {
+        self.0.lock().contains(&thread_id)
+    }
+
+    /// Returns whether the kernel has adopted the current size of `inode`.
+    fn adopt_current_size(&self, inode: &OwnedFd) -> bool {
+        let thread_id = nix::unistd::gettid().as_raw() as u32;
+        self.0.lock().insert(thread_id);
+        let current_sizes = std::iter::from_fn(|| query_size(inode, AtFlags::STATX_FORCE_SYNC));
+        let is_adopted = current_sizes.take(MAX_ATTEMPT_COUNT).any(|size| has_size_at_most(inode, size));
+        self.0.lock().remove(&thread_id);
+        is_adopted
+    }
+}
+
+impl MountState {
+    /// Reads pages. The kernel fills the rest of a short read with zeros, so its size must first exclude them.
+    pub async fn read_within_kernel_size(
+        self: &Arc<Self>,
+        open_file: &OpenFile,
+        offset: u64,
+        length: u64,
+        thread_id: u32,
+    ) -> Result<Vec<Bytes>, Errno> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let chunks = open_file.get_file().read(offset, length).await.map_err(convert_error)?;
+            let end_offset = offset + get_total_length(&chunks);
+            let min_end_offset = open_file.get_inode().kernel_size.get_upper_bound().min(offset + length);
+            if end_offset >= min_end_offset || !self.lower_kernel_size(open_file, thread_id).await? {
+                return Ok(chunks);
+            }
+        }
+        Err(Errno::EIO)
+    }
+
+    /// Makes the kernel's size of `open_file` at most its known size. Returns false if the mount cannot open the inode.
+    ///
+    /// `thread_id` is the caller of the request, or 0. A page read may wait for this function.
+    pub async fn lower_kernel_size(self: &Arc<Self>, open_file: &OpenFile, thread_id: u32) -> Result<bool, Errno> {
+        let (file, kernel_size) = (open_file.get_file(), &open_file.get_inode().kernel_size);
+        let (state, inode_id, upper_bound) = (self.clone(), file.get_inode(), kernel_size.get_upper_bound());
+        let open_inode = move || state.path_descriptors.open_inode(inode_id, &state.inspector, thread_id);
+        let Some(inode) = epochfs_runtime::run_blocking(open_inode).await.map(Arc::new) else { return Ok(false) };
+        let is_lowered = || has_size_at_most(&inode, file.get_known_size());
+        if !is_lowered() {
+            let (state, inode) = (self.clone(), inode.clone());
+            let mut adoption = tokio::task::spawn_blocking(move || state.reducing_threads.adopt_current_size(&inode));
+            // The `statx` that lowers the size then waits for the pages beyond it, which a read may have locked.
+            while !is_lowered() {
+                match tokio::time::timeout(BLOCKED_CHECK_INTERVAL, &mut adoption).await {
+                    Err(_) => {}
+                    Ok(Ok(true)) => break,
+                    Ok(_) => {
+                        tracing::warn!(%inode_id, "the kernel keeps a size from before a truncation");
+                        return Err(Errno::EIO);
+                    }
+                }
+            }
+        }
+        kernel_size.record_reduction(upper_bound, file.get_known_size());
+        Ok(true)
+    }
+}
+
+fn has_size_at_most(inode: &OwnedFd, size: u64) -> bool {
+    query_size(inode, AtFlags::STATX_DONT_SYNC).is_some_and(|kernel_size| kernel_size <= size)
+}
+
+fn query_size(inode: &OwnedFd, flags: AtFlags) -> Option<u64> {
+    query_attributes(inode, flags).ok().map(|attributes| attributes.stx_size)
+}
