@@ -7,7 +7,7 @@ use std::path::{Component, Path};
 use anyhow::{Context, Result, bail, ensure};
 use epochfs_map::{ClusterMap, ExistingFiles, Layout};
 use epochfs_protocol::admin::{DiscardLostData, ListDamagedGroups};
-use epochfs_protocol::metadata::{FileCursor, InodeId, ListFiles, ResolvePath, RetireDataIds};
+use epochfs_protocol::metadata::{FileCursor, InodeId, ListFiles, PrepareDataLoss, ResolvePath};
 use epochfs_types::{DataId, GroupIndex, ServerId, Version};
 use serde::Serialize;
 
@@ -132,7 +132,7 @@ impl AdminClient {
     pub async fn discard_lost_data(&self) -> Result<u32> {
         loop {
             let epoch = self.get_status().await?.epoch;
-            let files = self.call_service(Service::Metadata, &RetireDataIds).await??;
+            let files = self.call_metadata(&PrepareDataLoss).await?;
             ensure!(
                 files.generations.len() <= ExistingFiles::MAX_GENERATION_COUNT,
                 "more than {} files that have been shrunk are open for writing without a lease; stop their programs, \

@@ -94,7 +94,10 @@ impl Routes<'_> {
         self.add_method("list_files", |leader, request: ListFiles| async move {
             leader.query_state(|state| state.list_files(request.cursor)).await
         });
-        self.add_method("retire_data_ids", |leader, _: RetireDataIds| async move { leader.retire_data_ids().await });
+        self.add_method(
+            "prepare_data_loss",
+            |leader, _: PrepareDataLoss| async move { leader.prepare_data_loss().await },
+        );
     }
 
     fn add_backup_methods(&mut self) {

@@ -335,7 +335,7 @@ pub struct DamagedGroup {
 pub struct DiscardLostData {
     /// The epoch before `files` was read.
     pub epoch: Epoch,
-    /// The reply of the metadata service to `RetireDataIds`.
+    /// The reply of the metadata service to `PrepareDataLoss`.
     pub files: ExistingFiles,
 }
 

@@ -114,7 +114,7 @@ crate::define_methods! {
     554, Administrator: RestoreBackup => MetadataResponse<bool>;
     555, Administrator: ReleaseUnreferencedData => MetadataResponse<()>;
     556, Administrator: AdjustRestoredFiles => MetadataResponse<Name>;
-    557, Administrator: RetireDataIds => MetadataResponse<epochfs_map::ExistingFiles>;
+    557, Administrator: PrepareDataLoss => MetadataResponse<epochfs_map::ExistingFiles>;
 }
 
 /// Longest time for which the leader holds a request that waits for an event.

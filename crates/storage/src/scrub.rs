@@ -72,7 +72,13 @@ impl Server {
     /// Adds one file to `group_digest`. The result does not depend on how the store has fragmented the extents.
     async fn verify_file(&self, data_id: DataId, mode: VerifyMode, group_digest: &mut GroupDigest) {
         let group = group_digest.group;
-        let pieces = self.groups.lock(group).extents.resolve_range(data_id, 0..MAX_FILE_SIZE_BYTES);
+        let pieces = {
+            let locked = self.groups.lock(group);
+            let mut pieces = locked.extents.resolve_range(data_id, 0..MAX_FILE_SIZE_BYTES);
+            // Each member can have another part of the discarded data, and none serves it.
+            pieces.retain(|(_, stored)| !locked.get_row().may_have_lost(data_id, stored.get_extent().version));
+            pieces
+        };
         let mut hasher = Digest::new(CrcAlgorithm::Crc64Nvme);
         let mut file = FileDigest { data_id, last_version: Version::ZERO, data_bytes: 0, digest: 0 };
         let mut previous_piece = (Version::ZERO, 0);

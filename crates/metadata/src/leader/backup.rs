@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use epochfs_map::ExistingFiles;
 use epochfs_protocol::metadata::{
     AdjustRestoredFiles, BackupPart, MAX_BACKUP_PART_BYTES, MAX_NAME_BYTES, MAX_PAGE_ENTRY_COUNT, MetadataError, Name,
     ReadBackup, RestoreBackup,
@@ -101,10 +100,5 @@ impl Leader {
 
     pub async fn release_unreferenced_data(&self) -> RequestResult<()> {
         self.propose_small(Change::ReleaseUnreferencedData).await.map(drop)
-    }
-
-    pub async fn retire_data_ids(&self) -> RequestResult<ExistingFiles> {
-        self.propose_small(Change::RetireDataIds).await?;
-        self.query_state(|state| state.get_existing_files()).await
     }
 }

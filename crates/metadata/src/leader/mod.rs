@@ -4,6 +4,7 @@
 //! repairs and evictions from the state, and clients repeat the requests that were waiting.
 
 mod backup;
+mod data_loss;
 mod notifier;
 mod proposer;
 mod ranges;

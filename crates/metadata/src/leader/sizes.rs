@@ -159,6 +159,11 @@ impl Leader {
         result
     }
 
+    pub(super) async fn wait_for_session_end(&self, session_id: SessionId) -> RequestResult<()> {
+        let topics = [Topic::Session(session_id)];
+        self.wait_for_state(&topics, |state| Ok(state.get_session_phase(session_id).is_none().then_some(()))).await
+    }
+
     async fn wait_for_source_change(&self, inode_id: InodeId, source: SizeSource) -> RequestResult<()> {
         let topics = [Topic::File(inode_id)];
         self.wait_for_state(&topics, |state| Ok((state.get_size_source(inode_id, None) != source).then_some(()))).await

@@ -53,12 +53,9 @@ impl Leader {
         (session_id, handle_id): (SessionId, RequestId),
         minimum_stamp: Timestamp,
     ) -> RequestResult<Option<Timestamp>> {
-        let topics = [Topic::Session(session_id)];
-        let session_end =
-            self.wait_for_state(&topics, |state| Ok(state.get_session_phase(session_id).is_none().then_some(())));
         let build_notification =
             |query_id| Notification::ExchangeStamps { inode_id, handle_id, minimum_stamp, query_id };
-        let report = self.request_report(session_id, build_notification, session_end).await?;
+        let report = self.request_report(session_id, build_notification, self.wait_for_session_end(session_id)).await?;
         Ok(report.flatten().map(|commit| commit.modification_time))
     }
 }

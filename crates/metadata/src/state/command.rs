@@ -64,6 +64,11 @@ pub enum Change {
     AdjustRestoredFiles(Vec<(EntryName, FileAdjustment)>),
     /// Gives every later file a data ID above all IDs so far, also if its inode ID was reserved earlier.
     RetireDataIds,
+    /// What a writer without a lease has reported before `discard-lost-data`.
+    CommitEndOffset {
+        inode_id: InodeId,
+        end_offset: EndOffset,
+    },
 }
 
 /// The leader's options that affect the results of changes.

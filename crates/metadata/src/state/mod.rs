@@ -6,6 +6,7 @@
 mod attributes;
 mod backup;
 mod command;
+mod data_loss;
 mod deletion;
 mod directory;
 mod handles;
@@ -161,6 +162,7 @@ impl State {
             Change::AdjustRestoredFiles(files) => self.adjust_restored_files(&files)?,
             Change::ReleaseUnreferencedData => self.release_unreferenced_data(),
             Change::RetireDataIds => self.header.last_retired_id = self.header.last_id,
+            Change::CommitEndOffset { inode_id, end_offset } => self.commit_end_offset(inode_id, end_offset)?,
             Change::FinishTruncation { inode_id, contents } => self.finish_truncation(inode_id, contents)?,
             Change::FinishSizeRecovery { inode_id, eviction_epoch, end_offset, save_epoch } => {
                 self.header.minimum_epoch = self.header.minimum_epoch.max(save_epoch);

@@ -1,11 +1,8 @@
 //! The work on the storage servers that a file needs after a truncation, a lost write or an eviction.
 
-use std::collections::BTreeMap;
-
-use epochfs_map::ExistingFiles;
 use epochfs_protocol::metadata::{Attributes, Contents, InodeId, Lease, MetadataError, SizeCommit};
 use epochfs_runtime::record_coverage;
-use epochfs_types::{DataId, Epoch, Generation, SessionId};
+use epochfs_types::{Epoch, SessionId};
 
 use super::inode::{Body, Inode};
 use super::open_file::{Handle, Truncation};
@@ -99,22 +96,6 @@ impl State {
         }
         self.put_inode(inode_id, &inode);
         Ok(())
-    }
-
-    /// Only a writer without a lease can miss a truncation, and only its groups' generations then stop its writes.
-    pub fn get_existing_files(&self) -> StateResult<ExistingFiles> {
-        let mut generations = BTreeMap::new();
-        for (inode_id, file) in self.open_files.iter().filter(|(_, file)| file.summary.has_uncached_writer) {
-            // A truncation in progress does not return to a group in which it has finished.
-            let contents = match file.status.truncation {
-                Some(truncation) => truncation.contents,
-                None => self.get_inode(*inode_id)?.get_data()?.contents,
-            };
-            if contents.generation > Generation(0) && generations.len() <= ExistingFiles::MAX_GENERATION_COUNT {
-                generations.insert(contents.layout.data_id, contents.generation);
-            }
-        }
-        Ok(ExistingFiles { last_data_id: DataId(self.header.last_retired_id), generations })
     }
 
     /// Returns the files that need a repair.

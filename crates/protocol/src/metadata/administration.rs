@@ -46,11 +46,12 @@ pub struct ListFiles {
     pub cursor: FileCursor,
 }
 
-/// Makes the data IDs of later files exceed all IDs so far, and returns what `DiscardLostData` records about the files.
+/// Returns what `DiscardLostData` records about the files.
 ///
+/// It first commits the sizes of the shared writes, and makes the data IDs of later files exceed all IDs so far.
 /// If there are too many generations, it returns one more than the limit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RetireDataIds;
+pub struct PrepareDataLoss;
 
 /// A position in the list of all directory entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

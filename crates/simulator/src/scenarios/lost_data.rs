@@ -34,7 +34,7 @@ fn generate_data(length: u64, seed: u64) -> Vec<u8> {
 }
 
 impl SharedFile {
-    /// Writes a file of one or two stripes. In half of the cases, a second client has shrunk it to that size.
+    /// Writes a file of one or two stripes. Either a second client has shrunk it to that size, or no sync has committed it.
     async fn create(cluster: &Cluster, path: String) -> Self {
         let (world, stripe_bytes) = (&cluster.world, u64::from(cluster.settings.stripe_size_bytes));
         let [idle_node, other_node] = world.take_items(cluster.list_nodes(&[NodeKind::Client]));
@@ -45,15 +45,17 @@ impl SharedFile {
             run_without_error(node, |client| async move { client.open_path(&path, OpenOptions::CREATE).await }).await
         };
         let (idle_file, other_file) = (open_file(&idle_node).await, open_file(&other_node).await);
-        let initial_data = data.clone().into();
+        let (initial_data, is_shrunk) = (data.clone().into(), data.len() as u64 > size);
         let idle_file = run_without_error(&idle_node, |_| async move {
             // The read ends the `Range` leases.
             idle_file.read(0, 1).await?;
             idle_file.write(0, initial_data).await?;
-            idle_file.sync().await.map(|()| idle_file)
+            if is_shrunk { idle_file.sync().await.map(|()| idle_file) } else { Ok(idle_file) }
         })
         .await;
-        let shrink_file = |_| async move { other_file.set_size(size).await.map(|()| other_file) };
+        let shrink_file = |_| async move {
+            if is_shrunk { other_file.set_size(size).await.map(|()| other_file) } else { Ok(other_file) }
+        };
         let other_file = run_without_error(&other_node, shrink_file).await;
         data.truncate(size as usize);
         let (layout, idle_writer, other_writer) =

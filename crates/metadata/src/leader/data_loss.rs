@@ -1,0 +1,34 @@
+//! Prepares `discard-lost-data`, after which a group may have forgotten the end offsets and generations of its files.
+
+use epochfs_map::ExistingFiles;
+use epochfs_protocol::metadata::{InodeId, Notification, SizeCommit};
+use epochfs_protocol::storage::WriteSummary;
+use epochfs_types::{MAX_FILE_SIZE_BYTES, SessionId};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{Leader, RequestResult};
+use crate::state::{Change, EndOffset};
+
+const MAX_CONCURRENT_QUERY_COUNT: usize = 1024;
+
+impl Leader {
+    pub async fn prepare_data_loss(&self) -> RequestResult<ExistingFiles> {
+        let writers = self.query_state(|state| Ok(state.list_shared_writers())).await?;
+        let commits = stream::iter(writers).map(|(inode_id, session_id)| self.commit_end_offset(inode_id, session_id));
+        commits.buffer_unordered(MAX_CONCURRENT_QUERY_COUNT).try_collect::<()>().await?;
+        self.propose_small(Change::RetireDataIds).await?;
+        self.query_state(|state| state.get_existing_files()).await
+    }
+
+    /// Keeps the file from shrinking, which would let an append replace a write whose later sync succeeds.
+    async fn commit_end_offset(&self, inode_id: InodeId, session_id: SessionId) -> RequestResult<()> {
+        let build_query = |query_id| Notification::QuerySize { inode_id, query_id };
+        let report = self.request_report(session_id, build_query, self.wait_for_session_end(session_id)).await?;
+        if let Some(SizeCommit { contents, end_offset, .. }) = report.flatten() {
+            let writes = WriteSummary { end_offset: end_offset.min(MAX_FILE_SIZE_BYTES), last_write_time: None };
+            self.propose_small(Change::CommitEndOffset { inode_id, end_offset: EndOffset { contents, writes } })
+                .await?;
+        }
+        Ok(())
+    }
+}
