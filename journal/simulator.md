@@ -107,3 +107,24 @@ At 23bae0f, 6 of 116,864 seeds failed. After their fixes, none of 118,144 did at
 
 A clean run is no proof. At that commit, an eviction could still cut a file under another client's saved writes, which
 the test on real processes then showed ([fault-test.md](fault-test.md)).
+
+## Why no seed found the eviction that cut saved writes
+
+It needs five things. An `Exclusive` holder gets a recall. An open for writing and then one for reading arrive before it
+answers. The second writer crashes before it returns its `Range` lease. The holder extends the file, and commits nothing
+until the eviction. Nobody rewrites those bytes before they are read.
+
+My first guess was that the opens never coincided. They did: the old workloads reach the revocation that 9507fca added in
+103 of 1,000 seeds. I did not count the later steps separately; by reading, they are what was missing. A crash had to hit
+one of several clients within some 20 ms. A session synced within a second or so, and an eviction takes 5 to 60 s. And
+the files had at most five blocks and were soon at their full size, so that a cut to the committed size removed nothing.
+The files that do grow, the streams and appends, were only ever opened for writing.
+
+| Workload and fault, with the revocation disabled | `interrupted_opens` | `random_faults` |
+|---|---|---|
+| Growing files. Independent actors wake on a write and open the file. The fault hits any client, several times per second in the scenario | 0 of 100 seeds fail | 0 of 600 |
+| One actor starts all programs of a file, and keeps the first open until the eviction. The fault hits the opening writer, one at a time | 18 of 100 | 20 of 3,000 |
+
+The first attempt looked right and found nothing. Most actors were idle when the file was announced, and frequent crashes
+also hit the writer that had to survive. Only the disabled safeguard showed that; a new workload needs such a test.
+With the safeguard, the new workload found no further bug in 5,500 seeds.
