@@ -88,7 +88,7 @@ define_scenarios! {
     },
     discard_after_three_losses: |settings| {
         (settings.server_count, settings.group_count, settings.domain_count) = (6, 7, None);
-        settings.store.capacity_bytes = Some(LARGE_CAPACITY_BYTES);
+        (settings.stripe_size_bytes, settings.store.capacity_bytes) = (64 << 10, Some(LARGE_CAPACITY_BYTES));
     },
     size_of_a_lost_write: |settings| {
         (settings.server_count, settings.client_count, settings.buffer_shared_writes) = (3, 2, false);

@@ -29,6 +29,12 @@ fn directed_scenarios_break_no_promise() {
     }
 }
 
+/// Only half of the seeds lose a whole group, so two are too few.
+#[test]
+fn pool_continues_correctly_after_discard_lost_data() {
+    require_success("discard_after_three_losses", 2..6);
+}
+
 #[test]
 fn seed_replays_exactly() {
     let run_seed = |seed| std::thread::spawn(move || run_scenario(&SCENARIOS[0], seed, None));

@@ -16,7 +16,8 @@ use crate::faults::{Fault, Injector};
 use crate::node::{Node, NodeKind};
 use crate::workloads::read_bytes;
 
-const FILE_COUNT: usize = 12;
+/// Enough for each kind of file to be in the lost group in most seeds.
+const FILE_COUNT: usize = 64;
 const PAGE_BYTES: u64 = 4096;
 
 /// A file that two clients keep open, without a lease.
