@@ -5,6 +5,7 @@
 //!
 //! Invariant: the size is raised only while no cached page ends with the zeros that follow an earlier end of the file.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
@@ -85,6 +86,17 @@ impl MountState {
         let size = size.min(file.get_known_size());
         epochfs_runtime::run_blocking(move || page_cache.raise_size(inode_id, size)).await;
         kernel_size.record_growth(size);
+    }
+
+    /// Drops the pages that a write of `range` has outdated, before anything raises the kernel's size to include it.
+    ///
+    /// The kernel has dropped them before the write, but a concurrent read may have cached them again.
+    pub async fn drop_written_pages(&self, file: &OpenFile, range: Range<u64>) {
+        let kernel_size = &file.get_inode().kernel_size;
+        if kernel_size.has_cached_pages() {
+            let start_offset = range.start.min(kernel_size.get_lower_bound());
+            self.page_cache.invalidate_range(file.get_file().get_inode(), start_offset..range.end).await;
+        }
     }
 
     /// Makes the kernel's size of `file` include all writes that have returned.

@@ -3,6 +3,7 @@
 //! Pages stay cached while the client library may cache the file. Otherwise they are dropped shortly after each read.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -82,13 +83,23 @@ impl PageCache {
     pub async fn invalidate_inodes(&self, inode_ids: Vec<InodeId>) {
         let notifier = self.get_connection().0.clone();
         epochfs_runtime::run_blocking(move || {
-            for inode_id in inode_ids {
-                if let Err(error) = notifier.inval_inode(INodeNo(inode_id.0), 0, 0) {
-                    tracing::debug!(%inode_id, %error, "cannot invalidate the page cache");
-                }
-            }
+            inode_ids.into_iter().for_each(|inode_id| drop_pages(&notifier, inode_id, 0..0));
         })
         .await;
+    }
+
+    /// Like [`Self::invalidate_inodes`], for the pages of one file that overlap `range`.
+    pub async fn invalidate_range(&self, inode_id: InodeId, range: Range<u64>) {
+        let notifier = self.get_connection().0.clone();
+        epochfs_runtime::run_blocking(move || drop_pages(&notifier, inode_id, range)).await;
+    }
+}
+
+/// An empty `range` extends to the end of the file.
+fn drop_pages(notifier: &Notifier, inode_id: InodeId, range: Range<u64>) {
+    if let Err(error) = notifier.inval_inode(INodeNo(inode_id.0), range.start as i64, (range.end - range.start) as i64)
+    {
+        tracing::debug!(%inode_id, %error, "cannot invalidate the page cache");
     }
 }
 

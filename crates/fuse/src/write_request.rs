@@ -195,9 +195,10 @@ impl CallRequest {
     }
 
     async fn write_chunk(&self, (offset, data): (u64, Bytes), is_append: bool) -> Result<(), Errno> {
-        let file = self.file.get_file();
-        if is_append { file.append(data).await.map(drop) } else { file.write(offset, data).await }
-            .map_err(convert_error)
+        let (file, range) = (self.file.get_file(), offset..offset + data.len() as u64);
+        let result = if is_append { file.append(data).await.map(drop) } else { file.write(offset, data).await };
+        self.state.drop_written_pages(&self.file, range).await;
+        result.map_err(convert_error)
     }
 
     async fn write_remaining_chunks(&self, mut chunks: WriteAhead, is_append: bool) -> Result<WriteAhead, Errno> {

@@ -1,8 +1,9 @@
 //! The calls that end at the kernel's size of a file, after another mount has changed that size.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{Seek, SeekFrom, Write};
+use std::io::{Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::directory::SharedDirectory;
 use crate::file_operations::{map_file, read_with_sendfile};
@@ -158,6 +159,28 @@ fn offset_of_an_append_follows_a_truncation_without_a_stat() {
     wait_until("the offset is the file's size", || {
         appender.write_all(b"x").unwrap();
         appender.stream_position().unwrap() == writer.metadata().unwrap().len()
+    });
+}
+
+#[test]
+fn sendfile_returns_no_zeros_in_place_of_a_concurrent_local_write() {
+    let directory = SharedDirectory::create();
+    let [writer, reader] = [(); 2].map(|()| directory.open_file(0, "file"));
+    let is_writing = AtomicBool::new(true);
+    let check_tail = || {
+        while is_writing.load(Ordering::Relaxed) {
+            let (mut offset, mut data) = (reader.metadata().unwrap().len().saturating_sub(100), Vec::new());
+            let (mut pipe_reader, pipe_writer) = std::io::pipe().unwrap();
+            rustix::fs::sendfile(pipe_writer, &reader, Some(&mut offset), 4096).unwrap();
+            pipe_reader.read_to_end(&mut data).unwrap();
+            assert!(!data.contains(&0), "zeros before offset {offset}");
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..3).for_each(|_| drop(scope.spawn(check_tail)));
+        let result = (0..3000).try_for_each(|index| writer.write_all_at(&[1; 10], 10 * index));
+        is_writing.store(false, Ordering::Relaxed);
+        result.unwrap();
     });
 }
 

@@ -78,7 +78,9 @@ impl FileSystem {
             if !is_root {
                 state.clear_set_id_bits_of_file(&file).await?;
             }
-            start_change(file).await
+            let result = start_change(file.clone()).await;
+            file.get_inode().kernel_size.record_reply(file.get_file().get_known_size());
+            result
         };
         self.run_on_file(request, reply, handle, operation, send_result);
     }
