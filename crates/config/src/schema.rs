@@ -101,7 +101,7 @@ pub struct MetadataConfig {
     /// Time after which a silent client is evicted.
     #[serde(default, with = "humantime_serde")]
     pub session_timeout: Option<Duration>,
-    /// Whether one thread of the member never sleeps, which shortens commits.
+    /// Whether threads of the member poll while commits are frequent, which shortens them.
     pub busy_poll: Option<bool>,
 }
 

@@ -75,8 +75,8 @@ impl Template {
         );
         let timeout = config.metadata.session_timeout.map(|timeout| humantime::format_duration(timeout).to_string());
         self.add_optional_key("Time after which a silent client is evicted.", "session_timeout", timeout, "\"60s\"");
-        let comment = "Whether to occupy one core with polling, which shortens each change of the namespace.";
-        self.add_optional_key(comment, "busy_poll", config.metadata.busy_poll, "true");
+        let comment = "Whether threads poll while changes of the namespace are frequent, which shortens each one.";
+        self.add_optional_key(comment, "busy_poll", config.metadata.busy_poll, "false");
     }
 
     fn add_storage_table(&mut self, config: &Config) {

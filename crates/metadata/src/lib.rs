@@ -14,6 +14,7 @@ mod leader;
 mod metrics;
 mod options;
 mod replica;
+mod request_threads;
 mod routes;
 mod rows;
 mod service;

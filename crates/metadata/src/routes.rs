@@ -5,6 +5,7 @@ use std::sync::Arc;
 use epochfs_protocol::metadata::*;
 use epochfs_protocol::reclamation::{FindDeletedData, GetDeletions};
 use epochfs_protocol::{LeaderResponse, Method};
+use epochfs_runtime::expect_more_events;
 use epochfs_transport::{Request, Responder, Router};
 use futures::FutureExt;
 use prometheus_client::metrics::histogram::Histogram;
@@ -162,6 +163,7 @@ impl Routes<'_> {
             let Some(leader) = service.leader.read().clone() else {
                 return responder.send(&Err(service.raft.get_not_leader()));
             };
+            expect_more_events();
             handler(
                 request.message,
                 Reply { leader, responder, durations: durations.clone(), start_time: Instant::now() },

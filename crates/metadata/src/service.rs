@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_data_client::StorageClient;
+use epochfs_protocol::Role;
 use epochfs_protocol::map::{Capacity, GetCapacity};
 use epochfs_protocol::metadata::ATTEMPT_TIMEOUT;
 use epochfs_raft::{RaftError, RaftNode, StateError};
+use epochfs_runtime::Executor;
 use epochfs_transport::{NodeResources, Router, ServerOptions, ServiceClient, TransportError};
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, watch};
@@ -15,6 +17,7 @@ use tokio::sync::{mpsc, watch};
 use crate::leader::Leader;
 use crate::metrics::{Metrics, register_state_metrics};
 use crate::replica::Replica;
+use crate::request_threads::RequestThreads;
 use crate::{Options, routes};
 
 const CAPACITY_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,6 +43,7 @@ pub enum Error {
 pub struct Service {
     pub options: Options,
     pub raft: RaftNode<Replica>,
+    pub proposer_executor: Arc<Executor>,
     pub map_service: ServiceClient,
     pub storage: StorageClient,
     pub metrics: Metrics,
@@ -59,12 +63,18 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         Error::InvalidOption(format!("a metadata member needs exactly 1 directory, but has {}", disks.len()))
     })?;
     let (replica, mut router) = (Arc::new(Replica::default()), Router::default());
-    let raft = RaftNode::start(options.raft.clone(), replica.clone(), disk, &endpoint, &mut router).await?;
+    let request_threads = RequestThreads::start(options.raft.busy_poll);
+    let proposer_executor = request_threads.get_first_executor();
+    router.set_default_executor(move |role| (role != Role::Server).then(|| request_threads.choose_executor()));
+    let raft_options =
+        epochfs_raft::Options { request_executor: Some(proposer_executor.clone()), ..options.raft.clone() };
+    let raft = RaftNode::start(raft_options, replica.clone(), disk, &endpoint, &mut router).await?;
     raft.register_metrics(&mut registry.lock());
     register_state_metrics(&replica, &mut registry.lock());
     let (fatal_errors, mut fatal_error_receiver) = mpsc::channel(1);
     let service = Arc::new(Service {
         raft,
+        proposer_executor,
         map_service: ServiceClient::new(endpoint.clone(), options.map_addresses.clone()),
         storage: StorageClient::new(endpoint.clone(), options.map_addresses.clone()),
         metrics: Metrics::register(&mut registry.lock()),

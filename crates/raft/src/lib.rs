@@ -23,6 +23,7 @@ mod metrics;
 mod network;
 mod node;
 mod options;
+mod pacing;
 mod recovery;
 mod runtime;
 mod snapshot;

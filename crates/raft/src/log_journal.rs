@@ -13,7 +13,7 @@ use crate::database::{decode_record, encode_record};
 use crate::types::Entry;
 
 /// The file is overwritten in place, so that a sync changes no metadata of the file system.
-const FILE_BYTES: usize = 256 << 10;
+const FILE_BYTES: usize = 1 << 20;
 /// Records share no page, so that a torn write cannot damage an earlier one.
 const RECORD_ALIGNMENT_BYTES: usize = 4096;
 /// Larger appends go to the database directly, because its overhead is small for them.

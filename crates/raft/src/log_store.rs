@@ -6,7 +6,7 @@ use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 
-use epochfs_runtime::{Disk, get_random_u64, run_blocking, spawn};
+use epochfs_runtime::{Disk, expect_more_events, get_random_u64, run_blocking, spawn};
 use futures::{Stream, TryStreamExt, stream};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
@@ -324,6 +324,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
         entries: I,
         callback: IOFlushed<TypeConfig>,
     ) -> io::Result<()> {
+        expect_more_events();
         let entries: Vec<_> = entries.into_iter().collect();
         {
             let mut cache = self.cache.lock();

@@ -1,6 +1,7 @@
 //! One running member: its leadership, and its handlers for the requests of other members.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochfs_protocol::{LeaderResponse, Method, NotLeader};
 use epochfs_runtime::{Disk, record_coverage};
@@ -23,6 +24,9 @@ use crate::network::HEARTBEAT_LANE;
 use crate::recovery::Recovery;
 use crate::snapshot::IncomingSnapshot;
 use crate::types::{Raft, RaftMetrics, Snapshot, TypeConfig, Vote};
+
+/// Least time between two checks of openraft's metrics, which change several times for each entry.
+pub(crate) const METRICS_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(crate) struct Member {
     pub options: Options,
@@ -94,6 +98,7 @@ impl Member {
                 record_coverage("raft: leadership changed");
                 tracing::info!(service = self.service_name, leader_term = ?term, "leadership changed");
             }
+            tokio::time::sleep(METRICS_INTERVAL).await;
             if let Ok(Err(_)) = tokio::time::timeout(silence_timeout / 2, metrics.changed()).await {
                 self.leadership.send_replace(None);
                 return;

@@ -1,13 +1,14 @@
 //! Sends openraft's requests through `epochfs_transport`.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::Method;
 use epochfs_runtime::get_random_u64;
 use epochfs_transport::{Channel, Endpoint};
 use futures::future::{BoxFuture, Either, select};
-use futures::stream::{self, BoxStream, Stream, StreamExt};
+use futures::stream::{BoxStream, Stream};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
@@ -15,9 +16,11 @@ use openraft::raft::{
     VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 
 use crate::database::run_storage_operation;
 use crate::messages::{Addressed, InstallSnapshot, PeerResult, RequestVote, SendChunk};
+use crate::pacing::{Pacer, Ranking};
 use crate::snapshot::StateView;
 use crate::types::{MemberId, MemberInfo, Snapshot, TypeConfig, Vote};
 
@@ -30,20 +33,18 @@ pub(crate) const CONFIRMATION_LANE: u8 = 3;
 /// Time that a member gets to store a request's data, and to install a snapshot for each of its chunks.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Time for which a request that only carries the commit index waits to be replaced by one with entries.
-const COMMIT_NOTIFICATION_DELAY: Duration = Duration::from_millis(10);
-
 pub(crate) struct Network {
     pub endpoint: Endpoint,
     pub own_address: String,
     /// Timeout of heartbeats and votes.
     pub control_timeout: Duration,
+    pub ranking: Arc<Mutex<Ranking>>,
 }
 
 impl Network {
     fn create_peer(&self, member_id: MemberId, member: &MemberInfo, lane: u8, timeout: Duration) -> Peer {
         let channel = self.endpoint.get_channel(&member.address, lane);
-        Peer { member_id, own_address: self.own_address.clone(), channel, timeout }
+        Peer { member_id, own_address: self.own_address.clone(), channel, timeout, pacer: None }
     }
 }
 
@@ -51,7 +52,8 @@ impl RaftNetworkFactory<TypeConfig> for Network {
     type Network = Peer;
 
     async fn new_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
-        self.create_peer(member_id, member, LOG_LANE, STORAGE_TIMEOUT)
+        let pacer = Some(Arc::new(Pacer::new(self.ranking.clone())));
+        Peer { pacer, ..self.create_peer(member_id, member, LOG_LANE, STORAGE_TIMEOUT) }
     }
 
     async fn new_heartbeat_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
@@ -68,6 +70,8 @@ pub(crate) struct Peer {
     own_address: String,
     channel: Channel,
     timeout: Duration,
+    /// Only the connection for log entries has one.
+    pacer: Option<Arc<Pacer>>,
 }
 
 impl Peer {
@@ -99,26 +103,6 @@ impl Peer {
     }
 }
 
-/// Drops a request without entries if another one follows soon, which has the same or a later commit index.
-///
-/// Otherwise each entry costs two round trips, and the next entry waits for the second. A heartbeat is not delayed,
-/// because its stream ends after it.
-fn merge_commit_notifications(
-    requests: impl Stream<Item = AppendEntriesRequest<TypeConfig>> + Send + Unpin + 'static,
-) -> BoxStream<'static, AppendEntriesRequest<TypeConfig>> {
-    let merged_requests = stream::unfold(requests.fuse(), async |mut requests| {
-        let mut request = requests.next().await?;
-        let deadline = tokio::time::Instant::now() + COMMIT_NOTIFICATION_DELAY;
-        while request.entries.is_empty()
-            && let Ok(Some(next_request)) = tokio::time::timeout_at(deadline, requests.next()).await
-        {
-            request = next_request;
-        }
-        Some((request, requests))
-    });
-    merged_requests.boxed()
-}
-
 type CallResult<T> = Result<T, RPCError<TypeConfig>>;
 
 impl RaftNetworkV2<TypeConfig> for Peer {
@@ -129,7 +113,11 @@ impl RaftNetworkV2<TypeConfig> for Peer {
         request: AppendEntriesRequest<TypeConfig>,
         _: RPCOption,
     ) -> CallResult<AppendResult<TypeConfig>> {
-        Ok(self.call(request, self.timeout).await?.into())
+        let result = self.call(request, self.timeout).await?.into();
+        if let (Some(pacer), Ok(log_id)) = (&self.pacer, &result) {
+            pacer.record_acknowledgement(*log_id);
+        }
+        Ok(result)
     }
 
     fn stream_append<'s, S: Stream<Item = AppendEntriesRequest<TypeConfig>> + Send + Unpin + 'static>(
@@ -137,7 +125,10 @@ impl RaftNetworkV2<TypeConfig> for Peer {
         requests: S,
         option: RPCOption,
     ) -> BoxFuture<'s, CallResult<BoxStream<'s, CallResult<AppendResult<TypeConfig>>>>> {
-        stream_append_sequential(self, merge_commit_notifications(requests), option)
+        match self.pacer.clone() {
+            Some(pacer) => stream_append_sequential(self, pacer.pace_requests(requests), option),
+            None => stream_append_sequential(self, requests, option),
+        }
     }
 
     async fn vote(&mut self, request: VoteRequest<TypeConfig>, _: RPCOption) -> CallResult<VoteResponse<TypeConfig>> {

@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::confirmation::{QUEUE_CAPACITY, Waiter};
 use crate::log_store::LogStore;
-use crate::member::Member;
+use crate::member::{METRICS_INTERVAL, Member};
 use crate::messages::{Addressed, RequestVote};
 use crate::metrics::MemberCollector;
 use crate::network::Network;
@@ -74,7 +74,7 @@ impl<S: StateMachine> RaftNode<S> {
         router: &mut Router,
     ) -> Result<Self, RaftError> {
         let (executor, endpoint, untyped_state) =
-            (Arc::new(Executor::start("raft")), endpoint.new_isolated(), state.clone());
+            (Arc::new(Executor::start_polling("raft", options.busy_poll)), endpoint.new_isolated(), state.clone());
         let start = async move {
             let log = LogStore::open(disk.clone(), S::SERVICE_NAME, S::FORMAT_VERSION).await?;
             let store = StateStore::open(disk.clone(), untyped_state, &options, log.get_last_purged()).await?;
@@ -92,11 +92,15 @@ impl<S: StateMachine> RaftNode<S> {
         // A new leader sends its entries on the connection of its vote request.
         router.set_executor::<Addressed<RequestVote>>(choose_executor);
         let (confirmations, confirmation_queue) = mpsc::channel(QUEUE_CAPACITY);
+        let run_confirmations = member.clone().run_confirmations(confirmation_queue);
         let tasks = Arc::new([
             executor.spawn_owned(member.clone().track_leadership()),
             executor.spawn_owned(run_member(member.clone())),
             // It runs on the threads of its callers, which saves two wake-ups.
-            spawn_owned(member.clone().run_confirmations(confirmation_queue)),
+            match &member.options.request_executor {
+                Some(request_executor) => request_executor.spawn_owned(run_confirmations),
+                None => spawn_owned(run_confirmations),
+            },
         ]);
         Ok(Self { state, store, member, confirmations, tasks, executor })
     }
@@ -193,6 +197,7 @@ async fn start_member(
         endpoint: endpoint.clone(),
         own_address: options.address.clone(),
         control_timeout: options.get_silence_timeout() / 2,
+        ranking: Default::default(),
     };
     let config = options.to_config().validate().map_err(|error| RaftError::Stopped(error.to_string()))?;
     let raft = Raft::new(log.member_id, Arc::new(config), network, log.clone(), store).await;
@@ -212,15 +217,7 @@ async fn start_member(
     }))
 }
 
-/// Keeps the thread awake. Its runtime checks the sockets and timers after each yield.
-async fn poll_forever() {
-    loop {
-        tokio::task::yield_now().await;
-    }
-}
-
 async fn run_member(member: Arc<Member>) {
-    let _polling_task = member.options.busy_poll.then(|| spawn_owned(poll_forever()));
     member.recover().await;
     member.create_service().await;
     member.maintain_members().await;
@@ -233,7 +230,7 @@ async fn wait_for_failure(member: Arc<Member>) -> RaftError {
         match member.read_metrics(|metrics| metrics.running_state.clone()) {
             Err(error) => return RaftError::Stopped(error.to_string()),
             Ok(()) if is_closed => return RaftError::Stopped("its task has ended".to_owned()),
-            Ok(()) => {}
+            Ok(()) => tokio::time::sleep(METRICS_INTERVAL).await,
         }
     }
 }

@@ -1,7 +1,9 @@
 //! Settings of one member.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use epochfs_runtime::Executor;
 use openraft::{Config, SnapshotPolicy};
 
 /// Settings of one member of a service.
@@ -20,12 +22,10 @@ pub struct Options {
     pub snapshot_entry_count: u64,
     /// Upper limit of the memory that caches the state database.
     pub cache_size_bytes: usize,
-    /// Whether the member's thread never sleeps, and applies small entries itself. It must be off in a simulation.
-    ///
-    /// That halves the latency of a commit where waking a thread is slow, as in a virtual machine. It is off because it
-    /// occupies a core, and a slow command then delays heartbeats. Turn it on for a member with a core to spare, if
-    /// single processes create many files. See `journal/raft.md`.
+    /// Whether the member's threads poll instead of sleeping, while commits are less than 2 ms apart.
     pub busy_poll: bool,
+    /// The thread from which the service proposes commands and confirms reads. The leader applies small commands on it.
+    pub request_executor: Option<Arc<Executor>>,
 }
 
 impl Default for Options {
@@ -37,7 +37,8 @@ impl Default for Options {
             heartbeat_interval: Duration::from_millis(150),
             snapshot_entry_count: 5000,
             cache_size_bytes: 512 << 20,
-            busy_poll: false,
+            busy_poll: true,
+            request_executor: None,
         }
     }
 }

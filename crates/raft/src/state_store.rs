@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_runtime::{Disk, record_coverage};
+use epochfs_runtime::{Disk, Executor, record_coverage};
 use futures::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
@@ -25,8 +25,8 @@ const MEMBERSHIP_RECORD: &str = "membership";
 const BATCH_BYTES: usize = 4 << 20;
 /// Applying waits for the database while the entries that no transaction has taken exceed this size.
 const MAX_UNSTORED_BYTES: usize = 16 << 20;
-/// With `busy_poll`, a smaller batch is applied without waking another thread.
-const MAX_INLINE_BYTES: usize = 2000;
+/// The leader applies a smaller batch on the thread that waits for its responses.
+const MAX_SMALL_BATCH_BYTES: usize = 8 << 10;
 /// Time for which changes accumulate before a transaction stores them.
 const STORE_DELAY: Duration = Duration::from_millis(20);
 
@@ -50,7 +50,7 @@ pub(crate) struct StateStore {
     /// Locked during a transaction. One that has failed has lost its changes, so no later one may commit.
     failure: Arc<Mutex<Option<String>>>,
     entries_applied: Arc<Notify>,
-    busy_poll: bool,
+    request_executor: Option<Arc<Executor>>,
 }
 
 /// Returns the position in the log that the state in `transaction` has reached.
@@ -67,7 +67,7 @@ impl StateStore {
         options: &Options,
         last_purged: Option<LogId>,
     ) -> io::Result<Self> {
-        let Options { cache_size_bytes, busy_poll, .. } = *options;
+        let Options { cache_size_bytes, request_executor, .. } = options.clone();
         run_storage_operation(move || {
             let database = open_database(&*disk, FILE_NAME, cache_size_bytes)?;
             let transaction = database.begin_read()?;
@@ -87,7 +87,7 @@ impl StateStore {
                 progress,
                 failure: Arc::default(),
                 entries_applied: Arc::default(),
-                busy_poll,
+                request_executor,
             })
         })
         .await
@@ -213,13 +213,16 @@ impl RaftStateMachine<TypeConfig> for StateStore {
                     None => is_finished = true,
                 }
             }
+            let is_awaited = entries.iter().any(|(_, responder)| responder.is_some());
             let store = self.clone();
             let apply_entries = move || store.apply_entries(entries, total_bytes);
             let is_unblocked =
                 || self.progress.try_lock().is_some_and(|progress| progress.unstored_bytes <= MAX_UNSTORED_BYTES);
-            match self.busy_poll && total_bytes < MAX_INLINE_BYTES && is_unblocked() {
-                true => apply_entries().map_err(io::Error::other)?,
-                false => run_storage_operation(apply_entries).await?,
+            match &self.request_executor {
+                Some(executor) if is_awaited && total_bytes < MAX_SMALL_BATCH_BYTES && is_unblocked() => {
+                    executor.spawn_owned(async { apply_entries() }).await.map_err(io::Error::other)?;
+                }
+                _ => run_storage_operation(apply_entries).await?,
             }
             self.entries_applied.notify_one();
         }

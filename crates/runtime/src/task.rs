@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 use crate::host::{HOST, Host, get_host};
+use crate::polling::poll_between_events;
 
 /// Spawns `future` as a detached task on the current host.
 pub fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
@@ -68,11 +69,17 @@ pub fn spawn_owned<T: Send + 'static>(future: impl Future<Output = T> + Send + '
 ///
 /// Bulk I/O cannot delay its tasks, and they wake each other without a system call. Tasks that they spawn, and sockets
 /// that they open, use the same thread.
+#[derive(Debug)]
 pub struct Executor(Option<(Handle, oneshot::Sender<()>)>);
 
 impl Executor {
     /// Starts the thread.
     pub fn start(thread_name: &str) -> Self {
+        Self::start_polling(thread_name, false)
+    }
+
+    /// Starts the thread. With `may_poll`, it stays awake while its tasks often call [`crate::expect_more_events`].
+    pub fn start_polling(thread_name: &str, may_poll: bool) -> Self {
         if get_host().is_some() {
             return Self(None);
         }
@@ -80,6 +87,9 @@ impl Executor {
             tokio::runtime::Builder::new_current_thread().enable_all().build().expect("cannot create a runtime");
         let (handle, (running_guard, executor_dropped)) = (runtime.handle().clone(), oneshot::channel());
         let thread = std::thread::Builder::new().name(thread_name.to_owned());
+        if may_poll {
+            runtime.spawn(poll_between_events());
+        }
         thread.spawn(move || runtime.block_on(executor_dropped)).expect("cannot create a thread");
         Self(Some((handle, running_guard)))
     }
@@ -103,6 +113,11 @@ pub fn spawn_isolated(thread_name: &str, future: impl Future<Output = ()> + Send
         let _executor = executor;
         future.await;
     })
+}
+
+/// Returns the number of threads of the calling task's runtime.
+pub fn get_worker_count() -> usize {
+    Handle::current().metrics().num_workers()
 }
 
 /// Runs `operation`, which may block on a disk, outside the threads that run tasks.

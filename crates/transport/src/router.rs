@@ -99,6 +99,7 @@ type ExecutorChoice = Box<dyn Fn(Role) -> Option<Arc<Executor>> + Send + Sync>;
 pub struct Router {
     handlers: FxHashMap<u16, Handler>,
     executors: FxHashMap<u16, ExecutorChoice>,
+    default_executor: Option<ExecutorChoice>,
 }
 
 impl Router {
@@ -156,8 +157,16 @@ impl Router {
         self.executors.insert(M::ID, Box::new(choose_executor));
     }
 
+    /// Like [`Self::set_executor`], for the methods that have no choice of their own.
+    pub fn set_default_executor(
+        &mut self,
+        choose_executor: impl Fn(Role) -> Option<Arc<Executor>> + Send + Sync + 'static,
+    ) {
+        self.default_executor = Some(Box::new(choose_executor));
+    }
+
     pub(crate) fn choose_executor(&self, method_id: u16, role: Role) -> Option<Arc<Executor>> {
-        self.executors.get(&method_id)?(role)
+        self.executors.get(&method_id).or(self.default_executor.as_ref())?(role)
     }
 
     pub(crate) fn dispatch_request(&self, method_id: u16, request: Request<Bytes>, pending_request: PendingRequest) {

@@ -38,15 +38,15 @@ fn exclusive_creates_and_unlinks_apply_once_while_every_member_restarts() {
 }
 
 #[test]
-fn polling_member_takes_part_in_commits() {
+fn member_without_polling_takes_part_in_commits() {
     let cluster = TestCluster::start(3, 1);
     let path = cluster.get_directory().join("metadata-0.toml");
     let config = fs::read_to_string(&path).unwrap();
-    assert_contains(&config, "# busy_poll = true");
+    assert_contains(&config, "# busy_poll = false");
     fs::write(&path, config.replace("# busy_poll", "busy_poll")).unwrap();
     cluster.kill_node("metadata-0");
     cluster.run_local("start", &["metadata-0"]);
-    // No majority is left without the polling member.
+    // No majority is left without that member.
     wait_until("all members are up", || cluster.get_status()["diagnoses"] == json!([]));
     MEMBER_NAMES[3..].iter().for_each(|name| cluster.kill_node(name));
     fs::write(cluster.get_mount_point(0).join("file"), "forecast").unwrap();

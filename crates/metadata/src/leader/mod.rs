@@ -22,7 +22,7 @@ use std::sync::Arc;
 use backup::OpenBackup;
 use epochfs_protocol::NotLeader;
 use epochfs_protocol::metadata::{MetadataError, Timestamp};
-use epochfs_runtime::{get_random_u64, spawn_owned};
+use epochfs_runtime::get_random_u64;
 pub use notifier::Notifier;
 use proposer::Proposal;
 use ranges::ClaimTables;
@@ -91,7 +91,7 @@ impl Leader {
             claim_tables,
             stop_signal,
         });
-        let proposer = spawn_owned(leader.clone().run_proposer(proposal_receiver));
+        let proposer = service.proposer_executor.spawn_owned(leader.clone().run_proposer(proposal_receiver));
         tokio::select! {
             biased;
             () = proposer => {}

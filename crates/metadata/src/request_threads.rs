@@ -1,0 +1,37 @@
+//! The threads that serve the connections of clients.
+//!
+//! Unlike the workers of a shared runtime, they wake no other thread for a request, and they can poll. The first one
+//! also proposes and applies small log entries. See `journal/commit-latency.md`.
+
+use std::sync::Arc;
+
+use epochfs_runtime::{Executor, get_worker_count};
+
+/// A thread gets about this many connections before the next one gets any, so that a few clients keep only one awake.
+const CONNECTION_GROUP_SIZE: usize = 16;
+
+pub struct RequestThreads {
+    /// Each connection holds a reference to its thread.
+    executors: Vec<Arc<Executor>>,
+}
+
+impl RequestThreads {
+    /// Starts as many threads as the process has workers.
+    pub fn start(may_poll: bool) -> Self {
+        Self {
+            executors: (0..get_worker_count())
+                .map(|_| Arc::new(Executor::start_polling("request", may_poll)))
+                .collect(),
+        }
+    }
+
+    pub fn get_first_executor(&self) -> Arc<Executor> {
+        self.executors[0].clone()
+    }
+
+    /// Returns the thread for a new connection, which must keep the result until it closes.
+    pub fn choose_executor(&self) -> Arc<Executor> {
+        let count_groups = |executor: &&Arc<Executor>| Arc::strong_count(executor) / CONNECTION_GROUP_SIZE;
+        self.executors.iter().min_by_key(count_groups).expect("a process has a worker").clone()
+    }
+}
