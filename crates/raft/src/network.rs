@@ -1,7 +1,6 @@
 //! Sends openraft's requests through `epochfs_transport`.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::Method;
@@ -16,11 +15,10 @@ use openraft::raft::{
     VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
-use parking_lot::Mutex;
 
 use crate::database::run_storage_operation;
 use crate::messages::{Addressed, InstallSnapshot, PeerResult, RequestVote, SendChunk};
-use crate::pacing::{Pacer, Ranking};
+use crate::pacing::pace_commit_indexes;
 use crate::snapshot::StateView;
 use crate::types::{MemberId, MemberInfo, Snapshot, TypeConfig, Vote};
 
@@ -38,13 +36,12 @@ pub(crate) struct Network {
     pub own_address: String,
     /// Timeout of heartbeats and votes.
     pub control_timeout: Duration,
-    pub ranking: Arc<Mutex<Ranking>>,
 }
 
 impl Network {
     fn create_peer(&self, member_id: MemberId, member: &MemberInfo, lane: u8, timeout: Duration) -> Peer {
         let channel = self.endpoint.get_channel(&member.address, lane);
-        Peer { member_id, own_address: self.own_address.clone(), channel, timeout, pacer: None }
+        Peer { member_id, own_address: self.own_address.clone(), channel, timeout }
     }
 }
 
@@ -52,8 +49,7 @@ impl RaftNetworkFactory<TypeConfig> for Network {
     type Network = Peer;
 
     async fn new_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
-        let pacer = Some(Arc::new(Pacer::new(self.ranking.clone())));
-        Peer { pacer, ..self.create_peer(member_id, member, LOG_LANE, STORAGE_TIMEOUT) }
+        self.create_peer(member_id, member, LOG_LANE, STORAGE_TIMEOUT)
     }
 
     async fn new_heartbeat_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
@@ -70,8 +66,6 @@ pub(crate) struct Peer {
     own_address: String,
     channel: Channel,
     timeout: Duration,
-    /// Only the connection for log entries has one.
-    pacer: Option<Arc<Pacer>>,
 }
 
 impl Peer {
@@ -113,11 +107,7 @@ impl RaftNetworkV2<TypeConfig> for Peer {
         request: AppendEntriesRequest<TypeConfig>,
         _: RPCOption,
     ) -> CallResult<AppendResult<TypeConfig>> {
-        let result = self.call(request, self.timeout).await?.into();
-        if let (Some(pacer), Ok(log_id)) = (&self.pacer, &result) {
-            pacer.record_acknowledgement(*log_id);
-        }
-        Ok(result)
+        Ok(self.call(request, self.timeout).await?.into())
     }
 
     fn stream_append<'s, S: Stream<Item = AppendEntriesRequest<TypeConfig>> + Send + Unpin + 'static>(
@@ -125,10 +115,7 @@ impl RaftNetworkV2<TypeConfig> for Peer {
         requests: S,
         option: RPCOption,
     ) -> BoxFuture<'s, CallResult<BoxStream<'s, CallResult<AppendResult<TypeConfig>>>>> {
-        match self.pacer.clone() {
-            Some(pacer) => stream_append_sequential(self, pacer.pace_requests(requests), option),
-            None => stream_append_sequential(self, requests, option),
-        }
+        stream_append_sequential(self, pace_commit_indexes(requests), option)
     }
 
     async fn vote(&mut self, request: VoteRequest<TypeConfig>, _: RPCOption) -> CallResult<VoteResponse<TypeConfig>> {

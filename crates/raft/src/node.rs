@@ -197,7 +197,6 @@ async fn start_member(
         endpoint: endpoint.clone(),
         own_address: options.address.clone(),
         control_timeout: options.get_silence_timeout() / 2,
-        ranking: Default::default(),
     };
     let config = options.to_config().validate().map_err(|error| RaftError::Stopped(error.to_string()))?;
     let raft = Raft::new(log.member_id, Arc::new(config), network, log.clone(), store).await;
