@@ -103,7 +103,8 @@ define_scenarios! {
         (settings.memory_limit_bytes, settings.store.capacity_bytes) = (MIN_MEMORY_LIMIT_BYTES, Some(LARGE_CAPACITY_BYTES));
     },
     growth_during_power_losses: |settings| {
-        (settings.server_count, settings.buffer_shared_writes) = (5, false);
+        (settings.server_count, settings.domain_count, settings.buffer_shared_writes) = (5, None, false);
+        (settings.group_count, settings.stripe_size_bytes) = (16, 64 << 10);
         (settings.session_timeout, settings.store.capacity_bytes) = (Duration::from_secs(60), Some(LARGE_CAPACITY_BYTES));
     },
     overwrites_in_a_small_pool: |settings| {

@@ -155,7 +155,7 @@ async fn check_upgrade(file: ClientFile, other_file: ClientFile) {
     file.check_contents("").await;
 }
 
-/// One file grows by sequential writes and one by two clients' appends, while servers with unequally slow disks lose
+/// One file grows by sequential writes and one by two clients' appends, while servers with slow disks lose
 /// power. No write that survives may follow a lost one.
 pub(super) async fn growth_during_power_losses(injector: Arc<Injector>) {
     let (cluster, world) = (&injector.cluster, &injector.cluster.world);
@@ -171,14 +171,15 @@ pub(super) async fn growth_during_power_losses(injector: Arc<Injector>) {
         written_files[1].check_no_zeros().await;
 
         let servers = cluster.list_nodes(&[NodeKind::Storage]);
-        servers.iter().for_each(|node| node.machine.set_extra_disk_delay(world.draw_duration(200)));
         let cut_power = async {
-            sleep(world.draw_duration(500)).await;
+            sleep(world.draw_duration(300)).await;
+            servers.iter().for_each(|node| node.machine.set_extra_disk_delay(DISK_DELAY));
+            sleep(world.draw_duration(200)).await;
             let failed_servers = &servers[..world.draw_value(3..=servers.len())];
             injector.power_off_nodes(failed_servers, world.draw_duration(1000)).await;
             servers.iter().for_each(|node| node.machine.set_extra_disk_delay(Duration::ZERO));
         };
-        let length = world.draw_option([1000, 16 << 10, 70_000]);
+        let length = world.draw_option([5000, 32 << 10, 70_000]);
         let appends = join_all(appended_files.iter().map(|file| file.extend_file(length, true)));
         futures::join!(written_files[0].extend_file(length, false), appends, cut_power);
         for file in written_files.iter().chain(&appended_files) {
