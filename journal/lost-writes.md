@@ -32,7 +32,7 @@ Three wrong answers had one cause: the size and time that a client knew were not
 - What remains: a saved write of another client beyond the lost one must survive, so the lost range is a hole. A local
   file system gives the same result when one rank's `write` fails.
 - An unbuffered write that three simultaneous power losses take is not trimmed. No lease stops the other writers, so a
-  cut could remove a write that they later save.
+  cut could remove a write that they later save. The next two sections avoid the zeros without a cut.
 
 ## A size that outlives its write
 
@@ -58,6 +58,48 @@ before the request and restoring it after an error.
   write's end. Its next append then left a hole. It now waits for its writes if a reply lacks one: 42 times in 24 seeds.
 - A commit was limited to the end of the writes that were not known to be lost. An unsaved write after a lost one lifted
   that limit again. The limit is now the end of the saved writes.
+
+Through real mounts, with `strace` delaying the servers' `pwritev` before all three were killed, `read` and `sendfile`
+returned 9,000 zeros on the writer's and on another mount, and an append landed inside them. Now they end at the saved
+100 bytes. `stat` and `SEEK_END` were right before too.
+
+## The write after a lost one
+
+That left the most likely case. A writer that survives the outage has its next write in flight, which then lands behind
+the lost one. The zeros are permanent, and were documented as a hole below a later write.
+
+| Option | Outcome |
+|---|---|
+| Apply the lost write again, where the range is still a hole | Rejected. Readers see zeros until then, and for good if the writer has lost power too |
+| Save each extending write before the next | Rejected. It costs a sync for each line of a shared log |
+| Ask for the size before each write that is resent to a new configuration | Only for appends. The query waits while any group is sealed, which would slow shared writers in every membership change. Other writes wait for their own client's earlier ones instead |
+| **Check the predecessor at a new configuration, and save at the end of a stripe** | Chosen |
+
+Both halves are needed. Of 384 seeds of `growth_during_power_losses`, 221 fail without the check, 60 without the save,
+and none with both. The save happens after the write that fills a stripe, and not before the next one, so that it also
+protects another client's append. A descriptor that has skipped bytes pays nothing: its file has holes during the job
+anyway, and that is how the ranks of a checkpoint write.
+
+The cost, in MiB/s, for one writer whose file is open for reading on a second mount (three servers, 32 cores, release
+builds, three alternating runs, lowest / median / highest):
+
+| Writes | Before | After |
+|---|---|---|
+| 1 MiB, tmpfs | 308 / 324 / 331 | 268 / 295 / 320 |
+| 1 MiB, virtual disk | 321 / 332 / 351 | 244 / 304 / 309 |
+| 4 KiB, tmpfs | 5.9 / 6.0 / 6.3 | 4.7 / 5.9 / 6.2 |
+| 4 KiB, virtual disk | 5.0 / 5.2 / 5.7 | 4.6 / 5.3 / 5.3 |
+
+A disk with a slower sync costs more: one sync for each stripe of 4 MiB.
+
+What remains is a write at an explicit offset that another client's lost write precedes. It cannot be told from a
+write that leaves a hole on purpose.
+
+## Size queries beside a `Range` lease
+
+Since the return of an exclusive lease ends the `Range` leases of waiting opens, asking the servers while such a lease
+exists looked unnecessary. It is not. The former holder keeps the `Range` lease of its own second open, and writes
+without a lease until the reply to that open arrives.
 
 ## Modification time
 
