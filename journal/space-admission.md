@@ -43,3 +43,13 @@ small, although overwritten data awaited compaction, or a crashed primary's hold
 A refusal now distinguishes a full server from a temporary shortage. For the latter, the server compacts at once and
 the primary retries for up to 60 s. It waits without its other reservations, which could expire meanwhile. The garbage
 that compaction skips, 1/32 of a segment, does not count as reclaimable, so a full pool still refuses at once.
+
+## A restart that used up the reserve for compaction
+
+In 1 of 20,000 seeds, a full server never compacted again, and each write waited 60 s for its `ENOSPC`. A segment that is
+closed early in a reused file is charged only for its payloads, but a restart charges the file's length. That server had
+1.7 MB of such ends in 8 MiB, and after the restart compaction had no room for a payload of 512 bytes.
+
+The restart could charge up to the last live payload instead, but the ends would then stay on the disk for good. Compaction
+is now limited only by the file systems, whose free space has always included those ends. That also frees a server that
+restarts with a lower capacity.

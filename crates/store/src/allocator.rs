@@ -152,18 +152,27 @@ impl Allocator {
     }
 
     /// Returns the bytes that payloads can still take, including the reserve.
-    pub fn get_free_bytes(&self) -> u64 {
+    fn get_free_bytes(&self) -> u64 {
+        self.get_free_bytes_within(self.geometry.capacity_bytes)
+    }
+
+    fn get_free_bytes_within(&self, capacity_bytes: u64) -> u64 {
         if self.stalled_write_count > 0 {
             return 0;
         }
         let index_bytes = 2 * self.geometry.journal_bytes + self.files.get_payload_count() * INDEX_BYTES_PER_PAYLOAD;
         let file_system_bytes: u64 = self.directories.iter().map(Directory::get_free_bytes).sum();
-        self.geometry.capacity_bytes.saturating_sub(self.used_bytes).min(file_system_bytes).saturating_sub(index_bytes)
+        capacity_bytes.saturating_sub(self.used_bytes).min(file_system_bytes).saturating_sub(index_bytes)
     }
 
     pub fn has_space(&self, payload_bytes: u64, class: PayloadClass) -> bool {
-        let reserved_bytes = if class == PayloadClass::Compacted { 0 } else { self.geometry.compaction_reserve_bytes };
-        payload_bytes == 0 || payload_bytes + reserved_bytes <= self.get_free_bytes()
+        let free_bytes = match class {
+            // A restart counts the unused ends of reused files as garbage, which can exceed the reserve. Only the file
+            // systems limit compaction, because nothing else can then free that space.
+            PayloadClass::Compacted => self.get_free_bytes_within(u64::MAX),
+            _ => self.get_free_bytes().saturating_sub(self.geometry.compaction_reserve_bytes),
+        };
+        payload_bytes <= free_bytes
     }
 
     pub fn get_pressure(&self, garbage_bytes: u64) -> Pressure {

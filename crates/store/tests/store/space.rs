@@ -121,6 +121,41 @@ fn full_store_works_again_after_a_deletion() {
 }
 
 #[test]
+fn compaction_frees_the_unused_ends_of_reused_segments_after_a_restart() {
+    run_simulation(0, async {
+        const SEGMENT_BYTES: u64 = 256 * KIB;
+        let disks = [MemoryDisk::new("disk", 1024 * MIB)];
+        let (capacity_bytes, segment_bytes) = (Some(16 * MIB), Some(SEGMENT_BYTES));
+        let options = StoreOptions {
+            capacity_bytes,
+            segment_bytes,
+            keep_free_segments: true,
+            use_direct_io: false,
+            ..Default::default()
+        };
+        let mut appender = Appender { store: open_store(&disks, &options).await.unwrap(), sequence: 0 };
+        appender.append_files(0..1, 10 * MIB).await;
+        appender.store.delete_data(vec![DataId(0)]).await.unwrap();
+        sleep(SETTLING_TIME).await;
+        // Each large extent closes a segment that has only a small one.
+        while appender.store.get_usage().available_bytes > MIB {
+            appender.append_extent(1).await.unwrap();
+            appender.sequence += 1;
+            let extent = create_extent(appender.sequence, appender.sequence, 0..SEGMENT_BYTES);
+            put_durable_extent(&appender.store, extent).unwrap();
+            appender.store.sync_all().await.unwrap();
+        }
+        drop(appender);
+
+        let store = open_store(&disks, &options).await.unwrap();
+        sleep(SETTLING_TIME).await;
+        assert!(store.get_usage().available_bytes > 0, "{:?}", store.get_usage());
+        assert!(disks[0].get_used_bytes() <= 16 * MIB, "{} bytes are used", disks[0].get_used_bytes());
+        assert_eq!(find_corrupt_extents(&store).await, []);
+    });
+}
+
+#[test]
 fn overwrites_never_exhaust_a_half_empty_store() {
     run_simulation(0, async {
         let (_, store) = create_store(16 * MIB).await;
