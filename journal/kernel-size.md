@@ -42,4 +42,43 @@ before any FUSE code could send a request. The mount can neither answer nor fail
 |---|---|
 | Keep `i_size` too large, so that every call asks | Not built. The short read that ends a `sendfile` lowers it (`fuse_short_read`), and so must `SEEK_END`. Raising it again too early makes that call return zeros, and too late leaves the same gap |
 | Make each extending write wait until all other mounts have raised their sizes | Not built. It adds a fan-out to every write of a shared checkpoint, and a paused reader would stop the writers |
-| Poll the size | Chosen, once a second. Descriptors that are writable and have made no such call are exempt, so that the ranks of a shared checkpoint do not poll |
+| A fanotify permission event on each read | Not built. It precedes the size check of `sendfile`, but follows that of `copy_file_range`, needs root, and adds a round trip to every `read` |
+| Poll the size once a second, except for writable descriptors that have made no such call | The first version. It spared the ranks of a shared checkpoint, but left their wrong answer unbounded |
+| Poll those every 10 s, at the same wall clock instant on all mounts | Chosen. See below |
+
+On 7.3, `sendfile`, `splice` and `copy_file_range` at the old size all returned 0 at once while the mount was stopped with
+`SIGSTOP`. Upstream has since made `fuse_splice_read` bypass the page cache for direct I/O, as 6.12.124 does.
+
+A size query of a shared checkpoint asks every writer, and requests that arrive during a query share the next one. Spread
+over time, the polls of 6,000 mounts would keep queries running without a pause. Aligned, they should need two or three
+queries per 10 s, or about 4,000 messages per second. That is calculated, not measured. Each file is polled by its own
+task and without the client's gate, so that a paused writer delays neither other files nor this mount's writes.
+
+## Zeros from `sendfile`
+
+The page cache pads the last page with zeros, which are data whenever the kernel's size is too large for that page.
+
+| Cause | Seen | Fix |
+|---|---|---|
+| Another mount truncates, and a local write makes the kernel ignore the short read | 20,000 bytes from a file of 2,000 | The mount lowers the size with `statx` before it answers, as for `SEEK_END`, and reads again. The `statx` then waits for the locked pages, so the mount watches the size and not the call |
+| A local write extends the file, `sendfile` caches the old last page again, and a `stat` raises the size before the kernel drops that page | 5 of 5,112 calls; 0 of 27,296 after the fix | The mount drops the written pages itself before it counts the growth |
+
+A read-ahead request or a poll has no caller whose descriptor could name the file. A root mount therefore opens the inode
+with `open_by_handle_at`, which the kernel answers from its inode cache.
+
+A loop of `sendfile` and `stat` beside 1,252 remote truncations and regrowths still got zeros in 141 of 267,557 calls. In
+137 the count ended at a page boundary, which fits the kernel's clearing of a page that is already in the pipe. The other
+4 had an older size's padding; my guess is a size notification that overtakes a reduction. The same loop on ext4 got zeros
+in 32 of 506,924 calls, so a program cannot rely on such a call anywhere, and I did not serialize the two.
+
+## A killed mount
+
+A notification waits uninterruptibly for a locked page. If the mount is killed then, that thread keeps `/dev/fuse` open,
+so the kernel never aborts the read that holds the page. With the storage servers stopped this happened at the first
+attempt: the mount stayed a zombie, and the reader hung until `umount -f`. A copy from a caller's mapping can wait likewise.
+
+| Option | Outcome |
+|---|---|
+| Give the notifying threads their own descriptor tables | Not built. The notification itself holds the device, so requests that are still queued never end |
+| `FUSE_REQUEST_TIMEOUT` | Not built. It would also abort a mount that waits for an unavailable cluster |
+| A child process that writes to the connection's `abort` file | Chosen. It waits for the end of a pipe that only one idle thread holds, in its own descriptor table. It also replaced the private table of the `SEEK_END` thread |

@@ -54,6 +54,68 @@ consumed by then. For it, and for callers that the mount may not inspect, one of
 | `max_write` of 15 blocks with 256 pages, so that any buffer splits at a multiple of the block size | It would cover all block-aligned calls. fuser derives `max_pages` from `max_write`, so it needs a change there |
 | Retain nothing | Chosen. Only concurrent, overlapping calls can then mix, in one block per request |
 
+## Writing ahead instead of retaining
+
+The sections above describe the joiner, which answered a call's first requests and wrote their bytes later. That had two
+wrong answers, which no further care could remove:
+
+- `fuse_direct_io` returns the sum of the answered requests and drops the error of a later one. On a full pool a 9 MiB
+  call returned 4,194,288, although the file had been cut. With `O_DSYNC` the count included unsaved bytes.
+- A caller that was killed between two requests left half a block: 10 mixed blocks in 147 reads during 69 kills.
+
+| Option | Outcome |
+|---|---|
+| Fail at the first request if an error is known | Not built. It covers only errors that precede the call |
+| On a failure, write the answered bytes anyway | Not built. They fail for the same reason, and end inside a block |
+| Copy the caller's memory up to the next block boundary with each request | Not built. A count is then exact when it is given, but a later request still swallows the report of a lost buffered write |
+| **Copy and write the whole call during its first request** | Chosen. Later requests are only acknowledged, so the result is the full count or an error. 0 mixed blocks in 886 reads during 97 kills |
+
+Nothing is retained, so the code that completed abandoned calls before each read, `stat`, lock, open and unmount is gone.
+A wrong inspection is now worse, because it would write wrong bytes. Three checks guard against that:
+
+1. The request must have the length that the kernel's split of the call's segments gives, and end with the same 256
+   bytes as the caller's memory. A thread in `write` can also cause a core dump, or a stacked file system's writes.
+2. A request that follows an uninspected one contiguously is never taken for a call's first.
+3. After each copy that runs later than the request's arrival, the thread must still be in the same call. A killed caller
+   is answered early, and its ID can be reused.
+
+The cost, for 8 processes that each write 256 MiB from a heap buffer to their own file through one mount, with 6 servers
+on tmpfs. Release builds of d10152e and 7118138 alternated on 16 cores of a busy machine (load average 29):
+
+| Call | Before, MiB/s | After, MiB/s | Mount's CPU before, s/GiB | After |
+|---|---|---|---|---|
+| 1 MiB | 2,198, 2,261, 2,425 | 2,315, 2,240, 2,348 | 1.08 to 1.18 | 1.09 to 1.16 |
+| 8 MiB | 2,618, 2,259, 2,274 | 2,033, 2,205, 2,073 | 1.12 to 1.41 | 1.55 to 1.62 |
+| 256 MiB | 2,593, 2,707, 2,677 | 2,481, 2,455, 2,576 | 1.02 to 1.11 | 1.23 to 1.38 |
+
+Large calls are 7 to 9% slower. Each byte is still copied twice, but `process_vm_readv` pins pages where `memcpy` did
+not; I did not profile it. When the 8 processes shared one buffer's pages, the mount's CPU rose from 1.1 to 2.3 s/GiB.
+The kernel's copy of the acknowledged requests is now unused. Splicing them from `/dev/fuse` to nowhere would leave one
+copy, and needs a change in fuser.
+
+## Callers that cannot be inspected
+
+At a full request the mount cannot know whether the call ends there. If it does, the partial block must be visible at
+once; if not, it must not be. No local rule satisfies both.
+
+| Option | Outcome |
+|---|---|
+| A short count at the block boundary, only for io_uring, whose source seems to repeat the rest | Tried with a changed `benchmarks/null_fuse.c` on Linux 7.3. There was no second request, and the operation failed with `EIO` |
+| `max_write` of 15 blocks with 256 pages | Not built. fuser 0.23.0, the latest, derives `max_pages` from `max_write` or the read-ahead, which the kernel limits to 128 KiB. It would split every aligned 1 MiB write in two, and not help at unaligned offsets |
+| Find the call's end by taking the inode lock | Not built. The next call can take the lock first, and the answer comes after the call has returned |
+| Hold a claim on the block until the call has ended | Not built. It is the only exact method for readers too. But unleased clients ask only the storage servers, so those would need locks, and a paused writer would block readers |
+| A `sysctl.d` file in the package | Rejected. It changes all FUSE file systems of the machine, and only moves the limit to 16 MiB |
+| **Write each request at once, and repeat the partial block with the next request of the same call** | Chosen. Completed calls leave no mixed block; before, three io_uring writers left one in most of 30 rounds. A concurrent read can still see the first part |
+
+The last option was rejected at first because a wrong guess restores old data. It needs no guess: `fuse_direct_write_iter`
+adds the whole call's length to the thread's `write_bytes` before the first request, also in an io_uring worker. An equal
+counter in `/proc/TID/task/TID/io` therefore means the same call. That file needs only `PTRACE_MODE_READ`, which Yama
+permits; no test here ran under Yama. I verified the counter in the source of 6.12 and by tests on 7.3, so older kernels do
+not use it. The repeated bytes overlap the previous write, so the stride detector now counts such a write as sequential.
+
+With 8 fio jobs of 47,008-byte io_uring writes, in the setup above, the rate was 389, 675 and 682 MiB/s before, and 681,
+629 and 644 after. The mount's CPU was 4.05, 2.41 and 2.23 s/GiB before, and 2.74 to 2.87 after.
+
 ## Split reads
 
 A read that the kernel splits inside a block could return two versions of it. The first request now reads up to the
@@ -64,7 +126,9 @@ block's end, and the next request of the same call starts with those bytes.
 `generic_write_checks` sets the position to `i_size` before the request, and the reply has only a byte count, which
 `fuse_send_write` rejects if it exceeds the request's. `SEEK_CUR` sends no request. The offset therefore cannot include
 what other mounts have appended meanwhile, and the only possible error would fail a write that succeeded. The mount
-raises the kernel's size after such an append, so that the error does not accumulate.
+raises the kernel's size after such an append, so that the error does not accumulate, and at each poll. On 7.3, `strace`
+of the mount shows one request for an append, the write itself. A reply cannot make the kernel repeat the call either,
+because `/dev/fuse` refuses the restart errors.
 
 ## Wrong guesses
 
@@ -78,4 +142,4 @@ raises the kernel's size after such an append, so that the error does not accumu
 - A failure of the joined write was reported only by the next `fsync`. But the kernel has counted the retained piece as
   written, so the program got a short count and wrote the rest, which succeeded from the middle of a block. The fault test
   found the mixed block once, after all nodes were killed. Every failed split write had this effect, so a full pool
-  reproduces it. The thread's next write now fails too.
+  reproduces it. The thread's next write then failed too, until writing ahead removed the short count.

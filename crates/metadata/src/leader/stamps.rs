@@ -3,6 +3,8 @@
 //! The leader exchanges stamps with the file's writers twice. Before the call is applied, it learns the stamps of
 //! their writes, so that the new change time exceeds them. Afterwards they learn that change time, so that the stamps of
 //! their next writes exceed it. See `journal/file-times.md`.
+//!
+//! A call that sets a setuid or setgid bit uses the same exchange, which makes the writers check the mode again.
 
 use std::sync::Arc;
 
