@@ -110,6 +110,10 @@ impl Inode {
         let mut pieces = self.split_into_pieces(offset, chunks)?;
         loop {
             let result = self.write_shared(self.get_known_size(), &mut pieces, offset, chunks, predecessors).await;
+            if let (Err(Error::Data(DataError::WriteLost)), Some(predecessors)) = (&result, predecessors) {
+                // Like `check_hole`, it repeats the error of the lost write.
+                self.check_errors(predecessors.known_error_count)?;
+            }
             if !self.prepare_retry(&result).await? {
                 return result;
             }

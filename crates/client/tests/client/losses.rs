@@ -85,3 +85,21 @@ fn close_of_one_of_two_range_handles_reports_a_lost_write() {
         assert!(second_file.get_size().await.unwrap() < DATA_BYTES);
     });
 }
+
+#[test]
+fn write_beyond_a_remote_truncation_repeats_the_error_of_the_lost_write() {
+    run_with_small_pool(async |cluster| {
+        let file = open_on_new_client(cluster).await;
+        file.write(0, generate_data(1, SAVED_BYTES as u64)).await.unwrap();
+        file.sync().await.unwrap();
+        file.write(SAVED_BYTES as u64, generate_data(2, DATA_BYTES)).await.unwrap();
+        assert_eq!(file.sync().await.unwrap_err().get_errno(), libc::ENOSPC);
+        assert_eq!(file.write(0, "reported".into()).await.unwrap_err().get_errno(), libc::ENOSPC);
+        let other_file = open_on_new_client(cluster).await;
+        // The read ends the `Range` leases, so the client does not learn of the truncation before its write.
+        file.read(0, 1).await.unwrap();
+        other_file.set_size(0).await.unwrap();
+        assert_eq!(file.write(SAVED_BYTES as u64, "hole".into()).await.unwrap_err().get_errno(), libc::ENOSPC);
+        assert_eq!(other_file.get_size().await, Ok(0));
+    });
+}
