@@ -16,6 +16,7 @@ mod options;
 mod replica;
 mod request_threads;
 mod routes;
+mod row_cache;
 mod rows;
 mod service;
 mod state;

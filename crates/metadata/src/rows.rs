@@ -7,7 +7,6 @@
 //!
 //! Invariant: replaying the journal over the B-tree gives the current rows.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 
@@ -17,11 +16,13 @@ use redb::{ReadOnlyTable, ReadTransaction, ReadableTable, TableError, WriteTrans
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::row_cache::{CachedRow, RowCache};
+
 const ROW_TABLE: Table = Table::new("rows");
 const JOURNAL_TABLE: Table = Table::new("journal");
 
-/// Journal bytes after which the next sweep starts. The cache's memory is a small multiple of this.
-pub const SWEEP_THRESHOLD_BYTES: usize = 64 << 20;
+/// Journal bytes after which the next sweep starts. The cache's memory is of the same order.
+pub const SWEEP_THRESHOLD_BYTES: usize = 256 << 20;
 
 /// A sweep writes at least one row for this many new journal bytes.
 const JOURNAL_BYTES_PER_SWEPT_ROW: usize = 256;
@@ -31,6 +32,8 @@ const JOURNAL_BYTES_PER_SWEPT_ROW: usize = 256;
 pub struct Key(pub u8, pub u64, pub u64);
 
 impl Key {
+    const MAX: Self = Self(u8::MAX, u64::MAX, u64::MAX);
+
     fn encode(self) -> [u8; 17] {
         let mut bytes = [self.0; 17];
         bytes[1..9].copy_from_slice(&self.1.to_be_bytes());
@@ -42,16 +45,6 @@ impl Key {
         let bytes: &[u8; 17] = bytes.try_into()?;
         Ok(Self(bytes[0], u64::from_be_bytes(bytes[1..9].try_into()?), u64::from_be_bytes(bytes[9..].try_into()?)))
     }
-}
-
-#[derive(Default)]
-struct CachedRow {
-    /// `None` if the row was removed.
-    value: Option<Box<[u8]>>,
-    /// Whether the B-tree is known not to have the row, so that its removal need not be cached.
-    is_new: bool,
-    /// Whether the running transaction writes this value to the B-tree.
-    is_swept: bool,
 }
 
 /// A change in a journal record: the key, and the new value unless the row is removed.
@@ -69,7 +62,8 @@ struct Sweep {
 pub struct RowChanges {
     sequence: u64,
     record: Vec<u8>,
-    swept_rows: Vec<(Key, Option<Box<[u8]>>)>,
+    /// Encoded like `record`.
+    swept_rows: Vec<u8>,
     obsolete_sequence_end: Option<u64>,
 }
 
@@ -79,10 +73,10 @@ impl RowChanges {
         let mut journal_table = transaction.open_table(JOURNAL_TABLE)?;
         journal_table.insert(self.sequence.to_be_bytes().as_slice(), self.record.as_slice())?;
         let mut row_table = transaction.open_table(ROW_TABLE)?;
-        for (key, value) in &self.swept_rows {
-            match value {
-                Some(value) => row_table.insert(key.encode().as_slice(), &**value)?,
-                None => row_table.remove(key.encode().as_slice())?,
+        for change in decode_changes(&self.swept_rows) {
+            match change? {
+                (key, Some(value)) => row_table.insert(key.encode().as_slice(), value)?,
+                (key, None) => row_table.remove(key.encode().as_slice())?,
             };
         }
         if let Some(end) = self.obsolete_sequence_end {
@@ -97,13 +91,13 @@ impl RowChanges {
 pub struct Rows {
     /// `None` until the first transaction has created the table.
     stored_rows: Option<ReadOnlyTable<&'static [u8], &'static [u8]>>,
-    cached_rows: BTreeMap<Key, CachedRow>,
+    cached_rows: RowCache,
     /// The encoded changes since the last record.
     record: Vec<u8>,
     /// Number of cached rows at the last transaction, without those that it has swept.
     initial_row_count: usize,
-    /// Keys of the cached rows that the running transaction writes to the B-tree.
-    swept_keys: Vec<Key>,
+    /// The range of the cached rows that the running transaction writes to the B-tree.
+    swept_keys: Option<RangeInclusive<Key>>,
     value_buffer: Vec<u8>,
     next_sequence: u64,
     /// Bytes that were added to the journal since the last sweep started.
@@ -124,25 +118,23 @@ impl Rows {
             let (sequence, record) = entry?;
             rows.next_sequence = u64::from_be_bytes(sequence.value().try_into()?) + 1;
             rows.unswept_bytes += record.value().len();
-            let mut remaining_bytes = record.value();
-            while !remaining_bytes.is_empty() {
-                let ((key, value), rest): (JournalChange, _) = postcard::take_from_bytes(remaining_bytes)?;
-                rows.cached_rows.insert(key, CachedRow { value: value.map(Box::from), ..CachedRow::default() });
-                remaining_bytes = rest;
+            for change in decode_changes(record.value()) {
+                let (key, value) = change?;
+                rows.cached_rows.get_entry(key).or_default().value = value.map(Box::from);
             }
         }
-        rows.initial_row_count = rows.cached_rows.len();
+        rows.initial_row_count = rows.cached_rows.count_rows();
         Ok(rows)
     }
 
     /// Returns the number of rows in memory.
     pub fn get_cached_row_count(&self) -> usize {
-        self.cached_rows.len()
+        self.cached_rows.count_rows()
     }
 
     /// Returns the value of the row `key`.
     pub fn get<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>, StateError> {
-        if let Some(row) = self.cached_rows.get(&key) {
+        if let Some(row) = self.cached_rows.get_row(key) {
             return row.value.as_deref().map(decode_value).transpose();
         }
         let Some(stored_rows) = &self.stored_rows else { return Ok(None) };
@@ -163,11 +155,11 @@ impl Rows {
         });
         stored_rows.process_results(|stored_rows| {
             let merged_rows =
-                stored_rows.merge_join_by(self.cached_rows.range(keys), |left, right| left.0.cmp(right.0));
+                stored_rows.merge_join_by(self.cached_rows.iter_range(keys), |left, right| left.0.cmp(&right.0));
             let decoded_rows = merged_rows.filter_map(|row| match row {
                 EitherOrBoth::Left((key, value)) => Some(decode_value(value.value()).map(|value| (key, value))),
                 EitherOrBoth::Right((key, row)) | EitherOrBoth::Both(_, (key, row)) => {
-                    Some(decode_value(row.value.as_deref()?).map(|value| (*key, value)))
+                    Some(decode_value(row.value.as_deref()?).map(|value| (key, value)))
                 }
             });
             decoded_rows.take(limit).collect()
@@ -188,14 +180,18 @@ impl Rows {
         self.value_buffer.clear();
         append_encoded(&mut self.value_buffer, value);
         append_encoded(&mut self.record, &(key, Some(ByteString(&self.value_buffer))));
-        let row = self.cached_rows.entry(key).or_insert(CachedRow { is_new, ..CachedRow::default() });
-        (row.value, row.is_swept) = (Some(self.value_buffer[..].into()), false);
+        let row = self.cached_rows.get_entry(key).or_insert(CachedRow { is_new, ..CachedRow::default() });
+        row.is_swept = false;
+        match &mut row.value {
+            Some(value) if value.len() == self.value_buffer.len() => value.copy_from_slice(&self.value_buffer),
+            value => *value = Some(self.value_buffer[..].into()),
+        }
     }
 
     /// Removes the row `key`.
     pub fn remove(&mut self, key: Key) {
         append_encoded(&mut self.record, &(key, None::<ByteString>));
-        match self.cached_rows.entry(key) {
+        match self.cached_rows.get_entry(key) {
             Entry::Occupied(entry) if entry.get().is_new => drop(entry.remove()),
             entry => drop(entry.insert_entry(CachedRow::default())),
         }
@@ -211,37 +207,35 @@ impl Rows {
         self.next_sequence += 1;
         self.unswept_bytes += record.len();
         // A sweep outpaces the growth of the cache, and also advances while only the journal grows.
-        let added_row_count = self.cached_rows.len().saturating_sub(self.initial_row_count);
+        let added_row_count = self.cached_rows.count_rows().saturating_sub(self.initial_row_count);
         let swept_row_count = 1 + (added_row_count * 3 / 2).max(record.len() / JOURNAL_BYTES_PER_SWEPT_ROW);
         let mut changes = RowChanges { sequence, record, ..RowChanges::default() };
-        self.advance_sweep(swept_row_count, &mut changes);
-        self.initial_row_count = self.cached_rows.len() - changes.swept_rows.len();
+        self.initial_row_count = self.cached_rows.count_rows() - self.advance_sweep(swept_row_count, &mut changes);
         changes
     }
 
-    fn advance_sweep(&mut self, row_count: usize, changes: &mut RowChanges) {
-        let Some(sweep) = &mut self.sweep else { return };
-        let mut remaining_rows = self.cached_rows.range_mut(sweep.next_key..);
-        for (key, row) in remaining_rows.by_ref().take(row_count) {
+    /// Adds up to `max_row_count` rows to `changes`, and returns their number.
+    fn advance_sweep(&mut self, max_row_count: usize, changes: &mut RowChanges) -> usize {
+        let Some(sweep) = &mut self.sweep else { return 0 };
+        let (first_key, mut row_count) = (sweep.next_key, 0);
+        let mut remaining_rows = self.cached_rows.iter_range_mut(first_key..=Key::MAX);
+        for (key, row) in remaining_rows.by_ref().take(max_row_count) {
             (row.is_new, row.is_swept) = (false, true);
-            changes.swept_rows.push((*key, row.value.clone()));
-            self.swept_keys.push(*key);
+            append_encoded(&mut changes.swept_rows, &(key, row.value.as_deref().map(ByteString)));
+            (self.swept_keys, row_count) = (Some(first_key..=key), row_count + 1);
         }
         match remaining_rows.next() {
-            Some((key, _)) => sweep.next_key = *key,
+            Some((key, _)) => sweep.next_key = key,
             None => changes.obsolete_sequence_end = self.sweep.take().map(|sweep| sweep.first_sequence),
         }
+        row_count
     }
 
     /// Switches to `transaction`, which shows the last one, and drops the swept rows from memory.
     pub fn finish_transaction(&mut self, transaction: &ReadTransaction) -> Result<(), StateError> {
         self.stored_rows = Some(transaction.open_table(ROW_TABLE)?);
-        for key in self.swept_keys.drain(..) {
-            if let Entry::Occupied(entry) = self.cached_rows.entry(key)
-                && entry.get().is_swept
-            {
-                entry.remove();
-            }
+        if let Some(keys) = self.swept_keys.take() {
+            self.cached_rows.remove_swept_rows(keys);
         }
         Ok(())
     }
@@ -259,6 +253,16 @@ impl Serialize for ByteString<'_> {
 fn append_encoded<T: Serialize>(buffer: &mut Vec<u8>, value: &T) {
     // `postcard::to_extend` would copy byte by byte.
     *buffer = postcard::serialize_with_flavor(value, std::mem::take(buffer)).expect("encoding into memory cannot fail");
+}
+
+fn decode_changes(mut bytes: &[u8]) -> impl Iterator<Item = Result<JournalChange<'_>, StateError>> {
+    std::iter::from_fn(move || {
+        let result = (!bytes.is_empty()).then(|| postcard::take_from_bytes(std::mem::take(&mut bytes)))?;
+        Some(result.map_err(Into::into).map(|(change, remaining_bytes)| {
+            bytes = remaining_bytes;
+            change
+        }))
+    })
 }
 
 fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StateError> {
