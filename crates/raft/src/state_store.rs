@@ -51,6 +51,8 @@ pub(crate) struct StateStore {
     failure: Arc<Mutex<Option<String>>>,
     entries_applied: Arc<Notify>,
     request_executor: Option<Arc<Executor>>,
+    /// Applies the other entries.
+    apply_executor: Arc<Executor>,
 }
 
 /// Returns the position in the log that the state in `transaction` has reached.
@@ -68,6 +70,7 @@ impl StateStore {
         last_purged: Option<LogId>,
     ) -> io::Result<Self> {
         let Options { cache_size_bytes, request_executor, .. } = options.clone();
+        let apply_executor = Arc::new(Executor::start("apply"));
         run_storage_operation(move || {
             let database = open_database(&*disk, FILE_NAME, cache_size_bytes)?;
             let transaction = database.begin_read()?;
@@ -88,6 +91,7 @@ impl StateStore {
                 failure: Arc::default(),
                 entries_applied: Arc::default(),
                 request_executor,
+                apply_executor,
             })
         })
         .await
@@ -101,12 +105,13 @@ impl StateStore {
 
     /// Stores the changes of applied entries until that fails.
     pub async fn run_transactions(self) -> io::Error {
+        let executor = Executor::start("store");
         loop {
             self.entries_applied.notified().await;
             tokio::time::sleep(STORE_DELAY).await;
             let store = self.clone();
-            if let Err(error) = run_storage_operation(move || store.store_changes()).await {
-                return error;
+            if let Err(error) = executor.run_blocking(move || store.store_changes()).await {
+                return io::Error::other(error);
             }
         }
     }
@@ -218,12 +223,9 @@ impl RaftStateMachine<TypeConfig> for StateStore {
             let apply_entries = move || store.apply_entries(entries, total_bytes);
             let is_unblocked =
                 || self.progress.try_lock().is_some_and(|progress| progress.unstored_bytes <= MAX_UNSTORED_BYTES);
-            match &self.request_executor {
-                Some(executor) if is_awaited && total_bytes < MAX_SMALL_BATCH_BYTES && is_unblocked() => {
-                    executor.spawn_owned(async { apply_entries() }).await.map_err(io::Error::other)?;
-                }
-                _ => run_storage_operation(apply_entries).await?,
-            }
+            let is_small = is_awaited && total_bytes < MAX_SMALL_BATCH_BYTES && is_unblocked();
+            let executor = self.request_executor.as_ref().filter(|_| is_small).unwrap_or(&self.apply_executor);
+            executor.run_blocking(apply_entries).await.map_err(io::Error::other)?;
             self.entries_applied.notify_one();
         }
         Ok(())

@@ -100,6 +100,14 @@ impl Executor {
         spawn_owned(future)
     }
 
+    /// Like [`run_blocking`], on this thread, whose processor caches still hold the data of earlier operations.
+    pub async fn run_blocking<T: Send + 'static>(&self, operation: impl FnOnce() -> T + Send + 'static) -> T {
+        match self.0 {
+            Some(_) => self.spawn_owned(async { operation() }).await,
+            None => run_blocking(operation).await,
+        }
+    }
+
     /// Returns a guard during whose lifetime the calling thread spawns its tasks on this thread.
     pub fn enter(&self) -> Option<tokio::runtime::EnterGuard<'_>> {
         self.0.as_ref().map(|(handle, _)| handle.enter())
