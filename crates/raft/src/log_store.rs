@@ -121,7 +121,7 @@ impl LogStore {
         .await?;
         let (changes, receiver) = mpsc::channel(MAX_QUEUED_CHANGES);
         let (failure_sender, failure) = watch::channel(None);
-        spawn(run_writer(writer, is_in_memory, cache.clone(), receiver, failure_sender));
+        spawn(run_writer(writer, member_id, is_in_memory, cache.clone(), receiver, failure_sender));
         Ok(Self { database, cache, changes, failure, member_id, is_newly_formatted: member_id == new_member_id })
     }
 
@@ -232,6 +232,7 @@ fn load_cache(database: &Database) -> Result<Cache, StateError> {
 /// Writes queued changes until every [`LogStore`] is dropped. After one failure, every change fails.
 async fn run_writer(
     writer: LogWriter,
+    member_id: MemberId,
     is_in_memory: bool,
     cache: Arc<Mutex<Cache>>,
     mut queue: mpsc::Receiver<(Change, Callback)>,
@@ -243,6 +244,10 @@ async fn run_writer(
         if failure.borrow().is_none() {
             // Such a write takes less time than waking another thread.
             let is_immediate = is_in_memory && writer.lock().fits_journal(&changes);
+            if is_immediate && cache.lock().vote.is_some_and(|vote| vote.leader_id.node_id == member_id) {
+                // The leader sends the entries first, and writes them while the followers do.
+                tokio::task::yield_now().await;
+            }
             let (writer, is_sole_voter) = (writer.clone(), cache.lock().is_sole_voter);
             let write = move || writer.lock().write_changes(changes, is_sole_voter);
             match if is_immediate { write() } else { run_blocking(write).await } {
