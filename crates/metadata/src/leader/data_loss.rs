@@ -1,11 +1,11 @@
-//! Prepares `discard-lost-data`, after which a group may have forgotten the end offsets and generations of its files.
+//! Prepares `discard-lost-data`, after which a group may have forgotten what it knew about its files.
 
 use epochfs_map::ExistingFiles;
-use epochfs_protocol::metadata::{InodeId, Notification, SizeCommit};
-use epochfs_protocol::storage::WriteSummary;
-use epochfs_types::{MAX_FILE_SIZE_BYTES, SessionId};
+use epochfs_protocol::metadata::{InodeId, Notification};
+use epochfs_types::SessionId;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::sizes::summarize_commit;
 use super::{Leader, RequestResult};
 use crate::state::{Change, EndOffset};
 
@@ -24,10 +24,9 @@ impl Leader {
     async fn commit_end_offset(&self, inode_id: InodeId, session_id: SessionId) -> RequestResult<()> {
         let build_query = |query_id| Notification::QuerySize { inode_id, query_id };
         let report = self.request_report(session_id, build_query, self.wait_for_session_end(session_id)).await?;
-        if let Some(SizeCommit { contents, end_offset, .. }) = report.flatten() {
-            let writes = WriteSummary { end_offset: end_offset.min(MAX_FILE_SIZE_BYTES), last_write_time: None };
-            self.propose_small(Change::CommitEndOffset { inode_id, end_offset: EndOffset { contents, writes } })
-                .await?;
+        if let Some(commit) = report.flatten() {
+            let end_offset = EndOffset { contents: commit.contents, writes: summarize_commit(commit) };
+            self.propose_small(Change::CommitEndOffset { inode_id, end_offset }).await?;
         }
         Ok(())
     }

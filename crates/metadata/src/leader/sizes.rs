@@ -22,6 +22,14 @@ pub struct SizeQueries {
     awaited_reports: Mutex<FxHashMap<u64, oneshot::Sender<Option<SizeCommit>>>>,
 }
 
+/// Returns what the storage servers would report about the writes of `commit`.
+pub(super) fn summarize_commit(commit: SizeCommit) -> WriteSummary {
+    WriteSummary {
+        end_offset: commit.end_offset.min(MAX_FILE_SIZE_BYTES),
+        last_write_time: Some(commit.modification_time),
+    }
+}
+
 impl Leader {
     /// Returns attributes that include every write that returned before the call.
     pub(super) async fn get_current_attributes(
@@ -117,10 +125,7 @@ impl Leader {
         let holder_ids = self.list_claim_holders(inode_id).into_iter();
         let reports = try_join_all(holder_ids.map(|id| self.query_range_holder(inode_id, id, build_query))).await?;
         let commits = reports.into_iter().flatten().filter(|commit| commit.contents == contents);
-        let summaries = commits.map(|commit| WriteSummary {
-            end_offset: commit.end_offset.min(MAX_FILE_SIZE_BYTES),
-            last_write_time: Some(commit.modification_time),
-        });
+        let summaries = commits.map(summarize_commit);
         Ok(EndOffset { contents, writes: summaries.fold(WriteSummary::default(), WriteSummary::merge) })
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use epochfs_client::metadata::{InodeId, Permissions};
+use epochfs_client::metadata::{InodeId, Permissions, Timestamp};
 use epochfs_client::{Error, File, OpenOptions, ReservedInode};
 use epochfs_map::Layout;
 use futures::future::join_all;
@@ -62,6 +62,13 @@ impl SharedFile {
         let (layout, idle_writer, other_writer) =
             (other_file.get_layout(), (idle_node, idle_file), (other_node, other_file));
         Self { path, layout, expected_data: data, idle_writer, other_writer }
+    }
+
+    async fn query_modification_time(&self) -> Timestamp {
+        let path = self.path.clone();
+        run_without_error(&self.other_writer.0, |client| async move { client.resolve_path(&path).await })
+            .await
+            .modification_time
     }
 
     fn is_discarded(&self, cluster: &Cluster) -> bool {
@@ -149,7 +156,10 @@ pub(super) async fn discard_after_three_losses(injector: Arc<Injector>) {
     let node = cluster.draw_node(&[NodeKind::Client]);
     let reserved_inode = run_without_error(&node, |client| async move { client.reserve_inode().await }).await;
     sleep(WARM_UP_TIME).await;
+    let query_times = || join_all(files.iter().map(SharedFile::query_modification_time));
+    let expected_times = query_times().await;
     lose_three_servers(&injector).await;
+    assert_eq!(query_times().await, expected_times, "the loss has changed a modification time");
 
     let damaged_files = cluster.create_admin_client().list_damaged_files().await.expect("the services are up");
     for file in &files {
