@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::LeaderResponse;
+use epochfs_runtime::expect_more_events;
 use futures::future::join_all;
 use openraft::ReadPolicy;
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,7 @@ pub(crate) type Waiter = oneshot::Sender<u64>;
 
 impl Member {
     pub async fn handle_confirmation(self: Arc<Self>, message: Addressed<ConfirmVote>) -> PeerResult<bool> {
+        expect_more_events();
         let ConfirmVote(vote) = message.request;
         self.run_unless_fenced(vote, &message.sender_address, async { Ok(self.has_vote(vote)) }).await
     }

@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 use redb::ReadTransaction;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::confirmation::{QUEUE_CAPACITY, Waiter};
+use crate::confirmation::{ConfirmVote, QUEUE_CAPACITY, Waiter};
 use crate::log_store::LogStore;
 use crate::member::{METRICS_INTERVAL, Member};
 use crate::messages::{Addressed, RequestVote};
@@ -89,6 +89,7 @@ impl<S: StateMachine> RaftNode<S> {
         let member_executor = executor.clone();
         let choose_executor = move |role: Role| role.includes(Role::Server).then(|| member_executor.clone());
         router.set_executor::<Addressed<AppendEntriesRequest<TypeConfig>>>(choose_executor.clone());
+        router.set_executor::<Addressed<ConfirmVote>>(choose_executor.clone());
         // A new leader sends its entries on the connection of its vote request.
         router.set_executor::<Addressed<RequestVote>>(choose_executor);
         let (confirmations, confirmation_queue) = mpsc::channel(QUEUE_CAPACITY);

@@ -22,7 +22,7 @@ pub struct Options {
     pub snapshot_entry_count: u64,
     /// Upper limit of the memory that caches the state database.
     pub cache_size_bytes: usize,
-    /// Whether the member's threads poll instead of sleeping, while commits are less than 2 ms apart.
+    /// Whether the member's threads poll instead of sleeping, while commits or reads are less than 2 ms apart.
     pub busy_poll: bool,
     /// The thread from which the service proposes commands and confirms reads. The leader applies small commands on it.
     pub request_executor: Option<Arc<Executor>>,
