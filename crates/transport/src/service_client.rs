@@ -19,6 +19,9 @@ const SEARCH_DELAY: Duration = Duration::from_millis(300);
 /// Mean time between two attempts to connect to the members that have no connection.
 const STANDBY_CONNECT_INTERVAL: Duration = Duration::from_secs(30);
 
+/// The result of a call, and the address to which it went.
+type Attempt<T> = (Result<LeaderResponse<T>, TransportError>, String);
+
 struct Members {
     /// The configured addresses. They are kept because a member's own list can be outdated.
     initial_addresses: Vec<String>,
@@ -105,16 +108,33 @@ impl ServiceClient {
         request: &M,
         attempt_timeout: Duration,
     ) -> Result<T, TransportError> {
+        let (leader_address, mut failed_attempt) = (self.members.lock().leader_address.clone(), None);
+        if let Some(address) = leader_address {
+            match self.get_channel(&address).call(request, attempt_timeout).await {
+                Ok(Ok(response)) => return Ok(response),
+                result => failed_attempt = Some((result, address)),
+            }
+        }
+        // The search's state is large, and most calls do not need it.
+        Box::pin(self.search_leader(request, attempt_timeout, failed_attempt)).await
+    }
+
+    async fn search_leader<T, M: Method<Response = LeaderResponse<T>>>(
+        &self,
+        request: &M,
+        attempt_timeout: Duration,
+        mut failed_attempt: Option<Attempt<T>>,
+    ) -> Result<T, TransportError> {
         let mut backoff = Backoff::new(MIN_BACKOFF, MAX_BACKOFF);
         loop {
-            if let Some(response) = self.try_each_member(request, attempt_timeout).await? {
+            if let Some(response) = self.try_each_member(request, attempt_timeout, failed_attempt.take()).await? {
                 return Ok(response);
             }
             tokio::time::sleep(backoff.take_jittered_delay()).await;
         }
     }
 
-    /// Tries each address at most once, and returns `None` if a later attempt may succeed.
+    /// Tries each address at most once, and returns `None` if a later attempt may succeed. `failed_attempt` is the first.
     ///
     /// A member that is silent for [`SEARCH_DELAY`] does not hold up the search, unless it is known as the leader.
     /// During an election, the first member that knows no other leader ends the search, and the next one starts with
@@ -123,6 +143,7 @@ impl ServiceClient {
         &self,
         request: &M,
         attempt_timeout: Duration,
+        mut failed_attempt: Option<Attempt<T>>,
     ) -> Result<Option<T>, TransportError> {
         let (mut tried_addresses, mut pending_addresses) = (Vec::new(), Vec::new());
         let (mut attempts, mut has_redirect) = (FuturesUnordered::new(), false);
@@ -133,12 +154,18 @@ impl ServiceClient {
                 let next_address = members.list_addresses().find(|address| !tried_addresses.contains(*address));
                 (next_address.cloned(), members.leader_address.clone())
             };
+            let (known_result, failed_address) = failed_attempt.take().unzip();
+            let next_address = failed_address.or(next_address);
             let is_exhausted = next_address.is_none();
             if let Some(address) = next_address {
                 tried_addresses.push(address.clone());
                 pending_addresses.push(address.clone());
-                attempts
-                    .push(async move { (self.get_channel(&address).call(request, attempt_timeout).await, address) });
+                attempts.push(async move {
+                    match known_result {
+                        Some(result) => (result, address),
+                        None => (self.get_channel(&address).call(request, attempt_timeout).await, address),
+                    }
+                });
             }
             let is_leader_pending = leader_address.is_some_and(|address| pending_addresses.contains(&address));
             let attempt = tokio::select! {
