@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use crate::caller::CallInspector;
 
-const ATTRIBUTE_LIFETIME: Duration = Duration::from_millis(10);
+pub const ATTRIBUTE_LIFETIME: Duration = Duration::from_millis(10);
 /// A table of this size drops its expired entries before it grows.
 const CLEANUP_ENTRY_COUNT: usize = 1024;
 
@@ -46,6 +46,10 @@ impl AttributeCache {
         if attributes.file_type == FileType::Directory {
             insert_entry(&self.directories, attributes.inode_id, attributes, is_newest);
         }
+    }
+
+    pub fn find_directory(&self, inode_id: InodeId) -> Option<Attributes> {
+        self.directories.lock().get(&inode_id).filter(|entry| is_valid(entry)).map(|(attributes, _)| *attributes)
     }
 
     pub fn record_lookup(&self, attributes: &Attributes, thread_id: u32) {
@@ -84,8 +88,8 @@ impl AttributeCache {
         let [looked_up_file, created_file] =
             [&self.looked_up_files, &self.created_files].map(|table| table.lock().remove(&thread_id).filter(is_usable));
         let file = looked_up_file.filter(|_| open_count == 0);
-        let directory = || self.directories.lock().get(&inode_id).copied().filter(is_usable);
-        let (attributes, _) = file.or(created_file.filter(|_| open_count == 1)).or_else(directory)?;
+        let entry = file.or(created_file.filter(|_| open_count == 1));
+        let attributes = entry.map(|(attributes, _)| attributes).or_else(|| self.find_directory(inode_id))?;
         let call = inspector.find_system_call(thread_id)?;
         if created_file.is_some() && looked_up_file.is_none() && call.is_creating_open() {
             self.has_seen_check_after_create.store(true, Ordering::Relaxed);

@@ -63,6 +63,11 @@ impl SystemCall {
         self.number == libc::SYS_openat && self.arguments[2] & libc::O_CREAT as u64 != 0
     }
 
+    /// Returns whether the call is an `openat` with `O_CREAT` and `O_EXCL`.
+    pub fn is_exclusive_create(self) -> bool {
+        self.is_creating_open() && self.arguments[2] & libc::O_EXCL as u64 != 0
+    }
+
     /// Returns whether the call is an `openat` with `O_WRONLY` or `O_RDWR`.
     pub fn is_writing_open(self) -> bool {
         self.number == libc::SYS_openat && self.arguments[2] & libc::O_ACCMODE as u64 != libc::O_RDONLY as u64
@@ -82,8 +87,15 @@ impl SystemCall {
 /// A system call that has a path argument.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PathCall {
-    system_call: SystemCall,
+    pub system_call: SystemCall,
     pub path: Vec<u8>,
+}
+
+impl PathCall {
+    /// Returns the path up to its last slash, and the rest.
+    pub fn split_last_name(&self) -> (&[u8], &[u8]) {
+        self.path.split_at(self.path.iter().rposition(|byte| *byte == b'/').map_or(0, |index| index + 1))
+    }
 }
 
 #[cfg(test)]

@@ -52,7 +52,10 @@ impl MountState {
         let CreateRequest { parent_id, ref name, permissions, flags, .. } = request;
         let options = OpenOptions { create: true, exclusive: true, ..convert_open_flags(flags) };
         loop {
-            match self.change_entries(&[name], self.client.create_file(parent_id, name, permissions, options)).await {
+            match self
+                .change_entries(&[(parent_id, name)], self.client.create_file(parent_id, name, permissions, options))
+                .await
+            {
                 Ok((file, attributes)) => {
                     return Ok((NewFile { file, is_writable: options.write, kernel_size: 0 }, attributes));
                 }

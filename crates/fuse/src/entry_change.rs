@@ -39,7 +39,7 @@ impl MountState {
         is_directory: bool,
     ) -> Result<(), Error> {
         let remove = |user| self.client.remove_entry_as(user, parent_id, &name, is_directory);
-        self.change_entries(&[&name], caller.run_as_user(false, remove)).await
+        self.change_entries(&[(parent_id, &name)], caller.run_as_user(false, remove)).await
     }
 
     pub async fn rename_entry(
@@ -50,6 +50,10 @@ impl MountState {
         mode: RenameMode,
     ) -> Result<(), Error> {
         let rename = |user| self.client.rename_as(user, (parent_id, &name), (new_parent_id, &new_name), mode);
-        self.change_entries(&[&name, &new_name], caller.run_as_user(parent_id != new_parent_id, rename)).await
+        self.change_entries(
+            &[(parent_id, &name), (new_parent_id, &new_name)],
+            caller.run_as_user(parent_id != new_parent_id, rename),
+        )
+        .await
     }
 }

@@ -50,10 +50,9 @@ impl Filesystem for FileSystem {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (name, thread_id) = (name.as_bytes().to_vec(), request.pid());
-        self.reply_with_entry(request, reply, async move |state| {
-            state.lookup_for_call(InodeId(parent.0), &name, thread_id).await.map_err(convert_deleted_directory)
-        });
+        let (name, caller) = (name.as_bytes().to_vec(), request.into());
+        let operation = async move |state: Arc<MountState>| state.lookup(InodeId(parent.0), &name, caller).await;
+        self.reply_with_entry(request, reply, operation);
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
@@ -61,9 +60,9 @@ impl Filesystem for FileSystem {
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
-        let (thread_id, user_id) = (request.pid(), request.uid());
+        let (thread_id, caller) = (request.pid(), request.into());
         let operation = async move |state: Arc<MountState>| {
-            if let Some(attributes) = state.prefetch_create(InodeId(inode.0), thread_id, user_id).await {
+            if let Some(attributes) = state.prepare_create(InodeId(inode.0), caller).await {
                 return Ok(attributes);
             }
             let attributes = state.get_attributes(InodeId(inode.0), thread_id).await?;
@@ -144,10 +143,11 @@ impl Filesystem for FileSystem {
 
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = name.as_bytes().to_vec();
-        let call = async move |state: Arc<MountState>| {
-            state.change_entries(&[&name], state.client.link(InodeId(inode.0), InodeId(parent.0), &name)).await
+        let operation = async move |state: Arc<MountState>| {
+            let link = state.client.link(InodeId(inode.0), InodeId(parent.0), &name);
+            state.add_entry(InodeId(parent.0), &name, link).await
         };
-        self.reply_with_entry(request, reply, call);
+        self.reply_with_entry(request, reply, operation);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {

@@ -19,6 +19,7 @@ use crate::kernel_inodes::{KernelInodes, convert_deleted_directory};
 use crate::open_file::OpenFile;
 use crate::page_cache::PageCache;
 use crate::path_descriptors::PathDescriptors;
+use crate::path_prediction::PathPredictor;
 use crate::path_prefetch::PathPrefetcher;
 use crate::repeated_call::RepeatedCalls;
 use crate::replies::KernelAttributes;
@@ -35,7 +36,8 @@ pub struct MountState {
     pub attribute_cache: AttributeCache,
     pub deferred_creates: DeferredCreates,
     pub repeated_calls: RepeatedCalls,
-    paths: PathPrefetcher,
+    pub paths: PathPrefetcher,
+    pub predictor: PathPredictor,
 }
 
 /// An open file whose handle the kernel has not received yet. Dropping it closes the file.
@@ -58,6 +60,7 @@ impl MountState {
             paths: PathPrefetcher::new(mount_point.as_os_str().as_encoded_bytes().to_vec()),
             path_descriptors: PathDescriptors::new(mount_point),
             reducing_threads: ReducingThreads::default(),
+            predictor: PathPredictor::default(),
             page_cache: Arc::default(),
             attribute_cache: AttributeCache::default(),
         }
@@ -81,73 +84,29 @@ impl MountState {
         }
     }
 
-    /// It must be polled first on a FUSE thread.
-    pub async fn lookup(&self, parent_id: InodeId, name: &[u8], thread_id: u32) -> Result<Attributes, Error> {
-        let attributes = match self.lookup_with_path(parent_id, name, thread_id).await? {
-            Some(None) => return Err(MetadataError::NotFound.into()),
-            // An older size would make the kernel discard the mapped pages that an open file has gained since.
-            Some(Some(attributes)) if self.files.find_inode(attributes.inode_id).is_none() => attributes,
-            _ => self.client.lookup(parent_id, name).await?,
-        };
-        self.attribute_cache.record_lookup(&attributes, thread_id);
-        Ok(attributes)
-    }
-
-    /// Returns `None` if the name needs a request of its own.
-    async fn lookup_with_path(
-        &self,
-        parent_id: InodeId,
-        name: &[u8],
-        thread_id: u32,
-    ) -> Result<Option<Option<Attributes>>, Error> {
-        let call = self.inspector.find_path_call(thread_id);
-        self.deferred_creates.wait_for_name(parent_id, name).await;
-        if let Some(result) = self.paths.take_result(thread_id, call.as_ref(), parent_id, name) {
-            return Ok(Some(result));
-        }
-        let Some(prefetch) = call.and_then(|call| self.paths.plan_prefetch(call, parent_id, name)) else {
-            return Ok(None);
-        };
-        let results = self.client.lookup_path(parent_id, prefetch.list_names()).await?;
-        Ok(self.paths.finish_prefetch(thread_id, prefetch, results))
-    }
-
-    /// Returns the attributes of `directory_id` if `thread_id` is about to create a name in it, which it also looks up.
-    ///
-    /// It must be polled first on a FUSE thread.
-    pub async fn prefetch_create(
-        &self,
-        directory_id: InodeId,
-        thread_id: u32,
-        user_id: Option<u32>,
-    ) -> Option<KernelAttributes> {
-        let is_file =
-            self.files.find_inode(directory_id).is_some() || self.deferred_creates.contains_inode(directory_id);
-        if is_file || self.attribute_cache.has_looked_up_file(directory_id, thread_id) {
-            return None;
-        }
-        let call = self.inspector.find_creating_call(thread_id)?;
-        let prefetch = self.paths.plan_create_prefetch(thread_id, call, directory_id)?;
-        let results = self.client.lookup_path(directory_id, prefetch.list_names()).await.ok()?;
-        let directory = (*results.first()?)?;
-        // If the kernel refused the call, the result would remain for the thread's next one.
-        let search_bits = if Some(directory.user_id) == user_id { 0o100 } else { 0o011 };
-        if user_id == Some(0) || directory.mode & search_bits == search_bits {
-            self.paths.finish_prefetch(thread_id, prefetch, results);
-        }
-        // Without a lifetime, the next caller asks too.
-        Some(KernelAttributes { lifetime: Duration::ZERO, ..self.publish_attributes(&directory) })
-    }
-
-    /// Runs `change`, which creates, removes or replaces the entries `names`.
+    /// Runs `change`, which creates, removes or replaces `entries`.
     pub async fn change_entries<T>(
         &self,
-        names: &[&[u8]],
+        entries: &[(InodeId, &[u8])],
         change: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let result = change.await.map_err(convert_deleted_directory);
-        names.iter().for_each(|name| self.paths.record_change(name));
+        for (parent_id, name) in entries {
+            self.paths.record_change(name);
+            self.predictor.record_kernel_entry(*parent_id, name);
+        }
         result
+    }
+
+    /// Runs `change`, which creates the entry `name`.
+    pub async fn add_entry(
+        &self,
+        parent_id: InodeId,
+        name: &[u8],
+        change: impl Future<Output = Result<Attributes, Error>>,
+    ) -> Result<KernelAttributes, Errno> {
+        let attributes = self.change_entries(&[(parent_id, name)], change).await.map_err(convert_error)?;
+        Ok(self.publish_attributes(&attributes))
     }
 
     pub async fn get_attributes(&self, inode_id: InodeId, thread_id: u32) -> Result<KernelAttributes, Errno> {
@@ -155,7 +114,7 @@ impl MountState {
         let open_count = self.files.count_files(inode_id);
         if let Some(attributes) = self.attribute_cache.find_attributes(inode_id, open_count, thread_id, &self.inspector)
         {
-            return Ok(KernelAttributes { attributes: convert_attributes(&attributes), lifetime: Duration::ZERO });
+            return Ok(KernelAttributes::without_lifetime(&attributes));
         }
         let attributes = match self.client.get_attributes(inode_id).await {
             Ok(attributes) => attributes,

@@ -75,14 +75,14 @@ impl RepeatedCalls {
 }
 
 impl MountState {
-    /// Like [`Self::lookup`], and pins a regular file or a symbolic link if the call is a repetition.
-    pub async fn lookup_for_call(
+    /// Pins the regular file or symbolic link that a lookup has found, if its call is a repetition.
+    pub async fn pin_for_repetition(
         self: Arc<Self>,
         parent_id: InodeId,
         name: &[u8],
+        mut attributes: Attributes,
         thread_id: u32,
     ) -> Result<Attributes, Error> {
-        let mut attributes = self.lookup(parent_id, name, thread_id).await?;
         if !self.repeated_calls.is_repeating(thread_id, &self.inspector) {
             return Ok(attributes);
         }

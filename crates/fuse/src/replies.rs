@@ -4,10 +4,10 @@ use std::io::IoSlice;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_client::metadata::{MAX_NAME_BYTES, Statistics};
+use epochfs_client::metadata::{Attributes, MAX_NAME_BYTES, Statistics};
 use fuser::{FileAttr, FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyEntry, ReplyStatfs};
 
-use crate::attributes::PREFERRED_IO_BYTES;
+use crate::attributes::{PREFERRED_IO_BYTES, convert_attributes};
 
 /// The kernel looks a name up each time that it uses it, because another client can change it.
 const NAME_LIFETIME: Duration = Duration::ZERO;
@@ -20,6 +20,13 @@ const STATFS_UNIT_BYTES: u64 = 4096;
 pub struct KernelAttributes {
     pub attributes: FileAttr,
     pub lifetime: Duration,
+}
+
+impl KernelAttributes {
+    /// Returns attributes that only the current request may use.
+    pub fn without_lifetime(attributes: &Attributes) -> Self {
+        Self { attributes: convert_attributes(attributes), lifetime: Duration::ZERO }
+    }
 }
 
 pub fn send_entry(reply: ReplyEntry, KernelAttributes { attributes, lifetime }: KernelAttributes) {

@@ -2,9 +2,12 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::ErrorKind;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering};
+
+use rustix::fs::RenameFlags;
 
 use crate::directory::{NOBODY_ID, SharedDirectory};
 use crate::support::TestCluster;
@@ -139,4 +142,69 @@ fn create_that_keeps_losing_to_another_user_is_decided_by_the_mode_of_that_file(
         0 => drop(open_file(1 + index % 3, true).unwrap()),
         _ => drop(fs::remove_file(directory.get_path(1 + index % 3, "contended"))),
     });
+}
+
+/// Makes exclusive creates in `directory_name` on mount 0, so that the mount predicts the path of the next one.
+fn prepare_prediction(directory: &SharedDirectory, directory_name: &str, round: usize) {
+    for index in 0..2 {
+        File::create_new(directory.get_path(0, &format!("{directory_name}/earlier.{round}.{index}"))).unwrap();
+    }
+}
+
+#[test]
+fn exclusive_create_follows_a_directory_that_another_mount_has_just_exchanged() {
+    let directory = SharedDirectory::create();
+    for name in ["job/output", "spare/output"] {
+        fs::create_dir_all(directory.get_path(1, name)).unwrap();
+    }
+    let parent = File::open(directory.get_path(1, "")).unwrap();
+    for round in 0..60 {
+        prepare_prediction(&directory, "job/output", round);
+        rustix::fs::renameat_with(&parent, "job", &parent, "spare", RenameFlags::EXCHANGE).unwrap();
+        let name = format!("job/output/{round}");
+        let inode = File::create_new(directory.get_path(0, &name)).unwrap().metadata().unwrap().ino();
+        assert_eq!(directory.get_path(1, &name).metadata().unwrap().ino(), inode);
+    }
+}
+
+#[test]
+fn exclusive_create_obeys_a_name_or_mode_that_has_just_changed() {
+    let directory = SharedDirectory::create();
+    fs::create_dir(directory.get_path(0, "job")).unwrap();
+    let job = File::open(directory.get_path(0, "job")).unwrap();
+    let set_mode = |mode| job.set_permissions(fs::Permissions::from_mode(mode)).unwrap();
+    let create_file = |mount_index, name: String| {
+        File::create_new(directory.get_path(mount_index, &format!("job/{name}")))
+            .map(drop)
+            .map_err(|error| error.kind())
+    };
+    let owner_id = nix::unistd::geteuid();
+    for round in 0..40 {
+        set_mode(0o777);
+        // Root would ignore the mode.
+        nix::unistd::setfsuid(NOBODY_ID.into());
+        create_file(1, format!("taken.{round}")).unwrap();
+        prepare_prediction(&directory, "job", 2 * round);
+        assert_eq!(create_file(0, format!("taken.{round}")), Err(ErrorKind::AlreadyExists));
+        prepare_prediction(&directory, "job", 2 * round + 1);
+        nix::unistd::setfsuid(owner_id);
+        set_mode(0o555);
+        nix::unistd::setfsuid(NOBODY_ID.into());
+        assert_eq!(create_file(0, format!("refused.{round}")), Err(ErrorKind::PermissionDenied));
+        nix::unistd::setfsuid(owner_id);
+    }
+}
+
+#[test]
+fn failed_exclusive_create_leaves_an_open_file_attached_to_its_name() {
+    let directory = SharedDirectory::create();
+    fs::create_dir(directory.get_path(0, "job")).unwrap();
+    for round in 0..20 {
+        let [path, other_path] = [0, 1].map(|mount_index| directory.get_path(mount_index, &format!("job/{round}")));
+        fs::write(other_path, "").unwrap();
+        let file = File::open(&path).unwrap();
+        prepare_prediction(&directory, "job", round);
+        assert_eq!(File::create_new(&path).unwrap_err().kind(), ErrorKind::AlreadyExists);
+        assert_eq!(fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap(), path);
+    }
 }

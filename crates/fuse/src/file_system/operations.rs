@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
 use epochfs_client::Error;
-use epochfs_client::metadata::{Attributes, InodeId, Lock, LockMode, NewNode, Permissions};
+use epochfs_client::metadata::{InodeId, Lock, LockMode, NewNode, Permissions};
 use fuser::{
     Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, ReplyCreate, ReplyEmpty, ReplyEntry, Request,
 };
@@ -15,7 +15,7 @@ use crate::create::CreateRequest;
 use crate::dispatcher::{Reply, send_ok};
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
-use crate::replies::{send_created, send_entry};
+use crate::replies::{KernelAttributes, send_created, send_entry};
 use crate::{convert_error, locks};
 
 impl FileSystem {
@@ -85,16 +85,15 @@ impl FileSystem {
         self.run_on_file(request, reply, handle, operation, send_result);
     }
 
-    /// Like [`Self::call_client`], for a call that returns a directory entry.
-    pub(super) fn reply_with_entry<F: Future<Output = Result<Attributes, Error>> + Send + 'static>(
+    /// Like [`Self::run`], for an operation that returns a directory entry.
+    pub(super) fn reply_with_entry<F: Future<Output = Result<KernelAttributes, Errno>> + Send + 'static>(
         &self,
         request: &Request,
         reply: ReplyEntry,
-        start_call: impl FnOnce(Arc<MountState>) -> F + Send + 'static,
+        start_operation: impl FnOnce(Arc<MountState>) -> F,
     ) {
         let state = self.state.clone();
-        self.call_client(request, reply, start_call, move |reply, attributes| {
-            let entry = state.publish_attributes(&attributes);
+        self.run(request, reply, start_operation, move |reply, entry| {
             state.kernel_inodes.record_entry(entry.attributes);
             send_entry(reply, entry);
         });
@@ -109,18 +108,23 @@ impl FileSystem {
         reply: ReplyEntry,
     ) {
         let name = name.as_bytes().to_vec();
-        let call = async move |state: Arc<MountState>| {
-            state.change_entries(&[&name], state.client.create_node(InodeId(parent.0), &name, node, permissions)).await
+        let operation = async move |state: Arc<MountState>| {
+            let creation = state.client.create_node(InodeId(parent.0), &name, node, permissions);
+            state.add_entry(InodeId(parent.0), &name, creation).await
         };
-        self.reply_with_entry(request, reply, call);
+        self.reply_with_entry(request, reply, operation);
     }
 
     pub(super) fn create_file(&self, request: &Request, create: CreateRequest, reply: ReplyCreate) {
         let state = self.state.clone();
-        if state.may_defer_create(&create) {
+        let parent = state.attribute_cache.find_directory(create.parent_id);
+        let expected_directories =
+            state.predictor.record_create(create.thread_id, (create.parent_id, &create.name), parent);
+        if expected_directories.is_some() || state.may_defer_create(&create) {
             let call = async |state: Arc<MountState>| state.client.reserve_inode().await;
-            return self
-                .call_client(request, reply, call, |reply, inode| state.start_deferred_create(create, inode, reply));
+            return self.call_client(request, reply, call, |reply, inode| {
+                state.start_deferred_create(create, expected_directories.unwrap_or_default(), inode, reply)
+            });
         }
         let CreateRequest { reply_flags, thread_id, .. } = create;
         let operation = async move |state: Arc<MountState>| state.create_file(create).await;
