@@ -5,7 +5,7 @@ use std::sync::Arc;
 use epochfs_data_client::StorageClient;
 use epochfs_protocol::Method;
 use epochfs_protocol::metadata::{ATTEMPT_TIMEOUT, InodeId, MetadataError, MetadataResponse};
-use epochfs_runtime::{Task, spawn_owned};
+use epochfs_runtime::{Task, get_random_u64, get_read_executor, spawn_owned};
 use epochfs_transport::{Endpoint, ServiceClient};
 use epochfs_types::BLOCK_SIZE_BYTES;
 use tokio::sync::{Semaphore, broadcast};
@@ -29,7 +29,9 @@ pub(crate) struct Resources {
 
 impl Resources {
     pub fn new(endpoint: Endpoint, options: ClientOptions) -> Self {
-        let metadata = ServiceClient::new(endpoint.clone(), options.metadata_addresses.clone());
+        // The task of a request continues on that thread, so a reply wakes no worker.
+        let executor = get_read_executor(get_random_u64() as usize);
+        let metadata = ServiceClient::new(endpoint.new_on_executor(executor), options.metadata_addresses.clone());
         Self {
             _connection_task: spawn_owned(metadata.clone().maintain_standby_connections()),
             metadata,

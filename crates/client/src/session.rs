@@ -14,11 +14,11 @@ use epochfs_protocol::metadata::{
     Attributes, CloseSession, InodeId, MAX_LEASE_TIME, MetadataResponse, Mutate, OpenSession, Operation, Outcome,
     SLOT_COUNT, SessionGrant, Timestamp,
 };
-use epochfs_runtime::{get_boot_time, get_random_u64, record_coverage, spawn};
+use epochfs_runtime::{expect_more_events, get_boot_time, get_random_u64, record_coverage, start_detached_task};
 use epochfs_types::{Epoch, RequestId, SessionId};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 pub(crate) use self::background::SessionHandle;
 use self::clock::SessionClock;
@@ -64,11 +64,10 @@ impl Drop for RequestGuard<'_> {
 pub(crate) async fn run_to_completion<T: Send + 'static>(
     future: impl Future<Output = Result<T, Error>> + Send + 'static,
 ) -> Result<T, Error> {
-    match spawn(future).await {
-        Ok(result) => result,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        Err(_) => Err(Error::SessionEnded),
-    }
+    let (sender, receiver) = oneshot::channel();
+    start_detached_task(async move { drop(sender.send(future.await)) });
+    // The runtime is shutting down.
+    receiver.await.unwrap_or(Err(Error::SessionEnded))
 }
 
 impl Session {
@@ -175,6 +174,7 @@ impl Session {
         let result =
             self.call_metadata(&Mutate { session_id: self.id, slot, request_id: guard.request_id, operation }).await;
         self.requests.lock().free_slot(slot);
+        expect_more_events();
         Ok((result?, guard))
     }
 

@@ -100,7 +100,7 @@ impl MountState {
         }
         let attributes = build_provisional_attributes(inode.get_id(), request.permissions);
         send_created(reply, handle, request.reply_flags, KernelAttributes { attributes, lifetime: Duration::ZERO });
-        epochfs_runtime::spawn(async move {
+        epochfs_runtime::start_detached_task(async move {
             let result = self.commit_create(request, expected_directories, inode, handle).await;
             self.deferred_creates.0.lock().by_name.remove(&entry);
             completion.set(result).expect("only this task sets the result");

@@ -292,10 +292,14 @@ impl Filesystem for FileSystem {
             state.deferred_creates.take_result(InodeId(inode.0)).await?;
             let file = state.files.remove_file(handle).ok_or(Errno::EBADF)?;
             // The kernel discards the error of a release.
-            let result = file.release().await;
-            result.inspect_err(|errno| tracing::warn!(inode = inode.0, ?errno, "cannot save or unlock a closed file"))
+            let log_error =
+                |errno: &Errno| tracing::warn!(inode = inode.0, ?errno, "cannot save or unlock a closed file");
+            file.release().await.inspect_err(log_error).map(|()| file)
         };
-        self.run(request, reply, operation, send_ok);
+        self.run(request, reply, operation, |reply, file| {
+            reply.ok();
+            file.close_in_background();
+        });
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {

@@ -110,6 +110,13 @@ impl OpenFile {
         sync_result.and(self.release_all_locks().await.map_err(convert_error))
     }
 
+    /// Like dropping a released file, but the request starts on the calling thread.
+    pub fn close_in_background(self: Arc<Self>) {
+        if let Some(Self { file, .. }) = Arc::into_inner(self) {
+            epochfs_runtime::start_detached_task(async { drop(file.close().await) });
+        }
+    }
+
     /// Releases the `flock` of this description, and the `fcntl` locks of the owners whose last request used it.
     pub async fn release_all_locks(&self) -> Result<(), Error> {
         let mut owners: Vec<_> = (self.inode.range_lock_owners.lock())

@@ -265,6 +265,7 @@ impl Channel {
 
     fn start_connection(&self, state: Arc<ConnectionState>) -> Arc<Connection> {
         let (guard, address, settings) = (TaskGuard(state.clone()), self.0.address.clone(), self.0.settings.clone());
+        let _runtime_context = self.0.settings.executor.as_ref().map(|executor| executor.enter());
         let task = spawn_owned(async move {
             let Err(error) = guard.0.run(&address, &settings).await;
             tracing::debug!(%address, %error, "outgoing connection ended");

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochfs_runtime::{Disk, Listener, Task, spawn_owned};
+use epochfs_runtime::{Disk, Executor, Listener, Task, spawn_owned};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use rustc_hash::FxHashMap;
@@ -23,6 +23,8 @@ pub struct EndpointOptions {
 pub(crate) struct Settings {
     pub credentials: Credentials,
     pub hello: Hello,
+    /// Runs the outgoing connections. Without it, each runs on the runtime of its first call.
+    pub executor: Option<Arc<Executor>>,
 }
 
 /// The channels of each address, with their lanes.
@@ -39,12 +41,19 @@ impl Endpoint {
     /// Creates an endpoint without connections.
     pub fn new(credentials: Credentials, options: EndpointOptions) -> Self {
         let hello = Hello::new(&credentials, &options);
-        Self { settings: Arc::new(Settings { credentials, hello }), channels: Arc::default() }
+        Self { settings: Arc::new(Settings { credentials, hello, executor: None }), channels: Arc::default() }
     }
 
     /// Returns an endpoint with the same credentials and options, but its own connections.
     pub fn new_isolated(&self) -> Self {
         Self { settings: self.settings.clone(), channels: Arc::default() }
+    }
+
+    /// Like [`Self::new_isolated`], with connections that run on `executor`.
+    pub fn new_on_executor(&self, executor: Arc<Executor>) -> Self {
+        let Settings { credentials, hello, .. } = &*self.settings;
+        let settings = Settings { credentials: credentials.clone(), hello: hello.clone(), executor: Some(executor) };
+        Self { settings: Arc::new(settings), channels: Arc::default() }
     }
 
     /// Returns the endpoint's credentials.
