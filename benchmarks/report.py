@@ -69,6 +69,8 @@ ROWS = (
     Row("Scattered 4 KiB reads (1/s)", "scattered-read", "operations_per_s"),
     Row("Untar (files/s)", "untar", "operations_per_s"),
     Row("Creates (1/s)", "create", "operations_per_s"),
+    Row("Creates two directories down (1/s)", "create-nested", "operations_per_s"),
+    Row("The same without O_EXCL (1/s)", "create-nested-truncating", "operations_per_s"),
     Row("Checkpoint before a rebalance (s)", "checkpoint-before-rebalance", "seconds"),
     Row("Checkpoint during a rebalance (s)", "checkpoint-during-rebalance", "seconds"),
     Row("Rebalance (s)", "rebalance", "seconds"),
@@ -126,6 +128,8 @@ def print_roofline(storage: str, samples: Samples) -> None:
     metrics = ("mib_per_s", "cpu_s_per_gib")
     table = [[name, *(format_range(samples["roofline", name, metric]) for metric in metrics)] for name in workloads]
     print_table([f"Roofline on {storage}", "MiB/s", "CPU s/GiB"], table)
+    if create_rates := samples.get(("roofline", "fuse-create", "operations_per_s")):
+        print(f"Four null FUSE mounts create {format_range(create_rates)} files per second.\n")
     write_rates = [median(samples["roofline", name, "mib_per_s"]) for name in workloads if "storage-write" in name]
     own_values = ROWS[0].get_values(samples, "epochfs")
     if write_rates and own_values:

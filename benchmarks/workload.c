@@ -43,6 +43,7 @@ static long mib_per_rank = 256, record_bytes = MIB, first_offset, fsync_interval
 static long record_counts[MAX_RANK_COUNT];
 static double time_limit_seconds = INFINITY;
 static bool is_read;
+static int create_flag = O_EXCL;
 static const char *name = "checkpoint", *count_path;
 static char **mounts, *pool;
 static struct field *fields;
@@ -142,7 +143,7 @@ static void create_files(int rank, struct rank_result *result) {
     char path[PATH_MAX];
     while (is_within_time_limit(result)) {
         snprintf(path, sizeof path, "%s/%s.%d.%ld", mounts[rank % mount_count], name, rank, result->operation_count);
-        int descriptor = open(path, O_WRONLY | O_CREAT | O_EXCL, 0644);
+        int descriptor = open(path, O_WRONLY | O_CREAT | create_flag, 0644);
         if (descriptor < 0 || close(descriptor)) err(1, "create %s", path);
         record_operation_end(result, 0);
     }
@@ -219,6 +220,7 @@ static void prefault_memory(void) {
 static void exit_with_usage(void) {
     errx(2, "usage: workload [OPTION...] file-per-process|segments|interleaved|create|zipf|scattered MOUNT...\n"
             "  -r                     read and verify\n"
+            "  -T                     create with O_TRUNC, as fopen does, instead of O_EXCL\n"
             "  -n NAME                prefix of the file names, and seed of the data\n"
             "  -p RANK_COUNT          1 to 256, default 16\n"
             "  -s MIB_PER_RANK        default 256\n"
@@ -231,9 +233,10 @@ static void exit_with_usage(void) {
 }
 
 static void parse_arguments(int argc, char **argv) {
-    for (int option; (option = getopt(argc, argv, "rn:p:s:b:o:t:c:f:m:")) != -1;) {
+    for (int option; (option = getopt(argc, argv, "rTn:p:s:b:o:t:c:f:m:")) != -1;) {
         switch (option) {
         case 'r': is_read = true; break;
+        case 'T': create_flag = O_TRUNC; break;
         case 'n': name = optarg; break;
         case 'p': rank_count = atoi(optarg); break;
         case 's': mib_per_rank = atol(optarg); break;
