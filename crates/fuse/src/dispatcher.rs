@@ -118,7 +118,8 @@ fn send_reply<R: Reply, T>(reply: R, result: Result<T, Errno>, send_result: impl
 async fn wait_until_killed(thread_id: u32) {
     loop {
         tokio::time::sleep(KILL_CHECK_INTERVAL).await;
-        if is_being_killed(thread_id) {
+        // The read can wait for an `execve`, which in turn waits for this request if it closes a file.
+        if epochfs_runtime::run_blocking(move || is_being_killed(thread_id)).await {
             return;
         }
     }
