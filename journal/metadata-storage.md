@@ -52,8 +52,26 @@ the log. The first now runs beside the commands, and each transaction of the log
 each one that it adds. The slowest of 40,000 such creates then took 18 and 20 ms on tmpfs, and 107 ms on disk (one run). The
 two changes were not measured separately.
 
-## Still open
+## A margin over 100,000 creates per second
 
-The margin over 100,000 creates per second is 1%, at 768,000 files. Directories of 2 million files ran at 73,000 to
-80,000/s, in one run of a later build on another machine; whether the size alone explains that is not known. In the leader's profile, searches in the one ordered map of cached rows
-are the largest part of applying, at about 12% of the process. A map for each kind of row would shorten most of them.
+The margin was 1% at 768,000 files, and directories of 2 million files missed the target. Quiet 32-core virtual machine,
+tmpfs, 2 million files, three alternating runs. Each row includes those above it.
+
+| Version | Creates per second |
+|---|---|
+| With the request threads of [commit-latency.md](commit-latency.md) | 89,400, 94,000, 94,700 |
+| One map of cached rows for each kind, values overwritten in place, swept rows in one buffer | 95,500, 97,000, 98,300 |
+| 256 MiB instead of 64 MiB between sweeps | 100,100, 107,500, 109,000 |
+| One thread that applies and one that stores, instead of the blocking pool | 118,200, 119,400, 118,700 |
+
+I had expected most from the maps, and nothing from the threads. The pool gave each batch to another thread, so the work
+probably ran with cold processor caches. The longer journal costs memory, and time at a start.
+
+The applying thread is now busy for 80% of the time, or 6.8 µs per create. About a quarter of that searches the cached rows,
+and a fifth finds a new name absent in the B-tree.
+
+| Considered | Why not |
+|---|---|
+| Huge pages for the heap | 7% less time for applying, in one run. The allocator has them off for the storage servers' memory limit |
+| A Bloom filter of the stored names | Not built. It must be rebuilt at each start, and either grows with the files or fills up |
+| A hash map for the cached entries | Not built. Listings and sweeps need their order |

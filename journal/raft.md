@@ -98,6 +98,8 @@ Five kills of the map leader on real processes, timed until `epochfs member list
 
 ## Latency of a commit
 
+[commit-latency.md](commit-latency.md) continues this section. Since then, polling is bounded and the default.
+
 One create through a mount, with its lookup and its release, cost the leader 3.5 ms of CPU, 52 context switches and 26
 messages, and each follower 1.9 ms and 37 switches. 35% of the profile was waking and switching threads, and 6 to 10% was
 redb, which wrote 14 pages per create on the leader.

@@ -35,3 +35,20 @@ impl RequestThreads {
         self.executors.iter().min_by_key(count_groups).expect("a process has a worker").clone()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+    async fn few_connections_share_the_first_thread_and_many_use_all() {
+        let threads = RequestThreads::start(false);
+        let count_connections =
+            || Vec::from_iter(threads.executors.iter().map(|executor| Arc::strong_count(executor) - 1));
+        let mut connections = Vec::from_iter((0..300).map(|_| threads.choose_executor()));
+        assert_eq!(count_connections(), [110, 95, 95]);
+        connections.clear();
+        connections.extend((0..10).map(|_| threads.choose_executor()));
+        assert_eq!(count_connections(), [10, 0, 0]);
+    }
+}

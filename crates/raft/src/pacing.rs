@@ -46,3 +46,29 @@ async fn merge_commit_notifications(requests: &mut Fuse<impl Stream<Item = Reque
     }
     Some(request)
 }
+
+#[cfg(test)]
+mod tests {
+    use openraft::EntryPayload;
+    use openraft::type_config::alias::CommittedLeaderIdOf;
+
+    use super::*;
+    use crate::types::{Entry, Vote};
+
+    #[tokio::test(start_paused = true)]
+    async fn entries_keep_an_older_commit_index_until_the_last_request() {
+        let build_log_id = |index| LogId::new(CommittedLeaderIdOf::<TypeConfig> { term: 1, node_id: 1 }, index);
+        let build_request = |(entry_index, commit_index): (Option<u64>, u64)| Request {
+            vote: Vote::new_committed(1, 1),
+            prev_log_id: None,
+            entries: Vec::from_iter(
+                entry_index.map(|index| Entry { log_id: build_log_id(index), payload: EntryPayload::Blank }),
+            ),
+            leader_commit: Some(build_log_id(commit_index)),
+        };
+        let requests = [(Some(1), 0), (None, 1), (Some(2), 1), (None, 2)].map(build_request);
+        let summarize = |request: Request| (request.entries.len(), request.leader_commit.unwrap().index);
+        let summaries: Vec<_> = pace_commit_indexes(stream::iter(requests)).map(summarize).collect().await;
+        assert_eq!(summaries, [(1, 0), (1, 0), (0, 2)]);
+    }
+}
