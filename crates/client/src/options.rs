@@ -26,6 +26,8 @@ pub struct ClientOptions {
     /// unlock, which corrupts the files of programs that order their writes with barriers alone. Turn it on for jobs
     /// whose ranks write disjoint ranges of a file that is being read.
     pub buffer_shared_writes: bool,
+    /// Whether a thread polls for the metadata service's replies while mutations are less than 2 ms apart.
+    pub busy_poll: bool,
     /// Owner of the files and directories that the calls by path create. The default is that of the process.
     pub user_id: u32,
     /// Their group.
@@ -41,6 +43,7 @@ impl Default for ClientOptions {
             write_buffer_bytes: 256 << 20,
             read_cache_bytes: 256 << 20,
             buffer_shared_writes: false,
+            busy_poll: true,
             user_id: rustix::process::geteuid().as_raw(),
             group_id: rustix::process::getegid().as_raw(),
         }

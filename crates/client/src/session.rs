@@ -174,7 +174,9 @@ impl Session {
         let result =
             self.call_metadata(&Mutate { session_id: self.id, slot, request_id: guard.request_id, operation }).await;
         self.requests.lock().free_slot(slot);
-        expect_more_events();
+        if self.resources.options.busy_poll {
+            expect_more_events();
+        }
         Ok((result?, guard))
     }
 

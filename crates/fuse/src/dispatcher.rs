@@ -10,6 +10,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::fatal_signal::is_being_killed;
+use crate::request_poller::RequestPoller;
 
 /// Interval at which the caller of a blocked operation is checked for a fatal signal.
 const KILL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -37,13 +38,14 @@ implement_reply!(ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, Repl
 
 pub struct Dispatcher {
     runtime: Handle,
+    poller: Arc<RequestPoller>,
     /// Dropping a sender interrupts its request.
     interruptible_requests: Arc<Mutex<FxHashMap<RequestId, oneshot::Sender<()>>>>,
 }
 
 impl Dispatcher {
-    pub fn new(runtime: Handle) -> Self {
-        Self { runtime, interruptible_requests: Arc::default() }
+    pub fn new(runtime: Handle, poller: Arc<RequestPoller>) -> Self {
+        Self { runtime, poller, interruptible_requests: Arc::default() }
     }
 
     /// Runs `operation` to completion, and passes its result to `send_result`.
@@ -60,7 +62,7 @@ impl Dispatcher {
     ) {
         let _runtime_context = self.runtime.enter();
         let (thread_id, mut operation) = (request.pid(), Box::pin(operation));
-        epochfs_runtime::start_detached_task(async move {
+        let task = async move {
             tokio::select! {
                 biased;
                 result = &mut operation => send_reply(reply, result, send_result),
@@ -69,7 +71,8 @@ impl Dispatcher {
                     drop(operation.await);
                 }
             }
-        });
+        };
+        self.poller.run_handler(|| epochfs_runtime::start_detached_task(task));
     }
 
     /// Like [`Self::run`], but the operation learns of any signal, and is dropped if its caller is being killed.

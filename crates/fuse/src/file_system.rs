@@ -31,7 +31,7 @@ pub struct FileSystem {
 
 impl FileSystem {
     pub fn new(state: Arc<MountState>) -> Self {
-        let dispatcher = Dispatcher::new(tokio::runtime::Handle::current());
+        let dispatcher = Dispatcher::new(tokio::runtime::Handle::current(), state.poller.clone());
         Self { state, dispatcher, request_limit: kernel_settings::read_request_limit() }
     }
 }
@@ -240,6 +240,7 @@ impl Filesystem for FileSystem {
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        self.state.poller.record_transfer(length);
         let (thread_id, length, limit) = (request.pid(), u64::from(length), self.request_limit);
         let operation = async move |state: Arc<MountState>| {
             let file = state.files.get_file(handle)?;
@@ -265,6 +266,7 @@ impl Filesystem for FileSystem {
         reply: ReplyWrite,
     ) {
         let length = data.len() as u32;
+        self.state.poller.record_transfer(length);
         let send_length = move |reply: ReplyWrite, ()| reply.written(length);
         let file = match self.state.files.get_file(handle) {
             Ok(file) => file,

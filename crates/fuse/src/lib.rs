@@ -36,6 +36,7 @@ mod path_prefetch;
 mod repeated_call;
 mod replies;
 mod request_limit;
+mod request_poller;
 mod size_reduction;
 mod split_read;
 mod split_write;

@@ -14,6 +14,8 @@ use crate::file_system::FileSystem;
 use crate::mount_state::MountState;
 use crate::watchdog::Watchdog;
 
+const MAX_THREAD_COUNT: usize = 8;
+
 /// The settings of one mount.
 #[derive(Clone, Debug)]
 pub struct MountOptions {
@@ -24,16 +26,21 @@ pub struct MountOptions {
     pub read_only: bool,
     /// Number of threads that read requests from the kernel.
     pub thread_count: usize,
+    /// Whether two of those threads poll while creates are less than 1 ms apart. The default is true with 8 cores or more.
+    pub busy_poll: bool,
     /// The source that `df` and `/proc/mounts` show.
     pub source_name: String,
 }
 
 impl Default for MountOptions {
     fn default() -> Self {
+        let thread_count =
+            std::thread::available_parallelism().map_or(2, |count| count.get().clamp(2, MAX_THREAD_COUNT));
         Self {
             allow_other: rustix::process::geteuid().is_root(),
             read_only: false,
-            thread_count: std::thread::available_parallelism().map_or(2, |count| count.get().clamp(2, 8)),
+            thread_count,
+            busy_poll: thread_count == MAX_THREAD_COUNT,
             source_name: "epochfs".to_owned(),
         }
     }
@@ -77,9 +84,12 @@ impl Mount {
         let state = Arc::new(MountState::new(client, absolute_path, options.thread_count.max(1)));
         let mut session = Session::new(FileSystem::new(state.clone()), &mount_point, &build_config(options))
             .map_err(|error| MountError::Refused(mount_point.clone(), error))?;
-        let device = session.as_fd().try_clone_to_owned();
-        let device = device.map_err(|error| MountError::Failed(mount_point.clone(), error))?;
-        state.page_cache.set_connection(session.notifier(), device);
+        let clone_device =
+            || session.as_fd().try_clone_to_owned().map_err(|error| MountError::Failed(mount_point.clone(), error));
+        state.page_cache.set_connection(session.notifier(), clone_device()?);
+        if options.busy_poll {
+            state.poller.enable_polling(clone_device()?);
+        }
         let tasks = [
             spawn_owned(state.page_cache.clone().send_invalidations()),
             spawn_owned(state.clone().forward_invalidations()),

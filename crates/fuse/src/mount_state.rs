@@ -23,6 +23,7 @@ use crate::path_prediction::PathPredictor;
 use crate::path_prefetch::PathPrefetcher;
 use crate::repeated_call::RepeatedCalls;
 use crate::replies::KernelAttributes;
+use crate::request_poller::RequestPoller;
 use crate::size_reduction::ReducingThreads;
 
 pub struct MountState {
@@ -38,6 +39,7 @@ pub struct MountState {
     pub repeated_calls: RepeatedCalls,
     pub paths: PathPrefetcher,
     pub predictor: PathPredictor,
+    pub poller: Arc<RequestPoller>,
 }
 
 /// An open file whose handle the kernel has not received yet. Dropping it closes the file.
@@ -61,6 +63,7 @@ impl MountState {
             path_descriptors: PathDescriptors::new(mount_point),
             reducing_threads: ReducingThreads::default(),
             predictor: PathPredictor::default(),
+            poller: Arc::new(RequestPoller::new(fuse_thread_count)),
             page_cache: Arc::default(),
             attribute_cache: AttributeCache::default(),
         }

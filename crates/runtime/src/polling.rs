@@ -16,8 +16,8 @@ const MAX_EVENT_GAP: Duration = Duration::from_millis(2);
 const POLL_TIME: Duration = Duration::from_micros(500);
 /// If giving up the core takes longer, other threads need it.
 const MAX_YIELD_TIME: Duration = Duration::from_micros(500);
-/// The thread then sleeps between events for this time, because the kernel prefers a thread that it has just woken.
-const CONTENTION_PAUSE: Duration = Duration::from_millis(50);
+/// A polling thread then sleeps between events for this time, because the kernel prefers a thread that it has just woken.
+pub const CONTENTION_PAUSE: Duration = Duration::from_millis(50);
 
 thread_local! {
     static EVENTS: Arc<Notify> = Arc::default();
@@ -26,6 +26,13 @@ thread_local! {
 /// Tells a polling [`Executor`](crate::Executor) that more work is likely to follow. Other threads ignore it.
 pub fn expect_more_events() {
     EVENTS.with(|events| events.notify_one());
+}
+
+/// Lets other threads run on this core, and returns whether the caller may continue to poll.
+pub fn yield_idle_core() -> bool {
+    let start_time = Instant::now();
+    std::thread::yield_now();
+    start_time.elapsed() <= MAX_YIELD_TIME
 }
 
 pub(crate) async fn poll_between_events() -> Infallible {
@@ -54,8 +61,7 @@ async fn poll_until_idle(events: &Notify) -> Option<Instant> {
         } else if now - last_event_time > POLL_TIME {
             return Some(last_event_time);
         }
-        std::thread::yield_now();
-        if now.elapsed() > MAX_YIELD_TIME {
+        if !yield_idle_core() {
             return None;
         }
     }

@@ -18,6 +18,7 @@ const FORWARDED_OPTIONS: &[&str] = &[
     "write_buffer",
     "read_cache",
     "buffer_shared_writes",
+    "no_busy_poll",
     "metrics_address",
     "connect_timeout",
 ];

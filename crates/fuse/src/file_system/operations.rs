@@ -117,6 +117,7 @@ impl FileSystem {
 
     pub(super) fn create_file(&self, request: &Request, create: CreateRequest, reply: ReplyCreate) {
         let state = self.state.clone();
+        state.poller.record_create();
         let parent = state.attribute_cache.find_directory(create.parent_id);
         let expected_directories =
             state.predictor.record_create(create.thread_id, (create.parent_id, &create.name), parent);
