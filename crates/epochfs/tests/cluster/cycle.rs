@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::Command;
 
+use serde_json::Value;
+
 use crate::support::{TestCluster, expect_success};
 
 #[test]
@@ -38,7 +40,9 @@ fn cycle_runs_a_list_of_events_in_order_and_reaches_nodes_through_a_program() {
     let records = report["events"].as_array().unwrap();
     assert_eq!(Vec::from_iter(records.iter().map(|record| record["event"].as_str().unwrap())), events);
     assert!(records[1]["epoch_count"].as_u64() > Some(0), "{report}");
-    assert!(records[1]["map_leader_request_count"].as_u64() > Some(0), "{report}");
+    // A client asks any member, so the leader's count can be 0.
+    let has_asked = |interval: &Value| interval["map_service_client_count"].as_u64() > Some(0);
+    assert!(report["intervals"].as_array().unwrap().iter().any(has_asked), "{report}");
     let is_drained = |index: &usize| cluster.get_server_status(&format!("storage-{index}"))["state"] == "drained";
     assert!(matches!(Vec::from_iter((0..4).filter(is_drained))[..], [0 | 2 | 3]), "{}", cluster.get_status());
     assert_eq!((&report["wrong_bytes"], &report["quiet"]["checkpoint_seconds"]["count"]), (&0.into(), &3.into()));
