@@ -82,13 +82,15 @@ impl LogWriter {
 
     fn commit_transaction(&mut self, changes: Vec<Change>) -> Result<u64, StateError> {
         let transaction = self.database.begin_write()?;
-        let (mut end_index, mut appended_count) = (0, 0);
+        let (mut end_index, mut appended_count, mut appended_bytes) = (0, 0, 0);
         for change in std::iter::once(Change::Append(self.journal.take_entries())).chain(changes) {
             match change {
                 Change::Append(entries) => {
                     let mut table = transaction.open_table(ENTRIES)?;
                     for entry in entries {
-                        table.insert(entry.log_id.index, encode_record(&entry)?.as_slice())?;
+                        let record = encode_record(&entry)?;
+                        table.insert(entry.log_id.index, record.as_slice())?;
+                        appended_bytes += record.len();
                         (end_index, appended_count) = (entry.log_id.index + 1, appended_count + 1);
                     }
                 }
@@ -101,16 +103,28 @@ impl LogWriter {
                 }
             }
         }
-        self.remove_purged_entries(&transaction, 2 * appended_count)?;
+        self.remove_purged_entries(&transaction, 2 * appended_count, 2 * appended_bytes)?;
         write_record(&transaction, COUNT_RECORD, &self.commit_count)?;
         transaction.commit()?;
         Ok(end_index)
     }
 
-    /// Removes up to `max_count` entries. Removing thousands of large ones at once would stall every append.
-    fn remove_purged_entries(&self, transaction: &WriteTransaction, max_count: u64) -> Result<(), StateError> {
+    /// Removes up to `max_count` entries, ending with the one that reaches `max_bytes`. More would stall every append.
+    fn remove_purged_entries(
+        &self,
+        transaction: &WriteTransaction,
+        max_count: usize,
+        max_bytes: usize,
+    ) -> Result<(), StateError> {
         let mut table = transaction.open_table(ENTRIES)?;
-        let Some(first_index) = table.first()?.map(|(index, _)| index.value()) else { return Ok(()) };
-        Ok(table.retain_in(..self.purged_end_index.min(first_index + max_count), |_, _| false)?)
+        let (mut end_index, mut total_bytes) = (0, 0);
+        for row in table.range(..self.purged_end_index)?.take(max_count) {
+            let (index, record) = row?;
+            (end_index, total_bytes) = (index.value() + 1, total_bytes + record.value().len());
+            if total_bytes >= max_bytes {
+                break;
+            }
+        }
+        Ok(table.retain_in(..end_index, |_, _| false)?)
     }
 }
