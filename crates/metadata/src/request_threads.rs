@@ -5,10 +5,14 @@
 
 use std::sync::Arc;
 
-use epochfs_runtime::{Executor, get_worker_count};
+use epochfs_runtime::{Executor, Workers};
 
 /// A thread gets about this many connections before the next one gets any, so that a few clients keep only one awake.
 const CONNECTION_GROUP_SIZE: usize = 16;
+
+/// A thread with this many tasks leaves further handlers to the workers. Waking a task on it from another thread costs
+/// a system call, which would limit the queries to a third of their rate.
+pub const MAX_THREAD_TASK_COUNT: usize = 128;
 
 pub struct RequestThreads {
     /// Each connection holds a reference to its thread.
@@ -19,7 +23,7 @@ impl RequestThreads {
     /// Starts as many threads as the process has workers.
     pub fn start(may_poll: bool) -> Self {
         Self {
-            executors: (0..get_worker_count())
+            executors: (0..Workers::get_current().count_threads())
                 .map(|_| Arc::new(Executor::start_polling("request", may_poll)))
                 .collect(),
         }

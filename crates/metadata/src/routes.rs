@@ -190,7 +190,7 @@ impl<T: Send + 'static, M: Method<Response = LeaderResponse<T>>> Reply<M> {
     fn spawn<F: Future<Output = RequestResult<T>> + Send + 'static>(self, handler: impl FnOnce(Arc<Leader>) -> F) {
         // Boxing keeps the large future from being copied into each one that wraps it.
         let handling = Box::pin(handler(self.leader.clone()));
-        epochfs_runtime::spawn(async move {
+        self.leader.clone().spawn_handler(async move {
             let result = self.leader.run_until_stopped(handling).await;
             self.send(result);
         });

@@ -9,7 +9,7 @@ use epochfs_protocol::Role;
 use epochfs_protocol::map::{Capacity, GetCapacity};
 use epochfs_protocol::metadata::ATTEMPT_TIMEOUT;
 use epochfs_raft::{RaftError, RaftNode, StateError};
-use epochfs_runtime::Executor;
+use epochfs_runtime::{Executor, Workers};
 use epochfs_transport::{NodeResources, Router, ServerOptions, ServiceClient, TransportError};
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, watch};
@@ -44,6 +44,7 @@ pub struct Service {
     pub options: Options,
     pub raft: RaftNode<Replica>,
     pub proposer_executor: Arc<Executor>,
+    pub workers: Workers,
     pub map_service: ServiceClient,
     pub storage: StorageClient,
     pub metrics: Metrics,
@@ -75,6 +76,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let service = Arc::new(Service {
         raft,
         proposer_executor,
+        workers: Workers::get_current(),
         map_service: ServiceClient::new(endpoint.clone(), options.map_addresses.clone()),
         storage: StorageClient::new(endpoint.clone(), options.map_addresses.clone()),
         metrics: Metrics::register(&mut registry.lock()),

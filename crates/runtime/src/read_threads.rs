@@ -12,7 +12,7 @@ use futures::future::Either;
 use tokio::runtime::Handle;
 
 use crate::host::get_host;
-use crate::{Executor, get_worker_count, spawn, spawn_owned};
+use crate::{Executor, Workers, spawn, spawn_owned};
 
 thread_local! {
     /// The runtime of this thread, if it is a read thread.
@@ -27,7 +27,7 @@ pub fn get_read_executor(index: usize) -> Arc<Executor> {
     if get_host().is_some() {
         return start_read_executor();
     }
-    let start_executors = || (0..get_worker_count()).map(|_| start_read_executor()).collect();
+    let start_executors = || (0..Workers::get_current().count_threads()).map(|_| start_read_executor()).collect();
     let executors = EXECUTORS.get_or_init(start_executors);
     executors[index % executors.len()].clone()
 }

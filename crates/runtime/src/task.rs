@@ -123,9 +123,26 @@ pub fn spawn_isolated(thread_name: &str, future: impl Future<Output = ()> + Send
     })
 }
 
-/// Returns the number of threads of the calling task's runtime.
-pub fn get_worker_count() -> usize {
-    Handle::current().metrics().num_workers()
+/// The threads of a process's main runtime, for tasks that run on an [`Executor`].
+pub struct Workers(Handle);
+
+impl Workers {
+    /// Returns the threads of the calling task's runtime.
+    pub fn get_current() -> Self {
+        Self(Handle::current())
+    }
+
+    /// Returns their number.
+    pub fn count_threads(&self) -> usize {
+        self.0.metrics().num_workers()
+    }
+
+    /// Spawns `future` on the caller's runtime while that has fewer than `max_task_count` tasks, and otherwise on these.
+    pub fn spawn_excess(&self, max_task_count: usize, future: impl Future<Output = ()> + Send + 'static) {
+        let is_excess = Handle::current().metrics().num_alive_tasks() >= max_task_count;
+        let _runtime_context = is_excess.then(|| self.0.enter());
+        spawn(future);
+    }
 }
 
 /// Runs `operation`, which may block on a disk, outside the threads that run tasks.

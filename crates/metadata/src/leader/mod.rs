@@ -30,6 +30,7 @@ use shared_queries::SharedQueries;
 use sizes::SizeQueries;
 use tokio::sync::{mpsc, watch};
 
+use crate::request_threads::MAX_THREAD_TASK_COUNT;
 use crate::service::{Error, Service};
 use crate::state::{Change, NameHash, Settings, State, StateResult, Topic, split_failure};
 
@@ -118,6 +119,11 @@ impl Leader {
             self.sweep_claim_tables()
         )
         .map(drop)
+    }
+
+    /// Starts the task of a request.
+    pub fn spawn_handler(&self, handler: impl Future<Output = ()> + Send + 'static) {
+        self.service.workers.spawn_excess(MAX_THREAD_TASK_COUNT, handler);
     }
 
     /// Returns the reply for a request that this leader can no longer answer.
