@@ -17,9 +17,6 @@ pub const QUEUE_CAPACITY: usize = 32_768;
 /// further one makes the batches smaller.
 const MAX_IN_FLIGHT_COUNT: usize = 8;
 
-/// A smaller batch, of up to about 64 changes, waits until no entry is in flight. Each entry costs more than its changes.
-const LARGE_BATCH_BYTES: usize = 16 << 10;
-
 /// A batch ends once its changes have this many bytes. That also bounds the time for which it locks the state.
 const MAX_BATCH_BYTES: usize = 256 << 10;
 
@@ -60,17 +57,14 @@ impl Leader {
 
     /// Returns when a write has failed.
     pub(super) async fn run_proposer(self: Arc<Self>, mut receiver: mpsc::Receiver<Proposal>) {
-        let (mut writes, mut batch) = (FuturesUnordered::new(), Batch::default());
+        let mut writes = FuturesUnordered::new();
         loop {
-            let max_count = if batch.is_large() { MAX_IN_FLIGHT_COUNT } else { 1 };
-            if !batch.proposals.is_empty() && writes.len() < max_count {
-                batch.add_queued_proposals(&mut receiver);
-                writes.push(self.write_batch(std::mem::take(&mut batch).proposals));
-            }
             tokio::select! {
                 biased;
-                Some(result) = writes.next() => if result.is_err() { return },
-                Some(proposal) = receiver.recv(), if !batch.is_large() => batch.add_proposal(proposal),
+                Some(result) = writes.next() => if result == Err(RequestError::NotLeader) { return },
+                Some(proposal) = receiver.recv(), if writes.len() < MAX_IN_FLIGHT_COUNT => {
+                    writes.push(self.write_batch(collect_batch(proposal, &mut receiver)));
+                }
             }
         }
     }
@@ -88,28 +82,14 @@ impl Leader {
     }
 }
 
-/// The changes of the next entry.
-#[derive(Default)]
-struct Batch {
-    proposals: Vec<Proposal>,
-    size_bytes: usize,
-}
-
-impl Batch {
-    fn is_large(&self) -> bool {
-        self.size_bytes >= LARGE_BATCH_BYTES
+fn collect_batch(first_proposal: Proposal, receiver: &mut mpsc::Receiver<Proposal>) -> Vec<Proposal> {
+    let mut batch_bytes = first_proposal.size_bytes;
+    let mut batch = vec![first_proposal];
+    while batch_bytes < MAX_BATCH_BYTES
+        && let Ok(proposal) = receiver.try_recv()
+    {
+        batch_bytes += proposal.size_bytes;
+        batch.push(proposal);
     }
-
-    fn add_proposal(&mut self, proposal: Proposal) {
-        self.size_bytes += proposal.size_bytes;
-        self.proposals.push(proposal);
-    }
-
-    fn add_queued_proposals(&mut self, receiver: &mut mpsc::Receiver<Proposal>) {
-        while self.size_bytes < MAX_BATCH_BYTES
-            && let Ok(proposal) = receiver.try_recv()
-        {
-            self.add_proposal(proposal);
-        }
-    }
+    batch
 }
