@@ -65,7 +65,7 @@ switched off by itself. [raft.md](raft.md#latency-of-a-commit) has the service's
 | The same with 64 processes | 8,160, 8,589, 7,918 | |
 | The same with 2 FUSE threads instead of 8 | 5,659, 5,553, 5,631 | 244, 238, 242 |
 
-## What remains
+## What remained after that
 
 Three times the best peer would be 17,000 creates per second, or 233 µs under each mount's lock. With 16 processes a
 create is a chain of six FUSE requests, a query and a commit, about 2.9 ms. More processes reach 8,200 per second, and
@@ -85,6 +85,85 @@ No timer is on this path. A trace of context switches shows threads that each ru
 The last column would pass the best peer's 402, but only by occupying a core in each mount and storage server, so it was
 not kept. Without polling, one thread per process gave 288, and lowered the creates to 4,529. The remaining step is a
 directory lease, under which the create would share the commit of the close; by this table it would reach about 380.
+
+## One round trip, and no sleeping thread
+
+"The target needs fewer requests under the lock" was wrong. A null FUSE server with the same six requests per create
+gave the limits, for 4 mounts and 16 processes on a quiet 32-core virtual machine with Linux 6.18 (three runs):
+
+| Null server | Creates per second |
+|---|---|
+| 8 sleeping threads | 17,957, 18,056, 19,979 |
+| The same, reading `/proc/TID/syscall` at four requests | 14,686, 14,752, 17,163 |
+| One polling thread | 24,787, 26,448, 26,848 |
+| The same, reading `/proc/TID/syscall` | 22,544, 22,897, 24,577 |
+
+So 17,000 needs polling, hardly any inspection under the lock, and a commit without a query before it.
+
+### The lookups
+
+| Option | Outcome |
+|---|---|
+| Commit the create at the first request of the call, from its arguments | Not built. It would create files that the kernel then refuses |
+| Ask only the leader, without confirming it | Not built. It halves the query and keeps two wake-ups |
+| Answer from the thread's previous create, and check the path in the commit | Chosen |
+
+It meets the two objections above. The kernel has just permitted the same thread, user and path a create with the same
+attributes, so `CREATE` follows. A Bloom filter of the names that the kernel was given keeps a false `ENOENT` from
+detaching an entry; an exact table would need each rename's inode. Without `O_EXCL` the query stays: should the kernel
+refuse the create after all, an existing file must still open, whereas with `O_EXCL` only the error differs.
+
+### The threads
+
+One build with switches, on that machine, in creates per second. The host was quiet in the first run of each row and busy in
+the third. The first row already has the service's [polling](commit-latency.md).
+
+| Version | 16 processes | Commit in the first run, µs |
+|---|---|---|
+| None of the changes below | 6,077, 6,426, 4,196 | 875 |
+| Predicted lookups | 8,306, 8,149, 4,141 | 853 |
+| That, with requests that start on the FUSE thread and continue on one read thread | 8,902, 7,577, 5,951 | 795 |
+| That, and the read thread polls | 9,458, 6,767, 6,911 | 547 |
+| The same without predicted lookups | 7,039, 5,455, 5,277 | 737 |
+| All, and one FUSE thread polls | 8,526, 7,002, 7,130 | 643 |
+| The same without yielding the core | 6,786, 4,617, 6,275 | 819 |
+| All, and two FUSE threads poll (chosen) | 11,156, 9,421, 7,974 | 552 |
+
+Smaller steps, each added to the previous one, on 16 cores of a busy machine with Linux 7.3 (two runs):
+
+| Step | Creates per second |
+|---|---|
+| The fourth row above | 9,231, 7,853 |
+| A task that wakes itself at its first poll runs again at once; `FuturesUnordered` had cost three wake-ups of workers per create | 8,824, 8,322 |
+| Each commit renews the prediction, instead of a query every 10 ms | 9,267, 9,457 |
+| No inspection of the caller during a prediction | 9,939, 9,750 |
+| The kernel keeps the directory's attributes for 5 ms. Not kept: `fstat` could miss the caller's own create | 10,357, 10,224 |
+
+With those steps, on all 32 idle cores of that machine; lowest, median and highest of eight alternating runs of 1 s:
+
+| Version | Creates per second |
+|---|---|
+| Before this section, with the earlier service | 4,871, 6,193, 6,909 |
+| No FUSE thread polls | 7,890, 11,741, 12,699 |
+| The same with 2 FUSE threads instead of 8 | 9,449, 12,471, 13,233 |
+| One polls | 16,373, 19,233, 20,861 |
+| Two poll | 15,685, 19,026, 20,531 |
+| Three poll | 11,962, 17,527, 18,318 |
+
+My first trial of polling showed no gain at all, because a slow commit hid it. On 2, 4 and 8 cores for the whole cluster it
+gains nothing or loses: 3,757, 5,482 and 6,318 against 4,485, 6,129 and 7,842 (medians of three). FUSE threads therefore
+poll only on a machine with 8 cores or more, and pause when a yield shows that another thread needs the core. When the host
+took several cores' worth of time from the virtual machine, all versions fell to between 2,000 and 6,000, and MooseFS
+kept 4,500 to 5,400: a chain of many threads suffers from each stolen core.
+
+## Deleted inodes that the kernel still uses
+
+An open FIFO failed with `ESTALE` after its `unlink`, and so did concurrent removals of one tree. Handles for these types
+would cost a commit per `opendir`, and the kernel opens a FIFO without a request. The mount instead keeps the last attributes
+of each such inode until `FORGET`. Regular files are left out, because they are the many and have handles.
+
+An `O_CREAT` that loses its race in the kernel's one repetition cannot use `ESTALE` again, and the kernel checks no permission
+after a create. The mount then checks the existing file's mode itself. For a symbolic link no reply exists.
 
 ## `ESTALE` for a name that always exists
 
