@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use epochfs_client::metadata::MAX_NAME_BYTES;
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
@@ -95,6 +96,12 @@ impl PathCall {
     /// Returns the path up to its last slash, and the rest.
     pub fn split_last_name(&self) -> (&[u8], &[u8]) {
         self.path.split_at(self.path.iter().rposition(|byte| *byte == b'/').map_or(0, |index| index + 1))
+    }
+
+    /// Returns the last name of the path, if an entry can have it.
+    pub fn find_entry_name(&self) -> Option<&[u8]> {
+        Some(self.split_last_name().1)
+            .filter(|name| !matches!(*name, b"" | b"." | b"..") && name.len() <= MAX_NAME_BYTES)
     }
 }
 

@@ -7,7 +7,7 @@ use epochfs_client::Error;
 use epochfs_client::metadata::{Attributes, EntryName, InodeId, MetadataError};
 use fuser::Errno;
 
-use crate::caller::{Caller, PathCall};
+use crate::caller::{Caller, PathCall, SystemCall};
 use crate::convert_error;
 use crate::kernel_inodes::convert_deleted_directory;
 use crate::mount_state::MountState;
@@ -22,7 +22,7 @@ impl MountState {
         caller: Caller,
     ) -> Result<KernelAttributes, Errno> {
         let (thread_id, mut call) = (caller.thread_id, None);
-        let prediction = self.predictor.predict_lookup(caller, parent_id, name).or_else(|| {
+        let prediction = self.continue_prediction(caller, parent_id, name).or_else(|| {
             call = self.inspector.find_path_call(thread_id);
             self.start_prediction(caller, call.as_ref()?, parent_id);
             self.predictor.predict_lookup(caller, parent_id, name)
@@ -45,10 +45,23 @@ impl MountState {
         Ok(self.publish_attributes(&attributes))
     }
 
+    /// Returns the predicted result of a lookup, unless the kernel has ended the predicted call without a `CREATE`.
+    fn continue_prediction(&self, caller: Caller, parent_id: InodeId, name: &[u8]) -> Option<Prediction> {
+        let prediction = self.predictor.predict_lookup(caller, parent_id, name)?;
+        let is_creating =
+            || self.inspector.find_system_call(caller.thread_id).is_some_and(SystemCall::is_exclusive_create);
+        // The kernel holds the directory's lock during the last lookup, so that one is not delayed by an inspection.
+        if prediction == Prediction::Missing || is_creating() {
+            return Some(prediction);
+        }
+        self.predictor.forget_path(caller.thread_id);
+        None
+    }
+
     fn start_prediction(&self, caller: Caller, call: &PathCall, start_id: InodeId) {
         // Only a deferred create can report a wrong prediction.
         if call.system_call.is_exclusive_create() && self.attribute_cache.has_seen_check_after_create() {
-            self.predictor.start_prediction(caller, call, start_id);
+            self.predictor.start_prediction(caller, call, start_id, &self.attribute_cache);
         }
     }
 

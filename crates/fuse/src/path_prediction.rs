@@ -14,7 +14,7 @@ use fastbloom::AtomicBloomFilter;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::attribute_cache::ATTRIBUTE_LIFETIME;
+use crate::attribute_cache::{ATTRIBUTE_LIFETIME, AttributeCache};
 use crate::caller::{Caller, PathCall, is_thread_alive};
 
 /// 4 MiB. A false positive costs one query: 3% of the creates after 4 million names, and 21% after 10 million.
@@ -91,14 +91,23 @@ impl PathPredictor {
     }
 
     /// Starts to predict the exclusive create `call` from `start_id` on, if the thread's previous one permits that.
-    pub fn start_prediction(&self, caller: Caller, call: &PathCall, start_id: InodeId) {
-        let (directory_path, name) = call.split_last_name();
-        if let Some(path) = self.paths_by_thread_id.lock().get_mut(&caller.thread_id)
+    ///
+    /// If `cache` has another owner or mode for a directory, the kernel may have permitted that create with those.
+    pub fn start_prediction(&self, caller: Caller, call: &PathCall, start_id: InodeId, cache: &AttributeCache) {
+        let (directory_path, _) = call.split_last_name();
+        let is_unchanged = |(_, known): &(EntryName, Attributes)| {
+            cache
+                .find_directory(known.inode_id)
+                .is_none_or(|latest| latest.get_permissions() == known.get_permissions())
+        };
+        if let Some(name) = call.find_entry_name()
+            && let Some(path) = self.paths_by_thread_id.lock().get_mut(&caller.thread_id)
             && let Phase::Permitted(parent_id) = path.phase
             && (path.user_id, path.start_id, &*path.directory_path) == (caller.user_id, start_id, directory_path)
             && path.confirmation_time.elapsed() < ATTRIBUTE_LIFETIME
             && path.lookup_time.elapsed() < PATH_LIFETIME
             && !self.kernel_entries.contains(&(parent_id, name))
+            && path.directories.iter().all(is_unchanged)
         {
             path.phase = Phase::Predicting(EntryName { parent_id, name: name.to_vec() });
         }
@@ -193,7 +202,7 @@ impl PathPredictor {
         })
     }
 
-    /// Call it when a commit has failed. The next lookups of `thread_id` then go to the service.
+    /// Call it when a create has failed. The next lookups of `thread_id` then go to the service.
     pub fn forget_path(&self, thread_id: u32) {
         self.paths_by_thread_id.lock().remove(&thread_id);
     }
@@ -219,7 +228,7 @@ mod tests {
         for path in predictor.paths_by_thread_id.lock().values_mut() {
             (path.lookup_time, path.confirmation_time) = (future_time, future_time);
         }
-        predictor.start_prediction(caller, &PathCall::new(path), InodeId::ROOT);
+        predictor.start_prediction(caller, &PathCall::new(path), InodeId::ROOT, &AttributeCache::default());
         predictor
     }
 
@@ -242,9 +251,13 @@ mod tests {
     #[test]
     fn other_callers_other_directories_and_known_names_are_not_predicted() {
         let (other_user, other_thread) = (Caller { user_id: Some(0), ..CALLER }, Caller { thread_id: 8, ..CALLER });
-        for (caller, path) in
-            [(other_user, "job/second"), (other_thread, "job/second"), (CALLER, "link/job"), (CALLER, "job/first")]
-        {
+        for (caller, path) in [
+            (other_user, "job/second"),
+            (other_thread, "job/second"),
+            (CALLER, "link/job"),
+            (CALLER, "job/first"),
+            (CALLER, "job/."),
+        ] {
             assert_eq!(start_second_create(caller, path).predict_lookup(caller, InodeId::ROOT, b"job"), None, "{path}");
         }
     }

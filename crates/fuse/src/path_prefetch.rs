@@ -88,9 +88,7 @@ impl PathPrefetcher {
     pub fn plan_create_prefetch(&self, thread_id: u32, call: PathCall, directory_id: InodeId) -> Option<Prefetch> {
         let path_in_root = call.path.strip_prefix(&self.mount_point[..]).filter(|path| path.starts_with(b"/"));
         let (path, is_absolute) = (path_in_root.unwrap_or(&call.path), call.path.starts_with(b"/"));
-        let mut components = path.rsplit(|byte| *byte == b'/');
-        let name =
-            components.next().filter(|name| !matches!(*name, b"" | b"." | b"..") && name.len() <= MAX_NAME_BYTES)?;
+        let (name, mut components) = (call.find_entry_name()?, path.rsplit(|byte| *byte == b'/').skip(1));
         let starts_in_directory = !is_absolute || (path_in_root.is_some() && directory_id == InodeId::ROOT);
         let is_single_name = starts_in_directory && components.all(|component| matches!(component, b"" | b"."));
         let is_prefetched =

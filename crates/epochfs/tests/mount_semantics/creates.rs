@@ -208,3 +208,52 @@ fn failed_exclusive_create_leaves_an_open_file_attached_to_its_name() {
         assert_eq!(fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap(), path);
     }
 }
+
+#[test]
+fn exclusive_creates_succeed_after_a_refused_one_and_a_change_of_the_mode() {
+    let directory = SharedDirectory::create();
+    fs::set_permissions(directory.get_path(0, ""), fs::Permissions::from_mode(0o777)).unwrap();
+    // Root would ignore the mode.
+    nix::unistd::setfsuid(NOBODY_ID.into());
+    for round in 0..40 {
+        let path = directory.get_path(0, &round.to_string());
+        fs::create_dir(&path).unwrap();
+        let job = File::open(&path).unwrap();
+        job.set_permissions(fs::Permissions::from_mode(0o600)).unwrap();
+        assert_eq!(File::create_new(path.join("first")).unwrap_err().kind(), ErrorKind::PermissionDenied);
+        job.set_permissions(fs::Permissions::from_mode(0o700)).unwrap();
+        let _files = ["first", "second"].map(|name| File::create_new(path.join(name)).unwrap());
+    }
+}
+
+#[test]
+fn exclusive_create_that_the_kernel_refuses_does_not_affect_later_lookups() {
+    // Only root can change its group.
+    let is_root = rustix::process::geteuid().is_root();
+    let directory = SharedDirectory::create();
+    fs::set_permissions(directory.get_path(0, ""), fs::Permissions::from_mode(0o777)).unwrap();
+    for round in 0..10 {
+        let group_id = nix::unistd::setfsgid(NOBODY_ID.into());
+        fs::create_dir(directory.get_path(0, "job")).unwrap();
+        fs::set_permissions(directory.get_path(0, "job"), fs::Permissions::from_mode(0o770)).unwrap();
+        let owner_id = nix::unistd::setfsuid(NOBODY_ID.into());
+        prepare_prediction(&directory, "job", round);
+        nix::unistd::setfsgid(group_id);
+        assert_eq!(File::create_new(directory.get_path(0, "job/refused")).is_err(), is_root);
+        fs::rename(directory.get_path(1, "job"), directory.get_path(1, &round.to_string())).unwrap();
+        assert!(!directory.get_path(0, "job").exists());
+        nix::unistd::setfsuid(owner_id);
+    }
+}
+
+#[test]
+fn exclusive_create_of_an_invalid_name_does_not_affect_later_lookups() {
+    let directory = SharedDirectory::create();
+    for (round, name) in [".", "..", &"n".repeat(2000)].repeat(5).into_iter().enumerate() {
+        fs::create_dir(directory.get_path(0, "job")).unwrap();
+        prepare_prediction(&directory, "job", round);
+        File::create_new(directory.get_path(0, &format!("job/{name}"))).unwrap_err();
+        fs::rename(directory.get_path(1, "job"), directory.get_path(1, &round.to_string())).unwrap();
+        assert!(!directory.get_path(0, "job").exists());
+    }
+}
