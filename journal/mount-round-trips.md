@@ -113,6 +113,17 @@ attributes, so `CREATE` follows. A Bloom filter of the names that the kernel was
 detaching an entry; an exact table would need each rename's inode. Without `O_EXCL` the query stays: should the kernel
 refuse the create after all, an existing file must still open, whereas with `O_EXCL` only the error differs.
 
+"`CREATE` follows" was a wrong guess. A review and a check of the promises found three ways in which the kernel ends a
+predicted call itself, so that no commit checks it:
+
+| Case | Wrong answer | Fix |
+|---|---|---|
+| A refused create, `chmod`, and two creates. The path kept the first mode, which was not the permitted one | `EACCES` | No prediction if the mount has seen another owner or mode |
+| The same mount has replaced the directory, and a descriptor keeps the dead inode in the kernel | `ENOENT` | No prediction if the mount has changed an entry with a directory's name since its lookup |
+| The last name is `.`, `..` or too long, or the thread's group has changed | For 1 s, `stat` on that thread found a directory that another mount had renamed | Such names are not predicted. Each directory lookup after the first checks the caller's system call |
+
+The last fix restores part of the inspections that a step below removed. The lookup under the directory's lock has none.
+
 ### The threads
 
 One build with switches, on that machine, in creates per second. The host was quiet in the first run of each row and busy in

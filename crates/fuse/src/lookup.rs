@@ -11,7 +11,7 @@ use crate::caller::{Caller, PathCall, SystemCall};
 use crate::convert_error;
 use crate::kernel_inodes::convert_deleted_directory;
 use crate::mount_state::MountState;
-use crate::path_prediction::Prediction;
+use crate::path_prediction::{KnownDirectory, Prediction};
 use crate::replies::KernelAttributes;
 
 impl MountState {
@@ -33,12 +33,14 @@ impl MountState {
             Some(Prediction::Wrong) => return Err(Errno::ESTALE),
             None => {}
         }
+        let name_version = self.paths.get_name_version(name);
         let result = match self.query_entry(parent_id, name, thread_id, call.as_ref()).await {
             Ok(attributes) => self.clone().pin_for_repetition(parent_id, name, attributes, thread_id).await,
             error => error,
         };
         if let Some(call) = call.filter(|call| call.system_call.is_exclusive_create()) {
-            self.predictor.record_lookup(caller, &call, EntryName { parent_id, name: name.to_vec() }, &result);
+            let entry = EntryName { parent_id, name: name.to_vec() };
+            self.predictor.record_lookup(caller, &call, entry, name_version, &result);
         }
         let attributes = result.map_err(|error| convert_error(convert_deleted_directory(error)))?;
         self.predictor.record_kernel_entry(parent_id, name);
@@ -61,8 +63,16 @@ impl MountState {
     fn start_prediction(&self, caller: Caller, call: &PathCall, start_id: InodeId) {
         // Only a deferred create can report a wrong prediction.
         if call.system_call.is_exclusive_create() && self.attribute_cache.has_seen_check_after_create() {
-            self.predictor.start_prediction(caller, call, start_id, &self.attribute_cache);
+            self.predictor.start_prediction(caller, call, start_id, |known| self.is_directory_unchanged(known));
         }
+    }
+
+    /// Returns false if the kernel could refuse a create itself, so that no commit would check `known`: it has removed
+    /// the directory, or has permitted the previous create with another owner or mode.
+    fn is_directory_unchanged(&self, known: &KnownDirectory) -> bool {
+        let latest = self.attribute_cache.find_directory(known.attributes.inode_id);
+        latest.is_none_or(|latest| latest.get_permissions() == known.attributes.get_permissions())
+            && known.name_version.is_none_or(|version| version == self.paths.get_name_version(&known.entry.name))
     }
 
     async fn query_entry(

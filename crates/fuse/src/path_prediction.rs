@@ -14,7 +14,7 @@ use fastbloom::AtomicBloomFilter;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::attribute_cache::{ATTRIBUTE_LIFETIME, AttributeCache};
+use crate::attribute_cache::ATTRIBUTE_LIFETIME;
 use crate::caller::{Caller, PathCall, is_thread_alive};
 
 /// 4 MiB. A false positive costs one query: 3% of the creates after 4 million names, and 21% after 10 million.
@@ -24,6 +24,14 @@ const FILTER_HASH_COUNT: u32 = 3;
 const PATH_LIFETIME: Duration = Duration::from_secs(1);
 const CLEANUP_THREAD_COUNT: usize = 1024;
 
+/// A directory of a recorded path.
+pub struct KnownDirectory {
+    pub entry: EntryName,
+    pub attributes: Attributes,
+    /// The version of the entry's name before its lookup. The entry `.` has none.
+    pub name_version: Option<u64>,
+}
+
 /// The path of a thread's last exclusive create.
 struct CreatePath {
     user_id: Option<u32>,
@@ -31,7 +39,7 @@ struct CreatePath {
     start_id: InodeId,
     /// The call's path without its last name.
     directory_path: Vec<u8>,
-    directories: Vec<(EntryName, Attributes)>,
+    directories: Vec<KnownDirectory>,
     lookup_time: Instant,
     confirmation_time: Instant,
     phase: Phase,
@@ -91,15 +99,14 @@ impl PathPredictor {
     }
 
     /// Starts to predict the exclusive create `call` from `start_id` on, if the thread's previous one permits that.
-    ///
-    /// If `cache` has another owner or mode for a directory, the kernel may have permitted that create with those.
-    pub fn start_prediction(&self, caller: Caller, call: &PathCall, start_id: InodeId, cache: &AttributeCache) {
+    pub fn start_prediction(
+        &self,
+        caller: Caller,
+        call: &PathCall,
+        start_id: InodeId,
+        is_unchanged: impl Fn(&KnownDirectory) -> bool,
+    ) {
         let (directory_path, _) = call.split_last_name();
-        let is_unchanged = |(_, known): &(EntryName, Attributes)| {
-            cache
-                .find_directory(known.inode_id)
-                .is_none_or(|latest| latest.get_permissions() == known.get_permissions())
-        };
         if let Some(name) = call.find_entry_name()
             && let Some(path) = self.paths_by_thread_id.lock().get_mut(&caller.thread_id)
             && let Phase::Permitted(parent_id) = path.phase
@@ -118,8 +125,8 @@ impl PathPredictor {
         let path = paths.get_mut(&caller.thread_id).filter(|path| path.needs_check())?;
         let is_requested = |entry: &EntryName| (entry.parent_id, &*entry.name) == (parent_id, name);
         if let Some(new_entry) = path.find_new_entry(caller) {
-            if let Some((_, attributes)) = path.directories.iter().find(|(entry, _)| is_requested(entry)) {
-                return Some(Prediction::Directory(*attributes));
+            if let Some(known) = path.directories.iter().find(|known| is_requested(&known.entry)) {
+                return Some(Prediction::Directory(known.attributes));
             }
             // The kernel holds the directory's lock, so it cannot learn of the entry before the reply.
             if is_requested(new_entry) && !self.kernel_entries.contains(&(parent_id, name)) {
@@ -134,11 +141,18 @@ impl PathPredictor {
     pub fn predict_attributes(&self, caller: Caller, inode_id: InodeId) -> Option<Attributes> {
         let paths = self.paths_by_thread_id.lock();
         let path = paths.get(&caller.thread_id).filter(|path| path.find_new_entry(caller).is_some())?;
-        path.directories.iter().map(|(_, attributes)| *attributes).find(|attributes| attributes.inode_id == inode_id)
+        path.directories.iter().map(|known| known.attributes).find(|attributes| attributes.inode_id == inode_id)
     }
 
     /// Records the service's `result` of a lookup for the exclusive create `call`.
-    pub fn record_lookup(&self, caller: Caller, call: &PathCall, entry: EntryName, result: &Result<Attributes, Error>) {
+    pub fn record_lookup(
+        &self,
+        caller: Caller,
+        call: &PathCall,
+        entry: EntryName,
+        name_version: u64,
+        result: &Result<Attributes, Error>,
+    ) {
         let (directory_path, _) = call.split_last_name();
         let mut paths = self.paths_by_thread_id.lock();
         let is_continued = |path: &CreatePath| {
@@ -156,9 +170,11 @@ impl PathPredictor {
             phase: Phase::Recording,
         });
         match result {
-            Ok(attributes) if attributes.file_type == FileType::Directory => {
-                path.directories.push((entry, *attributes))
-            }
+            Ok(attributes) if attributes.file_type == FileType::Directory => path.directories.push(KnownDirectory {
+                entry,
+                attributes: *attributes,
+                name_version: Some(name_version),
+            }),
             Err(Error::Metadata(MetadataError::NotFound)) => path.phase = Phase::Recorded(entry),
             _ => return,
         }
@@ -187,13 +203,14 @@ impl PathPredictor {
             _ => path.needs_check(),
         })?;
         if path.directories.is_empty() {
-            path.directories.push((EntryName { parent_id, name: b".".to_vec() }, parent?));
+            let entry = EntryName { parent_id, name: b".".to_vec() };
+            path.directories.push(KnownDirectory { entry, attributes: parent?, name_version: None });
         }
         let needs_check = path.needs_check();
         path.phase = Phase::Permitted(parent_id);
         needs_check.then(|| {
             path.confirmation_time = Instant::now();
-            let build_expectation = |(entry, attributes): &(EntryName, Attributes)| ExpectedDirectory {
+            let build_expectation = |KnownDirectory { entry, attributes, .. }: &KnownDirectory| ExpectedDirectory {
                 entry: entry.clone(),
                 inode_id: attributes.inode_id,
                 permissions: attributes.get_permissions(),
@@ -220,15 +237,15 @@ mod tests {
     fn start_second_create(caller: Caller, path: &str) -> PathPredictor {
         let (predictor, call) = (PathPredictor::default(), PathCall::new("job/first"));
         let build_entry = |parent_id, name: &str| EntryName { parent_id, name: name.into() };
-        predictor.record_lookup(CALLER, &call, build_entry(InodeId::ROOT, "job"), &Ok(DIRECTORY));
-        predictor.record_lookup(CALLER, &call, build_entry(JOB_ID, "first"), &Err(MetadataError::NotFound.into()));
+        predictor.record_lookup(CALLER, &call, build_entry(InodeId::ROOT, "job"), 0, &Ok(DIRECTORY));
+        predictor.record_lookup(CALLER, &call, build_entry(JOB_ID, "first"), 0, &Err(MetadataError::NotFound.into()));
         assert_eq!(predictor.record_create(CALLER.thread_id, (JOB_ID, b"first"), None), None);
         // The path does not expire on a slow machine.
         let future_time = Instant::now() + Duration::from_secs(3600);
         for path in predictor.paths_by_thread_id.lock().values_mut() {
             (path.lookup_time, path.confirmation_time) = (future_time, future_time);
         }
-        predictor.start_prediction(caller, &PathCall::new(path), InodeId::ROOT, &AttributeCache::default());
+        predictor.start_prediction(caller, &PathCall::new(path), InodeId::ROOT, |_| true);
         predictor
     }
 

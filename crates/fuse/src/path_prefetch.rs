@@ -61,7 +61,12 @@ impl PathPrefetcher {
 
     /// Call it when a change of the entry `name` has taken effect, before the kernel learns of that.
     pub fn record_change(&self, name: &[u8]) {
-        self.get_version(name).fetch_add(1, Ordering::SeqCst);
+        self.get_counter(name).fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// Returns a number that changes whenever this mount changes an entry `name`.
+    pub fn get_name_version(&self, name: &[u8]) -> u64 {
+        self.get_counter(name).load(Ordering::SeqCst)
     }
 
     /// Returns the lookups to send, if the path of `call` continues after `name`.
@@ -71,7 +76,7 @@ impl PathPrefetcher {
         let names: VecDeque<_> = components[components.iter().rposition(|component| *component == name)?..]
             .iter()
             .take_while(|name| **name != b".." && name.len() <= MAX_NAME_BYTES)
-            .map(|name| (name.to_vec(), self.get_version(name).load(Ordering::SeqCst)))
+            .map(|name| (name.to_vec(), self.get_name_version(name)))
             .collect();
         (names.len() > 1).then(|| Prefetch {
             call,
@@ -96,7 +101,7 @@ impl PathPrefetcher {
         if !is_single_name || is_prefetched() {
             return None;
         }
-        let names = [b".", name].map(|name| (name.to_vec(), self.get_version(name).load(Ordering::SeqCst))).into();
+        let names = [b".", name].map(|name| (name.to_vec(), self.get_name_version(name))).into();
         Some(Prefetch { call, start_time: Instant::now(), parent_id: directory_id, names, results: VecDeque::new() })
     }
 
@@ -123,7 +128,7 @@ impl PathPrefetcher {
         let prefetch = self.prefetches_by_thread_id.lock().remove(&thread_id)?;
         let (next_name, version) = prefetch.names.front()?;
         let is_usable = (Some(&prefetch.call), prefetch.parent_id, next_name.as_slice()) == (call, parent_id, name)
-            && *version == self.get_version(name).load(Ordering::SeqCst)
+            && *version == self.get_name_version(name)
             && prefetch.start_time.elapsed() < RESULT_LIFETIME;
         if is_usable { self.advance_prefetch(thread_id, prefetch) } else { None }
     }
@@ -140,7 +145,7 @@ impl PathPrefetcher {
         Some(result)
     }
 
-    fn get_version(&self, name: &[u8]) -> &AtomicU64 {
+    fn get_counter(&self, name: &[u8]) -> &AtomicU64 {
         &self.name_versions[FxBuildHasher.hash_one(name) as usize % NAME_VERSION_COUNT]
     }
 }

@@ -257,3 +257,18 @@ fn exclusive_create_of_an_invalid_name_does_not_affect_later_lookups() {
         assert!(!directory.get_path(0, "job").exists());
     }
 }
+
+#[test]
+fn exclusive_create_follows_a_directory_that_its_own_mount_has_just_replaced() {
+    let directory = SharedDirectory::create();
+    for round in 0..40 {
+        let [job_path, spare_path] = ["job", "spare"].map(|name| directory.get_path(0, &format!("{name}.{round}")));
+        fs::create_dir(&job_path).and_then(|()| fs::create_dir(&spare_path)).unwrap();
+        // The descriptor keeps the kernel's copy of the removed directory, in which the kernel refuses creates itself.
+        let _job = File::open(&job_path).unwrap();
+        let _file = File::create_new(job_path.join("first")).unwrap();
+        fs::remove_file(job_path.join("first")).unwrap();
+        fs::rename(&spare_path, &job_path).unwrap();
+        File::create_new(job_path.join("second")).unwrap();
+    }
+}
