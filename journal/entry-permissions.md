@@ -21,4 +21,6 @@ renamed their own files to one new name in a sticky directory, on two mounts, bo
   more commit for each file of another owner; it was not measured.
 - The race test's final `stat` failed once, on the mount that knew the directory's previous name. The kernel moves its
   cached entry only if it gets the rename mutex without waiting, and returns `ESTALE` otherwise: 24 of 60 calls during
-  local renames between directories, and 0 of 60 without them.
+  local renames between directories, and 0 of 60 without them. A `rename` of that directory holds the mutex itself, and
+  failed every time. The mount now invalidates the former entry before it answers that call's lookup. It does not do so
+  for other calls, where the kernel's move keeps working directories and mounts below the entry.

@@ -59,6 +59,15 @@ impl SystemCall {
         matches!(self.number, libc::SYS_openat | libc::SYS_mkdirat | libc::SYS_unlinkat)
     }
 
+    /// Returns whether the call is one of the forms of `rename`.
+    pub fn is_rename(self) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        if self.number == libc::SYS_rename {
+            return true;
+        }
+        matches!(self.number, libc::SYS_renameat | libc::SYS_renameat2)
+    }
+
     /// Returns whether the call is an `openat` with `O_CREAT`.
     pub fn is_creating_open(self) -> bool {
         self.number == libc::SYS_openat && self.arguments[2] & libc::O_CREAT as u64 != 0

@@ -8,7 +8,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use epochfs_client::metadata::{InodeId, LockKind, NewNode, RenameMode};
+use epochfs_client::metadata::{EntryName, InodeId, LockKind, NewNode, RenameMode};
 use fuser::*;
 
 use crate::attributes::{build_node, build_permissions};
@@ -50,9 +50,11 @@ impl Filesystem for FileSystem {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (name, caller) = (name.as_bytes().to_vec(), request.into());
-        let operation = async move |state: Arc<MountState>| state.lookup(InodeId(parent.0), &name, caller).await;
-        self.reply_with_entry(request, reply, operation);
+        let caller = request.into();
+        let operation = async move |state: Arc<MountState>, EntryName { parent_id, name }| {
+            state.lookup(parent_id, &name, caller).await
+        };
+        self.reply_with_entry(request, (parent, name), reply, operation);
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
@@ -142,12 +144,10 @@ impl Filesystem for FileSystem {
     }
 
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let name = name.as_bytes().to_vec();
-        let operation = async move |state: Arc<MountState>| {
-            let link = state.client.link(InodeId(inode.0), InodeId(parent.0), &name);
-            state.add_entry(InodeId(parent.0), &name, link).await
+        let operation = async move |state: Arc<MountState>, EntryName { parent_id, name }| {
+            state.add_entry(parent_id, &name, state.client.link(InodeId(inode.0), parent_id, &name)).await
         };
-        self.reply_with_entry(request, reply, operation);
+        self.reply_with_entry(request, (parent, name), reply, operation);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {

@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 use std::time::SystemTime;
 
 use epochfs_client::Error;
-use epochfs_client::metadata::MetadataError;
+use epochfs_client::metadata::{EntryName, MetadataError};
 use fuser::{FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -16,6 +16,8 @@ struct KernelInode {
     /// The entry replies that the kernel has not forgotten.
     lookup_count: u64,
     attributes: FileAttr,
+    /// The name in the last entry reply.
+    entry: EntryName,
 }
 
 /// The kernel's inodes, except regular files.
@@ -24,11 +26,20 @@ pub struct KernelInodes(Mutex<FxHashMap<INodeNo, KernelInode>>);
 
 impl KernelInodes {
     /// Call it before each entry reply.
-    pub fn record_entry(&self, attributes: FileAttr) {
+    pub fn record_entry(&self, entry: EntryName, attributes: FileAttr) {
         if attributes.kind != FileType::RegularFile {
-            self.0.lock().entry(attributes.ino).or_insert(KernelInode { lookup_count: 0, attributes }).lookup_count +=
-                1;
+            match self.0.lock().entry(attributes.ino) {
+                Entry::Vacant(slot) => _ = slot.insert(KernelInode { lookup_count: 1, attributes, entry }),
+                Entry::Occupied(slot) => {
+                    let inode = slot.into_mut();
+                    (inode.lookup_count, inode.entry) = (inode.lookup_count + 1, entry);
+                }
+            }
         }
+    }
+
+    pub fn find_entry(&self, inode: INodeNo) -> Option<EntryName> {
+        self.0.lock().get(&inode).map(|inode| inode.entry.clone())
     }
 
     pub fn record_attributes(&self, attributes: FileAttr) {

@@ -27,6 +27,7 @@ mod locks;
 mod lookup;
 mod mount;
 mod mount_state;
+mod moved_directory;
 mod open_file;
 mod open_inode;
 mod page_cache;

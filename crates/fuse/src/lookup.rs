@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_client::Error;
-use epochfs_client::metadata::{Attributes, EntryName, InodeId, MetadataError};
+use epochfs_client::metadata::{Attributes, EntryName, FileType, InodeId, MetadataError};
 use fuser::Errno;
 
 use crate::caller::{Caller, PathCall, SystemCall};
@@ -38,11 +38,15 @@ impl MountState {
             Ok(attributes) => self.clone().pin_for_repetition(parent_id, name, attributes, thread_id).await,
             error => error,
         };
+        let is_rename = call.as_ref().is_some_and(|call| call.system_call.is_rename());
         if let Some(call) = call.filter(|call| call.system_call.is_exclusive_create()) {
             let entry = EntryName { parent_id, name: name.to_vec() };
             self.predictor.record_lookup(caller, &call, entry, name_version, &result);
         }
         let attributes = result.map_err(|error| convert_error(convert_deleted_directory(error)))?;
+        if is_rename && attributes.file_type == FileType::Directory {
+            self.drop_former_entry(attributes.inode_id, parent_id).await;
+        }
         self.predictor.record_kernel_entry(parent_id, name);
         Ok(self.publish_attributes(&attributes))
     }

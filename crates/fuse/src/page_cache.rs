@@ -2,13 +2,15 @@
 //!
 //! Pages stay cached while the client library may cache the file. Otherwise they are dropped shortly after each read.
 
+use std::ffi::OsStr;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use epochfs_client::metadata::InodeId;
+use epochfs_client::metadata::{InodeId, Name};
 use fuser::{INodeNo, Notifier};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -61,6 +63,15 @@ impl PageCache {
     pub fn invalidate_attributes(&self, inode_id: InodeId) {
         if let Err(error) = self.get_connection().0.inval_inode(INodeNo(inode_id.0), -1, 0) {
             tracing::debug!(%inode_id, %error, "cannot invalidate the attributes");
+        }
+    }
+
+    /// Makes the kernel drop a directory entry. It waits for the directory's lock.
+    pub async fn invalidate_entry(&self, parent_id: InodeId, name: Name) {
+        let notifier = self.get_connection().0.clone();
+        let invalidate = move || notifier.inval_entry(INodeNo(parent_id.0), OsStr::from_bytes(&name));
+        if let Err(error) = epochfs_runtime::run_blocking(invalidate).await {
+            tracing::debug!(%parent_id, %error, "cannot invalidate a directory entry");
         }
     }
 

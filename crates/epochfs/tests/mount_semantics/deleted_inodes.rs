@@ -1,4 +1,4 @@
-//! Directories and special files that are deleted while they are open.
+//! Directories and special files that are deleted or moved while the kernel has them.
 
 use std::fs::{self, File, Permissions};
 use std::io::{Read, Write};
@@ -44,4 +44,16 @@ fn deleted_directory_is_empty_and_accepts_no_entry() {
         assert_eq!(metadata.unwrap().stx_nlink, 0);
         assert_eq!(Dir::new(job).unwrap().map(Result::unwrap).count(), 0);
     }
+}
+
+#[test]
+fn directory_that_another_mount_has_moved_can_be_renamed() {
+    let directory = SharedDirectory::create();
+    for name in ["queued/job", "running", "finished"] {
+        fs::create_dir_all(directory.get_path(0, name)).unwrap();
+    }
+    let inode = directory.get_path(0, "queued/job").metadata().unwrap().ino();
+    fs::rename(directory.get_path(1, "queued/job"), directory.get_path(1, "running/job")).unwrap();
+    fs::rename(directory.get_path(0, "running/job"), directory.get_path(0, "finished/job")).unwrap();
+    assert_eq!(directory.get_path(2, "finished/job").metadata().unwrap().ino(), inode);
 }

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
 use epochfs_client::Error;
-use epochfs_client::metadata::{InodeId, Lock, LockMode, NewNode, Permissions};
+use epochfs_client::metadata::{EntryName, InodeId, Lock, LockMode, NewNode, Permissions};
 use fuser::{
     Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, ReplyCreate, ReplyEmpty, ReplyEntry, Request,
 };
@@ -89,30 +89,36 @@ impl FileSystem {
     pub(super) fn reply_with_entry<F: Future<Output = Result<KernelAttributes, Errno>> + Send + 'static>(
         &self,
         request: &Request,
+        (parent, name): (INodeNo, &OsStr),
         reply: ReplyEntry,
-        start_operation: impl FnOnce(Arc<MountState>) -> F,
+        start_operation: impl FnOnce(Arc<MountState>, EntryName) -> F,
     ) {
-        let state = self.state.clone();
-        self.run(request, reply, start_operation, move |reply, entry| {
-            state.kernel_inodes.record_entry(entry.attributes);
-            send_entry(reply, entry);
-        });
+        let (state, entry) =
+            (self.state.clone(), EntryName { parent_id: InodeId(parent.0), name: name.as_bytes().to_vec() });
+        let operation = start_operation(state.clone(), entry.clone());
+        self.run(
+            request,
+            reply,
+            |_| operation,
+            move |reply, result| {
+                state.kernel_inodes.record_entry(entry, result.attributes);
+                send_entry(reply, result);
+            },
+        );
     }
 
     pub(super) fn create_node(
         &self,
         request: &Request,
-        (parent, name): (INodeNo, &OsStr),
+        entry: (INodeNo, &OsStr),
         node: NewNode,
         permissions: Permissions,
         reply: ReplyEntry,
     ) {
-        let name = name.as_bytes().to_vec();
-        let operation = async move |state: Arc<MountState>| {
-            let creation = state.client.create_node(InodeId(parent.0), &name, node, permissions);
-            state.add_entry(InodeId(parent.0), &name, creation).await
+        let operation = async move |state: Arc<MountState>, EntryName { parent_id, name }| {
+            state.add_entry(parent_id, &name, state.client.create_node(parent_id, &name, node, permissions)).await
         };
-        self.reply_with_entry(request, reply, operation);
+        self.reply_with_entry(request, entry, reply, operation);
     }
 
     pub(super) fn create_file(&self, request: &Request, create: CreateRequest, reply: ReplyCreate) {
