@@ -122,12 +122,7 @@ predicted call itself, so that no commit checks it:
 | The same mount has replaced the directory, and a descriptor keeps the dead inode in the kernel | `ENOENT` | No prediction if the mount has changed an entry with a directory's name since its lookup |
 | The last name is `.`, `..` or too long, or the thread's group has changed | For 1 s, `stat` on that thread found a directory that another mount had renamed | Such names are not predicted. Each directory lookup after the first checks the caller's system call |
 
-A second wrong guess was that `ESTALE` from a lookup always repeats the call. After a revalidation, the kernel only looks
-the name up again. A create that overlapped an exchange of directories recorded both results for one name; the next one
-followed the older result, left the path, and was sent without a check. 13 of 10,983 files landed in the wrong directory.
-Only the last result is now kept, and a lookup outside the path fails until the call has started again.
-
-The third fix of the table restores part of the inspections that a step below removed. The lookup under the directory's lock has none.
+The last fix restores part of the inspections that a step below removed. The lookup under the directory's lock has none.
 
 ### The threads
 

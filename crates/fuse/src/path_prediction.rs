@@ -56,9 +56,6 @@ enum Phase {
     Predicting(EntryName),
     /// The call has got all predicted results.
     Predicted,
-    /// The call has left the path at this entry. The kernel ignores `ESTALE` from a revalidation and asks again, so
-    /// each lookup of the entry fails until the repeated call has started with another one.
-    Abandoned(EntryName),
 }
 
 impl CreatePath {
@@ -69,7 +66,7 @@ impl CreatePath {
     }
 
     fn needs_check(&self) -> bool {
-        matches!(self.phase, Phase::Predicting(_) | Phase::Predicted | Phase::Abandoned(_))
+        matches!(self.phase, Phase::Predicting(_) | Phase::Predicted)
     }
 }
 
@@ -137,12 +134,7 @@ impl PathPredictor {
                 return Some(Prediction::Missing);
             }
         }
-        // No predicted lookup has led to the start directory.
-        if parent_id == path.start_id || matches!(&path.phase, Phase::Abandoned(entry) if !is_requested(entry)) {
-            paths.remove(&caller.thread_id);
-            return None;
-        }
-        path.phase = Phase::Abandoned(EntryName { parent_id, name: name.to_vec() });
+        paths.remove(&caller.thread_id);
         Some(Prediction::Wrong)
     }
 
@@ -178,12 +170,11 @@ impl PathPredictor {
             phase: Phase::Recording,
         });
         match result {
-            Ok(attributes) if attributes.file_type == FileType::Directory => {
-                // The kernel follows the last result, if it has looked up the entry several times.
-                path.directories.retain(|known| known.entry != entry);
-                let (attributes, name_version) = (*attributes, Some(name_version));
-                path.directories.push(KnownDirectory { entry, attributes, name_version });
-            }
+            Ok(attributes) if attributes.file_type == FileType::Directory => path.directories.push(KnownDirectory {
+                entry,
+                attributes: *attributes,
+                name_version: Some(name_version),
+            }),
             Err(Error::Metadata(MetadataError::NotFound)) => path.phase = Phase::Recorded(entry),
             _ => return,
         }
@@ -246,10 +237,7 @@ mod tests {
     fn start_second_create(caller: Caller, path: &str) -> PathPredictor {
         let (predictor, call) = (PathPredictor::default(), PathCall::new("job/first"));
         let build_entry = |parent_id, name: &str| EntryName { parent_id, name: name.into() };
-        // The kernel repeats a lookup whose result differs from its cached entry, and the name can change in between.
-        for directory in [Attributes { inode_id: InodeId(JOB_ID.0 + 1), ..DIRECTORY }, DIRECTORY] {
-            predictor.record_lookup(CALLER, &call, build_entry(InodeId::ROOT, "job"), 0, &Ok(directory));
-        }
+        predictor.record_lookup(CALLER, &call, build_entry(InodeId::ROOT, "job"), 0, &Ok(DIRECTORY));
         predictor.record_lookup(CALLER, &call, build_entry(JOB_ID, "first"), 0, &Err(MetadataError::NotFound.into()));
         assert_eq!(predictor.record_create(CALLER.thread_id, (JOB_ID, b"first"), None), None);
         // The path does not expire on a slow machine.
@@ -295,14 +283,10 @@ mod tests {
     fn call_is_repeated_if_the_kernel_has_learned_of_its_name_or_sends_no_create() {
         let predictor = start_second_create(CALLER, "job/second");
         predictor.record_kernel_entry(JOB_ID, b"second");
-        // The kernel answers a failed revalidation with another lookup, and only then repeats the call.
         let results = [(); 2].map(|()| predictor.predict_lookup(CALLER, JOB_ID, b"second"));
-        assert_eq!(results, [Some(Prediction::Wrong), Some(Prediction::Wrong)]);
-        assert_eq!(predictor.predict_lookup(CALLER, InodeId::ROOT, b"job"), None);
-        assert_eq!(predictor.predict_lookup(CALLER, JOB_ID, b"second"), None);
+        assert_eq!(results, [Some(Prediction::Wrong), None]);
         let predictor = start_second_create(CALLER, "job/second");
-        let results = [(); 2].map(|()| predictor.predict_lookup(CALLER, JOB_ID, b"second"));
-        assert_eq!(results, [Some(Prediction::Missing), Some(Prediction::Wrong)]);
-        assert_eq!(predictor.predict_lookup(CALLER, InodeId::ROOT, b"job"), None);
+        let results = [(); 3].map(|()| predictor.predict_lookup(CALLER, JOB_ID, b"second"));
+        assert_eq!(results, [Some(Prediction::Missing), Some(Prediction::Wrong), None]);
     }
 }
