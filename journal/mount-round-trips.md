@@ -106,23 +106,28 @@ So 17,000 needs polling, hardly any inspection under the lock, and a commit with
 |---|---|
 | Commit the create at the first request of the call, from its arguments | Not built. It would create files that the kernel then refuses |
 | Ask only the leader, without confirming it | Not built. It halves the query and keeps two wake-ups |
-| Answer from the thread's previous create, and check the path in the commit | Chosen |
+| Answer all lookups from the thread's previous create, and check the directories in the commit | Built in "Predict the lookups of consecutive exclusive creates", and removed; see below |
+| Answer only the lookup of a single name with `ENOENT`, which the commit checks anyway | Chosen |
 
-It meets the two objections above. The kernel has just permitted the same thread, user and path a create with the same
-attributes, so `CREATE` follows. A Bloom filter of the names that the kernel was given keeps a false `ENOENT` from
-detaching an entry; an exact table would need each rename's inode. Without `O_EXCL` the query stays: should the kernel
-refuse the create after all, an existing file must still open, whereas with `O_EXCL` only the error differs.
+That meets the two objections above. The kernel has just permitted the same thread and user a create in that directory. A
+Bloom filter of the names that the kernel was given keeps a false `ENOENT` from detaching an entry; an exact table would
+need each rename's inode. Without `O_EXCL` the query stays: should the kernel refuse the create after all, an existing file
+must still open, whereas with `O_EXCL` only the error differs.
 
-"`CREATE` follows" was a wrong guess. A review and a check of the promises found three ways in which the kernel ends a
-predicted call itself, so that no commit checks it:
+Predicting directories rested on two wrong guesses: that `CREATE` follows, and that `ESTALE` from a lookup restarts the
+call. Within ten minutes, a review and a check of the promises found:
 
-| Case | Wrong answer | Fix |
-|---|---|---|
-| A refused create, `chmod`, and two creates. The path kept the first mode, which was not the permitted one | `EACCES` | No prediction if the mount has seen another owner or mode |
-| The same mount has replaced the directory, and a descriptor keeps the dead inode in the kernel | `ENOENT` | No prediction if the mount has changed an entry with a directory's name since its lookup |
-| The last name is `.`, `..` or too long, or the thread's group has changed | For 1 s, `stat` on that thread found a directory that another mount had renamed | Such names are not predicted. Each directory lookup after the first checks the caller's system call |
+| Case | Wrong answer |
+|---|---|
+| A refused create, `chmod`, and two creates. The path kept the first mode | `EACCES` |
+| The same mount has replaced the directory, and a descriptor keeps the dead inode in the kernel | `ENOENT` |
+| The last name is `.`, `..` or too long, or the thread's group has changed, so no `CREATE` follows | For 1 s, `stat` on that thread found a directory that another mount had renamed |
+| The path was recorded during an exchange. The kernel ignores `ESTALE` from a revalidation, and asks again | **The file was created in the old directory**, in 13 of 10,983 calls |
 
-The last fix restores part of the inspections that a step below removed. The lookup under the directory's lock has none.
+Each had a fix, and each fix added a state that depended on the order of the kernel's requests. The design made creates two
+directories down as fast as those in the root (17,449 against 16,898 per second, and 13,212 with the query; one run). That is
+not worth a misplaced file. The tables below were measured with it, in the root, where the two designs differ only in
+the inspections and in one query per 10 ms.
 
 ### The threads
 

@@ -81,7 +81,7 @@ fn get_metadata_errno(error: &MetadataError) -> i32 {
             libc::EIO
         }
         MetadataError::NotFound => libc::ENOENT,
-        MetadataError::StaleInode | MetadataError::PathChanged => libc::ESTALE,
+        MetadataError::StaleInode => libc::ESTALE,
         MetadataError::AlreadyExists => libc::EEXIST,
         MetadataError::NotDirectory => libc::ENOTDIR,
         MetadataError::IsDirectory => libc::EISDIR,

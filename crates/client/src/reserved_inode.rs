@@ -2,9 +2,7 @@
 
 use std::ops::Range;
 
-use epochfs_protocol::metadata::{
-    Attributes, ExpectedDirectory, InodeId, Operation, Outcome, Permissions, RESERVED_ID_COUNT,
-};
+use epochfs_protocol::metadata::{Attributes, InodeId, Operation, Outcome, Permissions, RESERVED_ID_COUNT};
 
 use crate::namespace::build_entry;
 use crate::session::{SessionHandle, run_to_completion};
@@ -46,19 +44,15 @@ impl ReservedInode {
     }
 
     /// Like [`Client::create_file`] with [`OpenOptions::create`] and [`OpenOptions::exclusive`].
-    ///
-    /// It fails with `ESTALE` if one of `expected_directories` differs, so the caller can use a cached path.
     pub async fn create_file(
         self,
         parent_id: InodeId,
         name: &[u8],
         permissions: Permissions,
         options: OpenOptions,
-        expected_directories: Vec<ExpectedDirectory>,
     ) -> Result<(File, Attributes), Error> {
         let (entry, access) = (build_entry(parent_id, name)?, options.get_access());
-        let operation =
-            Operation::CreateReserved { entry, inode_id: self.inode_id, permissions, access, expected_directories };
+        let operation = Operation::CreateReserved { entry, inode_id: self.inode_id, permissions, access };
         File::open(self.session_handle, operation, options).await
     }
 }

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use epochfs_client::metadata::MAX_NAME_BYTES;
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
@@ -24,7 +23,7 @@ const MAX_ATTEMPT_COUNT: u32 = 100_000;
 const RETRY_DELAY: Duration = Duration::from_micros(20);
 
 /// The sender of a request.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Caller {
     pub thread_id: u32,
     pub user_id: Option<u32>,
@@ -101,19 +100,6 @@ pub struct PathCall {
     pub path: Vec<u8>,
 }
 
-impl PathCall {
-    /// Returns the path up to its last slash, and the rest.
-    pub fn split_last_name(&self) -> (&[u8], &[u8]) {
-        self.path.split_at(self.path.iter().rposition(|byte| *byte == b'/').map_or(0, |index| index + 1))
-    }
-
-    /// Returns the last name of the path, if an entry can have it.
-    pub fn find_entry_name(&self) -> Option<&[u8]> {
-        Some(self.split_last_name().1)
-            .filter(|name| !matches!(*name, b"" | b"." | b"..") && name.len() <= MAX_NAME_BYTES)
-    }
-}
-
 #[cfg(test)]
 impl PathCall {
     pub fn new(path: &str) -> Self {
@@ -174,12 +160,8 @@ impl CallInspector {
         self.read_path(thread_id, self.find_system_call(thread_id)?)
     }
 
-    /// Like [`Self::find_path_call`], if the call is an `openat` with `O_CREAT`.
-    pub fn find_creating_call(&self, thread_id: u32) -> Option<PathCall> {
-        self.read_path(thread_id, self.find_system_call(thread_id).filter(|call| call.is_creating_open())?)
-    }
-
-    fn read_path(&self, thread_id: u32, system_call: SystemCall) -> Option<PathCall> {
+    /// Like [`Self::find_path_call`], for a known `system_call`.
+    pub fn read_path(&self, thread_id: u32, system_call: SystemCall) -> Option<PathCall> {
         let [first_argument, second_argument, ..] = system_call.arguments;
         let is_descriptor = first_argument as i32 == libc::AT_FDCWD || first_argument <= u16::MAX.into();
         let _permit = self.memory_read_permits.try_acquire().ok()?;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochfs_client::ReservedInode;
-use epochfs_client::metadata::{ExpectedDirectory, InodeId, Name};
+use epochfs_client::metadata::{InodeId, Name};
 use fuser::{Errno, FileHandle, ReplyCreate};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -84,13 +84,7 @@ impl MountState {
     }
 
     /// Sends `reply`, and then creates the file in the background.
-    pub fn start_deferred_create(
-        self: Arc<Self>,
-        request: CreateRequest,
-        expected_directories: Vec<ExpectedDirectory>,
-        inode: ReservedInode,
-        reply: ReplyCreate,
-    ) {
+    pub fn start_deferred_create(self: Arc<Self>, request: CreateRequest, inode: ReservedInode, reply: ReplyCreate) {
         let (completion, handle) = (Completion::default(), self.files.allocate_handle());
         let entry = (request.parent_id, request.name.clone());
         {
@@ -101,7 +95,7 @@ impl MountState {
         let attributes = build_provisional_attributes(inode.get_id(), request.permissions);
         send_created(reply, handle, request.reply_flags, KernelAttributes { attributes, lifetime: Duration::ZERO });
         epochfs_runtime::start_detached_task(async move {
-            let result = self.commit_create(request, expected_directories, inode, handle).await;
+            let result = self.commit_create(request, inode, handle).await;
             self.deferred_creates.0.lock().by_name.remove(&entry);
             completion.set(result).expect("only this task sets the result");
         });
@@ -110,17 +104,13 @@ impl MountState {
     async fn commit_create(
         &self,
         request: CreateRequest,
-        expected_directories: Vec<ExpectedDirectory>,
         inode: ReservedInode,
         handle: FileHandle,
     ) -> Result<(), Errno> {
         let CreateRequest { parent_id, name, permissions, flags, thread_id, .. } = request;
         let options = convert_open_flags(flags);
-        let creation = inode.create_file(parent_id, &name, permissions, options, expected_directories);
+        let creation = inode.create_file(parent_id, &name, permissions, options);
         let result = self.change_entries(&[(parent_id, &name)], creation).await;
-        if result.is_err() {
-            self.predictor.forget_path(thread_id);
-        }
         let (file, attributes) = result.map_err(|error| match convert_error(error) {
             // Another mount has created the name. The kernel then looks it up again, and opens it.
             errno if errno == Errno::EEXIST && flags.0 & libc::O_EXCL == 0 => Errno::ESTALE,

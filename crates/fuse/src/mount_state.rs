@@ -16,10 +16,10 @@ use crate::convert_error;
 use crate::deferred_create::DeferredCreates;
 use crate::file_table::FileTable;
 use crate::kernel_inodes::{KernelInodes, convert_deleted_directory};
+use crate::name_prediction::NamePredictor;
 use crate::open_file::OpenFile;
 use crate::page_cache::PageCache;
 use crate::path_descriptors::PathDescriptors;
-use crate::path_prediction::PathPredictor;
 use crate::path_prefetch::PathPrefetcher;
 use crate::repeated_call::RepeatedCalls;
 use crate::replies::KernelAttributes;
@@ -38,7 +38,7 @@ pub struct MountState {
     pub deferred_creates: DeferredCreates,
     pub repeated_calls: RepeatedCalls,
     pub paths: PathPrefetcher,
-    pub predictor: PathPredictor,
+    pub predictor: NamePredictor,
     pub poller: Arc<RequestPoller>,
 }
 
@@ -62,7 +62,7 @@ impl MountState {
             paths: PathPrefetcher::new(mount_point.as_os_str().as_encoded_bytes().to_vec()),
             path_descriptors: PathDescriptors::new(mount_point),
             reducing_threads: ReducingThreads::default(),
-            predictor: PathPredictor::default(),
+            predictor: NamePredictor::default(),
             poller: Arc::new(RequestPoller::new(fuse_thread_count)),
             page_cache: Arc::default(),
             attribute_cache: AttributeCache::default(),

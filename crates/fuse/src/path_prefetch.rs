@@ -61,12 +61,7 @@ impl PathPrefetcher {
 
     /// Call it when a change of the entry `name` has taken effect, before the kernel learns of that.
     pub fn record_change(&self, name: &[u8]) {
-        self.get_counter(name).fetch_add(1, Ordering::SeqCst);
-    }
-
-    /// Returns a number that changes whenever this mount changes an entry `name`.
-    pub fn get_name_version(&self, name: &[u8]) -> u64 {
-        self.get_counter(name).load(Ordering::SeqCst)
+        self.get_version(name).fetch_add(1, Ordering::SeqCst);
     }
 
     /// Returns the lookups to send, if the path of `call` continues after `name`.
@@ -76,7 +71,7 @@ impl PathPrefetcher {
         let names: VecDeque<_> = components[components.iter().rposition(|component| *component == name)?..]
             .iter()
             .take_while(|name| **name != b".." && name.len() <= MAX_NAME_BYTES)
-            .map(|name| (name.to_vec(), self.get_name_version(name)))
+            .map(|name| (name.to_vec(), self.get_version(name).load(Ordering::SeqCst)))
             .collect();
         (names.len() > 1).then(|| Prefetch {
             call,
@@ -87,21 +82,26 @@ impl PathPrefetcher {
         })
     }
 
+    /// Returns the last name of the path of `call`, if that is its only lookup and can be one in `directory_id`.
+    pub fn find_single_name<'a>(&self, call: &'a PathCall, directory_id: InodeId) -> Option<&'a [u8]> {
+        let path_in_root = call.path.strip_prefix(&self.mount_point[..]).filter(|path| path.starts_with(b"/"));
+        let (path, is_absolute) = (path_in_root.unwrap_or(&call.path), call.path.starts_with(b"/"));
+        let mut components = path.rsplit(|byte| *byte == b'/');
+        let name =
+            components.next().filter(|name| !matches!(*name, b"" | b"." | b"..") && name.len() <= MAX_NAME_BYTES)?;
+        let starts_in_directory = !is_absolute || (path_in_root.is_some() && directory_id == InodeId::ROOT);
+        (starts_in_directory && components.all(|component| matches!(component, b"" | b"."))).then_some(name)
+    }
+
     /// Returns the lookups of `directory_id` itself and of the name that `call` creates, if no other lookup precedes that.
     ///
     /// The kernel looks that name up under the directory's lock. It asks for the directory's attributes before.
     pub fn plan_create_prefetch(&self, thread_id: u32, call: PathCall, directory_id: InodeId) -> Option<Prefetch> {
-        let path_in_root = call.path.strip_prefix(&self.mount_point[..]).filter(|path| path.starts_with(b"/"));
-        let (path, is_absolute) = (path_in_root.unwrap_or(&call.path), call.path.starts_with(b"/"));
-        let (name, mut components) = (call.find_entry_name()?, path.rsplit(|byte| *byte == b'/').skip(1));
-        let starts_in_directory = !is_absolute || (path_in_root.is_some() && directory_id == InodeId::ROOT);
-        let is_single_name = starts_in_directory && components.all(|component| matches!(component, b"" | b"."));
-        let is_prefetched =
-            || self.prefetches_by_thread_id.lock().get(&thread_id).is_some_and(|known| known.call == call);
-        if !is_single_name || is_prefetched() {
+        let name = self.find_single_name(&call, directory_id)?;
+        if self.prefetches_by_thread_id.lock().get(&thread_id).is_some_and(|known| known.call == call) {
             return None;
         }
-        let names = [b".", name].map(|name| (name.to_vec(), self.get_name_version(name))).into();
+        let names = [b".", name].map(|name| (name.to_vec(), self.get_version(name).load(Ordering::SeqCst))).into();
         Some(Prefetch { call, start_time: Instant::now(), parent_id: directory_id, names, results: VecDeque::new() })
     }
 
@@ -128,7 +128,7 @@ impl PathPrefetcher {
         let prefetch = self.prefetches_by_thread_id.lock().remove(&thread_id)?;
         let (next_name, version) = prefetch.names.front()?;
         let is_usable = (Some(&prefetch.call), prefetch.parent_id, next_name.as_slice()) == (call, parent_id, name)
-            && *version == self.get_name_version(name)
+            && *version == self.get_version(name).load(Ordering::SeqCst)
             && prefetch.start_time.elapsed() < RESULT_LIFETIME;
         if is_usable { self.advance_prefetch(thread_id, prefetch) } else { None }
     }
@@ -145,19 +145,19 @@ impl PathPrefetcher {
         Some(result)
     }
 
-    fn get_counter(&self, name: &[u8]) -> &AtomicU64 {
+    fn get_version(&self, name: &[u8]) -> &AtomicU64 {
         &self.name_versions[FxBuildHasher.hash_one(name) as usize % NAME_VERSION_COUNT]
     }
 }
 
 #[cfg(test)]
-pub mod tests {
+mod tests {
     use epochfs_client::metadata::{FileType, Timestamp};
 
     use super::*;
 
     const THREAD_ID: u32 = 7;
-    pub const DIRECTORY: Attributes = Attributes {
+    const DIRECTORY: Attributes = Attributes {
         inode_id: InodeId(2),
         file_type: FileType::Directory,
         mode: 0o755,

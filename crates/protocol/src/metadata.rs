@@ -132,9 +132,6 @@ pub const SLOT_COUNT: u16 = 1024;
 /// Number of inode IDs in one reservation.
 pub const RESERVED_ID_COUNT: u64 = 4096;
 
-/// Upper limit of the [`ExpectedDirectory`] values in one request.
-pub const MAX_EXPECTED_DIRECTORY_COUNT: usize = 32;
-
 /// Upper limit of the name of a directory entry or an extended attribute.
 pub const MAX_NAME_BYTES: usize = 255;
 

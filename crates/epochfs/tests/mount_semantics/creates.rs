@@ -7,7 +7,8 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use rustix::fs::RenameFlags;
+use rustix::fs::{Mode, OFlags, RenameFlags};
+use rustix::io::Errno;
 
 use crate::directory::{NOBODY_ID, SharedDirectory};
 use crate::support::TestCluster;
@@ -144,8 +145,8 @@ fn create_that_keeps_losing_to_another_user_is_decided_by_the_mode_of_that_file(
     });
 }
 
-/// Makes exclusive creates in `directory_name` on mount 0, so that the mount predicts the path of the next one.
-fn prepare_prediction(directory: &SharedDirectory, directory_name: &str, round: usize) {
+/// Makes exclusive creates in `directory_name` on mount 0, after which a mount could cache its path.
+fn create_earlier_files(directory: &SharedDirectory, directory_name: &str, round: usize) {
     for index in 0..2 {
         File::create_new(directory.get_path(0, &format!("{directory_name}/earlier.{round}.{index}"))).unwrap();
     }
@@ -159,7 +160,7 @@ fn exclusive_create_follows_a_directory_that_another_mount_has_just_exchanged() 
     }
     let parent = File::open(directory.get_path(1, "")).unwrap();
     for round in 0..60 {
-        prepare_prediction(&directory, "job/output", round);
+        create_earlier_files(&directory, "job/output", round);
         rustix::fs::renameat_with(&parent, "job", &parent, "spare", RenameFlags::EXCHANGE).unwrap();
         let name = format!("job/output/{round}");
         let inode = File::create_new(directory.get_path(0, &name)).unwrap().metadata().unwrap().ino();
@@ -184,9 +185,9 @@ fn exclusive_create_obeys_a_name_or_mode_that_has_just_changed() {
         // Root would ignore the mode.
         nix::unistd::setfsuid(NOBODY_ID.into());
         create_file(1, format!("taken.{round}")).unwrap();
-        prepare_prediction(&directory, "job", 2 * round);
+        create_earlier_files(&directory, "job", 2 * round);
         assert_eq!(create_file(0, format!("taken.{round}")), Err(ErrorKind::AlreadyExists));
-        prepare_prediction(&directory, "job", 2 * round + 1);
+        create_earlier_files(&directory, "job", 2 * round + 1);
         nix::unistd::setfsuid(owner_id);
         set_mode(0o555);
         nix::unistd::setfsuid(NOBODY_ID.into());
@@ -203,7 +204,7 @@ fn failed_exclusive_create_leaves_an_open_file_attached_to_its_name() {
         let [path, other_path] = [0, 1].map(|mount_index| directory.get_path(mount_index, &format!("job/{round}")));
         fs::write(other_path, "").unwrap();
         let file = File::open(&path).unwrap();
-        prepare_prediction(&directory, "job", round);
+        create_earlier_files(&directory, "job", round);
         assert_eq!(File::create_new(&path).unwrap_err().kind(), ErrorKind::AlreadyExists);
         assert_eq!(fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap(), path);
     }
@@ -237,7 +238,7 @@ fn exclusive_create_that_the_kernel_refuses_does_not_affect_later_lookups() {
         fs::create_dir(directory.get_path(0, "job")).unwrap();
         fs::set_permissions(directory.get_path(0, "job"), fs::Permissions::from_mode(0o770)).unwrap();
         let owner_id = nix::unistd::setfsuid(NOBODY_ID.into());
-        prepare_prediction(&directory, "job", round);
+        create_earlier_files(&directory, "job", round);
         nix::unistd::setfsgid(group_id);
         assert_eq!(File::create_new(directory.get_path(0, "job/refused")).is_err(), is_root);
         fs::rename(directory.get_path(1, "job"), directory.get_path(1, &round.to_string())).unwrap();
@@ -251,7 +252,7 @@ fn exclusive_create_of_an_invalid_name_does_not_affect_later_lookups() {
     let directory = SharedDirectory::create();
     for (round, name) in [".", "..", &"n".repeat(2000)].repeat(5).into_iter().enumerate() {
         fs::create_dir(directory.get_path(0, "job")).unwrap();
-        prepare_prediction(&directory, "job", round);
+        create_earlier_files(&directory, "job", round);
         File::create_new(directory.get_path(0, &format!("job/{name}"))).unwrap_err();
         fs::rename(directory.get_path(1, "job"), directory.get_path(1, &round.to_string())).unwrap();
         assert!(!directory.get_path(0, "job").exists());
@@ -270,5 +271,33 @@ fn exclusive_create_follows_a_directory_that_its_own_mount_has_just_replaced() {
         fs::remove_file(job_path.join("first")).unwrap();
         fs::rename(&spare_path, &job_path).unwrap();
         File::create_new(job_path.join("second")).unwrap();
+    }
+}
+
+#[test]
+fn exclusive_create_of_a_single_name_after_another_one_finds_existing_files_and_new_modes() {
+    let directory = SharedDirectory::create();
+    fs::set_permissions(directory.get_path(0, ""), fs::Permissions::from_mode(0o777)).unwrap();
+    // Root would ignore the mode.
+    nix::unistd::setfsuid(NOBODY_ID.into());
+    fs::create_dir(directory.get_path(0, "job")).unwrap();
+    let job = File::open(directory.get_path(0, "job")).unwrap();
+    let create_file = |name: &str| rustix::fs::openat(&job, name, OFlags::CREATE | OFlags::EXCL, Mode::RWXU).map(drop);
+    for round in 0..20 {
+        let [unknown_name, open_name] = ["unknown", "open"].map(|prefix| format!("{prefix}.{round}"));
+        for name in [&unknown_name, &open_name] {
+            fs::write(directory.get_path(1, &format!("job/{name}")), "").unwrap();
+        }
+        let open_path = directory.get_path(0, &format!("job/{open_name}"));
+        let file = File::open(&open_path).unwrap();
+        for name in [unknown_name, open_name] {
+            create_file(&format!("before.{name}")).unwrap();
+            assert_eq!(create_file(&name), Err(Errno::EXIST));
+        }
+        assert_eq!(fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap(), open_path);
+        create_file(&format!("permitted.{round}")).unwrap();
+        job.set_permissions(fs::Permissions::from_mode(0o555)).unwrap();
+        assert_eq!(create_file("refused"), Err(Errno::ACCESS));
+        job.set_permissions(fs::Permissions::from_mode(0o755)).unwrap();
     }
 }

@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
+use std::time::Instant;
 
 use epochfs_client::Error;
 use epochfs_client::metadata::{EntryName, InodeId, Lock, LockMode, NewNode, Permissions};
@@ -124,14 +125,11 @@ impl FileSystem {
     pub(super) fn create_file(&self, request: &Request, create: CreateRequest, reply: ReplyCreate) {
         let state = self.state.clone();
         state.poller.record_create();
-        let parent = state.attribute_cache.find_directory(create.parent_id);
-        let expected_directories =
-            state.predictor.record_create(create.thread_id, (create.parent_id, &create.name), parent);
-        if expected_directories.is_some() || state.may_defer_create(&create) {
+        state.predictor.record_create(request.into(), create.parent_id, &create.name, Instant::now());
+        if state.may_defer_create(&create) {
             let call = async |state: Arc<MountState>| state.client.reserve_inode().await;
-            return self.call_client(request, reply, call, |reply, inode| {
-                state.start_deferred_create(create, expected_directories.unwrap_or_default(), inode, reply)
-            });
+            return self
+                .call_client(request, reply, call, |reply, inode| state.start_deferred_create(create, inode, reply));
         }
         let CreateRequest { reply_flags, thread_id, .. } = create;
         let operation = async move |state: Arc<MountState>| state.create_file(create).await;

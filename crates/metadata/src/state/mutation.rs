@@ -1,8 +1,8 @@
 //! Exactly-once execution of clients' requests.
 
 use epochfs_protocol::metadata::{
-    ExpectedDirectory, MAX_EXPECTED_DIRECTORY_COUNT, MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES,
-    MAX_NAME_BYTES, MAX_USER_LIST_LENGTH, MetadataError, Mutate, NewNode, Operation, Outcome, SLOT_COUNT, User,
+    MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MAX_USER_LIST_LENGTH, MetadataError, Mutate,
+    NewNode, Operation, Outcome, SLOT_COUNT, User,
 };
 use epochfs_types::{RequestId, SessionId};
 
@@ -29,14 +29,6 @@ fn check_user_limits(user: Option<&User>) -> Result<usize, MetadataError> {
     Ok(lengths.iter().sum::<usize>() * MAX_ELEMENT_BYTES)
 }
 
-fn check_path_limits(directories: &[ExpectedDirectory]) -> Result<usize, MetadataError> {
-    let longest_name_bytes = directories.iter().map(|directory| directory.entry.name.len()).max().unwrap_or(0);
-    if directories.len() > MAX_EXPECTED_DIRECTORY_COUNT || longest_name_bytes > MAX_NAME_BYTES {
-        return Err(MetadataError::NameTooLong);
-    }
-    Ok(directories.len() * (size_of::<ExpectedDirectory>() + longest_name_bytes))
-}
-
 /// Refuses a request with an oversized field, and otherwise returns an upper bound of its encoded size.
 pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
     const FIXED_FIELD_BYTES: usize = 256;
@@ -49,17 +41,15 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
         Operation::Create { entry, node: NewNode::SymbolicLink(target), .. } => {
             check_name(&entry.name)? + check_length(target, MAX_LINK_TARGET_BYTES, MetadataError::NameTooLong)?
         }
-        Operation::Create { entry, .. } | Operation::OpenEntry { entry, .. } | Operation::Link { entry, .. } => {
-            check_name(&entry.name)?
-        }
+        Operation::Create { entry, .. }
+        | Operation::OpenEntry { entry, .. }
+        | Operation::CreateReserved { entry, .. }
+        | Operation::Link { entry, .. } => check_name(&entry.name)?,
         Operation::Unlink(entry, user) | Operation::RemoveDirectory(entry, user) => {
             check_name(&entry.name)? + check_user_limits(user.as_ref())?
         }
         Operation::Rename { source, target, user, .. } => {
             check_name(&source.name)? + check_name(&target.name)? + check_user_limits(user.as_ref())?
-        }
-        Operation::CreateReserved { entry, expected_directories, .. } => {
-            check_name(&entry.name)? + check_path_limits(expected_directories)?
         }
         Operation::SetExtendedAttribute { name, value, .. } => {
             check_name(name)? + check_length(value, MAX_EXTENDED_ATTRIBUTE_BYTES, MetadataError::ValueTooLarge)?
@@ -115,8 +105,7 @@ impl State {
             Operation::OpenEntry { entry, create, is_exclusive, access } => {
                 self.open_entry(caller, &entry, create, is_exclusive, access).map(Outcome::Opened)
             }
-            Operation::CreateReserved { entry, inode_id, permissions, access, expected_directories } => {
-                expected_directories.iter().try_for_each(|directory| self.check_expected_directory(directory))?;
+            Operation::CreateReserved { entry, inode_id, permissions, access } => {
                 self.create_reserved(caller, &entry, inode_id, permissions, access).map(Outcome::Opened)
             }
             Operation::ReserveInodeIds => Ok(Outcome::ReservedIds(self.reserve_inode_ids())),

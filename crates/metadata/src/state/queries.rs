@@ -3,13 +3,13 @@
 use epochfs_protocol::map::Capacity;
 use epochfs_protocol::metadata::FileType;
 use epochfs_protocol::metadata::{
-    Attributes, DirectoryEntry, DirectoryPage, EntryName, ExpectedDirectory, FileCursor, FilePage, InodeId, ListedFile,
+    Attributes, DirectoryEntry, DirectoryPage, EntryName, FileCursor, FilePage, InodeId, ListedFile,
     MAX_PAGE_ENTRY_COUNT, MetadataError, Name, ReadDirectory, ResolvePath, ResolvedPath, Statistics,
 };
 use epochfs_types::Epoch;
 
 use super::inode::Body;
-use super::{Failure, State, StateResult, require, split_failure};
+use super::{Failure, State, StateResult};
 
 /// A page of files ends once its paths have this many bytes.
 const MAX_PAGE_PATH_BYTES: usize = 1 << 20;
@@ -74,12 +74,6 @@ impl State {
             },
         };
         self.get_committed_attributes(inode_id)
-    }
-
-    pub(super) fn check_expected_directory(&self, expected: &ExpectedDirectory) -> StateResult<()> {
-        let directory = split_failure(self.lookup(expected.entry.parent_id, &expected.entry.name))?;
-        let identity = directory.map(|directory| (directory.inode_id, directory.get_permissions()));
-        require(identity == Ok((expected.inode_id, expected.permissions)), MetadataError::PathChanged)
     }
 
     /// Returns the reply to a `LookupPath`.

@@ -80,7 +80,4 @@ pub enum MetadataError {
     /// The user may not write a directory whose parent would change. `EACCES`.
     #[error("the user may not write the directory that would move")]
     AccessDenied,
-    /// An expected directory has another name, owner or mode, or is deleted. `ESTALE`.
-    #[error("a directory of the path has changed")]
-    PathChanged,
 }

@@ -51,8 +51,6 @@ pub enum Operation {
         permissions: Permissions,
         /// The access mode.
         access: Access,
-        /// The directories through which the caller has resolved its path. It fails with `PathChanged` if one differs.
-        expected_directories: Vec<ExpectedDirectory>,
     },
     /// Issues [`super::RESERVED_ID_COUNT`] consecutive IDs for `CreateReserved`. Returns `ReservedIds`.
     ReserveInodeIds,
@@ -263,17 +261,6 @@ pub struct EntryName {
     pub parent_id: InodeId,
     /// The name, which is not `.` or `..` and contains no `/` or NUL.
     pub name: Name,
-}
-
-/// A directory as a client has last seen it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ExpectedDirectory {
-    /// Its name, or its own entry `.`.
-    pub entry: EntryName,
-    /// The directory.
-    pub inode_id: InodeId,
-    /// Its owner and mode.
-    pub permissions: Permissions,
 }
 
 /// The type of a new inode.

@@ -118,7 +118,7 @@ async fn check_reads(cluster: &Cluster, file: &File, expected_data: &[u8], old_s
 /// A file that is created after the loss has ordinary holes in all groups, also if its ID was reserved before.
 async fn check_new_file(inode: ReservedInode, size: u64) -> Result<(), Error> {
     let permissions = Permissions { mode: 0o644, user_id: 0, group_id: 0 };
-    let (file, _) = inode.create_file(InodeId::ROOT, b"new", permissions, OpenOptions::CREATE, Vec::new()).await?;
+    let (file, _) = inode.create_file(InodeId::ROOT, b"new", permissions, OpenOptions::CREATE).await?;
     file.set_size(size).await?;
     assert!(file.read(0, size).await?.concat() == vec![0; size as usize], "a hole of {size} bytes has wrong bytes");
     file.close().await

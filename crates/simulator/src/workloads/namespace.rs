@@ -24,7 +24,7 @@ async fn create_exclusively(client: &Client, path: &str, is_reserved: bool) -> R
     };
     let (parent_id, inode) = (client.resolve_path(directory_path).await?.inode_id, client.reserve_inode().await?);
     let (expected_id, permissions) = (inode.get_id(), Permissions { mode: 0o644, user_id: 0, group_id: 0 });
-    let (file, _) = inode.create_file(parent_id, name.as_bytes(), permissions, options, Vec::new()).await?;
+    let (file, _) = inode.create_file(parent_id, name.as_bytes(), permissions, options).await?;
     assert_eq!(file.get_inode(), expected_id, "a file does not have its reserved ID");
     Ok(file)
 }

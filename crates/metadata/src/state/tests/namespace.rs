@@ -194,10 +194,7 @@ fn reserved_id_is_used_once_and_by_no_other_file() {
     assert_eq!(other_id.0, first_id.0 + RESERVED_ID_COUNT);
     let mut create_file = |name, inode_id| {
         let (entry, permissions, access) = (build_entry(InodeId::ROOT, name), PERMISSIONS, Access::Write);
-        fixture.mutate(
-            session_id,
-            Operation::CreateReserved { entry, inode_id, permissions, access, expected_directories: Vec::new() },
-        )
+        fixture.mutate(session_id, Operation::CreateReserved { entry, inode_id, permissions, access })
     };
     assert_eq!(create_file("other", first_id), Err(MetadataError::AlreadyExists));
     assert!(matches!(create_file("new", first_id), Ok(Outcome::Opened(Opened { lease: Lease::Exclusive, .. }))));
@@ -205,28 +202,4 @@ fn reserved_id_is_used_once_and_by_no_other_file() {
         assert!(matches!(create_file("second", inode_id), Err(MetadataError::Invalid(_))), "{inode_id}");
     }
     assert_eq!(fixture.state.lookup(InodeId::ROOT, b"new").unwrap().inode_id, first_id);
-}
-
-#[test]
-fn create_is_refused_if_an_expected_directory_differs() {
-    let mut fixture = Fixture::new();
-    let (session_id, entry) = (fixture.open_session(), build_entry(InodeId::ROOT, "job"));
-    let creation = Operation::Create { entry: entry.clone(), node: NewNode::Directory, permissions: PERMISSIONS };
-    let Ok(Outcome::Attributes(directory)) = fixture.mutate(session_id, creation) else { panic!() };
-    let Ok(Outcome::ReservedIds(inode_id)) = fixture.mutate(session_id, Operation::ReserveInodeIds) else { panic!() };
-    let mut create_file = |expected_directory| {
-        let (entry, permissions, access) = (build_entry(directory.inode_id, "file"), PERMISSIONS, Access::Write);
-        let expected_directories = vec![expected_directory];
-        let operation = Operation::CreateReserved { entry, inode_id, permissions, access, expected_directories };
-        fixture.mutate(session_id, operation).map(drop)
-    };
-    let current = ExpectedDirectory { entry, inode_id: directory.inode_id, permissions: PERMISSIONS };
-    for outdated in [
-        ExpectedDirectory { entry: build_entry(InodeId::ROOT, "old"), ..current.clone() },
-        ExpectedDirectory { inode_id: InodeId::ROOT, ..current.clone() },
-        ExpectedDirectory { permissions: Permissions { mode: 0o777, ..PERMISSIONS }, ..current.clone() },
-    ] {
-        assert_eq!(create_file(outdated), Err(MetadataError::PathChanged));
-    }
-    assert_eq!(create_file(current), Ok(()));
 }
