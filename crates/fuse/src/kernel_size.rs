@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use epochfs_client::metadata::InodeId;
+use epochfs_client::metadata::{Attributes, InodeId};
 use epochfs_client::{File, get_total_length};
 use fuser::Errno;
 
@@ -143,6 +143,13 @@ impl MountState {
     pub async fn raise_size_of_open_file(&self, inode_id: InodeId, size: u64) {
         if let Some(file) = self.files.find_file(inode_id, |_| true) {
             self.raise_kernel_size(file.get_file(), &file.get_inode().kernel_size, size).await;
+        }
+    }
+
+    /// Call it before a reply with `attributes`. The kernel would adopt their size first, and then drop its pages.
+    pub async fn raise_size_of_cached_file(&self, attributes: &Attributes) {
+        if self.files.find_inode(attributes.inode_id).is_some_and(|inode| inode.kernel_size.has_cached_pages()) {
+            self.raise_size_of_open_file(attributes.inode_id, attributes.size).await;
         }
     }
 

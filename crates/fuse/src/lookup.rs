@@ -29,6 +29,7 @@ impl MountState {
         if attributes.file_type == FileType::Directory && call.is_some_and(|call| call.system_call.is_rename()) {
             self.drop_former_entry(attributes.inode_id, parent_id).await;
         }
+        self.raise_size_of_cached_file(&attributes).await;
         self.predictor.record_kernel_entry(parent_id, name);
         Ok(self.publish_attributes(&attributes))
     }

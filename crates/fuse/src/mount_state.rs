@@ -109,6 +109,7 @@ impl MountState {
         change: impl Future<Output = Result<Attributes, Error>>,
     ) -> Result<KernelAttributes, Errno> {
         let attributes = self.change_entries(&[(parent_id, name)], change).await.map_err(convert_error)?;
+        self.raise_size_of_cached_file(&attributes).await;
         Ok(self.publish_attributes(&attributes))
     }
 
@@ -179,6 +180,10 @@ impl MountState {
             Ok(attributes) => attributes,
             Err(error) => return self.change_deleted_inode(inode_id, &request, error),
         };
+        // A truncation blocks the writing of pages, for which an invalidation would wait.
+        if request.size.is_none() {
+            self.raise_size_of_cached_file(&attributes).await;
+        }
         if let Some(inode) = inode {
             // The kernel never ignores this reply.
             inode.kernel_size.record_growth(attributes.size);

@@ -185,6 +185,30 @@ fn sendfile_returns_no_zeros_in_place_of_a_concurrent_local_write() {
 }
 
 #[test]
+fn sendfile_returns_no_zeros_of_a_growing_file_beside_lookups_of_its_name() {
+    let directory = SharedDirectory::create();
+    let (writer, reader) = open_writer_and_reader(&directory, &[1; 10]);
+    let is_writing = AtomicBool::new(true);
+    let check_contents = || {
+        while is_writing.load(Ordering::Relaxed) {
+            assert!(!read_with_sendfile(&reader, 65_536).contains(&0));
+        }
+    };
+    let look_up_file = || {
+        while is_writing.load(Ordering::Relaxed) {
+            directory.get_path(1, "file").metadata().unwrap();
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..3).for_each(|_| drop(scope.spawn(check_contents)));
+        (0..2).for_each(|_| drop(scope.spawn(look_up_file)));
+        let result = (1..1500).try_for_each(|index| writer.write_all_at(&[1; 10], 10 * index));
+        is_writing.store(false, Ordering::Relaxed);
+        result.unwrap();
+    });
+}
+
+#[test]
 fn append_corrects_the_offset_of_the_next_append() {
     let directory = SharedDirectory::create();
     let [mut first_file, mut second_file] = [0, 1].map(|mount_index| {
