@@ -56,7 +56,17 @@ as many writes. It saved a fifth of the CPU time and was slower under load, also
 to 2,513, though that run also had eight entries in flight). The likely cause is that the two fastest of four answer sooner than a fixed pair. The commit "Commit small log entries without
 waking threads" has that design, and the next one removes it.
 
-Later steps were measured on 16 reserved cores of a busy machine:
+One small entry in flight was the default for a while. With batches for no follower, it lost on a disk, so eight are in
+flight again:
+
+| Entries in flight | tmpfs, 16 | tmpfs, 32 | Disk, 16 | Disk, 32 |
+|---|---|---|---|---|
+| 1 | 989, 943, 927 | 1,234, 1,174, 1,254 | 3,341, 3,168, 3,156 | 3,305, 3,355, 3,315 |
+| 8 (chosen) | 1,055, 1,015, 932 | 1,349, 1,414, 1,315 | 2,794, 2,479, 2,364 | 2,905, 2,740, 2,620 |
+
+A commit among 16 creators thus takes 470 to 530 µs on tmpfs, which misses the 450 µs, and 1.2 to 1.4 ms on the disk.
+
+Other steps were measured on 16 reserved cores of a busy machine:
 
 | Change | Before | After |
 |---|---|---|
@@ -67,6 +77,15 @@ Later steps were measured on 16 reserved cores of a busy machine:
 
 The last two were in one build. The log's journal grew from 256 KiB to 1 MiB, and the tasks that watch openraft's metrics now
 run at most every 2 ms; neither was measured by itself.
+
+## Two regressions
+
+I had measured only creates. The request threads lowered 6,144 concurrent lookups from about 400,000 to 141,000, 142,000 and
+154,000 per second. One task wakes all queries of a confirmed round, and waking a task on another single-threaded runtime
+is a system call each time. A thread with 128 tasks now spawns further handlers on the workers: 396,000, 421,000 and 476,000.
+
+After a burst of large entries, each pass of the longer journal removed 500 of them from the log. The slowest of 50,000
+creates took 19, 28 and 25 ms, and with a limit on the removed bytes 15, 10 and 9 ms.
 
 ## Polling on a busy machine
 

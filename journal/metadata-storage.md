@@ -75,3 +75,11 @@ and a fifth finds a new name absent in the B-tree.
 | Huge pages for the heap | 7% less time for applying, in one run. The allocator has them off for the storage servers' memory limit |
 | A Bloom filter of the stored names | Not built. It must be rebuilt at each start, and either grows with the files or fills up |
 | A hash map for the cached entries | Not built. Listings and sweeps need their order |
+
+## Still open
+
+- Both runs of the `scale` scenario with this design had a busy host, and missed the target: 97,000, 83,100, 97,600, 96,900
+  and 99,300 creates per second for the five directories, and 95,300, 72,500, 64,600 and 61,000 for four. The second host
+  was also a third slower at 768,000 files. Whether a quiet one meets the target at 10 million files is not known.
+- On a disk, one create after the deletion of 768,000 files waits 360 to 540 ms, in six of seven runs. I suspect the next
+  sync of the state database, which the five members run on one device at once. It was not profiled.
