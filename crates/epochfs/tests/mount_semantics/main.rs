@@ -5,6 +5,7 @@ mod atomicity;
 mod creates;
 mod deleted_inodes;
 mod directory;
+mod directory_exchanges;
 mod failures;
 mod file_operations;
 mod kernel_size;
