@@ -157,6 +157,7 @@ impl Inode {
             let state = self.state.lock();
             (state.size.bounds.get_volatile_end_offset(), state.buffer.get_next_write_index())
         };
+        // The request needs no guard, because `self` keeps the state that corrects its reply.
         let epoch = self.session.resources.storage.get_epoch();
         let attributes = self.session.call_metadata(&self.build_attribute_query()).await?;
         if attributes.size < volatile_end_offset {

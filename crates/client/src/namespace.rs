@@ -148,7 +148,8 @@ impl Client {
         self.rename_as(None, (parent_id, name), (new_parent_id, new_name), mode).await
     }
 
-    /// Like [`Self::rename`]. The sticky bit applies to `user`, who must be able to write a directory that changes its parent.
+    /// Like [`Self::rename`]. The sticky bit applies to `user`, who also needs write permission for a directory that
+    /// changes its parent.
     pub async fn rename_as(
         &self,
         user: Option<User>,

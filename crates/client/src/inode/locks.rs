@@ -177,10 +177,11 @@ impl Inode {
         };
         if outcome == Outcome::Lock(LockStatus::Queued) {
             let wait_request = WaitForLock { session_id: session.id, inode_id, lock_request_id };
+            let cancellation = Operation::CancelLock { inode_id, lock_request_id };
             outcome = tokio::select! {
                 biased;
                 status = session.call_metadata(&wait_request) => Outcome::Lock(status?),
-                () = cancelled => match session.send_mutation(Operation::CancelLock { inode_id, lock_request_id }).await?.0 {
+                () = cancelled => match session.send_mutation(cancellation).await?.0 {
                     Outcome::Lock(LockStatus::Cancelled) => return Err(Error::Interrupted),
                     outcome => outcome,
                 },

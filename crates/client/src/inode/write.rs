@@ -315,7 +315,7 @@ impl Inode {
                 // The caller retries, with a new size.
                 WriteEvent::GenerationRequired(_) => return,
                 WriteEvent::ConfirmationRequired(sender) => {
-                    let predecessors = predecessors.expect("only they give the target a confirmed epoch");
+                    let predecessors = predecessors.expect("confirmed_epoch is set only with predecessors");
                     let start = (contents, range.start);
                     return drop(spawn(inode.clone().confirm_predecessors(predecessors, start, write_index, sender)));
                 }
