@@ -17,7 +17,7 @@ const MAX_PATH_NAME_COUNT: usize = 2048;
 impl Leader {
     pub async fn mutate(self: &Arc<Self>, mut request: Mutate) -> RequestResult<Outcome> {
         let (size_bytes, session_id) = (check_request_limits(&request)?, request.session_id);
-        let (mut end_offset, mut time_change) = (None, None);
+        let (mut end_offset, mut stamp_exchange) = (None, None);
         match request.operation {
             Operation::Resize { inode_id, is_grow_only, .. } => {
                 end_offset = self.prepare_resize(inode_id, session_id, is_grow_only).await?;
@@ -25,12 +25,12 @@ impl Leader {
             Operation::SetAttributes { inode_id, changes, ref mut last_stamp } if changes.concerns_writers() => {
                 let informed_id = last_stamp.map(|_| session_id);
                 *last_stamp = self.exchange_stamps(inode_id, informed_id).await?.max(*last_stamp);
-                time_change = Some((inode_id, informed_id));
+                stamp_exchange = Some((inode_id, informed_id));
             }
             _ => {}
         }
         let applied = self.propose(Change::Mutate { request, end_offset }, size_bytes).await?;
-        if let Some((inode_id, informed_id)) = time_change {
+        if let Some((inode_id, informed_id)) = stamp_exchange {
             self.exchange_stamps(inode_id, informed_id).await?;
         }
         self.finish_mutation(session_id, applied).await
