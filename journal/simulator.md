@@ -128,3 +128,14 @@ The files that do grow, the streams and appends, were only ever opened for writi
 The first attempt looked right and found nothing. Most actors were idle when the file was announced, and frequent crashes
 also hit the writer that had to survive. Only the disabled safeguard showed that; a new workload needs such a test.
 With the safeguard, the new workload found no further bug in 5,500 seeds.
+
+## The runs with the new workloads
+
+| Commit | Random and directed seeds | Failures |
+|---|---|---|
+| 118aaf7 | 20,000 and 8,216 | Compaction had no room after a restart ([space-admission.md](space-admission.md)). A write whose predecessor was lost to `ENOSPC` got `EIO` |
+| 20a4188 | 50,000 and 7,520 | A modification time went back after `discard-lost-data` ([data-loss.md](data-loss.md)) |
+| 3e04227 | 16,000 and 3,008 | None |
+| c7ed2e2 | 100,000 and 15,040 | None. One slow machine did not finish its last 10 seeds, which then ran on another |
+
+Each failure is fixed, with a test that does not depend on its seed.
