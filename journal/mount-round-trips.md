@@ -172,6 +172,20 @@ poll only on a machine with 8 cores or more, and pause when a yield shows that a
 took several cores' worth of time from the virtual machine, all versions fell to between 2,000 and 6,000, and MooseFS
 kept 4,500 to 5,400: a chain of many threads suffers from each stolen core.
 
+### The result
+
+The final design on that machine with Linux 7.3, in three alternating runs of the `metadata` scenario. The first run of the
+first row overlapped other work. [performance.md](../docs/performance.md) has the machine with Linux 6.18.
+
+| Version | Creates in the root | Two directories down | The same without `O_EXCL` | Untar |
+|---|---|---|---|---|
+| Final | 10,748, 17,891, 14,820 | 8,592, 16,229, 13,496 | 7,885, 16,273, 13,102 | 200, 265, 219 |
+| Before | 7,026, 6,477, 5,086 | 6,703, 6,520, 3,922 | 6,802, 6,764, 4,570 | 162, 171, 177 |
+| MooseFS | 5,098, 5,805, 4,743 | 5,043, 6,203, 5,311 | 5,880, 5,371, 4,910 | 239, 323, 253 |
+| Null FUSE with sleeping threads | 20,795, 21,996, 21,715 | | | |
+
+Once a query was as fast as it is now, the prediction was worth only about a tenth.
+
 ## Deleted inodes that the kernel still uses
 
 An open FIFO failed with `ESTALE` after its `unlink`, and so did concurrent removals of one tree. Handles for these types
