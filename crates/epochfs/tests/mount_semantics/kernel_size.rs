@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{Read, Seek, SeekFrom, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -16,6 +17,25 @@ fn run_beside(disturb: impl Fn(), check: impl FnOnce() + Send) {
         while !checking_thread.is_finished() {
             disturb();
         }
+    });
+}
+
+/// Writes the 10-byte records `record_indexes`, while each of `actions` is repeated on its number of threads.
+fn repeat_during_growth(writer: &File, mut record_indexes: Range<u64>, actions: &[(usize, &(dyn Fn() + Sync))]) {
+    let is_writing = &AtomicBool::new(true);
+    std::thread::scope(|scope| {
+        for &(thread_count, action) in actions {
+            for _ in 0..thread_count {
+                scope.spawn(move || {
+                    while is_writing.load(Ordering::Relaxed) {
+                        action();
+                    }
+                });
+            }
+        }
+        let result = record_indexes.try_for_each(|index| writer.write_all_at(&[1; 10], 10 * index));
+        is_writing.store(false, Ordering::Relaxed);
+        result.unwrap();
     });
 }
 
@@ -166,46 +186,23 @@ fn offset_of_an_append_follows_a_truncation_without_a_stat() {
 fn sendfile_returns_no_zeros_in_place_of_a_concurrent_local_write() {
     let directory = SharedDirectory::create();
     let [writer, reader] = [(); 2].map(|()| directory.open_file(0, "file"));
-    let is_writing = AtomicBool::new(true);
     let check_tail = || {
-        while is_writing.load(Ordering::Relaxed) {
-            let (mut offset, mut data) = (reader.metadata().unwrap().len().saturating_sub(100), Vec::new());
-            let (mut pipe_reader, pipe_writer) = std::io::pipe().unwrap();
-            rustix::fs::sendfile(pipe_writer, &reader, Some(&mut offset), 4096).unwrap();
-            pipe_reader.read_to_end(&mut data).unwrap();
-            assert!(!data.contains(&0), "zeros before offset {offset}");
-        }
+        let (mut offset, mut data) = (reader.metadata().unwrap().len().saturating_sub(100), Vec::new());
+        let (mut pipe_reader, pipe_writer) = std::io::pipe().unwrap();
+        rustix::fs::sendfile(pipe_writer, &reader, Some(&mut offset), 4096).unwrap();
+        pipe_reader.read_to_end(&mut data).unwrap();
+        assert!(!data.contains(&0), "zeros before offset {offset}");
     };
-    std::thread::scope(|scope| {
-        (0..3).for_each(|_| drop(scope.spawn(check_tail)));
-        let result = (0..3000).try_for_each(|index| writer.write_all_at(&[1; 10], 10 * index));
-        is_writing.store(false, Ordering::Relaxed);
-        result.unwrap();
-    });
+    repeat_during_growth(&writer, 0..3000, &[(3, &check_tail)]);
 }
 
 #[test]
 fn sendfile_returns_no_zeros_of_a_growing_file_beside_lookups_of_its_name() {
     let directory = SharedDirectory::create();
     let (writer, reader) = open_writer_and_reader(&directory, &[1; 10]);
-    let is_writing = AtomicBool::new(true);
-    let check_contents = || {
-        while is_writing.load(Ordering::Relaxed) {
-            assert!(!read_with_sendfile(&reader, 65_536).contains(&0));
-        }
-    };
-    let look_up_file = || {
-        while is_writing.load(Ordering::Relaxed) {
-            directory.get_path(1, "file").metadata().unwrap();
-        }
-    };
-    std::thread::scope(|scope| {
-        (0..3).for_each(|_| drop(scope.spawn(check_contents)));
-        (0..2).for_each(|_| drop(scope.spawn(look_up_file)));
-        let result = (1..1500).try_for_each(|index| writer.write_all_at(&[1; 10], 10 * index));
-        is_writing.store(false, Ordering::Relaxed);
-        result.unwrap();
-    });
+    let check_contents = || assert!(!read_with_sendfile(&reader, 65_536).contains(&0));
+    let look_up_file = || _ = directory.get_path(1, "file").metadata().unwrap();
+    repeat_during_growth(&writer, 1..1500, &[(3, &check_contents), (2, &look_up_file)]);
 }
 
 #[test]
