@@ -3,6 +3,7 @@
 mod backup;
 mod client;
 mod copies;
+mod drain;
 mod files;
 mod members;
 mod missing_data;
@@ -11,6 +12,7 @@ mod survey;
 mod verify;
 
 pub use client::{AdminClient, Service};
+pub use drain::are_drained;
 pub use files::{DamagedFile, FileLocation, StripeLocation};
 pub use members::MemberView;
 pub use missing_data::MissingDataReport;

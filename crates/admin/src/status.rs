@@ -3,7 +3,9 @@
 use std::time::{Duration, SystemTime};
 
 use epochfs_map::ServerState;
-use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, GroupCounts, Health, MigrationStatus, ServerStatus, Status};
+use epochfs_protocol::admin::{
+    Diagnosis, DiagnosisKind, GroupCounts, Health, MigrationStatus, ServerStatus, Status, rank_diagnoses,
+};
 use epochfs_protocol::map::{Capacity, ServerStatistics};
 use epochfs_protocol::metadata::ClientStatus;
 use serde::Serialize;
@@ -87,13 +89,12 @@ impl AdminClient {
             Ok((clients, metadata_members)) => {
                 view.add_members(metadata_members);
                 view.client_count = Some(clients.len());
-                view.diagnoses.extend(diagnose_clients(&clients));
+                diagnose_clients(&clients).into_iter().for_each(|diagnosis| view.add_diagnosis(diagnosis));
             }
             Err(error) => {
-                view.health = Health::Unavailable;
                 let remedy = "Files cannot be opened or closed until they do; stored data is not affected.".to_owned();
                 let (kind, message) = (DiagnosisKind::MetadataUnavailable, format!("{error:#}."));
-                view.diagnoses.insert(0, Diagnosis { kind, server_names: Vec::new(), message, remedy });
+                view.add_diagnosis(Diagnosis { kind, server_names: Vec::new(), message, remedy });
             }
         }
         Ok(view)
@@ -101,6 +102,12 @@ impl AdminClient {
 }
 
 impl StatusView {
+    /// Adds `diagnosis` in the order of severity, and lowers the health to what it implies.
+    pub(crate) fn add_diagnosis(&mut self, diagnosis: Diagnosis) {
+        self.diagnoses.push(diagnosis);
+        self.health = self.health.max(rank_diagnoses(&mut self.diagnoses));
+    }
+
     /// Adds the members of one service.
     fn add_members(&mut self, members: Vec<MemberView>) {
         let unreachable_members: Vec<_> = members.iter().filter(|member| !member.is_reachable).collect();
@@ -113,10 +120,7 @@ impl StatusView {
                 members.len()
             );
             let remedy = format!("Restart each, or run `epochfs member add {service} HOST:PORT --replace NAME`.");
-            self.diagnoses.push(Diagnosis { kind: DiagnosisKind::MemberDown, server_names, message, remedy });
-            if self.health == Health::Ok {
-                self.health = Health::Degraded;
-            }
+            self.add_diagnosis(Diagnosis { kind: DiagnosisKind::MemberDown, server_names, message, remedy });
         }
         self.members.extend(members);
     }

@@ -22,6 +22,13 @@ pub fn join_names(names: &[impl AsRef<str>]) -> String {
     }
 }
 
+/// Returns all of `names` as the last arguments of a shell command.
+pub fn join_arguments(names: &[String]) -> String {
+    let separator = names.iter().any(|name| name.starts_with('-')).then_some("--");
+    // Quoting fails only for a NUL character, which `validate_label` refuses.
+    shlex::try_join(separator.into_iter().chain(names.iter().map(String::as_str))).unwrap_or_default()
+}
+
 pub fn format_bytes(bytes: u64) -> String {
     bytesize::ByteSize(bytes).to_string()
 }

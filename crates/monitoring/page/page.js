@@ -15,6 +15,8 @@
  */
 
 const REFRESH_MILLISECONDS = 1000;
+// Exceeds the 8 s after which the server reports that a service does not answer.
+const REQUEST_TIMEOUT_SECONDS = 9;
 const SERIES = { write: "Client writes", read: "Client reads", migration: "Migration" };
 const SERIES_KEYS = /** @type {SeriesKey[]} */ (Object.keys(SERIES));
 const HEALTH_LABELS = { ok: "ok: all data has three copies", degraded: "degraded", unavailable: "unavailable" };
@@ -141,10 +143,16 @@ function renderChart(samples) {
   setChildren("chart", ...elements);
 }
 
+/** @param {unknown} error */
+function describeError(error) {
+  if (!(error instanceof Error)) return String(error);
+  return ["TimeoutError", "AbortError"].includes(error.name) ? `no answer within ${REQUEST_TIMEOUT_SECONDS} s` : error.message;
+}
+
 async function refreshPage() {
   let errorMessage = "";
   try {
-    const response = await fetch("overview.json");
+    const response = await fetch("overview.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_SECONDS * 1000) });
     if (!response.ok) throw new Error(await response.text());
     /** @type {{status: Status, epochs: EpochRecord[], samples: Sample[]}} */
     const { status, epochs, samples } = await response.json();
@@ -154,7 +162,7 @@ async function refreshPage() {
     setChildren("epochs", ...epochRows.reverse());
     renderChart(samples);
   } catch (error) {
-    errorMessage = `The figures below are out of date: ${error instanceof Error ? error.message : error}`;
+    errorMessage = `The figures below are out of date: ${describeError(error)}`;
     renderHealth("unavailable", "unknown");
   }
   setChildren("error", errorMessage);

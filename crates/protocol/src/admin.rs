@@ -34,13 +34,13 @@ pub struct AdminRefusal(pub String);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStatus;
 
-/// Whether the data is accessible and fully redundant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Whether the data is accessible and fully redundant. It is the worst [`DiagnosisKind::get_health`] of a status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
-    /// Every group accepts writes, and all data has three copies on servers that are up. A migration may be running.
+    /// Every group accepts writes, and all data has valid copies on servers that are up in three failure domains.
     Ok,
-    /// Every group accepts reads and writes, but some data has fewer than three copies on servers that are up.
+    /// Every group accepts reads and writes, but some data or a service tolerates fewer failures than it should.
     Degraded,
     /// Some group does not accept writes, or some data has no copy on a server that is up.
     Unavailable,
@@ -53,7 +53,7 @@ pub struct Status {
     pub epoch: Epoch,
     /// The map's revision.
     pub revision: Revision,
-    /// Summary of `groups`.
+    /// Summary of `diagnoses`.
     pub health: Health,
     /// The pool's capacity.
     pub capacity: Capacity,
@@ -143,7 +143,7 @@ pub struct Diagnosis {
     pub remedy: String,
 }
 
-/// The kinds of [`Diagnosis`], most severe first.
+/// The kinds of [`Diagnosis`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DiagnosisKind {
@@ -177,6 +177,36 @@ pub enum DiagnosisKind {
     ClientSilent,
     /// A member of a Raft service does not answer its leader. `epochfs status` adds this kind.
     MemberDown,
+    /// Some data has fewer than three copies on servers that are up.
+    CopiesMissing,
+    /// Two copies of some data are in one failure domain.
+    DomainShared,
+}
+
+impl DiagnosisKind {
+    /// Returns the best health that a cluster with this diagnosis can have.
+    pub fn get_health(self) -> Health {
+        match self {
+            Self::DataUnreadable | Self::WritesBlocked | Self::MetadataUnavailable => Health::Unavailable,
+            Self::CopiesMissing | Self::DomainShared | Self::CorruptExtents | Self::MemberDown => Health::Degraded,
+            Self::ServerDown
+            | Self::OldDisk
+            | Self::DrainBlocked
+            | Self::ServerFull
+            | Self::ServerExcluded
+            | Self::PeerUnreachable
+            | Self::MigrationPaused
+            | Self::MigrationStalled
+            | Self::ServerStandby
+            | Self::ClientSilent => Health::Ok,
+        }
+    }
+}
+
+/// Sorts `diagnoses`, most severe first, and returns the health that they imply.
+pub fn rank_diagnoses(diagnoses: &mut [Diagnosis]) -> Health {
+    diagnoses.sort_by_key(|diagnosis| (std::cmp::Reverse(diagnosis.kind.get_health()), diagnosis.kind));
+    diagnoses.first().map_or(Health::Ok, |diagnosis| diagnosis.kind.get_health())
 }
 
 /// Returns the recent epochs and bandwidths.
@@ -245,6 +275,8 @@ pub enum ServerChange {
     /// Forgets a server that is in no group. An unknown name is not an error, so that the request is idempotent.
     Remove,
     /// Declares that the data of a server that is down is permanently gone, and forgets the server.
+    ///
+    /// It is refused unless all of that data has a valid copy on a server that is up.
     RemoveLost,
     /// Sets the attributes that are `Some`.
     Configure {
@@ -253,6 +285,8 @@ pub enum ServerChange {
         /// The rack, or another unit that can fail as a whole.
         failure_domain: Option<String>,
     },
+    /// Like `RemoveLost`, and also if that gives up the last copy of some data.
+    RemoveLastCopies,
 }
 
 /// The effect of a [`ChangeServers`].
@@ -270,7 +304,7 @@ pub struct ChangeReport {
     pub move_bytes: u64,
     /// Estimate of the migration's duration. `None` if the cluster has not yet measured a rate.
     pub estimated_seconds: Option<u64>,
-    /// Groups that have data whose last copy is on a server that the change declares lost.
+    /// Groups that have data whose last valid copy may be on a server that the change declares lost.
     pub damaged_group_count: u32,
     /// Every server that has groups before or after the change.
     pub servers: Vec<ServerForecast>,
@@ -293,7 +327,7 @@ pub struct ServerForecast {
     pub resulting_group_count: u32,
 }
 
-/// Succeeds if stopping the named servers now keeps all data readable and writable.
+/// Succeeds if stopping the named servers now keeps all data readable and writable, and no server is catching up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckStop {
     /// Names of the servers.

@@ -19,6 +19,16 @@ pub enum Safeguard {
     Deduplication,
     /// A former member is released only when three members are complete.
     ReleaseRule,
+    /// The status counts the copies of data that was written before a group's last release.
+    IdleGroupCopies,
+    /// The status reports copies that share a failure domain.
+    SharedDomainReport,
+    /// `ok-to-stop` fails while a server is catching up.
+    StopAfterRecovery,
+    /// `remove --lost` keeps the last copy of any data.
+    LastCopyCheck,
+    /// A drain also waits for the disks that the server had before a restart.
+    ReplacedDiskDrain,
     /// A group refuses a write from before a truncation.
     TruncateGeneration,
     /// The `Range` leases of waiting opens end when an `Exclusive` holder becomes `Uncached`.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::{Scenario, run_scenario};
 
 /// Every safeguard that a simulation can disable.
-pub const SAFEGUARDS: [Safeguard; 12] = [
+pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::EpochCheck,
     Safeguard::SessionFence,
     Safeguard::Seal,
@@ -19,6 +19,11 @@ pub const SAFEGUARDS: [Safeguard; 12] = [
     Safeguard::ThirdSync,
     Safeguard::Deduplication,
     Safeguard::ReleaseRule,
+    Safeguard::IdleGroupCopies,
+    Safeguard::SharedDomainReport,
+    Safeguard::StopAfterRecovery,
+    Safeguard::LastCopyCheck,
+    Safeguard::ReplacedDiskDrain,
     Safeguard::TruncateGeneration,
     Safeguard::RangeRevocation,
     Safeguard::PredecessorCheck,

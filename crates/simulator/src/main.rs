@@ -43,7 +43,7 @@ fn create_scenario_parser() -> impl TypedValueParser<Value = &'static Scenario> 
 }
 
 fn parse_safeguard(name: &str) -> Result<Safeguard, String> {
-    let safeguard = SAFEGUARDS.into_iter().find(|safeguard| format!("{safeguard:?}").eq_ignore_ascii_case(name));
+    let safeguard = SAFEGUARDS.iter().copied().find(|safeguard| format!("{safeguard:?}").eq_ignore_ascii_case(name));
     safeguard.ok_or_else(|| format!("expected one of {SAFEGUARDS:?}"))
 }
 

@@ -72,10 +72,10 @@ impl Operator {
     }
 
     async fn declare_lost(&self, names: &[String]) {
-        if let Some(report) = self.change_servers(names, ServerChange::RemoveLost).await {
+        let may_lose_data = self.cluster.may_lose_data.load(Ordering::Relaxed);
+        let change = if may_lose_data { ServerChange::RemoveLastCopies } else { ServerChange::RemoveLost };
+        if self.change_servers(names, change).await.is_some() {
             self.cluster.world.record_coverage("operator: server declared lost");
-            let is_expected = report.damaged_group_count == 0 || self.cluster.may_lose_data.load(Ordering::Relaxed);
-            assert!(is_expected, "the loss of {names:?} destroyed the last copy of some data");
         }
     }
 

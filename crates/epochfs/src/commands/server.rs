@@ -1,9 +1,8 @@
 //! `epochfs server`.
 
-use anyhow::{Context, Result, bail};
-use epochfs_admin::Service;
-use epochfs_map::ServerState;
-use epochfs_protocol::admin::{ChangeReport, CheckStop, ServerChange, Status};
+use anyhow::Result;
+use epochfs_admin::{Service, are_drained};
+use epochfs_protocol::admin::{AdminRefusal, ChangeReport, CheckStop, ServerChange, Status};
 
 use super::migration::{WaitArguments, wait_with_progress};
 use crate::arguments::GlobalArguments;
@@ -40,9 +39,12 @@ pub enum ServerCommand {
     Remove {
         #[command(flatten)]
         target: ChangeArguments,
-        /// Declare that the servers' data is permanently gone. Check the effect with --dry-run first
+        /// Declare that the servers' data is permanently gone. Refused if that may give up the last copy of any data
         #[arg(long)]
         lost: bool,
+        /// With --lost, also give up data that has no valid copy on a server that is up. This cannot be undone
+        #[arg(long, requires = "lost")]
+        accept_data_loss: bool,
     },
     /// Set the weight or the rack of servers
     #[command(group = clap::ArgGroup::new("attributes").required(true).multiple(true))]
@@ -56,7 +58,7 @@ pub enum ServerCommand {
         #[arg(long, visible_alias = "failure-domain", group = "attributes")]
         rack: Option<String>,
     },
-    /// Exit 0 if stopping the servers now keeps all data readable and writable
+    /// Exit 0 if stopping the servers now keeps all data readable and writable, and no server is catching up
     OkToStop {
         /// Names of the servers
         #[arg(required = true, value_delimiter = ',', value_name = "NAME")]
@@ -98,10 +100,17 @@ impl ServerCommand {
                 Ok(())
             }
             Self::CancelDrain(target) => target.apply_change(global, ServerChange::CancelDrain, &[]).await,
-            Self::Remove { target, lost } => {
-                target
-                    .apply_change(global, if lost { ServerChange::RemoveLost } else { ServerChange::Remove }, &[])
-                    .await
+            Self::Remove { target, lost: false, .. } => target.apply_change(global, ServerChange::Remove, &[]).await,
+            Self::Remove { target, accept_data_loss: true, .. } => {
+                target.apply_change(global, ServerChange::RemoveLastCopies, &[]).await
+            }
+            Self::Remove { target, .. } => {
+                let result = target.apply_change(global, ServerChange::RemoveLost, &[]).await;
+                if target.dry_run && result.as_ref().is_err_and(anyhow::Error::is::<AdminRefusal>) {
+                    // The dry run fails as the change would, and also reports what --accept-data-loss would do.
+                    target.apply_change(global, ServerChange::RemoveLastCopies, &[]).await?;
+                }
+                result
             }
             Self::Set { target, weight, rack } => {
                 target.apply_change(global, ServerChange::Configure { weight, failure_domain: rack }, &[]).await
@@ -130,23 +139,6 @@ async fn check_stop(global: &GlobalArguments, names: Vec<String>) -> Result<()> 
     Ok(verdict?)
 }
 
-/// Returns whether the disks of all of `names` may be destroyed, or an error if a drain has ended in another way.
-pub fn are_drained(status: &Status, names: &[String]) -> Result<bool> {
-    let mut is_drained = true;
-    for name in names {
-        let row = status.servers.iter().find(|row| row.server.name == *name);
-        match row.with_context(|| format!("{name} was removed before its drain was seen to finish"))?.server.state {
-            ServerState::Drained => {}
-            ServerState::Draining => is_drained = false,
-            ServerState::Lost => bail!("{name} was declared lost before its drain finished; see `epochfs status`"),
-            ServerState::Active | ServerState::Standby => {
-                bail!("{name} is no longer draining; do not destroy its disks")
-            }
-        }
-    }
-    Ok(is_drained)
-}
-
 fn format_report(report: &ChangeReport, is_dry_run: bool) -> String {
     if !report.is_changed {
         return format!("Nothing to change at epoch {}.", report.epoch);
@@ -167,7 +159,9 @@ fn format_report(report: &ChangeReport, is_dry_run: bool) -> String {
     }
     if report.damaged_group_count > 0 {
         let count = report.damaged_group_count;
-        text += &format!("\n{count} groups have data with no other copy. `epochfs locate --damaged` lists the files.");
+        text += &format!(
+            "\n{count} groups have data with no valid copy on a server that is up. `epochfs locate --damaged` lists the files."
+        );
     }
     if is_dry_run {
         let rows = report.servers.iter().map(|server| {

@@ -46,7 +46,14 @@ fn locate_names_the_servers_whose_loss_damages_a_file() {
     };
     assert_eq!(list_damaged_paths(false), expected);
 
-    cluster.run_command(&["server", "remove", "--lost", &Vec::from_iter(servers[0].iter().cloned()).join(",")]);
+    let names = Vec::from_iter(servers[0].iter().cloned()).join(",");
+    assert_contains(&cluster.run_refused(&["server", "remove", "--lost", &names]), "--accept-data-loss");
+    let dry_run =
+        cluster.create_command(&["server", "remove", "--lost", &names, "--dry-run", "--json"]).output().unwrap();
+    let report: Value = serde_json::from_slice(&dry_run.stdout).unwrap();
+    assert!(!dry_run.status.success() && report["damaged_group_count"].as_u64() > Some(0), "{dry_run:?}");
+    assert_eq!(list_damaged_paths(false), expected);
+    cluster.run_command(&["server", "remove", "--lost", "--accept-data-loss", &names]);
     assert_eq!(list_damaged_paths(true), expected);
     for (path, _) in paths.iter().zip(&servers).filter(|(_, names)| **names != servers[0]) {
         assert_file_equals(path, &data);

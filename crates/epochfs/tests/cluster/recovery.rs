@@ -52,7 +52,7 @@ fn pool_continues_after_the_loss_of_data_that_was_not_copied_yet() {
             cluster.get_server_status(name)["is_up"] == false && cluster.get_status()["groups"]["changing"] == 0
         });
     }
-    cluster.run_command(&["server", "remove", "--lost", "storage-0,storage-1,storage-2"]);
+    cluster.run_command(&["server", "remove", "--lost", "--accept-data-loss", "storage-0,storage-1,storage-2"]);
     assert!(cluster.run_json(&["discard-lost-data"])["group_count"].as_u64() > Some(0));
     cluster.run_command(&["migration", "wait"]);
 

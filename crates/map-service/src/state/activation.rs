@@ -53,12 +53,8 @@ impl MapState {
     }
 
     fn install_configuration(&mut self, index: usize, configuration: Configuration) {
+        self.record_copies(index, &configuration);
         if let Some(previous) = self.map.groups[index].configuration.take() {
-            if configuration.base_version > previous.base_version {
-                let holders = previous.members.iter().filter(|member| self.has_trusted_disk(**member));
-                let holder_ids = holders.map(|member| member.server_id).collect();
-                self.group_records[index].copies.add_range(holder_ids);
-            }
             for (Member { server_id, .. }, was_complete) in previous.members.into_iter().zip(previous.is_complete) {
                 if self.map.servers[&server_id].state != ServerState::Lost {
                     let former_member =
@@ -66,9 +62,6 @@ impl MapState {
                     self.map.groups[index].former_members.push(former_member);
                 }
             }
-        }
-        for (member, _) in configuration.members.iter().zip(configuration.is_complete).filter(|(_, flag)| *flag) {
-            self.group_records[index].copies.add_complete_holder(member.server_id);
         }
         self.group_records[index].corrupt_tail_holder = None;
         let group = &mut self.map.groups[index];

@@ -30,25 +30,28 @@ impl MapState {
             self.edit_server(&mut servers, name, server_change).map_err(AdminRefusal)?;
         }
         self.check_remaining_servers(&servers).map_err(AdminRefusal)?;
+        let damaged_group_count = self.check_last_copies(changes)?;
         let previous = self.clone();
         self.replace_servers(servers, &mut change);
         self.commit_change(change);
-        Ok(self.create_report(&previous))
+        Ok(self.create_report(&previous, damaged_group_count))
     }
 
     fn edit_server(&self, servers: &mut ServerTable, name: &str, server_change: &ServerChange) -> Result<(), String> {
-        use ServerChange::{Add, CancelDrain, Configure, Drain, Remove, RemoveLost};
+        use ServerChange::{Add, CancelDrain, Configure, Drain, Remove, RemoveLastCopies, RemoveLost};
         use ServerState::{Active, Drained, Draining, Lost, Standby};
 
         let Some((server_id, server)) = self.find_server(name).and_then(|id| Some((id, servers.get_mut(&id)?))) else {
             return match server_change {
-                Remove | RemoveLost => Ok(()),
+                Remove | RemoveLost | RemoveLastCopies => Ok(()),
                 _ => Err(format!("no server is named {name}. Start it first, or see `epochfs status` for the names.")),
             };
         };
         let is_up = server.down_since.is_none();
         match (server_change, server.state) {
-            (Remove | RemoveLost, Lost) | (Add | CancelDrain, Active) | (Drain, Draining | Drained) => {}
+            (Remove | RemoveLost | RemoveLastCopies, Lost)
+            | (Add | CancelDrain, Active)
+            | (Drain, Draining | Drained) => {}
             (_, Lost) => return Err(format!("server {name} was declared lost. Start it with empty data directories.")),
             (Add | CancelDrain, _) if self.server_records[&server_id].is_superseded => {
                 return Err(format!("server {name} is a replaced disk. To use it again, start a server on it."));
@@ -60,17 +63,17 @@ impl MapState {
             (Add | CancelDrain, _) => server.state = Active,
             (Drain, Standby) => server.state = Drained,
             (Drain, Active) => server.state = Draining,
-            (Remove | RemoveLost, Standby | Drained) => _ = servers.remove(&server_id),
+            (Remove | RemoveLost | RemoveLastCopies, Standby | Drained) => _ = servers.remove(&server_id),
             (Remove, _) => {
                 return Err(format!(
                     "server {name} holds data. Run `epochfs server drain --wait` first, or, if its disks are gone for \
                      good, `epochfs server remove --lost`."
                 ));
             }
-            (RemoveLost, _) if is_up => {
+            (RemoveLost | RemoveLastCopies, _) if is_up => {
                 return Err(format!("server {name} is up, so it is not lost. Drain it, or stop it and retry."));
             }
-            (RemoveLost, _) => server.state = Lost,
+            (RemoveLost | RemoveLastCopies, _) => server.state = Lost,
             (Configure { weight, failure_domain }, _) => configure_server(server, *weight, failure_domain.as_deref())?,
         }
         Ok(())
@@ -190,11 +193,13 @@ impl MapState {
         counts
     }
 
-    fn create_report(&self, previous: &MapState) -> ChangeReport {
+    fn create_report(&self, previous: &MapState, damaged_group_count: u32) -> ChangeReport {
         let mut gains = BTreeMap::<ServerId, u32>::new();
-        for (old, new) in previous.group_records.iter().zip(&self.group_records) {
+        for ((old, new), group) in previous.group_records.iter().zip(&self.group_records).zip(&previous.map.groups) {
             let Some((old_target, new_target)) = old.target.zip(new.target) else { continue };
-            new_target.iter().filter(|id| !old_target.contains(id)).for_each(|id| *gains.entry(*id).or_default() += 1);
+            let needs_copy =
+                |id: &ServerId| !old_target.contains(id) && group.iter_holders().all(|holder| holder != (*id, true));
+            new_target.into_iter().filter(needs_copy).for_each(|id| *gains.entry(id).or_default() += 1);
         }
         let group_bytes = previous.estimate_group_bytes();
         let get_bytes = |group_count: u32| group_bytes.saturating_mul(group_count.into());
@@ -223,10 +228,7 @@ impl MapState {
             total_replica_count: (self.map.groups.len() * REPLICA_COUNT) as u32,
             move_bytes: get_bytes(moved_replica_count),
             estimated_seconds: rate.map(|rate| max_gain_bytes.div_ceil(rate)).or((max_gain_bytes == 0).then_some(0)),
-            damaged_group_count: self
-                .list_groups_with_lost_data()
-                .len()
-                .saturating_sub(previous.list_groups_with_lost_data().len()) as u32,
+            damaged_group_count,
             servers: forecasts.filter(|server| server.group_count + server.resulting_group_count > 0).collect(),
         }
     }

@@ -1,13 +1,42 @@
-//! Lets a group continue after it has lost the last copy of some data.
+//! Guards the last copy of data, and lets a group continue after it has lost one.
+
+use std::collections::BTreeSet;
 
 use epochfs_map::{DataLoss, Group};
-use epochfs_protocol::admin::DiscardLostData;
-use epochfs_runtime::record_coverage;
-use epochfs_types::Version;
+use epochfs_protocol::admin::{AdminRefusal, DiscardLostData, ServerChange};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
+use epochfs_types::{ServerId, Version};
 
 use super::{Change, CopyHistory, MapState};
+use crate::text::{join_arguments, join_names};
 
 impl MapState {
+    /// Returns the number of groups of which `changes` may give up a last copy. Only `RemoveLastCopies` may do so.
+    pub(super) fn check_last_copies(&self, changes: &[(String, ServerChange)]) -> Result<u32, AdminRefusal> {
+        let list_ids = |kind: ServerChange| -> BTreeSet<ServerId> {
+            changes
+                .iter()
+                .filter(|(_, change)| *change == kind)
+                .filter_map(|(name, _)| self.find_server(name))
+                .collect()
+        };
+        let lost_ids = list_ids(ServerChange::RemoveLost);
+        let last_copies = self.find_last_copies(&lost_ids);
+        if last_copies.group_count == 0 || !is_safeguard_enabled(Safeguard::LastCopyCheck) {
+            return Ok(self.find_last_copies(&list_ids(ServerChange::RemoveLastCopies)).group_count);
+        }
+        let lost_names = self.list_server_names(&lost_ids);
+        Err(AdminRefusal(format!(
+            "cannot declare {} lost: {} groups have data with no valid copy on a server that is up, so this may give up \
+             its last copy. `epochfs locate --damaged` lists the files. Start those of {} whose disks still exist, and \
+             retry. To give up the data, run `epochfs server remove --lost --accept-data-loss {}`.",
+            join_names(&lost_names),
+            last_copies.group_count,
+            join_names(&self.list_server_names(last_copies.other_holder_ids.iter().chain(&lost_ids))),
+            join_arguments(&lost_names)
+        )))
+    }
+
     pub(super) fn discard_lost_data(&mut self, request: DiscardLostData, mut change: Change) -> Option<u32> {
         if request.epoch != self.map.epoch {
             return None;

@@ -247,6 +247,11 @@ impl MapState {
         self.map.servers.iter().find(|(_, server)| server.name == name).map(|(server_id, _)| *server_id)
     }
 
+    /// Returns the names of those of `server_ids` that are in the map.
+    pub fn list_server_names<'a>(&self, server_ids: impl IntoIterator<Item = &'a ServerId>) -> Vec<String> {
+        server_ids.into_iter().filter_map(|server_id| Some(self.map.servers.get(server_id)?.name.clone())).collect()
+    }
+
     /// Returns the server's current incarnation, if it is up.
     pub fn get_live_member(&self, server_id: ServerId) -> Option<Member> {
         let server = self.map.servers.get(&server_id).filter(|server| server.down_since.is_none())?;

@@ -2,18 +2,20 @@
 
 use std::collections::BTreeSet;
 
-use epochfs_map::ServerState;
-use epochfs_types::{GroupIndex, ServerId};
+use epochfs_map::{Configuration, ServerState};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
+use epochfs_types::{GroupIndex, ServerId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Change, MapState};
+use super::{Change, MapState, has_unrepaired_extents};
 
 /// Limit on the holder sets of one group. Beyond it, sets are merged, which can only understate the copies.
 const MAX_HOLDER_SETS: usize = 16;
 
 /// For each range of versions below the active configuration's base, the servers that hold it.
 ///
-/// It is empty while three complete members hold everything. A set that includes another one is omitted.
+/// It is empty until the base has advanced since the last release. Until then, the complete members and former members
+/// of the group's row hold all of those versions, and no other server holds any. A set that includes another is omitted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyHistory {
     holder_sets: Vec<BTreeSet<ServerId>>,
@@ -21,7 +23,7 @@ pub struct CopyHistory {
 
 impl CopyHistory {
     /// Records the range that a configuration ordered.
-    pub(super) fn add_range(&mut self, mut holders: BTreeSet<ServerId>) {
+    fn add_range(&mut self, mut holders: BTreeSet<ServerId>) {
         if self.holder_sets.len() >= MAX_HOLDER_SETS {
             self.holder_sets.sort_by_key(|set| set.intersection(&holders).count());
             holders = &holders & &self.holder_sets.pop().unwrap_or_default();
@@ -35,42 +37,94 @@ impl CopyHistory {
     pub(super) fn add_complete_holder(&mut self, server_id: ServerId) {
         self.holder_sets.iter_mut().for_each(|set| _ = set.insert(server_id));
     }
+
+    fn remove_holder(&mut self, server_id: ServerId) {
+        self.holder_sets.iter_mut().for_each(|set| _ = set.remove(&server_id));
+    }
+}
+
+/// The result of [`MapState::find_last_copies`].
+#[derive(Default)]
+pub(super) struct LastCopies {
+    pub group_count: u32,
+    /// The other servers that may have that data. Each is down or has corrupt extents.
+    pub other_holder_ids: BTreeSet<ServerId>,
 }
 
 impl MapState {
-    /// Returns the holders of the part of a group's data that has the fewest holders for which `is_counted` is true.
-    ///
-    /// Returns `None` for a group that has never had a configuration, and so has no data.
-    pub fn find_weakest_holders(
-        &self,
-        group: GroupIndex,
-        is_counted: impl Fn(ServerId) -> bool,
-    ) -> Option<Vec<ServerId>> {
-        let configuration = self.map.groups[group.to_usize()].configuration.as_ref()?;
-        let members = configuration.members.iter().filter(|member| self.has_trusted_disk(**member));
-        let older_sets = self.group_records[group.to_usize()].copies.holder_sets.iter();
-        let sets = older_sets.map(|set| set.iter().copied().collect::<Vec<_>>());
-        sets.chain([members.map(|member| member.server_id).collect()])
-            .min_by_key(|set| (set.iter().filter(|server_id| is_counted(**server_id)).count(), set.len()))
+    /// Returns the holders of each part of a group's data. A group that has never had a configuration has no part.
+    pub(crate) fn list_holder_sets(&self, group: GroupIndex) -> Vec<BTreeSet<ServerId>> {
+        let Some(active) = &self.map.groups[group.to_usize()].configuration else { return Vec::new() };
+        let mut sets = self.expand_history(group.to_usize(), active).holder_sets;
+        sets.push(self.list_trusted_members(active));
+        sets
     }
 
-    /// Returns the number of copies, on servers that are up, of the group's least redundant data.
-    pub fn count_live_copies(&self, group: GroupIndex) -> Option<usize> {
-        let is_up = |server_id| self.get_live_member(server_id).is_some();
-        Some(self.find_weakest_holders(group, is_up)?.into_iter().filter(|server_id| is_up(*server_id)).count())
+    fn list_trusted_members(&self, configuration: &Configuration) -> BTreeSet<ServerId> {
+        let members = configuration.members.iter().filter(|member| self.has_trusted_disk(**member));
+        members.map(|member| member.server_id).collect()
+    }
+
+    /// Returns the history of the group `index`, with the set that an empty history implies.
+    fn expand_history(&self, index: usize, active: &Configuration) -> CopyHistory {
+        let (group, mut history) = (&self.map.groups[index], self.group_records[index].copies.clone());
+        let discarded_version = group.data_loss.as_ref().map_or(Version::ZERO, |loss| loss.last_version);
+        if history.holder_sets.is_empty()
+            && active.base_version > discarded_version
+            && is_safeguard_enabled(Safeguard::IdleGroupCopies)
+        {
+            history.add_range(group.iter_holders().filter(|(_, is_complete)| *is_complete).map(|(id, _)| id).collect());
+        }
+        history
+    }
+
+    /// Records the holders of the versions up to the base of `next`, which is about to replace the active configuration.
+    pub(super) fn record_copies(&mut self, index: usize, next: &Configuration) {
+        let Some(active) = &self.map.groups[index].configuration else { return };
+        let mut history = self.expand_history(index, active);
+        if next.base_version > active.base_version {
+            history.add_range(self.list_trusted_members(active));
+        }
+        for (member, is_complete) in next.members.iter().zip(next.is_complete) {
+            if is_complete {
+                history.add_complete_holder(member.server_id);
+            } else if active.find_member(member.server_id).is_some_and(|position| active.is_complete[position]) {
+                // A complete member stays complete, unless it has restarted with an old disk.
+                history.remove_holder(member.server_id);
+            }
+        }
+        self.group_records[index].copies = history;
     }
 
     /// Returns the groups that have data with no holder at all.
     pub(super) fn list_groups_with_lost_data(&self) -> Vec<GroupIndex> {
         let groups = self.map.iter_groups().map(|(group, _)| group);
-        groups.filter(|group| self.find_weakest_holders(*group, |_| true).is_some_and(|ids| ids.is_empty())).collect()
+        groups.filter(|group| self.list_holder_sets(*group).iter().any(BTreeSet::is_empty)).collect()
+    }
+
+    /// Finds the data of which `server_ids`, which are down, may have the last valid copy.
+    ///
+    /// The copy of another server that is down does not count, because its disks may be gone too.
+    pub(super) fn find_last_copies(&self, server_ids: &BTreeSet<ServerId>) -> LastCopies {
+        let has_valid_copy = |server_id: &ServerId| {
+            self.get_live_member(*server_id).is_some()
+                && !has_unrepaired_extents(&self.server_records[server_id].statistics)
+        };
+        let mut last_copies = LastCopies::default();
+        for (group, _) in self.map.iter_groups().take_while(|_| !server_ids.is_empty()) {
+            let mut sets = self.list_holder_sets(group);
+            sets.retain(|set| !set.is_disjoint(server_ids) && !set.iter().any(has_valid_copy));
+            last_copies.group_count += u32::from(!sets.is_empty());
+            last_copies.other_holder_ids.extend(sets.iter().flat_map(|set| set.difference(server_ids)));
+        }
+        last_copies
     }
 
     /// Stops counting the copies of a server that is lost or has an old disk.
     pub(super) fn forget_copies(&mut self, server_id: ServerId, change: &mut Change) {
         let is_lost = self.map.servers[&server_id].state == ServerState::Lost;
         for (group, record) in self.map.groups.iter_mut().zip(&mut self.group_records) {
-            record.copies.holder_sets.iter_mut().for_each(|set| _ = set.remove(&server_id));
+            record.copies.remove_holder(server_id);
             if let Some(configuration) = &mut group.configuration
                 && let Some(position) = configuration.find_member(server_id)
             {

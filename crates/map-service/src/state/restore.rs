@@ -9,7 +9,7 @@ use epochfs_map::ClusterMap;
 use epochfs_protocol::admin::AdminRefusal;
 use epochfs_types::{Epoch, Revision, ServerId};
 
-use super::{Change, CopyHistory, GroupRecord, Liveness, MapState, ServerRecord, Totals};
+use super::{Change, GroupRecord, Liveness, MapState, ServerRecord, Totals};
 
 /// Exceeds the epochs, revisions and server IDs that the lost service can have issued without any server seeing them.
 const COUNTER_MARGIN: u32 = 1_000_000;
@@ -81,12 +81,6 @@ impl MapState {
 }
 
 fn create_group_record(group: &epochfs_map::Group) -> GroupRecord {
-    let Some(configuration) = &group.configuration else { return GroupRecord::default() };
-    let mut copies = CopyHistory::default();
-    copies.add_range(group.iter_holders().filter(|(_, is_complete)| *is_complete).map(|(id, _)| id).collect());
-    GroupRecord {
-        target: Some(configuration.members.map(|member| member.server_id)),
-        copies,
-        corrupt_tail_holder: None,
-    }
+    let target = group.configuration.as_ref().map(|active| active.members.map(|member| member.server_id));
+    GroupRecord { target, ..GroupRecord::default() }
 }

@@ -5,21 +5,23 @@ use std::time::Duration;
 
 use epochfs_map::ServerState;
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, ServerStatus, Status};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
+use epochfs_types::REPLICA_COUNT;
 
 use super::{LiveFigures, list_damaged_groups};
 use crate::state::{FULL_DIVISOR, MapState, has_unrepaired_extents, is_full};
-use crate::text::{format_bytes, join_names};
+use crate::text::{format_bytes, join_arguments, join_names};
 
 const STALL_TIME: Duration = Duration::from_secs(180);
 
 pub fn list_diagnoses(state: &MapState, status: &Status, live_figures: &LiveFigures) -> Vec<Diagnosis> {
     let mut diagnoses = diagnose_servers(state, status);
     diagnoses.extend(diagnose_unreadable_data(state, status));
+    diagnoses.extend(diagnose_missing_copies(status));
     diagnoses.extend(diagnose_blocked_writes(status));
     diagnoses.extend(diagnose_blocked_drain(state, status));
     diagnoses.extend(diagnose_unreachable_pairs(state, live_figures));
     diagnoses.extend(diagnose_migration(status, live_figures));
-    diagnoses.sort_by_key(|diagnosis| diagnosis.kind);
     diagnoses
 }
 
@@ -30,32 +32,42 @@ fn list_names(status: &Status, is_included: impl Fn(&ServerStatus) -> bool) -> V
 fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
     let mut diagnoses = Vec::new();
     let is_down = |entry: &ServerStatus| entry.server.is_in_service() && entry.server.down_since.is_some();
+    // Recovery cannot finish by itself while a group has no readable copy or too few members.
+    let select_remedy = |recovering_remedy, blocked_remedy| match status.groups.unreadable + status.groups.unwritable {
+        0 => recovering_remedy,
+        _ => blocked_remedy,
+    };
     let mut check = |kind, label: &str, remedy: &str, is_affected: &dyn Fn(&ServerStatus) -> bool| {
         let server_names = list_names(status, is_affected);
         let message = format!("{label}: {}.", join_names(&server_names));
-        diagnoses.extend((!server_names.is_empty()).then(|| Diagnosis {
-            kind,
-            server_names,
-            message,
-            remedy: remedy.into(),
-        }));
+        let remedy = remedy.replace("NAMES", &join_arguments(&server_names));
+        diagnoses.extend((!server_names.is_empty()).then_some(Diagnosis { kind, server_names, message, remedy }));
     };
     check(
         DiagnosisKind::ServerDown,
         "Down",
-        "Restart them. Their data is copied to other servers meanwhile. If their disks are gone, run `epochfs server remove --lost`.",
+        select_remedy(
+            "Restart them. Their data is copied to other servers meanwhile. If their disks are gone, run `epochfs server remove --lost NAMES`.",
+            "Restart them, and keep their disks. Some groups cannot recover without them.",
+        ),
         &|entry| is_down(entry) && !state.server_records[&entry.server_id].is_superseded,
     );
     check(
         DiagnosisKind::ServerDown,
         "Replaced by another disk under the same name",
-        "No action is needed: they are forgotten when their data has three copies again. `epochfs migration wait` returns then.",
+        select_remedy(
+            "They are forgotten when their data has three copies again. `epochfs migration wait` returns then.",
+            "Keep the replaced disks if they still exist: they may have the last copy of some data. To use one, start a server on it.",
+        ),
         &|entry| is_down(entry) && state.server_records[&entry.server_id].is_superseded,
     );
     check(
         DiagnosisKind::OldDisk,
         "Restarted with a disk that lacks data which it had synced",
-        "They catch up by themselves. Unless you restored them from a copy, check that their disks honor fsync.",
+        select_remedy(
+            "They catch up by themselves. Unless you restored them from a copy, check that their disks honor fsync.",
+            "They cannot catch up in groups that are unavailable. If their current disks still exist, restart them with those.",
+        ),
         &|entry| {
             let is_old = state.server_records[&entry.server_id].old_disk_incarnation == entry.server.incarnation;
             is_old && !status.migration.is_complete
@@ -79,7 +91,7 @@ fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
         "Run `epochfs verify`. If the count keeps rising, drain these servers and replace their disks.",
         &|entry| has_unrepaired_extents(&entry.statistics),
     );
-    check(DiagnosisKind::ServerStandby, "Started but not in service", "Run `epochfs server add`.", &|entry| {
+    check(DiagnosisKind::ServerStandby, "Started but not in service", "Run `epochfs server add NAMES`.", &|entry| {
         entry.server.state == ServerState::Standby && entry.server.down_since.is_none()
     });
     diagnoses
@@ -95,13 +107,43 @@ fn diagnose_unreadable_data(state: &MapState, status: &Status) -> Option<Diagnos
             "List the affected files with `epochfs locate --damaged`, then run `epochfs discard-lost-data`.".to_owned()
         }
         false => format!(
-            "Restart {}. Only if their disks are gone, run `epochfs server remove --lost`.",
+            "Start {} with their original disks. `epochfs locate --damaged` lists the files. Only for those whose disks \
+             are gone, run `epochfs server remove --lost NAME...`.",
             join_names(&server_names)
         ),
     };
     let message =
         format!("{} groups have unreadable data; in {lost_count} of them no copy is left.", status.groups.unreadable);
     Some(Diagnosis { kind: DiagnosisKind::DataUnreadable, server_names, message, remedy })
+}
+
+fn diagnose_missing_copies(status: &Status) -> Option<Diagnosis> {
+    let groups = status.groups;
+    (groups.degraded > groups.unreadable).then(|| Diagnosis {
+        kind: DiagnosisKind::CopiesMissing,
+        server_names: Vec::new(),
+        message: format!(
+            "{} groups have data with fewer than {REPLICA_COUNT} copies on servers that are up.",
+            groups.degraded
+        ),
+        remedy: "Stop no other server. `epochfs migration wait` returns when all copies are restored.".to_owned(),
+    })
+}
+
+pub fn diagnose_shared_domains(status: &Status, group_count: u32) -> Option<Diagnosis> {
+    if group_count == 0 || !is_safeguard_enabled(Safeguard::SharedDomainReport) {
+        return None;
+    }
+    let server_names = list_names(status, |entry| entry.server.is_in_service() && entry.server.exclusion.is_some());
+    let remedy = match server_names.is_empty() {
+        true => "`epochfs migration wait` returns when the copies have moved apart.".to_owned(),
+        false => format!(
+            "Restart or reconnect {}, or add servers in another rack. The copies then move apart.",
+            join_names(&server_names)
+        ),
+    };
+    let message = format!("{group_count} groups have data with several copies in one rack.");
+    Some(Diagnosis { kind: DiagnosisKind::DomainShared, server_names, message, remedy })
 }
 
 fn diagnose_blocked_writes(status: &Status) -> Option<Diagnosis> {

@@ -1,17 +1,20 @@
 //! Reports on the state: health, migration progress, capacity, and whether servers may be stopped.
 
+mod availability;
 mod diagnoses;
 mod stop;
 
 use std::collections::BTreeMap;
 
 use epochfs_map::{Group, ServerState};
-use epochfs_protocol::admin::{DamagedGroup, GroupCounts, Health, MigrationStatus, ServerStatus, Status};
+use epochfs_protocol::admin::{Health, MigrationStatus, ServerStatus, Status, rank_diagnoses};
 use epochfs_protocol::map::Capacity;
-use epochfs_types::{GroupIndex, REPLICA_COUNT, ServerId};
+use epochfs_types::{REPLICA_COUNT, ServerId};
 
 use crate::state::{Liveness, MapState};
 use crate::traffic::MigrationRate;
+pub use availability::list_damaged_groups;
+use availability::{GroupSummary, summarize_groups};
 pub use stop::check_stop;
 
 /// The figures that only the leader has.
@@ -22,59 +25,20 @@ pub struct LiveFigures {
     pub client_request_count: u64,
 }
 
-/// What a group can do with the servers that are up.
-struct Availability {
-    is_writable: bool,
-    /// Copies of its least redundant data that can be read. `None` if the group has never had a configuration.
-    copy_count: Option<usize>,
-}
-
-fn get_availability(state: &MapState, index: GroupIndex) -> Availability {
-    let group = &state.map.groups[index.to_usize()];
-    if state.has_three_complete_members(group) {
-        return Availability { is_writable: true, copy_count: Some(REPLICA_COUNT) };
-    }
-    let has_coordinator =
-        group.configuration.is_none() || state.select_coordinator_candidates(index.to_usize()).is_some();
-    let has_members =
-        group.proposal.as_ref().map_or(group.configuration.is_some(), |proposal| proposal.members.is_some());
-    let copy_count = if has_coordinator { state.count_live_copies(index) } else { Some(0) };
-    Availability { is_writable: has_coordinator && has_members, copy_count }
-}
-
-fn count_groups(state: &MapState) -> GroupCounts {
-    let mut counts = GroupCounts { total: state.map.groups.len() as u32, ..GroupCounts::default() };
-    for (index, group) in state.map.iter_groups() {
-        let Availability { is_writable, copy_count } = get_availability(state, index);
-        let has_incomplete_member = group.configuration.iter().any(|active| active.is_complete.contains(&false));
-        counts.clean += u32::from(state.has_three_complete_members(group) && group.former_members.is_empty());
-        counts.changing += u32::from(is_writable && group.proposal.is_some());
-        counts.backfilling += u32::from(has_incomplete_member || !group.former_members.is_empty());
-        counts.degraded += u32::from(copy_count.is_some_and(|count| count < REPLICA_COUNT));
-        counts.unwritable += u32::from(!is_writable);
-        counts.unreadable += u32::from(copy_count == Some(0));
-    }
-    counts
-}
-
 pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
-    let groups = count_groups(state);
-    let health = match (groups.unwritable + groups.unreadable, groups.degraded) {
-        (0, 0) => Health::Ok,
-        (0, _) => Health::Degraded,
-        _ => Health::Unavailable,
-    };
+    let GroupSummary { counts: groups, shared_domain_count } = summarize_groups(state);
     let mut totals = state.retired_totals;
     state.server_records.values().for_each(|record| totals.add_statistics(&record.statistics));
     let is_complete = groups.clean == groups.total;
     let remaining_bytes = if is_complete { 0 } else { estimate_remaining_bytes(state) };
     let bytes_per_second = if is_complete { 0 } else { live_figures.migration_rate.bytes_per_second };
-    let is_moving = bytes_per_second > 0 && !state.map.migration.is_paused && health != Health::Unavailable;
+    let is_moving =
+        bytes_per_second > 0 && !state.map.migration.is_paused && groups.unwritable + groups.unreadable == 0;
     let eta_seconds = if is_complete { Some(0) } else { is_moving.then(|| remaining_bytes.div_ceil(bytes_per_second)) };
     let mut status = Status {
         epoch: state.map.epoch,
         revision: state.map.revision,
-        health,
+        health: Health::Ok,
         capacity: compute_capacity(state),
         servers: list_servers(state),
         groups,
@@ -91,6 +55,8 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
         diagnoses: Vec::new(),
     };
     status.diagnoses = diagnoses::list_diagnoses(state, &status, live_figures);
+    status.diagnoses.extend(diagnoses::diagnose_shared_domains(&status, shared_domain_count));
+    status.health = rank_diagnoses(&mut status.diagnoses);
     status
 }
 
@@ -159,21 +125,4 @@ pub fn compute_capacity(state: &MapState) -> Capacity {
         )
     });
     Capacity { total_bytes, available_bytes: limits.min().unwrap_or(0).min(total_bytes.into()) as u64 }
-}
-
-pub fn list_damaged_groups(state: &MapState) -> Vec<DamagedGroup> {
-    let is_up = |server_id: ServerId| state.get_live_member(server_id).is_some();
-    let groups = state.map.iter_groups().filter(|(index, _)| get_availability(state, *index).copy_count == Some(0));
-    let describe_group = |(group, row): (GroupIndex, &Group)| {
-        let mut server_ids = state.find_weakest_holders(group, is_up).unwrap_or_default();
-        if server_ids.iter().copied().any(is_up) {
-            // The data is there, but no member may coordinate until another one is back.
-            server_ids =
-                row.configuration.iter().flat_map(|active| active.members).map(|member| member.server_id).collect();
-        }
-        let servers = server_ids.iter().filter_map(|server_id| state.map.servers.get(server_id));
-        let down_servers = servers.filter(|server| server.down_since.is_some() && server.state != ServerState::Lost);
-        DamagedGroup { group, down_server_names: down_servers.map(|server| server.name.clone()).collect() }
-    };
-    groups.map(describe_group).collect()
 }

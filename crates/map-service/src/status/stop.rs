@@ -3,46 +3,68 @@
 use std::time::SystemTime;
 
 use epochfs_protocol::admin::AdminRefusal;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{REPLICA_COUNT, ServerId};
 
-use super::get_availability;
-use crate::state::{Command, Liveness, MapState, Operation};
+use super::summarize_groups;
+use crate::state::{Command, Liveness, MapState, Operation, has_unrepaired_extents};
 use crate::text::join_names;
 
-/// Succeeds if every group stays readable and writable without `names`, and no group that is still recovering loses
-/// a copy. `silent_ids` are about to be marked down, and count as down.
+/// Succeeds if every group stays readable and writable without `names`, and has recovered from earlier failures.
+///
+/// `silent_ids` are about to be marked down, and count as down.
 pub fn check_stop(state: &MapState, names: &[String], silent_ids: &[ServerId]) -> Result<(), AdminRefusal> {
     let find_server = |name: &String| {
         state.find_server(name).ok_or_else(|| AdminRefusal(format!("no server is named {name}. See `epochfs status`.")))
     };
-    let server_ids = names.iter().map(find_server).collect::<Result<Vec<_>, _>>()?;
-    let before = mark_servers_down(state, silent_ids);
-    let after = mark_servers_down(&before, &server_ids);
-    if before.map.epoch == after.map.epoch {
+    let mut server_ids = names.iter().map(find_server).collect::<Result<Vec<_>, _>>()?;
+    server_ids.retain(|server_id| state.map.servers[server_id].is_in_service());
+    if server_ids.is_empty() {
         return Ok(());
     }
+    let is_running = server_ids.iter().any(|server_id| state.get_live_member(*server_id).is_some());
+    let other_silent_ids = Vec::from_iter(silent_ids.iter().copied().filter(|id| !server_ids.contains(id)));
+    let before = mark_servers_down(state, &other_silent_ids);
+    check_availability(&mark_servers_down(&before, &server_ids))
+        .and_then(|()| if is_running { check_recovery(&before, &server_ids) } else { Ok(()) })
+        .map_err(|reason| AdminRefusal(format!("cannot stop {}: {reason}", join_names(names))))
+}
 
-    let (mut unreadable_count, mut unwritable_count, mut recovering_count) = (0, 0, 0);
-    for (index, group) in before.map.iter_groups() {
-        let (old, new) = (get_availability(&before, index), get_availability(&after, index));
-        let is_affected = new.copy_count < old.copy_count || after.map.groups[index.to_usize()] != *group;
-        let is_recovering = group.proposal.is_some() || old.copy_count < Some(REPLICA_COUNT);
-        unreadable_count += u32::from(is_affected && new.copy_count == Some(0));
-        unwritable_count += u32::from(!new.is_writable);
-        recovering_count += u32::from(is_affected && is_recovering);
+fn check_availability(state: &MapState) -> Result<(), String> {
+    let counts = summarize_groups(state).counts;
+    match (counts.unreadable, counts.unwritable) {
+        (0, 0) => Ok(()),
+        (0, count) => Err(format!(
+            "{count} groups would not accept writes, which need {REPLICA_COUNT} servers. Add or restart servers first."
+        )),
+        (count, _) => Err(format!(
+            "{count} groups would have unreadable data. Restart the servers that are down, or stop fewer at a time."
+        )),
     }
-    let reason = match (unreadable_count, unwritable_count, recovering_count) {
-        (0, 0, 0) => return Ok(()),
-        (1.., ..) => format!("{unreadable_count} groups would have unreadable data. Stop fewer servers at a time."),
-        (_, 1.., _) => format!(
-            "{unwritable_count} groups would not accept writes, which need {REPLICA_COUNT} servers. Add or restart servers first."
-        ),
-        _ => format!(
-            "{recovering_count} of the affected groups are still changing or have fewer than {REPLICA_COUNT} copies. Run \
-             `epochfs migration wait`, and retry."
-        ),
-    };
-    Err(AdminRefusal(format!("cannot stop {}: {reason}", join_names(names))))
+}
+
+/// Fails while any server is catching up, also one that shares no group with `server_ids`.
+fn check_recovery(state: &MapState, server_ids: &[ServerId]) -> Result<(), String> {
+    let group_count = state.map.groups.iter().filter(|group| !state.has_three_complete_members(group)).count();
+    if group_count > 0 && is_safeguard_enabled(Safeguard::StopAfterRecovery) {
+        return Err(format!(
+            "{group_count} groups are still changing or have a member that is catching up. Run `epochfs migration wait`, \
+             and retry."
+        ));
+    }
+    let corrupt_records = state
+        .server_records
+        .iter()
+        .filter(|(id, record)| !server_ids.contains(id) && has_unrepaired_extents(&record.statistics));
+    let corrupt_names =
+        state.list_server_names(corrupt_records.map(|(id, _)| id).filter(|id| state.get_live_member(**id).is_some()));
+    match corrupt_names.is_empty() {
+        true => Ok(()),
+        false => Err(format!(
+            "the corrupt extents of {} may have no other valid copy. See `epochfs status`.",
+            join_names(&corrupt_names)
+        )),
+    }
 }
 
 fn mark_servers_down(state: &MapState, server_ids: &[ServerId]) -> MapState {

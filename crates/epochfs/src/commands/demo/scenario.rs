@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use epochfs_admin::AdminClient;
+use epochfs_admin::{AdminClient, are_drained};
 use epochfs_bench::{Checkpoint, Operation, Pattern, Runner, Target};
 use epochfs_local::{LocalCluster, Signal};
 use epochfs_protocol::admin::ServerChange;
@@ -15,7 +15,6 @@ use tokio::sync::oneshot;
 
 use super::report::{DemoReport, TimedCheckpoint};
 use crate::commands::bench::run_with_progress;
-use crate::commands::server::are_drained;
 use crate::output::{format_bytes, print_message};
 use crate::progress::Progress;
 

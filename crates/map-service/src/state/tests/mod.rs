@@ -2,6 +2,7 @@
 
 mod administration;
 mod formats;
+mod health;
 mod random;
 mod recovery;
 

@@ -1,7 +1,7 @@
 //! Failures, restarts, and old, empty and lost disks.
 
 use epochfs_protocol::admin::Health;
-use epochfs_protocol::admin::ServerChange::{Drain, RemoveLost};
+use epochfs_protocol::admin::ServerChange::{Drain, RemoveLastCopies, RemoveLost};
 use epochfs_protocol::map::{RegisterServer, ReportCorruptTail};
 use epochfs_types::{GroupIndex, Incarnation, ServerId};
 
@@ -112,7 +112,10 @@ fn last_member_coordinates_after_the_others_are_declared_lost() {
     let [first, second, third] = cluster.list_member_ids()[0];
     cluster.set_liveness(&[first, second, third], Liveness::Down);
     cluster.start_server(third);
-    assert_eq!(list_damaged_groups(&cluster.state)[0].down_server_names, [first, second].map(get_name));
+    assert_eq!(
+        list_damaged_groups(&cluster.state)[0].down_server_names,
+        [first.min(second), first.max(second)].map(get_name)
+    );
     cluster.change_server(first, RemoveLost).unwrap();
     assert_eq!(cluster.list_candidate_ids(), None);
     assert_eq!(cluster.change_server(second, RemoveLost).unwrap().damaged_group_count, 0);
@@ -168,7 +171,7 @@ fn loss_of_the_former_members_with_the_only_copies_is_reported() {
     }
     assert_eq!(cluster.state.map.groups[0].former_members.len(), 3);
     assert_eq!(list_damaged_groups(&cluster.state)[0].down_server_names.len(), 3);
-    let report = cluster.change_servers(members.map(|index| (get_name(index), RemoveLost)).into()).unwrap();
+    let report = cluster.change_servers(members.map(|index| (get_name(index), RemoveLastCopies)).into()).unwrap();
     assert_eq!((report.damaged_group_count, list_damaged_groups(&cluster.state)[0].down_server_names.len()), (1, 0));
 }
 
