@@ -9,6 +9,7 @@ mod members;
 mod missing_data;
 mod status;
 mod survey;
+mod upgrade;
 mod verify;
 
 pub use client::{AdminClient, Service};
@@ -17,4 +18,5 @@ pub use files::{DamagedFile, FileLocation, StripeLocation};
 pub use members::MemberView;
 pub use missing_data::MissingDataReport;
 pub use status::{MigrationView, ServerView, StatusView};
+pub use upgrade::UpgradeStatus;
 pub use verify::{VerifyProblem, VerifyReport};

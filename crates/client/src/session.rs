@@ -15,7 +15,7 @@ use epochfs_protocol::metadata::{
     SLOT_COUNT, SessionGrant, Timestamp,
 };
 use epochfs_runtime::{expect_more_events, get_boot_time, get_random_u64, record_coverage, start_detached_task};
-use epochfs_types::{Epoch, RequestId, SessionId};
+use epochfs_types::{Epoch, FeatureVersion, RequestId, SessionId};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -38,6 +38,8 @@ pub(crate) struct Session {
     pub writer: Writer,
     clock: Mutex<SessionClock>,
     renewed: Notify,
+    /// The metadata service's, as of the last renewal.
+    pub feature_version: Mutex<FeatureVersion>,
     requests: Mutex<RequestTable<Arc<Inode>>>,
     slot_permits: Semaphore,
     pub open_permits: Semaphore,
@@ -73,7 +75,7 @@ pub(crate) async fn run_to_completion<T: Send + 'static>(
 impl Session {
     /// Starts a session and its background task.
     pub async fn open(resources: Arc<Resources>) -> Result<SessionHandle, Error> {
-        let (sent_at, SessionGrant { session_id, timeout, service_time }) = loop {
+        let (sent_at, SessionGrant { session_id, timeout, service_time, feature_version }) = loop {
             let request = OpenSession { nonce: get_random_u64(), client_name: resources.options.name.clone() };
             let sent_at = get_boot_time();
             match resources.call_metadata(&request).await {
@@ -88,6 +90,7 @@ impl Session {
             resources,
             clock: Mutex::new(SessionClock::new(timeout.min(MAX_LEASE_TIME))),
             renewed: Notify::new(),
+            feature_version: Mutex::new(feature_version),
             requests: Mutex::default(),
             slot_permits: Semaphore::new(SLOT_COUNT.into()),
             open_permits: Semaphore::new(MAX_CONCURRENT_OPEN_COUNT),

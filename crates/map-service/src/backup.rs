@@ -20,11 +20,11 @@ use crate::text::join_names;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn encode_backup(state: &MapState) -> Vec<u8> {
-    postcard::to_vec(&(Replica::FORMAT_VERSION, state)).expect("the state is serializable")
+    state.map.feature_version.encode_stored(&(Replica::FORMAT_VERSION, state))
 }
 
 pub fn decode_backup(bytes: &[u8]) -> Result<MapState, AdminRefusal> {
-    match postcard::from_bytes(bytes) {
+    match epochfs_types::decode_stored(bytes) {
         Ok((Replica::FORMAT_VERSION, state)) => Ok(state),
         _ => Err(AdminRefusal(format!(
             "the backup does not have format {}. Use the version that wrote it.",

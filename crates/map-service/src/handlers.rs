@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochfs_map::{MapDelta, MigrationSettings, RoutingDelta};
 use epochfs_protocol::admin::{
     AdminRefusal, ChangeReport, ChangeServers, CheckStop, DamagedGroup, DiscardLostData, GetHistory, GetMap, GetStatus,
-    History, ListDamagedGroups, SetMigration, Status,
+    History, ListDamagedGroups, RaiseMapVersion, SetMigration, Status,
 };
 use epochfs_protocol::map::{
     Capacity, EndSessions, GetCapacity, GetRevision, Heartbeat, HeartbeatResponse, RegisterServer, Registration,
@@ -47,6 +47,7 @@ impl Service {
         self.add_method(router, Self::set_migration);
         self.add_method(router, Self::list_damaged_groups);
         self.add_method(router, Self::discard_lost_data);
+        self.add_method(router, Self::raise_feature_version);
         self.add_method(router, Self::read_backup);
         self.add_method(router, Self::restore_backup);
     }
@@ -106,6 +107,10 @@ impl Service {
 
     async fn report_corrupt_tail(self: Arc<Self>, report: ReportCorruptTail) -> LeaderResponse<()> {
         self.commit_operation(Operation::ReportCorruptTail(report)).await.map(drop)
+    }
+
+    async fn raise_feature_version(self: Arc<Self>, request: RaiseMapVersion) -> LeaderResponse<()> {
+        self.commit_operation(Operation::RaiseFeatureVersion(request.0)).await.map(drop)
     }
 
     async fn get_revision(self: Arc<Self>, _: GetRevision) -> LeaderResponse<Revision> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use epochfs_map::{Group, MapDelta, RoutingDelta};
 use epochfs_raft::{Changes, StateError, StateMachine, Table};
-use epochfs_types::{Epoch, Revision};
+use epochfs_types::{Epoch, FeatureVersion, Revision, decode_stored};
 use parking_lot::Mutex;
 use redb::{ReadTransaction, ReadableTable, TableError, WriteTransaction};
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,7 @@ pub struct UpdatePart {
 
 /// Returns the log entries of `update`, each with at most `max_part_bytes` of it.
 pub fn split_update(update: &StateUpdate, update_id: u64, max_part_bytes: usize) -> Vec<UpdatePart> {
-    let bytes = postcard::to_vec(update).expect("an update is serializable");
+    let bytes = update.get_feature_version().encode_stored(update);
     let part_count = bytes.len().div_ceil(max_part_bytes) as u32;
     let parts = (0..).zip(bytes.chunks(max_part_bytes));
     parts.map(|(index, bytes)| UpdatePart { update_id, index, part_count, bytes: bytes.to_vec() }).collect()
@@ -51,7 +51,7 @@ fn assemble_update(pending_parts: &mut PendingParts, part: UpdatePart) -> Result
     let rows = std::mem::take(pending_parts).into_iter();
     let mut parts = Vec::from_iter(rows.filter(|(key, _)| key.starts_with(&id_bytes)).map(|(_, bytes)| bytes));
     parts.push(part.bytes);
-    Ok((parts.len() == part.part_count as usize).then(|| postcard::from_bytes(&parts.concat())).transpose()?)
+    Ok((parts.len() == part.part_count as usize).then(|| decode_stored(&parts.concat())).transpose()?)
 }
 
 /// The state after one update, with the deltas that were computed from it.
@@ -125,9 +125,9 @@ impl StateMachine for Replica {
         for entry in table.iter()? {
             let (key, value) = entry?;
             if key.value().is_empty() {
-                state = postcard::from_bytes(value.value())?;
+                state = decode_stored(value.value())?;
             } else {
-                let (groups, records): (Vec<Group>, Vec<GroupRecord>) = postcard::from_bytes(value.value())?;
+                let (groups, records): (Vec<Group>, Vec<GroupRecord>) = decode_stored(value.value())?;
                 state.map.groups.extend(groups);
                 state.group_records.extend(records);
             }
@@ -139,6 +139,10 @@ impl StateMachine for Replica {
             part_table.iter()?.map(|row| row.map(|(key, bytes)| (key.value().to_vec(), bytes.value().to_vec())));
         *self.pending_parts.lock() = parts.collect::<Result<_, _>>()?;
         Ok(())
+    }
+
+    fn get_feature_version(&self) -> FeatureVersion {
+        self.view.borrow().state.map.feature_version
     }
 
     fn apply(&self, part: UpdatePart) -> Result<bool, StateError> {
@@ -165,16 +169,17 @@ impl StateMachine for Replica {
 
 fn store_changes(transaction: &WriteTransaction, previous: &MapState, state: &mut MapState) -> Result<(), StateError> {
     let mut table = transaction.open_table(TABLE)?;
+    let version = state.map.feature_version;
     let mut previous_chunks = iter_chunks(previous);
     for (index, chunk) in (0u32..).zip(iter_chunks(state)) {
         if previous_chunks.next() != Some(chunk) {
-            table.insert(index.to_be_bytes().as_slice(), postcard::to_vec(&chunk)?.as_slice())?;
+            table.insert(index.to_be_bytes().as_slice(), version.encode_stored(&chunk).as_slice())?;
         }
     }
     let groups = (std::mem::take(&mut state.map.groups), std::mem::take(&mut state.group_records));
-    let header = postcard::to_vec(state);
+    let header = version.encode_stored(state);
     (state.map.groups, state.group_records) = groups;
-    table.insert([].as_slice(), header?.as_slice())?;
+    table.insert([].as_slice(), header.as_slice())?;
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use epochfs_protocol::LeaderResponse;
 use epochfs_raft::{RaftError, RaftNode};
 use epochfs_runtime::{get_wall_time, spawn_owned};
 use epochfs_transport::{Endpoint, NodeResources, Router, ServerOptions};
-use epochfs_types::MAX_GROUP_COUNT;
+use epochfs_types::{FeatureVersion, MAX_GROUP_COUNT};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
@@ -70,6 +70,20 @@ impl Service {
         result.ok_or_else(|| self.node.get_not_leader())
     }
 
+    async fn follow_feature_version(&self) -> Infallible {
+        let mut views = self.node.get_state().view.subscribe();
+        loop {
+            let map = &self.get_view().state.map;
+            // A service without servers may be waiting for the restore of an older cluster.
+            self.endpoint.require_feature_version(if map.servers.is_empty() {
+                FeatureVersion::V1
+            } else {
+                map.feature_version
+            });
+            views.changed().await.expect("the service holds the sender");
+        }
+    }
+
     /// Returns the heartbeats that differ from the committed ones.
     pub fn list_new_reports(&self) -> LeaderResponse<Vec<ServerReport>> {
         let view = self.get_view();
@@ -112,6 +126,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     tokio::select! {
         biased;
         error = service.node.run_until_failed() => Err(error.into()),
+        never = service.follow_feature_version() => match never {},
         never = service.lead_when_elected(options.group_count) => match never {},
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use epochfs_types::{Epoch, GroupIndex, Incarnation, Revision, ServerId, SessionId};
+use epochfs_types::{Epoch, FeatureVersion, GroupIndex, Incarnation, Revision, ServerId, SessionId};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -117,6 +117,9 @@ pub struct ClusterMap {
     pub ended_sessions_revision: Revision,
     /// The pace of backfill.
     pub migration: MigrationSettings,
+    /// The messages, records and leases that the cluster may use. It never decreases.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub feature_version: FeatureVersion,
 }
 
 /// The parts of a [`ClusterMap`] that changed after `base_revision`.
@@ -138,6 +141,9 @@ pub struct MapDelta {
     pub ended_sessions: Option<(Revision, RangeSet<u64>)>,
     /// The pace of backfill.
     pub migration: MigrationSettings,
+    /// The messages, records and leases that the cluster may use. It never decreases.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub feature_version: FeatureVersion,
 }
 
 impl ClusterMap {
@@ -164,6 +170,7 @@ impl ClusterMap {
             ended_sessions: (self.ended_sessions_revision > base_revision)
                 .then(|| (self.ended_sessions_revision, self.ended_sessions.clone())),
             migration: self.migration.clone(),
+            feature_version: self.feature_version,
         }
     }
 
@@ -173,6 +180,7 @@ impl ClusterMap {
             return false;
         }
         (self.revision, self.epoch, self.migration) = (delta.revision, delta.epoch, delta.migration);
+        self.feature_version = delta.feature_version;
         self.groups.resize(delta.group_count as usize, Group::default());
         for (index, group) in delta.groups {
             self.groups[index.to_usize()] = group;
@@ -204,6 +212,7 @@ impl ClusterMap {
             group_count: self.groups.len() as u32,
             routes: routes.collect(),
             servers: servers.collect(),
+            feature_version: self.feature_version,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use epochfs_types::{Epoch, GroupIndex, REPLICA_COUNT, ServerId};
+use epochfs_types::{Epoch, FeatureVersion, GroupIndex, REPLICA_COUNT, ServerId};
 use serde::{Deserialize, Serialize};
 
 /// A group's active configuration, as clients see it.
@@ -34,6 +34,8 @@ pub struct RoutingMap {
     pub servers: BTreeMap<ServerId, RoutingServer>,
     /// By group index. `None` until the group's first configuration activates.
     pub routes: Vec<Option<Route>>,
+    /// The messages, records and leases that the cluster may use. It never decreases.
+    pub feature_version: FeatureVersion,
 }
 
 /// The routes that changed after `base_epoch`, and the whole server table.
@@ -49,6 +51,9 @@ pub struct RoutingDelta {
     pub routes: Vec<(GroupIndex, Route)>,
     /// The server table.
     pub servers: BTreeMap<ServerId, RoutingServer>,
+    /// The messages, records and leases that the cluster may use. It never decreases.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub feature_version: FeatureVersion,
 }
 
 impl RoutingMap {
@@ -57,7 +62,7 @@ impl RoutingMap {
         if delta.epoch <= self.epoch || delta.base_epoch > self.epoch {
             return false;
         }
-        self.epoch = delta.epoch;
+        (self.epoch, self.feature_version) = (delta.epoch, delta.feature_version);
         self.servers.clone_from(&delta.servers);
         self.routes.resize(delta.group_count as usize, None);
         for (index, route) in &delta.routes {

@@ -3,8 +3,10 @@
 use std::sync::{Arc, Weak};
 
 use epochfs_raft::{Changes, StateError, StateMachine};
+use epochfs_types::FeatureVersion;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use redb::ReadTransaction;
+use tokio::sync::watch;
 
 use crate::leader::Notifier;
 use crate::rows::{Rows, SWEEP_THRESHOLD_BYTES};
@@ -14,6 +16,8 @@ use crate::state::{ChangeResult, Command, State};
 #[derive(Default)]
 pub struct Replica {
     state: RwLock<State>,
+    /// A copy of the state's, which can be read while a command is applied.
+    pub feature_version: watch::Sender<FeatureVersion>,
     /// Receives the events while this member is the leader.
     notifier: Mutex<Weak<Notifier>>,
 }
@@ -22,6 +26,12 @@ impl Replica {
     /// Locks the state for reading.
     pub fn read_state(&self) -> RwLockReadGuard<'_, State> {
         self.state.read()
+    }
+
+    fn publish_feature_version(&self, state: &State) {
+        if self.get_feature_version() != state.get_feature_version() {
+            self.feature_version.send_replace(state.get_feature_version());
+        }
     }
 
     /// Returns a notifier that starts from the current state, and receives the events of all later commands.
@@ -40,13 +50,20 @@ impl StateMachine for Replica {
     type Response = Vec<ChangeResult>;
 
     fn load(&self, transaction: &ReadTransaction) -> Result<(), StateError> {
-        *self.state.write() = State::load(Rows::load(transaction)?)?;
+        let state = State::load(Rows::load(transaction)?)?;
+        self.publish_feature_version(&state);
+        *self.state.write() = state;
         Ok(())
+    }
+
+    fn get_feature_version(&self) -> FeatureVersion {
+        *self.feature_version.borrow()
     }
 
     fn apply(&self, command: Command) -> Result<Self::Response, StateError> {
         let mut state = self.state.write();
         let results = state.apply_command(command)?;
+        self.publish_feature_version(&state);
         let events = state.take_events();
         if let Some(notifier) = self.notifier.lock().upgrade() {
             notifier.handle_events(events);

@@ -55,6 +55,9 @@ impl Routes<'_> {
             "claim_ranges",
             |leader, request: ClaimRanges| async move { leader.claim_ranges(request).await },
         );
+        self.add_method("raise_feature_version", |leader, request: RaiseMetadataVersion| async move {
+            leader.raise_feature_version(request.0).await
+        });
         self.add_method("list_clients", |leader, _: ListClients| async move { leader.list_clients().await });
         self.add_method("report_size", |leader, request: ReportSize| async move { leader.report_size(request) });
         self.add_leader_method("poll_session", |leader, request: PollSession| async move {

@@ -11,6 +11,7 @@ use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 
 use epochfs_raft::{StateError, Table};
+use epochfs_types::FeatureVersion;
 use itertools::{EitherOrBoth, Itertools};
 use redb::{ReadOnlyTable, ReadTransaction, ReadableTable, TableError, WriteTransaction};
 use serde::de::DeserializeOwned;
@@ -89,6 +90,8 @@ impl RowChanges {
 /// The rows as of the last change, also if that is not in the journal yet.
 #[derive(Default)]
 pub struct Rows {
+    /// The encoding of new values.
+    pub feature_version: FeatureVersion,
     /// `None` until the first transaction has created the table.
     stored_rows: Option<ReadOnlyTable<&'static [u8], &'static [u8]>>,
     cached_rows: RowCache,
@@ -178,7 +181,7 @@ impl Rows {
 
     fn set_value<T: Serialize>(&mut self, key: Key, value: &T, is_new: bool) {
         self.value_buffer.clear();
-        append_encoded(&mut self.value_buffer, value);
+        self.value_buffer = self.feature_version.append_stored(std::mem::take(&mut self.value_buffer), value);
         append_encoded(&mut self.record, &(key, Some(ByteString(&self.value_buffer))));
         let row = self.cached_rows.get_entry(key).or_insert(CachedRow { is_new, ..CachedRow::default() });
         row.is_swept = false;
@@ -266,5 +269,5 @@ fn decode_changes(mut bytes: &[u8]) -> impl Iterator<Item = Result<JournalChange
 }
 
 fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StateError> {
-    Ok(postcard::from_bytes(bytes)?)
+    Ok(epochfs_types::decode_stored(bytes)?)
 }

@@ -10,7 +10,7 @@ use epochfs_protocol::map::{Capacity, GetCapacity};
 use epochfs_protocol::metadata::ATTEMPT_TIMEOUT;
 use epochfs_raft::{RaftError, RaftNode, StateError};
 use epochfs_runtime::{Executor, Workers};
-use epochfs_transport::{NodeResources, Router, ServerOptions, ServiceClient, TransportError};
+use epochfs_transport::{Endpoint, NodeResources, Router, ServerOptions, ServiceClient, TransportError};
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, watch};
 
@@ -92,6 +92,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         error = service.raft.run_until_failed() => Err(error.into()),
         Some(error) = fatal_error_receiver.recv() => Err(error),
         result = refresh_capacity(&service) => result,
+        never = follow_feature_version(&replica, &endpoint) => match never {},
         never = follow_leadership(&service) => match never {},
     }
 }
@@ -101,6 +102,14 @@ async fn refresh_capacity(service: &Service) -> Result<Infallible, Error> {
     loop {
         service.capacity.send_replace(Some(service.map_service.call_leader(&GetCapacity, ATTEMPT_TIMEOUT).await?));
         tokio::time::sleep(CAPACITY_REFRESH_INTERVAL).await;
+    }
+}
+
+async fn follow_feature_version(replica: &Replica, endpoint: &Endpoint) -> Infallible {
+    let mut versions = replica.feature_version.subscribe();
+    loop {
+        endpoint.require_feature_version(*versions.borrow_and_update());
+        versions.changed().await.expect("the replica holds the sender");
     }
 }
 

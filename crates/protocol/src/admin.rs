@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use epochfs_map::{ExistingFiles, MapDelta, MigrationSettings, Server};
-use epochfs_types::{Epoch, GroupIndex, Revision, ServerId};
+use epochfs_types::{Epoch, FeatureVersion, GroupIndex, Revision, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::LeaderResponse;
@@ -23,7 +23,12 @@ crate::define_methods! {
     407, Administrator: ReadMapBackup => LeaderResponse<Vec<u8>>;
     408, Administrator: RestoreMap => LeaderResponse<Result<Epoch, AdminRefusal>>;
     409, Administrator: DiscardLostData => LeaderResponse<Option<u32>>;
+    475, Administrator: RaiseMapVersion => LeaderResponse<()>;
 }
+
+/// Raises the map's feature version. The caller has checked that the running nodes support it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RaiseMapVersion(pub FeatureVersion);
 
 /// The reason for a refusal. The text names the values and the remedy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -115,6 +115,7 @@ crate::define_methods! {
     555, Administrator: ReleaseUnreferencedData => MetadataResponse<()>;
     556, Administrator: AdjustRestoredFiles => MetadataResponse<Name>;
     557, Administrator: PrepareDataLoss => MetadataResponse<epochfs_map::ExistingFiles>;
+    575, Administrator: RaiseMetadataVersion => MetadataResponse<()>;
 }
 
 /// Longest time for which the leader holds a request that waits for an event.

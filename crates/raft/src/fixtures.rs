@@ -5,6 +5,7 @@
 
 use std::path::Path;
 
+use epochfs_types::{FeatureVersion, decode_stored};
 use redb::{CompactionMode, Database};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -34,7 +35,7 @@ impl<C: Serialize + DeserializeOwned> FormatFixtures<C> {
             let mut database = Database::create(directory.join("state"))?;
             let (commands, backup) = store_sample(&database);
             database.compact(CompactionMode::Maximum)?;
-            std::fs::write(directory.join("log"), postcard::to_vec(&commands)?)?;
+            std::fs::write(directory.join("log"), FeatureVersion::LATEST.encode_stored(&commands))?;
             std::fs::write(directory.join("backup"), backup)?;
         }
         // Opening a database modifies its file. The copy stays usable after its name is removed.
@@ -42,7 +43,7 @@ impl<C: Serialize + DeserializeOwned> FormatFixtures<C> {
         std::fs::copy(directory.join("state"), &state_copy)?;
         Ok(Self {
             database: Database::open(&state_copy)?,
-            commands: postcard::from_bytes(&std::fs::read(directory.join("log"))?)?,
+            commands: decode_stored(&std::fs::read(directory.join("log"))?)?,
             backup: std::fs::read(directory.join("backup"))?,
         })
     }

@@ -127,7 +127,7 @@ impl<S: StateMachine> RaftNode<S> {
 
     /// Like [`RaftNode::write`], but `command` enters the log only while this member is the leader of `term`.
     pub async fn write_in_term(&self, term: u64, command: &S::Command) -> LeaderResponse<S::Response> {
-        let bytes = postcard::to_vec(command).expect("a command is serializable");
+        let bytes = self.get_state().get_feature_version().encode_stored(command);
         assert!(bytes.len() <= MAX_COMMAND_BYTES, "a command of {} bytes exceeds MAX_COMMAND_BYTES", bytes.len());
         let leader_id = CommittedLeaderIdOf::<TypeConfig> { term, node_id: self.member.log.member_id };
         let operation = async {

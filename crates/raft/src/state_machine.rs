@@ -1,5 +1,6 @@
 //! The interface that a service implements.
 
+use epochfs_types::{FeatureVersion, decode_stored};
 use redb::{ReadTransaction, TableDefinition, WriteTransaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -34,6 +35,11 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Replaces the state in memory, at the start and after a snapshot was installed. Tables may not exist yet.
     fn load(&self, transaction: &ReadTransaction) -> Result<(), StateError>;
 
+    /// Returns the version in which commands are encoded, so that every member can decode them. It can run at any time.
+    fn get_feature_version(&self) -> FeatureVersion {
+        FeatureVersion::LATEST
+    }
+
     /// Applies `command` deterministically.
     fn apply(&self, command: Self::Command) -> Result<Self::Response, StateError>;
 
@@ -60,7 +66,7 @@ impl<S: StateMachine> UntypedStateMachine for S {
     }
 
     fn apply_encoded(&self, command: &Command) -> Result<Response, StateError> {
-        Ok(Response { value: Some(Box::new(self.apply(postcard::from_bytes(&command.0)?)?)) })
+        Ok(Response { value: Some(Box::new(self.apply(decode_stored(&command.0)?)?)) })
     }
 
     fn take_state_changes(&self) -> Changes {

@@ -9,7 +9,7 @@ use epochfs_map::{ClusterMap, Group, MapDelta, MigrationSettings, RoutingDelta};
 use epochfs_protocol::map::WatchMap;
 use epochfs_protocol::peer::GetMapDelta;
 use epochfs_runtime::{get_random_u64, record_coverage};
-use epochfs_types::{Epoch, GroupIndex, Revision, ServerId, SessionId};
+use epochfs_types::{Epoch, FeatureVersion, GroupIndex, Revision, ServerId, SessionId};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tokio::sync::{Notify, watch};
@@ -29,6 +29,7 @@ pub struct View {
     pub revision: Revision,
     pub servers: Arc<BTreeMap<ServerId, epochfs_map::Server>>,
     pub migration: MigrationSettings,
+    pub feature_version: FeatureVersion,
     ended_sessions: Arc<RangeSet<u64>>,
 }
 
@@ -179,7 +180,9 @@ impl Server {
         {
             return Err(Error::Removed);
         }
+        self.endpoint.require_feature_version(map.feature_version);
         let mut view = self.follower.get_view().clone();
+        view.feature_version = map.feature_version;
         if map.servers_revision > previous_revision {
             view.servers = Arc::new(map.servers.clone());
             self.update_peers(&map.servers);

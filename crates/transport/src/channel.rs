@@ -12,10 +12,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochfs_protocol::Method;
 use epochfs_runtime::{Task, record_coverage, spawn_owned};
+use epochfs_types::FeatureVersion;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 
 use crate::endpoint::Settings;
 use crate::frame::{Frame, FrameKind, decode_body};
@@ -35,6 +36,7 @@ pub struct Reply<T> {
 
 struct ReceivedFrame {
     kind: FrameKind,
+    version: FeatureVersion,
     body: Bytes,
     payload: Bytes,
 }
@@ -61,14 +63,17 @@ struct ConnectionState {
     outbox: Outbox,
     first_call_started: Notify,
     is_handshaking: AtomicBool,
+    /// The result of the handshake.
+    version: SetOnce<FeatureVersion>,
 }
 
 impl ConnectionState {
     /// Queues the request `frame` and returns its call ID, or returns the frame if the connection has failed.
-    fn add_call(&self, mut frame: Frame) -> Result<u64, Frame> {
+    fn add_call(&self, mut frame: Frame, request: &impl Method) -> Result<u64, Box<Frame>> {
+        frame.add_older_encoding(request, self.version.get().copied());
         let mut table = self.table.lock();
         if table.error.is_some() {
-            return Err(frame);
+            return Err(Box::new(frame));
         }
         table.last_call_id += 1;
         let call_id = table.last_call_id;
@@ -125,7 +130,11 @@ impl ConnectionState {
         wakers.into_iter().for_each(Waker::wake);
     }
 
-    async fn receive_replies(&self, reader: &mut FrameReader) -> Result<Infallible, TransportError> {
+    async fn receive_replies(
+        &self,
+        reader: &mut FrameReader,
+        version: FeatureVersion,
+    ) -> Result<Infallible, TransportError> {
         loop {
             reader.wait_for_frame().await?;
             let header = reader.read_header().await?;
@@ -136,7 +145,7 @@ impl ConnectionState {
                 FrameKind::KeepAlive => {}
                 kind => {
                     reader.get_socket().release_lent_parts(header.call_id.get());
-                    self.deliver_reply(header.call_id.get(), ReceivedFrame { kind, body, payload });
+                    self.deliver_reply(header.call_id.get(), ReceivedFrame { kind, version, body, payload });
                 }
             }
             yield_after_large_frame(&header).await;
@@ -163,15 +172,17 @@ impl ConnectionState {
         let stream = Box::pin(handshake::open_stream(address)).await?;
         self.is_handshaking.store(true, Relaxed);
         // The handshake's state is large, and an established connection does not need it.
-        let result = Box::pin(handshake::connect(stream, &settings.credentials, &settings.hello)).await;
+        let result = Box::pin(handshake::connect(stream, &settings.credentials, &settings.create_hello())).await;
         self.is_handshaking.store(false, Relaxed);
         let Wire { mut reader, mut writer } = result?;
         writer.lends_payloads = true;
+        let version = writer.version;
+        self.version.set(version).expect("a connection has one handshake");
         let input = reader.activity.clone();
         tokio::select! {
             biased;
             result = self.outbox.send_frames(&mut writer) => result,
-            result = self.receive_replies(&mut reader) => result,
+            result = self.receive_replies(&mut reader, version) => result,
             result = self.detect_silence(&input) => result,
         }
     }
@@ -218,7 +229,7 @@ impl Channel {
     pub fn start_call<M: Method>(&self, request: &M, payload: Payload) -> Call<M> {
         let state = Frame::encode(FrameKind::Request, 0, request, payload).map(|mut frame| {
             frame.header.method_id = M::ID.into();
-            self.queue_request(frame)
+            self.queue_request(frame, request)
         });
         Call { state, method: PhantomData }
     }
@@ -239,6 +250,13 @@ impl Channel {
         }
     }
 
+    /// Connects, and returns the highest version that both sides support. It does not return if the connection fails.
+    pub async fn negotiate_version(&self) -> FeatureVersion {
+        self.open_connection();
+        let connection = self.0.connection.lock().clone().expect("a connection was opened");
+        *connection.state.version.wait().await
+    }
+
     /// Returns the time to add to a timeout that has just expired, before the caller turns to another server.
     ///
     /// It is zero unless the peer has accepted the connection and not finished the handshake. That peer probably has a
@@ -250,16 +268,18 @@ impl Channel {
         if is_handshaking { 2 * handshake_queue::MAX_WAIT } else { Duration::ZERO }
     }
 
-    fn queue_request(&self, mut frame: Frame) -> (Arc<Connection>, u64) {
+    fn queue_request(&self, mut frame: Frame, request: &impl Method) -> (Arc<Connection>, u64) {
         let mut current_connection = self.0.connection.lock();
         if let Some(connection) = &*current_connection {
-            match connection.state.add_call(frame) {
+            match connection.state.add_call(frame, request) {
                 Ok(call_id) => return (connection.clone(), call_id),
-                Err(returned_frame) => frame = returned_frame,
+                Err(returned_frame) => frame = *returned_frame,
             }
         }
         let state = Arc::new(ConnectionState::default());
-        let Ok(call_id) = state.add_call(frame) else { unreachable!("a connection cannot fail before it is started") };
+        let Ok(call_id) = state.add_call(frame, request) else {
+            unreachable!("a connection cannot fail before it is started")
+        };
         (current_connection.insert(self.start_connection(state)).clone(), call_id)
     }
 
@@ -299,8 +319,8 @@ impl<M: Method> Call<M> {
             self.state = Err(TransportError::Abandoned);
         }
         Poll::Ready(match reply.kind {
-            FrameKind::Failure => Err(decode_body(&reply.body)?),
-            _ => Ok(Reply { response: decode_body(&reply.body)?, payload: reply.payload }),
+            FrameKind::Failure => Err(decode_body(&reply.body, reply.version)?),
+            _ => Ok(Reply { response: decode_body(&reply.body, reply.version)?, payload: reply.payload }),
         })
     }
 }

@@ -1,8 +1,11 @@
 //! A process's identity and its outgoing connections.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU16;
+use std::sync::atomic::Ordering::Relaxed;
 
 use epochfs_runtime::{Disk, Executor, Listener, Task, spawn_owned};
+use epochfs_types::FeatureVersion;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use rustc_hash::FxHashMap;
@@ -20,11 +23,26 @@ pub struct EndpointOptions {
     pub encrypt_file_data: bool,
 }
 
+#[derive(Clone)]
 pub(crate) struct Settings {
     pub credentials: Credentials,
-    pub hello: Hello,
+    hello: Hello,
+    /// Peers that do not support this version are refused. Isolated endpoints share it.
+    required_version: Arc<AtomicU16>,
     /// Runs the outgoing connections. Without it, each runs on the runtime of its first call.
     pub executor: Option<Arc<Executor>>,
+}
+
+impl Settings {
+    pub fn get_required_version(&self) -> FeatureVersion {
+        FeatureVersion::from_number(self.required_version.load(Relaxed))
+    }
+
+    pub fn create_hello(&self) -> Hello {
+        let mut hello = self.hello.clone();
+        hello.min_version = (self.get_required_version() as u16).into();
+        hello
+    }
 }
 
 /// The channels of each address, with their lanes.
@@ -41,7 +59,8 @@ impl Endpoint {
     /// Creates an endpoint without connections.
     pub fn new(credentials: Credentials, options: EndpointOptions) -> Self {
         let hello = Hello::new(&credentials, &options);
-        Self { settings: Arc::new(Settings { credentials, hello, executor: None }), channels: Arc::default() }
+        let settings = Settings { credentials, hello, required_version: Arc::default(), executor: None };
+        Self { settings: Arc::new(settings), channels: Arc::default() }
     }
 
     /// Returns an endpoint with the same credentials and options, but its own connections.
@@ -51,9 +70,13 @@ impl Endpoint {
 
     /// Like [`Self::new_isolated`], with connections that run on `executor`.
     pub fn new_on_executor(&self, executor: Arc<Executor>) -> Self {
-        let Settings { credentials, hello, .. } = &*self.settings;
-        let settings = Settings { credentials: credentials.clone(), hello: hello.clone(), executor: Some(executor) };
+        let settings = Settings { executor: Some(executor), ..Settings::clone(&self.settings) };
         Self { settings: Arc::new(settings), channels: Arc::default() }
+    }
+
+    /// Refuses the peers that do not support the cluster's `version`, also on the connections that they have opened.
+    pub fn require_feature_version(&self, version: FeatureVersion) {
+        self.settings.required_version.store(version as u16, Relaxed);
     }
 
     /// Returns the endpoint's credentials.

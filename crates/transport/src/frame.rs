@@ -1,6 +1,7 @@
 //! The unit of transmission: a fixed header, a postcard body and a payload.
 
 use bytes::Bytes;
+use epochfs_types::FeatureVersion;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
@@ -112,7 +113,10 @@ impl Header {
 /// An outgoing frame.
 pub(crate) struct Frame {
     pub header: Header,
+    /// In the encoding of the latest version.
     pub body: Vec<u8>,
+    /// Present if the peer may support only the first version.
+    v1_body: Option<Vec<u8>>,
     pub payload: Payload,
 }
 
@@ -123,13 +127,25 @@ impl Frame {
         message: &impl Serialize,
         payload: Payload,
     ) -> Result<Self, TransportError> {
-        let mut body = Vec::with_capacity(128);
-        postcard::to_extend(message, &mut body)
-            .map_err(|error| TransportError::InvalidMessage(format!("cannot encode the body: {error}")))?;
+        let body = encode_body(message)?;
         check_lengths(body.len(), payload.len())?;
         let (body_length, payload_length) = (U32::new(body.len() as u32), U32::new(payload.len() as u32));
         let header = Header { kind, method_id: U16::ZERO, call_id: call_id.into(), body_length, payload_length };
-        Ok(Self { header, body, payload })
+        Ok(Self { header, body, v1_body: None, payload })
+    }
+
+    /// Adds the first version's encoding of the frame's `message`, unless the connection's `version` is known to be later.
+    pub fn add_older_encoding(&mut self, message: &impl Serialize, version: Option<FeatureVersion>) {
+        if version != Some(FeatureVersion::LATEST) {
+            self.v1_body = FeatureVersion::V1.run_with_encoding(|| encode_body(message)).ok();
+        }
+    }
+
+    /// Makes `body` the encoding of `version`.
+    pub fn select_encoding(&mut self, version: FeatureVersion) {
+        if let Some(body) = self.v1_body.take().filter(|_| version == FeatureVersion::V1) {
+            (self.header.body_length, self.body) = (U32::new(body.len() as u32), body);
+        }
     }
 
     pub fn create_failure(call_id: u64, error: &TransportError) -> Self {
@@ -146,8 +162,15 @@ impl Frame {
     }
 }
 
-pub(crate) fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, TransportError> {
-    postcard::from_bytes_exact(body).map_err(|error| {
+fn encode_body(message: &impl Serialize) -> Result<Vec<u8>, TransportError> {
+    let mut body = Vec::with_capacity(128);
+    postcard::to_extend(message, &mut body)
+        .map_err(|error| TransportError::InvalidMessage(format!("cannot encode the body: {error}")))?;
+    Ok(body)
+}
+
+pub(crate) fn decode_body<T: DeserializeOwned>(body: &[u8], version: FeatureVersion) -> Result<T, TransportError> {
+    version.run_with_encoding(|| postcard::from_bytes_exact(body)).map_err(|error| {
         TransportError::InvalidMessage(format!("cannot decode {}: {error}", std::any::type_name::<T>()))
     })
 }

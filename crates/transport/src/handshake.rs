@@ -4,11 +4,11 @@
 //! therefore buffered nothing when the socket is taken from it.
 
 use std::io;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use epochfs_protocol::Role;
 use epochfs_runtime::Stream;
+use epochfs_types::FeatureVersion;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -19,8 +19,6 @@ use crate::credentials::{ROLES, parse_identity};
 use crate::wire::Wire;
 use crate::{Credentials, EndpointOptions, TransportError};
 
-/// Versions of the frame format and of the messages that this build implements.
-const PROTOCOL_VERSIONS: RangeInclusive<u16> = 1..=1;
 /// It is short so that a connection opens soon after a partition heals, not at the kernel's next SYN retransmission.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -40,8 +38,8 @@ pub(crate) struct Hello {
 impl Hello {
     pub fn new(credentials: &Credentials, options: &EndpointOptions) -> Self {
         Self {
-            min_version: U16::new(*PROTOCOL_VERSIONS.start()),
-            max_version: U16::new(*PROTOCOL_VERSIONS.end()),
+            min_version: U16::new(FeatureVersion::V1 as u16),
+            max_version: U16::new(FeatureVersion::LATEST as u16),
             cluster_id: credentials.get_cluster_id().0.into(),
             role_index: credentials.get_role() as u8,
             encrypt_file_data: options.encrypt_file_data.into(),
@@ -85,13 +83,15 @@ impl Hello {
         if !matches_certificate || peer.cluster_id != self.cluster_id {
             return Err(TransportError::Unauthorized);
         }
-        if self.max_version.min(peer.max_version) < self.min_version.max(peer.min_version) {
+        let version = self.max_version.min(peer.max_version);
+        if version < self.min_version.max(peer.min_version) {
             return Err(TransportError::Incompatible(format!(
                 "it supports protocol versions {} to {}, and this program supports {} to {}; upgrade the older one",
                 peer.min_version, peer.max_version, self.min_version, self.max_version
             )));
         }
-        Ok((Wire::new(stream, tls, self.encrypt_file_data != 0 || peer.encrypt_file_data != 0), role))
+        let encrypts_payloads = self.encrypt_file_data != 0 || peer.encrypt_file_data != 0;
+        Ok((Wire::new(stream, tls, encrypts_payloads, FeatureVersion::from_number(version.get())), role))
     }
 }
 

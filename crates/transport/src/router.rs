@@ -59,9 +59,15 @@ pub struct Responder<M> {
 }
 
 impl<M: Method> Responder<M> {
+    fn encode_reply(&self, kind: FrameKind, response: &M::Response, payload: Payload) -> Result<Frame, TransportError> {
+        let mut frame = Frame::encode(kind, self.request.call_id, response, payload)?;
+        frame.add_older_encoding(response, Some(self.request.connection.version));
+        Ok(frame)
+    }
+
     /// Sends a reply that is not the last.
     pub fn send_progress(&self, response: &M::Response) {
-        match Frame::encode(FrameKind::Progress, self.request.call_id, response, Payload::default()) {
+        match self.encode_reply(FrameKind::Progress, response, Payload::default()) {
             Ok(frame) => self.request.connection.send_frame(frame),
             Err(error) => tracing::error!(%error, method_id = M::ID, "cannot send a progress reply"),
         }
@@ -74,7 +80,7 @@ impl<M: Method> Responder<M> {
 
     /// Sends the final reply. The parts of `payload` are dropped once they are written to the socket.
     pub fn send_with_payload(self, response: &M::Response, payload: Payload) {
-        let frame = Frame::encode(FrameKind::Reply, self.request.call_id, response, payload);
+        let frame = self.encode_reply(FrameKind::Reply, response, payload);
         self.request.finish(frame);
     }
 
@@ -125,7 +131,7 @@ impl Router {
             if !role.includes(M::ROLE) {
                 return request.finish(Err(TransportError::Unauthorized));
             }
-            match decode_body(&message) {
+            match decode_body(&message, request.connection.version) {
                 Ok(message) => handler(Request { message, payload, role }, Responder { request, method: PhantomData }),
                 Err(error) => request.finish(Err(error)),
             }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochfs_protocol::Role;
 use epochfs_runtime::{Executor, Listener, Stream, attach_permit, record_coverage, spawn_owned};
+use epochfs_types::FeatureVersion;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
@@ -62,6 +63,7 @@ struct RoleBudgets {
 /// The state that a connection's task shares with the responders.
 pub(crate) struct IncomingConnection {
     outbox: Outbox,
+    pub version: FeatureVersion,
     max_queued_reply_bytes: usize,
     pub request_permits: Semaphore,
     /// Whether a request has started to arrive and has not been dispatched.
@@ -165,12 +167,14 @@ impl Server {
         stream: Box<dyn Stream>,
         handshake_permit: OwnedSemaphorePermit,
     ) -> Result<Infallible, TransportError> {
+        let hello = self.settings.create_hello();
         // The handshake's state is large, and an established connection does not need it.
-        let handshake = Box::pin(handshake::accept(stream, &self.settings.credentials, &self.settings.hello));
+        let handshake = Box::pin(handshake::accept(stream, &self.settings.credentials, &hello));
         let (mut wire, role) = self.handshake_queue.run_handshake(handshake).await?;
         drop(handshake_permit);
         let guard = CloseGuard(Arc::new(IncomingConnection {
             outbox: Outbox::default(),
+            version: wire.writer.version,
             max_queued_reply_bytes: self.options.max_queued_reply_bytes,
             request_permits: Semaphore::new(MAX_REQUEST_COUNT),
             is_receiving: AtomicBool::new(false),
@@ -221,6 +225,10 @@ impl Server {
             connection.outbox.wait_for_space(REPLY_BACKPRESSURE_BYTES).await;
             connection.request_permits.acquire().await.expect("the semaphore is never closed").forget();
             let (header, request) = self.read_request(reader, role).await?;
+            if connection.version < self.settings.get_required_version() {
+                // The peer learns the reason in its next handshake.
+                return Err(TransportError::Disconnected);
+            }
             let pending_request = PendingRequest::new(connection.clone(), header.call_id.get());
             self.router.dispatch_request(header.method_id.get(), request, pending_request);
             connection.is_receiving.store(false, Relaxed);

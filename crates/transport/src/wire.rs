@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use epochfs_runtime::{Buffer, Stream};
+use epochfs_types::FeatureVersion;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use zerocopy::IntoBytes;
@@ -72,7 +73,12 @@ pub(crate) struct Wire {
 }
 
 impl Wire {
-    pub fn new(stream: Box<dyn Stream>, mut tls: Option<rustls::Connection>, encrypts_payloads: bool) -> Self {
+    pub fn new(
+        stream: Box<dyn Stream>,
+        mut tls: Option<rustls::Connection>,
+        encrypts_payloads: bool,
+        version: FeatureVersion,
+    ) -> Self {
         if let Some(tls) = &mut tls {
             tls.set_buffer_limit(None);
         }
@@ -87,6 +93,7 @@ impl Wire {
         };
         let writer = FrameWriter {
             socket,
+            version,
             lends_payloads: false,
             has_lent_payload: false,
             last_call_id: 0,
@@ -195,6 +202,8 @@ impl FrameReader {
 /// Encodes frames, and sends many of them in one system call.
 pub(crate) struct FrameWriter {
     socket: Socket,
+    /// The highest version that both sides support.
+    pub version: FeatureVersion,
     /// Whether large payloads are sent by reference. Only a caller can, because replies show what the peer has read.
     pub lends_payloads: bool,
     /// Whether `unsent_parts` includes such a payload.
@@ -211,7 +220,8 @@ pub(crate) struct FrameWriter {
 
 impl FrameWriter {
     /// Encodes `frame`. Its last bytes may remain buffered until `flush`.
-    pub async fn write_frame(&mut self, frame: Frame) -> io::Result<()> {
+    pub async fn write_frame(&mut self, mut frame: Frame) -> io::Result<()> {
+        frame.select_encoding(self.version);
         self.last_call_id = frame.header.call_id.get();
         self.plaintext.reserve((HEADER_BYTES + frame.body.len()).min(MAX_SEGMENT_PLAINTEXT_BYTES));
         self.write_plaintext(frame.header.as_bytes()).await?;

@@ -2,10 +2,12 @@
 
 mod checksum;
 mod extent;
+mod feature_version;
 mod identifiers;
 
 pub use checksum::{Checksums, compute_checksum, compute_checksums, split_into_blocks};
 pub use extent::{Extent, ExtentKind, Version, VersionRange};
+pub use feature_version::{FeatureVersion, decode_stored, since_v2};
 pub use identifiers::*;
 
 /// Number of members of a placement group, and of copies of every saved byte.

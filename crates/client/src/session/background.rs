@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use epochfs_protocol::metadata::{CloseSession, Notification, NotificationCursor, PollSession, ReportSize};
 use epochfs_runtime::{get_boot_time, record_coverage, spawn};
-use epochfs_types::RequestId;
+use epochfs_types::{FeatureVersion, RequestId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::mpsc;
@@ -58,12 +58,18 @@ impl Session {
         let (mut cursor, mut is_refused) = (NotificationCursor::default(), false);
         while self.check_active().is_ok() {
             let sent_at = get_boot_time();
-            let request = PollSession { session_id: self.id, cursor, is_urgent: !self.is_valid() };
+            let request = PollSession {
+                session_id: self.id,
+                cursor,
+                is_urgent: !self.is_valid(),
+                supported_version: FeatureVersion::LATEST,
+            };
             let Ok(result) = self.run_until_ended(self.resources.call_metadata(&request)).await else { break };
             match self.observe_result(result) {
                 Ok(renewal) => {
                     self.record_renewal(sent_at, renewal.wait_time, renewal.service_time);
                     cursor = renewal.cursor;
+                    *self.feature_version.lock() = renewal.feature_version;
                     for notification in renewal.notifications {
                         spawn(self.clone().handle_notification(notification));
                     }

@@ -62,7 +62,14 @@ impl Servers {
         let authority = Authority::generate(ClusterId(1)).unwrap();
         let create_endpoint = |role| Endpoint::new(authority.issue_credentials(role).unwrap(), Default::default());
         let (routes, servers) = Default::default();
-        let mut delta = RoutingDelta { base_epoch: Epoch(0), epoch: Epoch(0), group_count: 1, routes, servers };
+        let mut delta = RoutingDelta {
+            base_epoch: Epoch(0),
+            epoch: Epoch(0),
+            group_count: 1,
+            routes,
+            servers,
+            feature_version: epochfs_types::FeatureVersion::LATEST,
+        };
         let routing = watch::Sender::new(Arc::new(delta.clone()));
         let ((write_sender, writes), (read_sender, reads)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let mut tasks = Vec::new();

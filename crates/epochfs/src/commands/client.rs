@@ -34,8 +34,9 @@ struct ClientView {
 
 impl From<ClientStatus> for ClientView {
     fn from(client: ClientStatus) -> Self {
-        let ClientStatus { session_id, client_name, idle_time, open_file_count, recalled_lease_count, is_evicting } =
-            client;
+        let ClientStatus {
+            session_id, client_name, idle_time, open_file_count, recalled_lease_count, is_evicting, ..
+        } = client;
         Self {
             session_id,
             name: client_name,

@@ -16,6 +16,7 @@ mod serve;
 mod server;
 mod status;
 mod temporary_cluster;
+mod upgrade;
 mod verify;
 mod web;
 
@@ -58,6 +59,9 @@ pub enum Command {
     DiscardLostData,
     /// Read all copies; exit 0 only if every extent has three equal, valid ones
     Verify,
+    /// Finish a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// Save the state of a service to a file
     #[command(subcommand)]
     Backup(backup::BackupCommand),
@@ -99,6 +103,7 @@ impl Command {
             Self::DiscardLostData => run_tool(locate::discard_lost_data(global)),
             Self::Web(arguments) => run_tool(web::serve_page(global, arguments)),
             Self::Generate(command) => command.run(),
+            Self::Upgrade(command) => run_tool(command.run(global)),
             Self::Backup(command) => run_tool(command.run(global)),
             Self::Restore(command) => run_tool(command.run(global)),
             Self::Verify => run_tool(verify::verify_copies(global)),

@@ -26,7 +26,7 @@ use epochfs_protocol::map::{
     ActivateProposals, EndSessions, RegisterServer, Registration, RegistrationRefusal, ReportComplete,
     ReportCorruptTail, ServerStatistics,
 };
-use epochfs_types::{Epoch, Incarnation, Revision, ServerId};
+use epochfs_types::{Epoch, FeatureVersion, Incarnation, Revision, ServerId};
 use serde::{Deserialize, Serialize};
 
 use change::Change;
@@ -83,6 +83,7 @@ pub enum Operation {
     Restore(Box<Restoration>),
     ReportCorruptTail(ReportCorruptTail),
     DiscardLostData(DiscardLostData),
+    RaiseFeatureVersion(FeatureVersion),
 }
 
 /// The result of a [`Command`].
@@ -227,6 +228,12 @@ impl MapState {
             Operation::DiscardLostData(request) => {
                 return Outcome::LostDataDiscarded(self.discard_lost_data(request, change));
             }
+            Operation::RaiseFeatureVersion(version) => {
+                if version > self.map.feature_version {
+                    self.map.feature_version = version;
+                    change.start_epoch(format!("raised the feature version to {version}"));
+                }
+            }
             Operation::RecordReports => {}
             Operation::ReportCorruptTail(report) => self.record_corrupt_tail(report, &mut change),
             Operation::Restore(restoration) => return Outcome::Restored(self.restore_backup(*restoration, change)),
@@ -268,6 +275,7 @@ impl MapState {
             let group = Group { changed_revision: change.revision, ..Group::default() };
             self.map.groups = vec![group; group_count as usize];
             self.group_records = vec![GroupRecord::default(); group_count as usize];
+            self.map.feature_version = FeatureVersion::LATEST;
             change.start_epoch(format!("formatted {group_count} groups"));
         }
     }

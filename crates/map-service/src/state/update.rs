@@ -8,7 +8,7 @@ use std::mem::take;
 
 use epochfs_map::{Group, Server};
 use epochfs_protocol::admin::EpochRecord;
-use epochfs_types::ServerId;
+use epochfs_types::{FeatureVersion, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::{GroupRecord, MapState, ServerRecord};
@@ -50,6 +50,11 @@ impl StateUpdate {
             new_epoch_records: epoch_records.into_iter().filter(|record| Some(record.epoch) > last_epoch).collect(),
             header: result,
         }
+    }
+
+    /// Returns the feature version of the resulting state.
+    pub fn get_feature_version(&self) -> FeatureVersion {
+        self.header.map.feature_version
     }
 
     /// Returns `false` without a change if this update was computed from another state than `state`.

@@ -16,6 +16,7 @@ mod shared_queries;
 mod sizes;
 mod stamps;
 mod topics;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ use backup::OpenBackup;
 use epochfs_protocol::NotLeader;
 use epochfs_protocol::metadata::{MetadataError, Timestamp};
 use epochfs_runtime::get_random_u64;
+use epochfs_types::FeatureVersion;
 pub use notifier::Notifier;
 use proposer::Proposal;
 use ranges::ClaimTables;
@@ -61,6 +63,7 @@ pub struct Leader {
     stamp_queries: SharedQueries<Option<Timestamp>>,
     open_backup: OpenBackup,
     claim_tables: ClaimTables,
+    upgraded_sessions: upgrade::UpgradedSessions,
     /// Its sender is dropped when the leadership ends.
     stop_signal: watch::Receiver<()>,
 }
@@ -90,6 +93,7 @@ impl Leader {
             stamp_queries,
             open_backup,
             claim_tables,
+            upgraded_sessions: Default::default(),
             stop_signal,
         });
         let proposer = service.proposer_executor.spawn_owned(leader.clone().run_proposer(proposal_receiver));
@@ -107,6 +111,9 @@ impl Leader {
             max_inode_count: options.max_inode_count,
             max_deletion_count: options.max_deletion_count,
         };
+        if !self.read_state(|state| Ok(state.is_formatted()))? {
+            self.propose_small(Change::RaiseFeatureVersion(FeatureVersion::LATEST)).await?;
+        }
         self.propose_small(Change::Configure { settings, name_hash: NameHash::new(get_random_u64()) }).await?;
         self.load_range_holders()?;
         let _publication = Publication(&self.service);

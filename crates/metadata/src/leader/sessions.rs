@@ -35,15 +35,21 @@ impl Leader {
             unreachable!("opening a session returns its ID")
         };
         let timeout = self.notifier.renew_session(session_id, NotificationCursor::default())?;
-        Ok(SessionGrant { session_id, timeout, service_time: get_wall_time().into() })
+        Ok(SessionGrant {
+            session_id,
+            timeout,
+            service_time: get_wall_time().into(),
+            feature_version: self.get_feature_version(),
+        })
     }
 
     pub async fn poll_session(&self, request: PollSession) -> RequestResult<SessionRenewal> {
-        let PollSession { session_id, cursor, is_urgent } = request;
+        let PollSession { session_id, cursor, is_urgent, supported_version } = request;
         let start_time = Instant::now();
         // Any later leader starts its timeouts after this confirmation, and so after the client sent the request.
         self.confirm_leadership().await?;
         let session_timeout = self.notifier.renew_session(session_id, cursor)?;
+        self.record_supported_version(session_id, supported_version);
         let topics = [Topic::Notifications(session_id)];
         let notified = self.notifier.topics.wait_until(&topics, || {
             let is_idle = self.notifier.get_notifications(session_id).is_ok_and(|(queued, _)| queued.is_empty());
@@ -54,7 +60,14 @@ impl Leader {
         let (notifications, cursor) = self.notifier.get_notifications(session_id)?;
         let minimum_epoch = self.read_state(|state| Ok(state.get_minimum_epoch()))?;
         let wait_time = start_time.elapsed();
-        Ok(SessionRenewal { notifications, cursor, service_time: get_wall_time().into(), wait_time, minimum_epoch })
+        Ok(SessionRenewal {
+            notifications,
+            cursor,
+            service_time: get_wall_time().into(),
+            wait_time,
+            minimum_epoch,
+            feature_version: self.get_feature_version(),
+        })
     }
 
     pub async fn close_session(&self, request: CloseSession) -> RequestResult<()> {
@@ -70,6 +83,7 @@ impl Leader {
     pub async fn list_clients(&self) -> RequestResult<Vec<ClientStatus>> {
         let mut clients = self.query_state(|state| Ok(state.list_clients())).await?;
         for client in &mut clients {
+            client.supported_version = self.get_supported_version(client.session_id);
             client.idle_time = self.notifier.get_idle_time(client.session_id).unwrap_or(client.idle_time);
         }
         Ok(clients)

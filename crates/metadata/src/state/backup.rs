@@ -4,7 +4,7 @@
 
 use epochfs_protocol::metadata::{InodeId, MetadataError, Name};
 use epochfs_raft::StateError;
-use epochfs_types::Generation;
+use epochfs_types::{FeatureVersion, Generation};
 use serde::{Deserialize, Serialize};
 
 use super::attributes::{ExtendedAttributes, load_extended_attributes};
@@ -45,12 +45,12 @@ enum Record {
 
 impl Part {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_vec(&(BACKUP_FORMAT_VERSION, self)).expect("encoding into memory cannot fail")
+        FeatureVersion::LATEST.append_stored(vec![BACKUP_FORMAT_VERSION], self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, MetadataError> {
         let message = match bytes.split_first() {
-            Some((&BACKUP_FORMAT_VERSION, rest)) => match postcard::from_bytes(rest) {
+            Some((&BACKUP_FORMAT_VERSION, rest)) => match epochfs_types::decode_stored(rest) {
                 Ok(part) => return Ok(part),
                 Err(error) => format!("the backup is damaged: {error}"),
             },

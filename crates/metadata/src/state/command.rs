@@ -7,7 +7,7 @@ use epochfs_protocol::metadata::{
     Outcome, Timestamp,
 };
 use epochfs_protocol::storage::WriteSummary;
-use epochfs_types::{Epoch, SessionId};
+use epochfs_types::{Epoch, FeatureVersion, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::{NameHash, Part};
@@ -69,6 +69,7 @@ pub enum Change {
         inode_id: InodeId,
         end_offset: EndOffset,
     },
+    RaiseFeatureVersion(FeatureVersion),
 }
 
 /// The leader's options that affect the results of changes.

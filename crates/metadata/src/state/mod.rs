@@ -35,7 +35,7 @@ pub use command::*;
 pub use directory::NameHash;
 use epochfs_protocol::metadata::{InodeId, MetadataError, Timestamp};
 use epochfs_raft::StateError;
-use epochfs_types::{Epoch, SessionId};
+use epochfs_types::{Epoch, FeatureVersion, SessionId};
 use keys::HEADER_KEY;
 pub use mutation::check_request_limits;
 use open_file::OpenFile;
@@ -108,6 +108,8 @@ struct Header {
     /// The positions of the entries in the deletion log.
     deletion_positions: Range<u64>,
     restore: Option<Restore>,
+    #[serde(with = "epochfs_types::since_v2")]
+    feature_version: FeatureVersion,
 }
 
 /// The namespace, the sessions, and their handles and locks.
@@ -130,6 +132,7 @@ impl State {
     /// Builds the state from `rows`.
     pub fn load(rows: Rows) -> Result<Self, StateError> {
         let mut state = Self { header: rows.get(HEADER_KEY)?.unwrap_or_default(), rows, ..Self::default() };
+        state.rows.feature_version = state.header.feature_version;
         state.load_sessions()?;
         state.load_open_files()?;
         Ok(state)
@@ -141,6 +144,15 @@ impl State {
         let results = command.changes.into_iter().map(|change| split_failure(self.apply_change(change))).collect();
         self.rows.put(HEADER_KEY, &self.header);
         results
+    }
+
+    /// Returns the version of the changes, rows and leases that the service may use.
+    pub fn get_feature_version(&self) -> FeatureVersion {
+        self.header.feature_version
+    }
+
+    pub fn is_formatted(&self) -> bool {
+        self.header.inode_count > 0
     }
 
     /// Returns the events since the last call.
@@ -155,6 +167,10 @@ impl State {
                 return self.open_session(request, timeout).map(Applied::Session);
             }
             Change::Configure { settings, name_hash } => self.configure(settings, name_hash),
+            Change::RaiseFeatureVersion(version) => {
+                self.header.feature_version = self.header.feature_version.max(version);
+                self.rows.feature_version = self.header.feature_version;
+            }
             Change::CloseSession(request) => self.close_session(&request)?,
             Change::StartEviction(session_id) => self.end_session(session_id, SessionPhase::Evicting),
             Change::RemoveSessions { session_ids, epoch } => self.remove_sessions(&session_ids, epoch)?,
@@ -174,7 +190,7 @@ impl State {
 
     fn configure(&mut self, settings: Settings, name_hash: NameHash) {
         self.header.settings = settings;
-        if self.header.inode_count == 0 {
+        if !self.is_formatted() {
             self.format_namespace(name_hash);
         }
     }

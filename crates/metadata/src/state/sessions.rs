@@ -95,6 +95,7 @@ impl State {
             idle_time: session.timeout,
             open_file_count: session.open_files.len() as u64,
             recalled_lease_count: recall_counts.get(session_id).copied().unwrap_or(0),
+            supported_version: self.get_feature_version(),
             is_evicting: session.phase == SessionPhase::Evicting,
         });
         clients.collect()

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochfs_map::Layout;
-use epochfs_types::SessionId;
+use epochfs_types::{FeatureVersion, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::{EntryName, InodeId};
@@ -27,7 +27,14 @@ pub struct ClientStatus {
     pub recalled_lease_count: u64,
     /// Whether its eviction has started.
     pub is_evicting: bool,
+    /// The highest feature version that the client is known to support.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub supported_version: FeatureVersion,
 }
+
+/// Raises the metadata service's feature version, unless a client does not support it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RaiseMetadataVersion(pub FeatureVersion);
 
 /// Starts to evict a session, whose unsaved writes then fail. It also succeeds if the session has ended.
 ///

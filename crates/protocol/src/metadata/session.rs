@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochfs_types::{Epoch, RequestId, SessionId};
+use epochfs_types::{Epoch, FeatureVersion, RequestId, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::{InodeId, SizeCommit, Timestamp};
@@ -25,6 +25,9 @@ pub struct SessionGrant {
     pub timeout: Duration,
     /// The service's clock.
     pub service_time: Timestamp,
+    /// The cluster's feature version.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub feature_version: FeatureVersion,
 }
 
 /// Renews a session. It returns when there are notifications after `cursor`, or after `MAX_WAIT`; never `Pending`.
@@ -36,6 +39,9 @@ pub struct PollSession {
     pub cursor: NotificationCursor,
     /// Whether the client's leases have run out, so that it needs the reply at once.
     pub is_urgent: bool,
+    /// The highest feature version that the client supports.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub supported_version: FeatureVersion,
 }
 
 /// Acknowledges the receipt of notifications.
@@ -60,6 +66,9 @@ pub struct SessionRenewal {
     pub wait_time: Duration,
     /// Epoch of the latest eviction or size commit.
     pub minimum_epoch: Epoch,
+    /// The cluster's feature version.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub feature_version: FeatureVersion,
 }
 
 /// A request of the service to a client.
