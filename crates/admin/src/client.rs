@@ -64,15 +64,19 @@ impl AdminClient {
         Self { timeout, ..self }
     }
 
+    pub(crate) fn get_service_client(&self, service: Service) -> &ServiceClient {
+        match service {
+            Service::Map => &self.map_service,
+            Service::Metadata => &self.metadata_service,
+        }
+    }
+
     /// Sends `request` to the leader of `service`.
     pub async fn call_service<T, M>(&self, service: Service, request: &M) -> Result<T>
     where
         M: Method<Response = LeaderResponse<T>>,
     {
-        let client = match service {
-            Service::Map => &self.map_service,
-            Service::Metadata => &self.metadata_service,
-        };
+        let client = self.get_service_client(service);
         match tokio::time::timeout(self.timeout, client.call_leader(request, ATTEMPT_TIMEOUT)).await {
             Ok(result) => result.with_context(|| {
                 format!("the {service} service refused the request; check that --config is this cluster's admin.toml")

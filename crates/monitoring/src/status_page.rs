@@ -72,7 +72,7 @@ async fn get_overview(State(cache): State<Arc<OverviewCache>>) -> Result<Json<Va
 }
 
 async fn fetch_overview(admin: &AdminClient) -> Result<Value> {
-    let (status, history) = tokio::try_join!(admin.get_status_view(), admin.call_service(Service::Map, &GetHistory))?;
+    let (status, history) = tokio::try_join!(admin.get_full_status(), admin.call_service(Service::Map, &GetHistory))?;
     let get_unix_seconds = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
     let epochs = history.epochs.iter().map(|record| {
         json!({ "epoch": record.epoch, "time": get_unix_seconds(record.time), "description": record.description })

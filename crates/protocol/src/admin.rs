@@ -186,6 +186,10 @@ pub enum DiagnosisKind {
     CopiesMissing,
     /// Two copies of some data are in one failure domain.
     DomainShared,
+    /// A Raft service waits for a member that may have the only current log. `epochfs status` adds this kind.
+    MemberAwaited,
+    /// The map service has no leader. `epochfs status` adds this kind.
+    MapUnavailable,
 }
 
 impl DiagnosisKind {
@@ -194,6 +198,7 @@ impl DiagnosisKind {
         match self {
             Self::DataUnreadable | Self::WritesBlocked | Self::MetadataUnavailable => Health::Unavailable,
             Self::CopiesMissing | Self::DomainShared | Self::CorruptExtents | Self::MemberDown => Health::Degraded,
+            Self::MemberAwaited | Self::MapUnavailable => Health::Unavailable,
             Self::ServerDown
             | Self::OldDisk
             | Self::DrainBlocked

@@ -1,5 +1,7 @@
 //! Requests of operators to the map service or the metadata service, about the service's own members.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 
 use crate::{LeaderResponse, define_methods};
@@ -7,6 +9,32 @@ use crate::{LeaderResponse, define_methods};
 define_methods! {
     700, Administrator: ListMembers => LeaderResponse<Vec<MemberStatus>>;
     701, Administrator: ChangeMembers => LeaderResponse<Result<Vec<MemberStatus>, MemberChangeError>>;
+    720, Administrator: GetMemberState => MemberState;
+    721, Administrator: ContinueWithoutMembers => ();
+}
+
+/// Asks one member about itself. It needs no leader.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetMemberState;
+
+/// The reply to [`GetMemberState`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberState {
+    /// The member's name.
+    pub name: String,
+    /// Whether it leads, and hears from a majority.
+    pub is_leader: bool,
+    /// The members that it knows, by address.
+    pub member_names: BTreeMap<String, String>,
+    /// The members that it waits for after its restart, because they may have the only current log.
+    pub awaited_names: BTreeSet<String>,
+}
+
+/// Makes one member stop waiting for other members. They remain members, but entries that only they have are lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ContinueWithoutMembers {
+    /// Names that are not in [`MemberState::awaited_names`] are ignored.
+    pub names: BTreeSet<String>,
 }
 
 /// Returns the service's members, sorted by name.

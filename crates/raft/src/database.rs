@@ -14,9 +14,13 @@ use crate::{StateError, Table};
 /// Holds the named records of this crate, in each database.
 const RECORDS: Table = Table::new("raft");
 
+pub(crate) fn has_file(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    Ok(disk.list_files()?.iter().any(|file_name| file_name == name))
+}
+
 /// Removes the file `name` if it exists.
 pub(crate) fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
-    if disk.list_files()?.iter().any(|file_name| file_name == name) { disk.remove_file(name) } else { Ok(()) }
+    if has_file(disk, name)? { disk.remove_file(name) } else { Ok(()) }
 }
 
 /// Creates an empty database in the file `name`, replacing any existing one.
@@ -27,7 +31,7 @@ pub(crate) fn create_database(disk: &dyn Disk, name: &str, cache_size_bytes: usi
 
 /// Opens the database in the file `name` and verifies its checksums. A missing one is created atomically.
 pub(crate) fn open_database(disk: &dyn Disk, name: &str, cache_size_bytes: usize) -> Result<Database, StateError> {
-    if !disk.list_files()?.iter().any(|file_name| file_name == name) {
+    if !has_file(disk, name)? {
         let temporary_name = format!("{name}.new");
         let database = create_database(disk, &temporary_name, cache_size_bytes)?;
         disk.rename_file(&temporary_name, name)?;

@@ -23,6 +23,16 @@ pub(crate) enum Fence {
 
 pub(crate) type Fences = BTreeMap<MemberId, Fence>;
 
+/// Makes `fences` refuse every term that `other_fences` refuse.
+pub(crate) fn merge_fences(fences: &mut Fences, other_fences: &Fences) {
+    let get_last_term = |fence| if let Fence::UpToTerm(term) = fence { term } else { u64::MAX };
+    for (&member_id, &other_fence) in other_fences {
+        if fences.get(&member_id).is_none_or(|&fence| get_last_term(fence) < get_last_term(other_fence)) {
+            fences.insert(member_id, other_fence);
+        }
+    }
+}
+
 impl Member {
     /// Fences `member_ids` durably. The returned description includes everything that they were granted.
     pub async fn handle_fence(self: Arc<Self>, FenceMembers { member_ids }: FenceMembers) -> PeerResult<Description> {

@@ -9,10 +9,12 @@
 mod backend;
 mod commit_counter;
 mod confirmation;
+mod continuation;
 mod database;
 mod fence;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
+mod incarnations;
 mod log_journal;
 mod log_store;
 mod log_writer;
@@ -26,11 +28,13 @@ mod options;
 mod pacing;
 mod recovery;
 mod runtime;
+mod shutdown_record;
 mod snapshot;
 mod state_machine;
 mod state_store;
 #[cfg(test)]
 mod storage_tests;
+mod survey;
 mod types;
 
 pub use node::{MAX_COMMAND_BYTES, RaftError, RaftNode};

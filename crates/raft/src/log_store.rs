@@ -18,7 +18,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 use crate::StateError;
 use crate::database::{decode_record, open_database, read_record, run_storage_operation, write_record};
 use crate::fence::{Fence, Fences};
-use crate::log_writer::{Change, ENTRIES, FENCES_RECORD, LogWriter, PURGED_RECORD, VOTE_RECORD};
+use crate::incarnations::Incarnations;
+use crate::log_writer::{Change, ENTRIES, FENCES_RECORD, INCARNATIONS_RECORD, LogWriter, PURGED_RECORD, VOTE_RECORD};
 use crate::types::{Entry, LogId, MemberId, TypeConfig, Vote};
 
 const FILE_NAME: &str = "raft-log";
@@ -50,6 +51,7 @@ type Callback = Box<dyn FnOnce(io::Result<()>) + Send>;
 struct Cache {
     vote: Option<Vote>,
     fences: Fences,
+    incarnations: Incarnations,
     is_sole_voter: bool,
     last_purged: Option<LogId>,
     last_log_id: Option<LogId>,
@@ -103,6 +105,8 @@ pub(crate) struct LogStore {
     pub member_id: MemberId,
     /// Whether this process formatted the directory, which therefore cannot be an old copy.
     pub is_newly_formatted: bool,
+    /// Whether this process found a valid shutdown record.
+    pub was_shut_down: bool,
 }
 
 impl LogStore {
@@ -114,15 +118,24 @@ impl LogStore {
         let (database, writer, member_id, cache) = run_storage_operation(move || {
             let database = Arc::new(open_database(&*disk, FILE_NAME, DATABASE_CACHE_BYTES)?);
             let member_id = load_member_id(&database, &format, new_member_id)?;
-            let writer = LogWriter::open(&*disk, FILE_NAME, database.clone())?;
+            let writer = LogWriter::open(disk, FILE_NAME, database.clone())?;
             let cache = load_cache(&database)?;
             Ok((database, writer, member_id, Arc::new(Mutex::new(cache))))
         })
         .await?;
         let (changes, receiver) = mpsc::channel(MAX_QUEUED_CHANGES);
         let (failure_sender, failure) = watch::channel(None);
+        let was_shut_down = writer.has_shutdown_record;
         spawn(run_writer(writer, member_id, is_in_memory, cache.clone(), receiver, failure_sender));
-        Ok(Self { database, cache, changes, failure, member_id, is_newly_formatted: member_id == new_member_id })
+        Ok(Self {
+            database,
+            cache,
+            changes,
+            failure,
+            member_id,
+            is_newly_formatted: member_id == new_member_id,
+            was_shut_down,
+        })
     }
 
     /// Returns the vote and the ID of the last entry.
@@ -151,15 +164,44 @@ impl LogStore {
         self.cache.lock().fences.get(&member_id).copied()
     }
 
+    pub fn get_fences(&self) -> Fences {
+        self.cache.lock().fences.clone()
+    }
+
+    pub fn get_incarnations(&self) -> Incarnations {
+        self.cache.lock().incarnations.clone()
+    }
+
     /// Applies `update`, and returns when its result is durable.
     pub async fn update_fences(&self, update: impl FnOnce(&mut Fences)) -> io::Result<()> {
-        let permit = self.changes.reserve().await.map_err(io::Error::other)?;
+        self.commit_update(|cache| {
+            update(&mut cache.fences);
+            Change::SaveFences(cache.fences.clone())
+        })
+        .await
+    }
+
+    /// Applies `update`, and returns when its result is durable.
+    pub async fn update_incarnations(&self, update: impl FnOnce(&mut Incarnations)) -> io::Result<()> {
+        self.commit_update(|cache| {
+            update(&mut cache.incarnations);
+            Change::SaveIncarnations(cache.incarnations.clone())
+        })
+        .await
+    }
+
+    /// Writes the shutdown record. The member acknowledges nothing that the record does not cover.
+    pub async fn record_shutdown(&self) -> io::Result<()> {
+        self.commit_change(Change::Close).await
+    }
+
+    async fn commit_update(&self, update: impl FnOnce(&mut Cache) -> Change) -> io::Result<()> {
+        let permit = self.changes.reserve().await.map_err(|_| io::Error::other("the log writer has stopped"))?;
         let (sender, receiver) = oneshot::channel();
         {
             // The lock orders the queued copies.
-            let fences = &mut self.cache.lock().fences;
-            update(fences);
-            permit.send((Change::SaveFences(fences.clone()), Box::new(|result| drop(sender.send(result)))));
+            let mut cache = self.cache.lock();
+            permit.send((update(&mut cache), Box::new(|result| drop(sender.send(result)))));
         }
         receiver.await.map_err(io::Error::other)?
     }
@@ -169,9 +211,7 @@ impl LogStore {
     }
 
     async fn commit_change(&self, change: Change) -> io::Result<()> {
-        let (sender, receiver) = oneshot::channel();
-        self.queue_change(change, Box::new(|result| drop(sender.send(result)))).await?;
-        receiver.await.map_err(io::Error::other)?
+        self.commit_update(|_| change).await
     }
 
     async fn read_entries(&self, mut range: Range<u64>, limit_bytes: usize) -> io::Result<Vec<Entry>> {
@@ -226,7 +266,9 @@ fn load_cache(database: &Database) -> Result<Cache, StateError> {
     let last_log_id =
         last_entry.map(|entry| entry.log_id).filter(|id| id.index >= last_purged.next_index()).or(last_purged);
     let fences = read_record(&transaction, FENCES_RECORD)?.unwrap_or_default();
-    Ok(Cache { vote: read_record(&transaction, VOTE_RECORD)?, fences, last_purged, last_log_id, ..Cache::default() })
+    let incarnations = read_record(&transaction, INCARNATIONS_RECORD)?.unwrap_or_default();
+    let vote = read_record(&transaction, VOTE_RECORD)?;
+    Ok(Cache { vote, fences, incarnations, last_purged, last_log_id, ..Cache::default() })
 }
 
 /// Writes queued changes until every [`LogStore`] is dropped. After one failure, every change fails.
@@ -241,6 +283,7 @@ async fn run_writer(
     let (writer, mut batch) = (Arc::new(Mutex::new(writer)), Vec::new());
     while queue.recv_many(&mut batch, MAX_QUEUED_CHANGES).await > 0 {
         let (changes, callbacks): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+        let is_closed = changes.iter().any(|change| matches!(change, Change::Close));
         if failure.borrow().is_none() {
             // Such a write takes less time than waking another thread.
             let is_immediate = is_in_memory && writer.lock().fits_journal(&changes);
@@ -260,6 +303,8 @@ async fn run_writer(
         for callback in callbacks {
             callback(failure.borrow().clone().map_or(Ok(()), |message| Err(io::Error::other(message))));
         }
+        // Dropping a callback would make openraft log a disk failure.
+        while is_closed && queue.recv_many(&mut batch, MAX_QUEUED_CHANGES).await > 0 {}
     }
 }
 

@@ -10,8 +10,10 @@ use crate::StateError;
 use crate::commit_counter::CommitCounter;
 use crate::database::{encode_record, read_record, write_record};
 use crate::fence::Fences;
+use crate::incarnations::Incarnations;
 use crate::log_journal::LogJournal;
 use crate::log_store::get_entry_bytes;
+use crate::shutdown_record::{has_shutdown_record, remove_shutdown_record, write_shutdown_record};
 use crate::types::{Entry, LogId, Vote};
 
 /// It can still have entries that are purged.
@@ -19,17 +21,24 @@ pub(crate) const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("en
 pub(crate) const VOTE_RECORD: &str = "vote";
 pub(crate) const PURGED_RECORD: &str = "purged";
 pub(crate) const FENCES_RECORD: &str = "fences";
+pub(crate) const INCARNATIONS_RECORD: &str = "incarnations";
 const COUNT_RECORD: &str = "commit_count";
 
 pub(crate) enum Change {
     Append(Vec<Entry>),
     SaveVote(Vote),
     SaveFences(Fences),
+    SaveIncarnations(Incarnations),
     TruncateFrom(u64),
     Purge(LogId),
+    /// Writes the shutdown record. No change of a later batch completes.
+    Close,
 }
 
 pub(crate) struct LogWriter {
+    disk: Arc<dyn Disk>,
+    /// Whether the disk has a shutdown record of `commit_count`.
+    pub has_shutdown_record: bool,
     database: Arc<Database>,
     journal: LogJournal,
     counter: CommitCounter,
@@ -40,13 +49,14 @@ pub(crate) struct LogWriter {
 
 impl LogWriter {
     /// Moves the journal into `database`, which is in the file `name`. Fails if the two lack a counted commit.
-    pub fn open(disk: &dyn Disk, name: &str, database: Arc<Database>) -> Result<Self, StateError> {
+    pub fn open(disk: Arc<dyn Disk>, name: &str, database: Arc<Database>) -> Result<Self, StateError> {
         let transaction = database.begin_read()?;
         let mut commit_count = read_record(&transaction, COUNT_RECORD)?.unwrap_or(0);
         let purged_end_index = read_record::<LogId>(&transaction, PURGED_RECORD)?.next_index();
-        let journal = LogJournal::open(disk, name, &mut commit_count)?;
-        let counter = CommitCounter::open(disk, name, commit_count)?;
-        let mut writer = Self { database, journal, counter, commit_count, purged_end_index };
+        let journal = LogJournal::open(&*disk, name, &mut commit_count)?;
+        let counter = CommitCounter::open(&*disk, name, commit_count)?;
+        let has_shutdown_record = has_shutdown_record(&*disk, commit_count)?;
+        let mut writer = Self { disk, has_shutdown_record, database, journal, counter, commit_count, purged_end_index };
         writer.commit_transaction(Vec::new())?;
         writer.journal.erase_records()?;
         Ok(writer)
@@ -65,6 +75,9 @@ impl LogWriter {
 
     /// Makes `changes` durable, and returns the index after the last entry that the database has gained, or 0.
     pub fn write_changes(&mut self, changes: Vec<Change>, is_sole_voter: bool) -> Result<u64, StateError> {
+        if std::mem::take(&mut self.has_shutdown_record) {
+            remove_shutdown_record(&*self.disk)?;
+        }
         self.commit_count += 1;
         let mut end_index = 0;
         if self.fits_journal(&changes) {
@@ -77,6 +90,9 @@ impl LogWriter {
             end_index = self.commit_transaction(changes)?;
         }
         self.counter.record_count(self.commit_count, is_sole_voter)?;
+        if self.has_shutdown_record {
+            write_shutdown_record(&*self.disk, self.commit_count)?;
+        }
         Ok(end_index)
     }
 
@@ -96,6 +112,8 @@ impl LogWriter {
                 }
                 Change::SaveVote(vote) => write_record(&transaction, VOTE_RECORD, &vote)?,
                 Change::SaveFences(fences) => write_record(&transaction, FENCES_RECORD, &fences)?,
+                Change::SaveIncarnations(numbers) => write_record(&transaction, INCARNATIONS_RECORD, &numbers)?,
+                Change::Close => self.has_shutdown_record = true,
                 Change::TruncateFrom(index) => transaction.open_table(ENTRIES)?.retain_in(index.., |_, _| false)?,
                 Change::Purge(log_id) => {
                     write_record(&transaction, PURGED_RECORD, &log_id)?;

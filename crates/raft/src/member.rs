@@ -1,6 +1,7 @@
 //! One running member: its leadership, and its handlers for the requests of other members.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochfs_protocol::{LeaderResponse, Method, NotLeader};
@@ -14,7 +15,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::Options;
+use crate::continuation::AwaitedMembers;
 use crate::database::run_storage_operation;
+use crate::incarnations::Incarnations;
 use crate::log_store::LogStore;
 use crate::messages::{
     Addressed, AppendReply, Describe, Description, FenceMembers, InstallSnapshot, PeerError, PeerResult, RequestVote,
@@ -36,6 +39,11 @@ pub(crate) struct Member {
     pub disk: Arc<dyn Disk>,
     pub endpoint: Endpoint,
     pub recovery: Mutex<Recovery>,
+    /// See [`Description::has_shutdown_record`].
+    pub has_shutdown_record: AtomicBool,
+    pub awaited_members: Mutex<AwaitedMembers>,
+    /// The reason why the member must stop.
+    pub failure: watch::Sender<Option<String>>,
     /// The sender of the last Raft request. It may have joined after the end of this member's log.
     pub last_sender_address: Mutex<Option<String>>,
     /// See [`crate::RaftNode::watch_leadership`].
@@ -107,6 +115,10 @@ impl Member {
     }
 
     pub fn describe(&self) -> Description {
+        // Recovery changes these values in the opposite order.
+        let is_recovered = *self.recovery.lock() == Recovery::Finished;
+        let incarnations = self.log.get_incarnations();
+        let has_shutdown_record = self.has_shutdown_record.load(Ordering::SeqCst);
         let (vote, last_log_id) = self.log.get_position();
         Description {
             service_name: self.service_name.to_owned(),
@@ -115,7 +127,10 @@ impl Member {
             vote,
             last_log_id,
             membership: self.read_metrics(|metrics| (*metrics.membership_config).clone()),
-            is_recovered: *self.recovery.lock() == Recovery::Finished,
+            is_recovered,
+            has_shutdown_record,
+            incarnations,
+            fences: self.log.get_fences(),
         }
     }
 
@@ -137,6 +152,8 @@ impl Member {
         router.add_method(move |_: Describe| std::future::ready(member.describe()));
         let member = self.clone();
         router.add_method(move |request: FenceMembers| member.clone().handle_fence(request));
+        let member = self.clone();
+        router.add_method(move |request: Incarnations| member.clone().handle_incarnations(request));
         self.add_peer_handler(router, Self::handle_append);
         self.add_peer_handler(router, |member, message: Addressed<TransferLeaderRequest<TypeConfig>>| async move {
             // The request starts an election.
@@ -177,7 +194,8 @@ impl Member {
         self: Arc<Self>,
         message: Addressed<AppendEntriesRequest<TypeConfig>>,
     ) -> PeerResult<AppendReply> {
-        let vote = message.request.vote;
+        let AppendEntriesRequest { vote, prev_log_id, ref entries, .. } = message.request;
+        self.check_leader_log(vote, prev_log_id.into_iter().chain(entries.iter().map(|entry| entry.log_id)))?;
         let handler = async { self.raft.append_entries(message.request).await.map_err(PeerError::from_failure) };
         match self.run_unless_fenced(vote, &message.sender_address, handler).await {
             // A leader steps down only for a higher vote. This one names no member, which could take it for its own.
@@ -227,6 +245,7 @@ impl Member {
             Ok(Snapshot { meta: view.read_meta()?, snapshot: view })
         });
         let snapshot = result.await.map_err(PeerError::from_failure)?;
+        self.check_leader_log(message.vote, snapshot.meta.last_log_id.into_iter())?;
         self.raft.install_full_snapshot(message.vote, snapshot).await.map_err(PeerError::from_failure)
     }
 }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochfs_protocol::LeaderResponse;
-use epochfs_protocol::raft::{ChangeMembers, ListMembers, MemberChangeError, MemberRole, MemberStatus};
+use epochfs_protocol::raft::{
+    ChangeMembers, ContinueWithoutMembers, GetMemberState, ListMembers, MemberChangeError, MemberRole, MemberStatus,
+};
 use epochfs_runtime::record_coverage;
 use epochfs_transport::Router;
 use openraft::{ChangeMembers as Edit, Instant, LogIdOptionExt};
@@ -19,6 +21,13 @@ type ChangeResult<T> = Option<Result<T, MemberChangeError>>;
 
 impl Member {
     pub fn add_administration_handlers(self: &Arc<Self>, router: &mut Router) {
+        let member = self.clone();
+        router.add_method(move |_: GetMemberState| std::future::ready(member.get_member_state()));
+        let member = self.clone();
+        router.add_method(move |request: ContinueWithoutMembers| {
+            member.skip_members(&request);
+            std::future::ready(())
+        });
         let member = self.clone();
         router.add_method(move |_: ListMembers| {
             std::future::ready(member.get_leader_term().map(|_| member.list_members()))
@@ -80,7 +89,7 @@ impl Member {
         }
     }
 
-    fn get_membership(&self) -> Arc<StoredMembership> {
+    pub fn get_membership(&self) -> Arc<StoredMembership> {
         self.read_metrics(|metrics| metrics.membership_config.clone())
     }
 

@@ -10,6 +10,8 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::confirmation::ConfirmVote;
+use crate::fence::Fences;
+use crate::incarnations::Incarnations;
 use crate::snapshot::Chunk;
 use crate::types::{LogId, MemberId, StoredMembership, TypeConfig, Vote};
 
@@ -22,6 +24,7 @@ define_methods! {
     755, Server: Addressed<TransferLeaderRequest<TypeConfig>> => PeerResult<TransferLeaderResponse<TypeConfig>>;
     756, Server: FenceMembers => PeerResult<Description>;
     757, Server: Addressed<ConfirmVote> => PeerResult<bool>;
+    780, Server: Incarnations => PeerResult<()>;
 }
 
 /// A request that only the member `member_id` may handle, whichever node has its address now.
@@ -104,6 +107,13 @@ pub(crate) struct Description {
     pub membership: StoredMembership,
     /// Whether the node has verified, since its start, that its directory is current.
     pub is_recovered: bool,
+    /// Whether the directory has everything that the node acknowledged up to its own number in `incarnations`.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub has_shutdown_record: bool,
+    #[serde(with = "epochfs_types::since_v2")]
+    pub incarnations: Incarnations,
+    #[serde(with = "epochfs_types::since_v2")]
+    pub fences: Fences,
 }
 
 impl Description {

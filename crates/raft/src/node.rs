@@ -20,7 +20,7 @@ use crate::member::{METRICS_INTERVAL, Member};
 use crate::messages::{Addressed, RequestVote};
 use crate::metrics::MemberCollector;
 use crate::network::Network;
-use crate::recovery::Recovery;
+use crate::recovery::{FencedIds, Recovery};
 use crate::state_store::StateStore;
 use crate::types::{Command, Raft, TypeConfig};
 use crate::{Options, StateError, StateMachine};
@@ -37,6 +37,9 @@ pub enum RaftError {
     /// An option is invalid, or the disk has failed.
     #[error("the Raft member has stopped: {0}")]
     Stopped(String),
+    /// The member has followed [`Options::shutdown_request`].
+    #[error("the Raft member has shut down")]
+    ShutDown,
 }
 
 /// One member of a service. It stops when its last clone, and the router that serves it, are dropped.
@@ -170,11 +173,15 @@ impl<S: StateMachine> RaftNode<S> {
     pub async fn run_until_failed(&self) -> RaftError {
         let (member, store) = (self.member.clone(), self.store.clone());
         let failure = async move {
+            let mut failure = member.failure.subscribe();
+            let wait_for_divergence = async { failure.wait_for(Option::is_some).await.ok()?.clone() };
             tokio::select! {
                 biased;
                 error = wait_for_failure(member.clone()) => error,
                 error = member.log.wait_for_failure() => RaftError::Stopped(error),
                 error = store.run_transactions() => RaftError::Stopped(error.to_string()),
+                Some(error) = wait_for_divergence => RaftError::Stopped(error),
+                () = member.options.shutdown_request.notified() => shut_down_member(&member).await,
             }
         };
         self.executor.spawn_owned(failure).await
@@ -206,6 +213,9 @@ async fn start_member(
         options,
         service_name,
         raft: raft.map_err(|error| RaftError::Stopped(error.to_string()))?,
+        has_shutdown_record: log.was_shut_down.into(),
+        awaited_members: Default::default(),
+        failure: watch::Sender::new(None),
         log,
         disk,
         endpoint,
@@ -218,9 +228,24 @@ async fn start_member(
 }
 
 async fn run_member(member: Arc<Member>) {
-    member.recover().await;
-    member.create_service().await;
-    member.maintain_members().await;
+    let mut fenced_ids = FencedIds::new();
+    member.finish_survey(&mut fenced_ids).await;
+    futures::join!(member.announce_incarnation(), async {
+        member.catch_up(&mut fenced_ids).await;
+        member.create_service().await;
+        member.maintain_members().await;
+    });
+}
+
+/// A member whose directory may be old writes no shutdown record.
+async fn shut_down_member(member: &Member) -> RaftError {
+    let description = member.describe();
+    if (description.is_recovered || description.has_shutdown_record)
+        && let Err(error) = member.log.record_shutdown().await
+    {
+        return RaftError::Stopped(error.to_string());
+    }
+    RaftError::ShutDown
 }
 
 async fn wait_for_failure(member: Arc<Member>) -> RaftError {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use epochfs_runtime::Executor;
 use openraft::{Config, SnapshotPolicy};
+use tokio::sync::Notify;
 
 /// Settings of one member of a service.
 #[derive(Clone, Debug)]
@@ -26,6 +27,8 @@ pub struct Options {
     pub busy_poll: bool,
     /// The thread from which the service proposes commands and confirms reads. The leader applies small commands on it.
     pub request_executor: Option<Arc<Executor>>,
+    /// After `notify_one`, the member records its position, and stops with [`crate::RaftError::ShutDown`].
+    pub shutdown_request: Arc<Notify>,
 }
 
 impl Default for Options {
@@ -39,6 +42,7 @@ impl Default for Options {
             cache_size_bytes: 512 << 20,
             busy_poll: true,
             request_executor: None,
+            shutdown_request: Arc::default(),
         }
     }
 }

@@ -2,22 +2,33 @@
 //!
 //! A member cannot tell from its directory whether that is old. After every restart it therefore surveys the other
 //! voters, adopts the highest vote among them, and treats the longest log among them as its own when it votes.
-//! The members that do not answer are fenced, see [`crate::fence`].
+//! The members that do not answer are fenced, see [`crate::fence`]. It waits for them if they may have the only
+//! current log, see [`crate::survey`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::atomic::Ordering;
 
 use epochfs_runtime::record_coverage;
 use futures::future::join_all;
 use openraft::raft::VoteRequest;
 use tokio::time::{Instant, sleep};
 
+use crate::fence::merge_fences;
+use crate::incarnations::Incarnations;
 use crate::member::Member;
-use crate::messages::{Description, FenceMembers};
+use crate::messages::FenceMembers;
 use crate::network::HEARTBEAT_LANE;
-use crate::types::{LogId, MemberId, StoredMembership, Vote};
+use crate::survey::Survey;
+use crate::types::{LogId, MemberId, Vote};
 
-/// Number of silence timeouts after which a bare majority suffices for a survey. So many members have then failed
-/// that the service could not tolerate an old directory as well.
+/// By voter, the members that it has fenced for this member. A second fence would end another term.
+pub(crate) type FencedIds = BTreeMap<MemberId, BTreeSet<MemberId>>;
+
+/// Terms that a member skips when it continues without others. Their logs then lose every later election.
+const SKIPPED_TERM_COUNT: u64 = 1 << 20;
+
+/// Number of silence timeouts for which a survey waits for voters that it does not need.
 const SURVEY_TIMEOUT_COUNT: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,88 +51,80 @@ impl Recovery {
     }
 }
 
-/// The descriptions of this member and of the nodes that answered.
-struct Survey {
-    member_id: MemberId,
-    descriptions: BTreeMap<MemberId, Description>,
-    /// Number of addresses without an answer.
-    silent_count: usize,
-}
-
-impl Survey {
-    /// Returns the membership of the longest log.
-    fn get_membership(&self) -> &StoredMembership {
-        let descriptions = self.descriptions.values();
-        &descriptions
-            .max_by_key(|description| description.last_log_id)
-            .expect("a survey includes its member")
-            .membership
-    }
-
-    fn list_silent_members(&self) -> BTreeSet<MemberId> {
-        let member_ids = self.get_membership().nodes().map(|(member_id, _)| *member_id);
-        member_ids.filter(|member_id| !self.descriptions.contains_key(member_id)).collect()
-    }
-
-    /// A learner can have a longer log than any voter. No candidate could match it, and none needs to.
-    fn get_longest_voter_log(&self) -> Option<LogId> {
-        self.get_membership().voter_ids().filter_map(|voter| self.descriptions.get(&voter)?.last_log_id).max()
-    }
-
-    /// Returns whether every quorum that this member may have been part of has another member in the survey.
-    fn is_conclusive(&self, has_timed_out: bool) -> bool {
-        let configurations = self.get_membership().get_joint_config();
-        if configurations.is_empty() {
-            return self.silent_count == 0;
-        }
-        configurations.iter().all(|voters| self.covers_voters(voters, has_timed_out))
-    }
-
-    /// Returns whether an elected leader has answered. Otherwise more answers are worth waiting for.
-    fn includes_leader(&self) -> bool {
-        let votes = self.descriptions.values().filter_map(|description| description.vote);
-        let highest_vote = votes.max_by_key(|vote| (vote.leader_id, vote.committed));
-        highest_vote.is_some_and(|vote| vote.committed && self.descriptions.contains_key(&vote.leader_id.node_id))
-    }
-
-    fn covers_voters(&self, voters: &BTreeSet<MemberId>, has_timed_out: bool) -> bool {
-        let majority_count = voters.len() / 2 + 1;
-        let answers = || voters.iter().filter_map(|voter| self.descriptions.get(voter));
-        let recovered_count = answers().filter(|other| other.is_recovered && other.member_id != self.member_id).count();
-        answers().count() == voters.len()
-            || (recovered_count > voters.len() - majority_count && self.includes_leader())
-            || (has_timed_out && answers().count() >= majority_count)
-    }
-}
-
 impl Member {
-    /// Returns when the member may vote and be a candidate without restriction.
-    pub async fn recover(&self) {
+    /// Returns when the member may handle Raft requests.
+    pub async fn finish_survey(&self, fenced_ids: &mut FencedIds) {
         let deadline = Instant::now() + self.options.get_silence_timeout() * SURVEY_TIMEOUT_COUNT;
-        let mut fenced_ids = BTreeMap::new();
-        // Each survey is valid by itself. Repeating it drops an uncommitted log whose only holder has failed.
-        while *self.recovery.lock() != Recovery::Finished {
+        while *self.recovery.lock() == Recovery::Surveying {
             let has_timed_out = Instant::now() >= deadline;
             let mut survey = self.run_survey().await;
-            let is_fenced = self.fence_silent_members(&mut survey, &mut fenced_ids).await;
-            if is_fenced && survey.is_conclusive(has_timed_out) && self.adopt_highest_vote(&survey).await {
-                let required_log_id = survey.get_longest_voter_log();
-                if self.log.get_position().1 >= required_log_id {
-                    *self.recovery.lock() = Recovery::Finished;
-                    break;
-                }
-                record_coverage("raft: member catching up");
-                *self.recovery.lock() = Recovery::CatchingUp { required_log_id };
+            if self.conclude_survey(&mut survey, fenced_ids, has_timed_out).await
+                && self.start_incarnation(&survey).await.is_ok()
+            {
+                return self.require_log(survey.get_longest_voter_log());
             }
             sleep(self.options.heartbeat_interval).await;
         }
+    }
+
+    /// Returns when the member may vote and be a candidate without restriction.
+    pub async fn catch_up(&self, fenced_ids: &mut FencedIds) {
+        let get_recovery = || *self.recovery.lock();
+        while let Recovery::CatchingUp { mut required_log_id } = get_recovery() {
+            record_coverage("raft: member catching up");
+            sleep(self.options.heartbeat_interval).await;
+            if self.log.get_position().1 < required_log_id {
+                // Each survey is valid by itself. Repeating it drops an uncommitted log whose only holder has failed.
+                let mut survey = self.run_survey().await;
+                if self.conclude_survey(&mut survey, fenced_ids, true).await {
+                    required_log_id = survey.get_longest_voter_log();
+                }
+            }
+            self.require_log(required_log_id);
+        }
+        self.awaited_members.lock().names.clear();
         self.raft.runtime_config().elect(true);
+    }
+
+    /// Returns whether `survey` covers everything that this member may have forgotten, and its vote is adopted.
+    async fn conclude_survey(&self, survey: &mut Survey, fenced_ids: &mut FencedIds, has_timed_out: bool) -> bool {
+        if !survey.is_verified(&survey.descriptions[&survey.member_id])
+            && self.has_shutdown_record.swap(false, Ordering::SeqCst)
+        {
+            record_coverage("raft: old shutdown record detected");
+        }
+        if !self.fence_missing_members(survey, fenced_ids).await || !survey.has_enough_answers(has_timed_out) {
+            self.awaited_members.lock().names.clear();
+            return false;
+        }
+        let must_wait = self.awaited_members.lock().update_members(survey);
+        !must_wait && self.adopt_highest_vote(survey).await
+    }
+
+    fn require_log(&self, required_log_id: Option<LogId>) {
+        let is_current = self.log.get_position().1 >= required_log_id;
+        *self.recovery.lock() = if is_current { Recovery::Finished } else { Recovery::CatchingUp { required_log_id } };
+    }
+
+    /// Stores the fences and incarnations in `survey`, which an old directory lacks, and this member's next incarnation.
+    async fn start_incarnation(&self, survey: &Survey) -> io::Result<()> {
+        let descriptions = || survey.descriptions.values();
+        self.log.update_fences(|fences| descriptions().for_each(|other| merge_fences(fences, &other.fences))).await?;
+        let update = |incarnations: &mut Incarnations| {
+            descriptions().for_each(|other| incarnations.merge_numbers(&other.incarnations));
+            incarnations.increment_number(survey.member_id);
+        };
+        self.log.update_incarnations(update).await
     }
 
     /// Asks the known members, the last sender, and the members of every newer membership that the answers reveal.
     async fn run_survey(&self) -> Survey {
         let member_id = self.log.member_id;
-        let mut survey = Survey { member_id, descriptions: [(member_id, self.describe())].into(), silent_count: 0 };
+        let mut survey = Survey {
+            member_id,
+            descriptions: [(member_id, self.describe())].into(),
+            silent_addresses: BTreeSet::new(),
+        };
         let mut asked_addresses = BTreeSet::from([self.options.address.clone()]);
         loop {
             let mut addresses: Vec<_> = survey.get_membership().nodes().map(|(_, node)| node.address.clone()).collect();
@@ -133,24 +136,18 @@ impl Member {
             if addresses.is_empty() {
                 return survey;
             }
-            for description in self.fetch_descriptions(&addresses).await {
+            for (description, address) in self.fetch_descriptions(&addresses).await.into_iter().zip(addresses) {
                 match description {
                     Some(description) => drop(survey.descriptions.insert(description.member_id, description)),
-                    None => survey.silent_count += 1,
+                    None => drop(survey.silent_addresses.insert(address)),
                 }
             }
         }
     }
 
     /// Makes the voters in `survey` fence the members that it lacks, and updates their descriptions. Returns success.
-    ///
-    /// `fenced_ids` has, by voter, the members that it has fenced before. A second fence would end another term.
-    async fn fence_silent_members(
-        &self,
-        survey: &mut Survey,
-        fenced_ids: &mut BTreeMap<MemberId, BTreeSet<MemberId>>,
-    ) -> bool {
-        let (silent_ids, membership) = (survey.list_silent_members(), survey.get_membership().clone());
+    async fn fence_missing_members(&self, survey: &mut Survey, fenced_ids: &mut FencedIds) -> bool {
+        let (silent_ids, membership) = (survey.list_missing_members(), survey.get_membership().clone());
         let other_voters =
             membership.voter_ids().filter(|voter| *voter != survey.member_id && !silent_ids.contains(voter));
         let calls = other_voters.filter_map(|voter| {
@@ -175,7 +172,12 @@ impl Member {
     /// Raises this member's vote to the highest in `survey`, so that it refuses earlier leaders. Returns success.
     async fn adopt_highest_vote(&self, survey: &Survey) -> bool {
         let get_own_leader_id = || self.log.get_position().0.map(|vote| vote.leader_id);
-        let highest_leader_id = survey.descriptions.values().filter_map(|other| Some(other.vote?.leader_id)).max();
+        let mut highest_leader_id = survey.descriptions.values().filter_map(|other| Some(other.vote?.leader_id)).max();
+        if !survey.list_awaited_members().is_empty() {
+            let next_term = highest_leader_id.map_or(0, |id| id.term).saturating_add(SKIPPED_TERM_COUNT);
+            let term = *self.awaited_members.lock().continuation_term.get_or_insert(next_term);
+            highest_leader_id = highest_leader_id.max(Some(Vote::new(term, 0).leader_id));
+        }
         if let Some(leader_id) = highest_leader_id.filter(|_| highest_leader_id > get_own_leader_id()) {
             // A vote for this member itself would make it a candidate again, in a term that it has already used.
             let member_id = leader_id.node_id + u64::from(leader_id.node_id == self.log.member_id);

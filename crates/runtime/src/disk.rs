@@ -80,6 +80,10 @@ pub trait DiskFile: Send + Sync + std::fmt::Debug {
     fn sync_data(&self) -> io::Result<()>;
     /// Syncs the file and drops its cached pages. After a failed sync, these can hold writes that the disk lacks.
     fn reload_from_disk(&self) -> io::Result<()>;
+    /// Returns a number that survives a reboot, and differs for a copy of the file. A copy of the block device keeps it.
+    fn get_identity(&self) -> io::Result<u128> {
+        Ok(0)
+    }
 }
 
 /// A [`Disk`] in a directory of the local file system.
@@ -213,6 +217,13 @@ impl DiskFile for LocalFile {
     fn reload_from_disk(&self) -> io::Result<()> {
         self.file.sync_data()?;
         Ok(rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)?)
+    }
+
+    fn get_identity(&self) -> io::Result<u128> {
+        let metadata = self.file.metadata()?;
+        // Inode numbers are reused, and some file systems store no creation time.
+        let creation_time = metadata.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
+        Ok(creation_time.unwrap_or_default().as_nanos() << u64::BITS | u128::from(metadata.ino()))
     }
 
     fn get_length(&self) -> io::Result<u64> {

@@ -37,6 +37,10 @@ pub enum Safeguard {
     PredecessorCheck,
     /// A write that extends a file to the end of a stripe returns only when it is saved.
     StripeEndSave,
+    /// A restarted member of a service waits for missing members that may have the only current log.
+    MemberWait,
+    /// The shutdown record of a member of a service is invalid if another member has seen a later incarnation.
+    MemberIncarnation,
 }
 
 /// Returns `true`, except in a simulation that disables `safeguard`.

@@ -108,6 +108,10 @@ impl DiskFile for ThrottledFile {
         self.file.reload_from_disk()
     }
 
+    fn get_identity(&self) -> io::Result<u128> {
+        self.file.get_identity()
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         self.file.get_length()
     }

@@ -28,6 +28,8 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::RangeRevocation,
     Safeguard::PredecessorCheck,
     Safeguard::StripeEndSave,
+    Safeguard::MemberWait,
+    Safeguard::MemberIncarnation,
 ];
 
 /// A range of seeds of one scenario.

@@ -34,6 +34,17 @@ pub enum MemberCommand {
         /// The member's name or address
         member: String,
     },
+    /// Let a restarted service continue without the members that `epochfs status` says it waits for
+    ///
+    /// If a running member has an old copy of its disk, the latest changes are lost: saved files can vanish, and the
+    /// epoch can go backward. The named members keep their directories, and remain members.
+    ContinueWithout {
+        #[arg(value_enum, ignore_case = true)]
+        service: Service,
+        /// The members' names
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+    },
 }
 
 impl MemberCommand {
@@ -44,6 +55,14 @@ impl MemberCommand {
                 let (map, metadata) =
                     tokio::try_join!(admin.list_members(Service::Map), admin.list_members(Service::Metadata))?;
                 return global.print_result(&[map, metadata].concat(), |members| format_members(members));
+            }
+            Self::ContinueWithout { service, names } => {
+                print_message(format_args!(
+                    "warning: this ends the {service} service's wait for missing members. {}",
+                    service.describe_continuation_risk()
+                ));
+                let members = admin.continue_without_members(service, names.into_iter().collect()).await?;
+                return global.print_result(&members, |members| format_members(members));
             }
             Self::Add { service, address, replace } => {
                 (service, ChangeMembers { add_address: Some(address.to_string()), remove_member: replace })

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::num::NonZero;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -11,11 +12,15 @@ use epochfs_monitoring::{LogTarget, create_registry, initialize_logging};
 use epochfs_protocol::Role;
 use epochfs_runtime::{Disk, ThrottledDisk};
 use epochfs_transport::NodeResources;
+use tokio::sync::Notify;
 
 use crate::arguments::GlobalArguments;
 use crate::process::{
     MAX_DEFAULT_WORKER_THREADS, ThreadArguments, bind_listener, listen_for_shutdown, run_async, serve_metrics,
 };
+
+/// Time that a node gets to record its position. Without the record, it restarts as after a crash.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct ServeArguments {
@@ -54,14 +59,20 @@ pub fn run_node(global: &GlobalArguments, arguments: ServeArguments) -> Result<(
         let resources = acquire_resources(&config, node).await?;
         let _metrics_task = serve_metrics(config.process.metrics_address.as_ref(), &resources.registry).await?;
         tracing::info!(name = node.name, %role, address = %node.address, version = env!("CARGO_PKG_VERSION"), "starting");
-        // Every node recovers from a crash, so it has nothing to save when it stops.
+        let shutdown_request = Arc::new(Notify::new());
+        let mut run = std::pin::pin!(run_role(&config, node, resources, shutdown_request.clone()));
         tokio::select! {
-            Err(error) = run_role(&config, node, resources) => Err(error.context(format!("{} failed", node.name))),
-            () = shutdown => {
-                tracing::info!("stopping after a signal");
-                Ok(())
+            Err(error) = &mut run => return Err(error.context(format!("{} failed", node.name))),
+            () = shutdown => tracing::info!("stopping after a signal"),
+        }
+        if role != NodeRole::Storage {
+            shutdown_request.notify_one();
+            match tokio::time::timeout(SHUTDOWN_TIMEOUT, run).await {
+                Ok(Err(reason)) => tracing::info!("{reason:#}"),
+                Err(_) => tracing::warn!("the position was not recorded within {SHUTDOWN_TIMEOUT:?}"),
             }
         }
+        Ok(())
     })
 }
 
@@ -95,18 +106,25 @@ async fn acquire_resources(config: &Config, node: &NodeConfig) -> Result<NodeRes
     })
 }
 
-async fn run_role(config: &Config, node: &NodeConfig, resources: NodeResources) -> Result<Infallible> {
+async fn run_role(
+    config: &Config,
+    node: &NodeConfig,
+    resources: NodeResources,
+    shutdown_request: Arc<Notify>,
+) -> Result<Infallible> {
     let (map_addresses, metadata_addresses) =
         (config.cluster.get_map_addresses(), config.cluster.get_metadata_addresses());
     match node.role {
         NodeRole::Map => {
-            let mut options =
-                epochfs_map_service::Options { raft: create_raft_options(node, map_addresses), ..Default::default() };
+            let mut options = epochfs_map_service::Options {
+                raft: create_raft_options(node, map_addresses, shutdown_request),
+                ..Default::default()
+            };
             options.group_count = config.map.group_count.unwrap_or(options.group_count);
             Ok(epochfs_map_service::run(options, resources).await?)
         }
         NodeRole::Metadata => {
-            let raft = create_raft_options(node, metadata_addresses);
+            let raft = create_raft_options(node, metadata_addresses, shutdown_request);
             let mut options = epochfs_metadata::Options { raft, map_addresses, ..Default::default() };
             options.stripe_size_bytes =
                 config.metadata.stripe_size.map_or(options.stripe_size_bytes, |size| size.0 as u32);
@@ -132,11 +150,16 @@ async fn run_role(config: &Config, node: &NodeConfig, resources: NodeResources) 
     }
 }
 
-fn create_raft_options(node: &NodeConfig, member_addresses: Vec<String>) -> epochfs_raft::Options {
+fn create_raft_options(
+    node: &NodeConfig,
+    member_addresses: Vec<String>,
+    shutdown_request: Arc<Notify>,
+) -> epochfs_raft::Options {
     epochfs_raft::Options {
         name: node.name.clone(),
         address: node.address.to_string(),
         initial_members: if node.join_existing { Vec::new() } else { member_addresses },
+        shutdown_request,
         ..Default::default()
     }
 }

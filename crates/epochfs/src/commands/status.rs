@@ -4,8 +4,8 @@ use std::io::IsTerminal;
 use std::time::Duration;
 
 use anyhow::Result;
-use epochfs_admin::{MigrationView, ServerView, StatusView};
-use epochfs_protocol::admin::Health;
+use epochfs_admin::{LeaderlessStatus, MigrationView, ServerView, StatusView};
+use epochfs_protocol::admin::{Diagnosis, Health};
 
 use crate::arguments::GlobalArguments;
 use crate::output::{
@@ -30,17 +30,31 @@ pub struct StatusArguments {
 pub async fn show_status(global: &GlobalArguments, arguments: StatusArguments) -> Result<()> {
     let admin = global.create_admin_client()?;
     if !arguments.watch {
-        return global.print_result(&admin.get_status_view().await?, |status| format_status(status, arguments.all));
+        return match admin.get_full_status().await {
+            Ok(status) => global.print_result(&status, |status| format_status(status, arguments.all)),
+            Err(error) => global.print_result(&error.downcast()?, format_leaderless_status),
+        };
     }
     let prefix = if std::io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
     loop {
-        match admin.get_status_view().await {
+        match admin.get_full_status().await.map_err(anyhow::Error::downcast::<LeaderlessStatus>) {
             Ok(status) if global.json => print_line(serde_json::to_string(&status)?)?,
             Ok(status) => print_line(format_args!("{prefix}{}\n", format_status(&status, arguments.all)))?,
-            Err(error) => print_message(format_args!("error: {error:#}")),
+            Err(Ok(status)) if global.json => print_line(serde_json::to_string(&status)?)?,
+            Err(Ok(status)) => print_line(format_args!("{prefix}{}\n", format_leaderless_status(&status)))?,
+            Err(Err(error)) => print_message(format_args!("error: {error:#}")),
         }
         tokio::time::sleep(WATCH_INTERVAL).await;
     }
+}
+
+fn format_diagnosis(diagnosis: &Diagnosis) -> String {
+    format!("\n! {}\n  {}", escape_text(&diagnosis.message), escape_text(&diagnosis.remedy))
+}
+
+fn format_leaderless_status(status: &LeaderlessStatus) -> String {
+    let diagnoses = Vec::from_iter(status.diagnoses.iter().map(format_diagnosis));
+    format!("health:    unavailable (the map service has no leader)\n{}", diagnoses.join("\n"))
 }
 
 fn format_status(status: &StatusView, should_list_all: bool) -> String {
@@ -56,9 +70,7 @@ fn format_status(status: &StatusView, should_list_all: bool) -> String {
         format!("migration: {}", describe_migration(&status.migration)),
         format!("clients:   {}", status.client_count.map_or_else(|| "unknown".to_owned(), |count| count.to_string())),
     ];
-    for diagnosis in &status.diagnoses {
-        lines.push(format!("\n! {}\n  {}", escape_text(&diagnosis.message), escape_text(&diagnosis.remedy)));
-    }
+    lines.extend(status.diagnoses.iter().map(format_diagnosis));
     let is_listed = |server: &&ServerView| {
         should_list_all || status.servers.len() <= MAX_SERVER_ROW_COUNT || describe_state(server) != "active"
     };

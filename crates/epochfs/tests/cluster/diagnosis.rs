@@ -120,6 +120,10 @@ fn status_reports_services_that_lack_members() {
     assert_eq!([&status["health"], &status["diagnoses"][0]["kind"]], ["unavailable", "metadata_unavailable"]);
 
     ["map-0", "map-1"].iter().for_each(|name| cluster.kill_node(name));
+    let output = cluster.run_command(&["status", "--request-timeout", "1s"]);
+    assert_contains(&output, "health:    unavailable");
+    assert_contains(&output, "do not answer: map-0, map-1, map-4");
+    ["map-2", "map-3"].iter().for_each(|name| cluster.kill_node(name));
     assert_contains(&cluster.run_refused(&["status", "--request-timeout", "1s"]), "no leader of the map service");
     cluster.run_local("up", &[]);
     wait_until("the cluster has recovered", || cluster.get_status()["health"] == "ok");

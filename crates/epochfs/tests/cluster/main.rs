@@ -7,6 +7,7 @@ mod drain;
 mod failures;
 mod main_job;
 mod map_restore;
+mod member_restarts;
 mod metadata;
 mod monitoring;
 mod recovery;

@@ -1,5 +1,6 @@
 //! Tests the Raft crate under faults.
 
+mod restarts;
 mod service;
 
 use std::collections::BTreeSet;
@@ -72,13 +73,19 @@ fn leader_confirms_its_state_with_any_majority_and_never_without_one() {
 }
 
 #[test]
-fn service_restarts_with_all_members_or_a_bare_majority() {
+fn power_loss_needs_all_members_or_the_operator() {
     run_seeds(&[], |world| async move {
         let mut service = Service::start(world, 5).await;
-        for started_indexes in [0..5, 0..3, 2..5] {
+        for started_indexes in [0..5, 0..3, 2..5, 0..5] {
             service.insert_numbers(30).await;
             service.machines.iter().for_each(|machine| machine.lose_power());
-            started_indexes.for_each(|index| service.start_member(index));
+            let (running, missing): (Vec<_>, Vec<_>) = (0..5).partition(|index| started_indexes.contains(index));
+            service.start_members(&running);
+            if !missing.is_empty() {
+                assert!(!service.check_numbers().await);
+                assert_eq!(service.list_awaited_members(running[0]).await, missing);
+                service.continue_without(&running, &missing).await;
+            }
             assert!(service.check_numbers().await);
         }
     });
@@ -150,6 +157,8 @@ fn leader_does_not_commit_with_an_acknowledgement_that_an_old_disk_has_lost() {
         network.heal_links(world, &delayed_links);
         sleep(Duration::from_secs(10)).await;
         network.heal_links(world, &fourth_links);
+        // `restarted` waits for the two. The fence is the reason why continuing loses nothing.
+        service.continue_without(&[restarted], &[leader, delayed]).await;
         assert!(service.check_numbers().await);
     });
 }
@@ -168,7 +177,7 @@ fn member_that_cannot_store_a_fence_exits() {
         sleep(Duration::from_secs(3)).await;
         assert!(service.machines[leader].get_process().is_none());
         disk.set_faults(DiskFaults::default());
-        service.start_member(leader);
+        service.start_members(&[leader, lost]);
         assert!(service.check_numbers().await);
     });
 }
@@ -290,10 +299,14 @@ fn crashes_within_disk_operations_lose_no_acknowledged_command() {
             let process = service.machines[index].get_process().unwrap();
             let kind = world.draw_option([CrashKind::Kill, CrashKind::PowerLoss]);
             process.plan_crash(CrashTrigger::DiskOperation, world.draw_value(0..200), kind);
-            while !process.has_crashed() {
-                service.insert_numbers(1).await;
+            // The member that restarted before may wait for this one.
+            tokio::select! {
+                biased;
+                () = process.wait_crashed() => {}
+                () = service.insert_numbers(u64::MAX) => {}
             }
             service.start_member(index);
+            service.insert_numbers(1).await;
             assert!(service.check_numbers().await);
         }
     });

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use epochfs_protocol::raft::{ChangeMembers, ListMembers, MemberChangeError, MemberRole, MemberStatus};
-use epochfs_protocol::{LeaderResponse, Role, define_methods};
+use epochfs_protocol::raft::{
+    ChangeMembers, ContinueWithoutMembers, GetMemberState, ListMembers, MemberChangeError, MemberRole, MemberStatus,
+};
+use epochfs_protocol::{LeaderResponse, Method, Role, define_methods};
 use epochfs_raft::{Changes, Options, RaftError, RaftNode, StateError, StateMachine, Table};
 use epochfs_runtime::Disk;
 use epochfs_simulator::world::{CrashKind, Machine, World};
@@ -16,6 +19,7 @@ use epochfs_types::ClusterId;
 use parking_lot::Mutex;
 use redb::{ReadTransaction, ReadableTable, TableError};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 const NUMBERS: Table = Table::new("numbers");
@@ -104,6 +108,10 @@ pub struct Service {
     applied_numbers: Arc<Mutex<BTreeSet<u64>>>,
     /// Whether a member may stop without a crash.
     pub has_corrupt_disk: Arc<AtomicBool>,
+    /// The numbers whose loss the operator has accepted.
+    pub lost_numbers: Range<u64>,
+    /// By machine.
+    shutdown_requests: Vec<Arc<Notify>>,
 }
 
 impl Service {
@@ -120,6 +128,8 @@ impl Service {
             next_number: 0,
             applied_numbers: Arc::default(),
             has_corrupt_disk: Arc::default(),
+            lost_numbers: 0..0,
+            shutdown_requests: (0..=member_count).map(|_| Arc::default()).collect(),
         };
         (0..member_count).for_each(|index| service.start_member(index));
         service.insert_numbers(1).await;
@@ -134,6 +144,7 @@ impl Service {
             initial_members: self.initial_members.clone(),
             snapshot_entry_count: 20,
             cache_size_bytes: self.world.draw_option([0, 1 << 20]),
+            shutdown_request: self.shutdown_requests[index].clone(),
             ..Options::default()
         };
         let process = machine.start_process();
@@ -144,12 +155,48 @@ impl Service {
         );
         process.clone().spawn(async move {
             let Err(error) = run_member(options, state, disk).await;
-            if !process.has_crashed() {
+            if matches!(error, RaftError::ShutDown) {
+                process.crash(CrashKind::PowerLoss);
+            } else if !process.has_crashed() {
                 assert!(has_corrupt_disk.load(Ordering::Relaxed), "{error}");
                 process.machine.world.record_coverage("node: exited because its disk is corrupt");
                 process.crash(CrashKind::Kill);
             }
         });
+    }
+
+    pub fn start_members(&self, indexes: &[usize]) {
+        indexes.iter().for_each(|&index| self.start_member(index));
+    }
+
+    /// Powers the machines off. With `is_clean`, their members shut down first.
+    pub async fn stop_members(&self, indexes: &[usize], is_clean: bool) {
+        for &index in indexes {
+            if is_clean {
+                self.shutdown_requests[index].notify_one();
+                self.machines[index].get_process().unwrap().wait_crashed().await;
+            }
+            self.machines[index].lose_power();
+        }
+    }
+
+    pub async fn call_member<M: Method>(&self, index: usize, request: &M) -> M::Response {
+        let channel = create_endpoint(Role::Administrator).get_channel(&self.machines[index].get_address(), 0);
+        channel.call(request, PROGRESS_TIMEOUT).await.unwrap()
+    }
+
+    /// Returns the indexes of the members for which the member `index` waits.
+    pub async fn list_awaited_members(&self, index: usize) -> Vec<usize> {
+        let state = self.call_member(index, &GetMemberState).await;
+        state.awaited_names.iter().map(|name| name[1..].parse().unwrap()).collect()
+    }
+
+    pub async fn continue_without(&self, running_indexes: &[usize], missing_indexes: &[usize]) {
+        let names = missing_indexes.iter().map(|&index| self.machines[index].name.to_string()).collect();
+        let request = ContinueWithoutMembers { names };
+        for &index in running_indexes {
+            self.call_member(index, &request).await;
+        }
     }
 
     pub async fn insert_numbers(&mut self, count: u64) {
@@ -164,8 +211,9 @@ impl Service {
     /// Checks that the leader has every acknowledged or applied number, and returns `false` if no leader answers.
     pub async fn check_numbers(&self) -> bool {
         let result = timeout(PROGRESS_TIMEOUT, self.client.call_leader(&ListNumbers, ATTEMPT_TIMEOUT)).await;
-        let expected_numbers = (0..self.next_number).chain(self.applied_numbers.lock().clone()).collect();
-        result.map(|numbers| assert_eq!(numbers.unwrap(), expected_numbers)).is_ok()
+        let expected_numbers = (0..self.next_number).chain(self.applied_numbers.lock().clone());
+        let expected_numbers = expected_numbers.filter(|number| !self.lost_numbers.contains(number)).collect();
+        result.map(|numbers| assert_eq!(numbers.unwrap(), expected_numbers, "the leader's numbers differ")).is_ok()
     }
 
     pub async fn list_members(&self) -> Vec<MemberStatus> {

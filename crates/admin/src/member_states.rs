@@ -1,0 +1,188 @@
+//! What the members of a service report by themselves, which needs no leader.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, Health};
+use epochfs_protocol::raft::{ContinueWithoutMembers, GetMemberState, MemberState};
+use futures::future::join_all;
+use serde::Serialize;
+use tokio::time::sleep;
+
+use crate::{AdminClient, MemberView, Service, StatusView};
+
+const STATE_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The output of `epochfs status` while members of the map service run without a leader.
+#[derive(Clone, Debug, Serialize)]
+pub struct LeaderlessStatus {
+    /// Always [`Health::Unavailable`].
+    pub health: Health,
+    /// What the members of both services report.
+    pub diagnoses: Vec<Diagnosis>,
+}
+
+impl fmt::Display for LeaderlessStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let texts = self.diagnoses.iter().map(|diagnosis| format!("{} {}", diagnosis.message, diagnosis.remedy));
+        formatter.write_str(&Vec::from_iter(texts).join(" "))
+    }
+}
+
+impl std::error::Error for LeaderlessStatus {}
+
+impl Service {
+    /// Returns the sentence that states the risk of `epochfs member continue-without`.
+    pub fn describe_continuation_risk(self) -> String {
+        let effect = match self {
+            Self::Map => "the epoch can go backward, and saved data can be lost",
+            Self::Metadata => "saved files can vanish",
+        };
+        format!("If a running member has an old copy of its disk, the latest changes are then lost: {effect}.")
+    }
+}
+
+/// The answers of one service's members.
+struct MemberStates {
+    service: Service,
+    /// By address.
+    states: BTreeMap<String, MemberState>,
+}
+
+fn join_names(names: &BTreeSet<String>) -> String {
+    Vec::from_iter(names.iter().map(String::as_str)).join(", ")
+}
+
+fn format_continuation(service: Service, names: &BTreeSet<String>) -> String {
+    let arguments = shlex::try_join(names.iter().map(String::as_str)).unwrap_or_default();
+    format!("epochfs member continue-without {service} {arguments}")
+}
+
+impl MemberStates {
+    /// Returns the address and the name of each member that any answer lists.
+    fn iter_members(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.states.values().flat_map(|state| &state.member_names)
+    }
+
+    /// A service with a leader waits for no member, although a member that is cut off may.
+    fn list_awaited_names(&self) -> BTreeSet<String> {
+        let has_leader = self.states.values().any(|state| state.is_leader);
+        self.states.values().filter(|_| !has_leader).flat_map(|state| state.awaited_names.clone()).collect()
+    }
+
+    fn diagnose_wait(&self) -> Option<Diagnosis> {
+        let (service, names) = (self.service, self.list_awaited_names());
+        let message = format!(
+            "The {service} service waits for {}, because its restarted members cannot verify that their disks are current.",
+            join_names(&names)
+        );
+        let remedy = format!(
+            "Start or reconnect each. If that is impossible, run `{}`. {}",
+            format_continuation(service, &names),
+            service.describe_continuation_risk()
+        );
+        let (kind, server_names) = (DiagnosisKind::MemberAwaited, Vec::from_iter(names));
+        (!server_names.is_empty()).then_some(Diagnosis { kind, server_names, message, remedy })
+    }
+
+    fn diagnose_missing_map_leader(&self, error: &anyhow::Error) -> Diagnosis {
+        let silent_members = self.iter_members().filter(|(address, _)| !self.states.contains_key(*address));
+        let names: BTreeSet<_> = silent_members.map(|(_, name)| name.clone()).collect();
+        let remedy = match names.is_empty() {
+            true => "Check the members' logs, and the network between them.".to_owned(),
+            false => format!("Start the members that do not answer: {}.", join_names(&names)),
+        };
+        let (kind, message) = (DiagnosisKind::MapUnavailable, format!("{error:#}."));
+        Diagnosis { kind, server_names: Vec::from_iter(names), message, remedy }
+    }
+}
+
+impl AdminClient {
+    /// Asks the configured members of `service`, and those that their answers list.
+    async fn fetch_member_states(&self, service: Service) -> MemberStates {
+        let mut answers = MemberStates { service, states: BTreeMap::new() };
+        let (mut addresses, mut asked_addresses) = (self.get_service_client(service).get_addresses(), BTreeSet::new());
+        loop {
+            addresses.retain(|address| asked_addresses.insert(address.clone()));
+            if addresses.is_empty() {
+                return answers;
+            }
+            let calls = addresses.into_iter().map(|address| async move {
+                let state = self.endpoint.get_channel(&address, 0).call(&GetMemberState, STATE_TIMEOUT).await;
+                Some((address, state.ok()?))
+            });
+            answers.states.extend(join_all(calls).await.into_iter().flatten());
+            addresses = answers.iter_members().map(|(address, _)| address.clone()).collect();
+        }
+    }
+
+    /// Returns the members' answers once `service` waits for a member.
+    async fn poll_until_waiting(&self, service: Service) -> MemberStates {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let answers = self.fetch_member_states(service).await;
+            if !answers.list_awaited_names().is_empty() {
+                return answers;
+            }
+        }
+    }
+
+    /// Returns the status that the leaders and the members report. The error can be a [`LeaderlessStatus`].
+    pub async fn get_full_status(&self) -> Result<StatusView> {
+        let fetch_metadata_states = || self.fetch_member_states(Service::Metadata);
+        let result = tokio::select! {
+            biased;
+            result = self.get_status_view() => Ok(result),
+            map = self.poll_until_waiting(Service::Map) => Err(map),
+        };
+        let map_diagnosis = match result {
+            Ok(Ok(mut view)) => {
+                view.diagnoses.splice(..0, fetch_metadata_states().await.diagnose_wait());
+                return Ok(view);
+            }
+            Ok(Err(error)) => match self.fetch_member_states(Service::Map).await {
+                map if map.states.is_empty() => return Err(error),
+                map => map.diagnose_wait().or_else(|| Some(map.diagnose_missing_map_leader(&error))),
+            },
+            Err(map) => map.diagnose_wait(),
+        };
+        let diagnoses = [map_diagnosis, fetch_metadata_states().await.diagnose_wait()].into_iter().flatten().collect();
+        Err(LeaderlessStatus { health: Health::Unavailable, diagnoses }.into())
+    }
+
+    /// Ends the wait of `service` for the members `names`, and returns its members once it has a leader.
+    pub async fn continue_without_members(&self, service: Service, names: BTreeSet<String>) -> Result<Vec<MemberView>> {
+        let answers = self.fetch_member_states(service).await;
+        let member_names: BTreeSet<_> = answers.iter_members().map(|(_, name)| name.clone()).collect();
+        if let Some(name) = names.difference(&member_names).next().filter(|_| !member_names.is_empty()) {
+            bail!("the {service} service has no member {name}; its members are {}", join_names(&member_names));
+        }
+        let request = ContinueWithoutMembers { names };
+        // Members that have started at different times also start to wait at different times.
+        let send_requests = async {
+            loop {
+                let answers = self.poll_until_waiting(service).await;
+                let awaited_names = answers.list_awaited_names();
+                ensure!(
+                    awaited_names.is_subset(&request.names),
+                    "the {service} service waits for {}; start each, or run `{}`",
+                    join_names(&awaited_names),
+                    format_continuation(service, &awaited_names)
+                );
+                for (address, state) in &answers.states {
+                    let result = self.endpoint.get_channel(address, 0).call(&request, STATE_TIMEOUT).await;
+                    result
+                        .with_context(|| format!("{} did not accept the request; run the command again", state.name))?;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.list_members(service) => result,
+            result = send_requests => result,
+        }
+    }
+}
