@@ -32,6 +32,8 @@ pub struct ReadResult {
     pub data: Bytes,
     /// File offset after the last byte of the range that a write stored, or its start if the range is one hole.
     pub data_end_offset: u64,
+    /// Number of bytes that lie outside holes.
+    pub stored_bytes: u64,
     /// The group's generation of the file.
     pub generation: Generation,
 }
@@ -86,10 +88,15 @@ impl StorageClient {
         self.read_target(ReadTarget::new(layout, range, reader)).await
     }
 
-    /// Returns the [`ReadResult::data_end_offset`] of a read of `range`, without transferring its bytes.
-    pub async fn find_data_end(&self, layout: Layout, range: Range<u64>, reader: Reader) -> Result<u64, DataError> {
+    /// Returns the result of a read of `range`, without transferring its bytes.
+    pub async fn probe_range(
+        &self,
+        layout: Layout,
+        range: Range<u64>,
+        reader: Reader,
+    ) -> Result<ReadResult, DataError> {
         let target = ReadTarget { omit_payload: true, ..ReadTarget::new(layout, range, reader) };
-        Ok(self.read_target(target).await?.data_end_offset)
+        self.read_target(target).await
     }
 
     async fn read_target(&self, target: ReadTarget) -> Result<ReadResult, DataError> {
@@ -208,7 +215,12 @@ impl StorageClient {
             tracing::warn!(server_id = %destination.server_id, offset, length, "a read does not match its checksums");
             return Err(Failure::Refused(Refusal::ChecksumMismatch));
         }
-        Ok(ReadResult { data: payload, data_end_offset: response.data_end_offset, generation: response.generation })
+        Ok(ReadResult {
+            data: payload,
+            data_end_offset: response.data_end_offset,
+            stored_bytes: response.stored_bytes,
+            generation: response.generation,
+        })
     }
 }
 

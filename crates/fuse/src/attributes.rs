@@ -99,6 +99,19 @@ pub async fn clear_set_id_bits(client: &Client, inode_id: InodeId) -> Result<(),
     Ok(())
 }
 
+/// Returns whether `request` is a `chown(path, -1, -1)` that clears the set-ID bits. The kernel does not flag it.
+pub async fn is_empty_owner_change(
+    client: &Client,
+    inode_id: InodeId,
+    request: &SetAttr,
+    user_id: Option<u32>,
+) -> bool {
+    matches!(request, SetAttr { mode: None, uid: None, gid: None, size: None, atime: None, mtime: None, .. })
+        && client.get_attributes(inode_id).await.is_ok_and(|attributes| {
+            attributes.file_type != FileType::Directory && [Some(0), Some(attributes.user_id)].contains(&user_id)
+        })
+}
+
 /// Applies `request`. `file` is the descriptor of an `ftruncate`.
 pub async fn change_attributes(
     client: &Client,

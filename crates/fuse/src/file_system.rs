@@ -86,8 +86,10 @@ impl Filesystem for FileSystem {
         should_clear_set_id_bits: bool,
         reply: ReplyAttr,
     ) {
-        let thread_id = request.pid();
+        let (thread_id, user_id) = (request.pid(), request.uid());
         let operation = async move |state: Arc<MountState>| {
+            let should_clear_set_id_bits = should_clear_set_id_bits
+                || crate::attributes::is_empty_owner_change(&state.client, InodeId(inode.0), &changes, user_id).await;
             state.set_attributes(InodeId(inode.0), handle, changes, should_clear_set_id_bits, thread_id).await
         };
         self.run(request, reply, operation, send_attributes);

@@ -24,6 +24,10 @@ pub struct MountOptions {
     pub allow_other: bool,
     /// Whether the kernel refuses all changes.
     pub read_only: bool,
+    /// Whether the kernel refuses to run programs from the mount.
+    pub no_exec: bool,
+    /// The SELinux context of all files.
+    pub security_context: Option<String>,
     /// Number of threads that read requests from the kernel.
     pub thread_count: usize,
     /// Whether two of those threads poll while creates are less than 1 ms apart. The default is true with 8 cores or more.
@@ -39,6 +43,8 @@ impl Default for MountOptions {
         Self {
             allow_other: rustix::process::geteuid().is_root(),
             read_only: false,
+            no_exec: false,
+            security_context: None,
             thread_count,
             busy_poll: thread_count == MAX_THREAD_COUNT,
             source_name: "epochfs".to_owned(),
@@ -142,7 +148,10 @@ fn build_config(options: &MountOptions) -> Config {
         MountOption::NoSuid,
         MountOption::NoDev,
         if options.read_only { MountOption::RO } else { MountOption::RW },
+        if options.no_exec { MountOption::NoExec } else { MountOption::Exec },
     ];
+    let context = options.security_context.as_ref();
+    config.mount_options.extend(context.map(|context| MountOption::CUSTOM(format!("context={context}"))));
     config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
     config.n_threads = Some(options.thread_count.max(1));
     config.clone_fd = true;

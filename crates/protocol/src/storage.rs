@@ -168,6 +168,9 @@ pub struct ReadResponse {
     pub generation: Generation,
     /// Whether the server is receiving older data of any group. Other members then answer sooner.
     pub is_backfilling: bool,
+    /// Number of bytes of the range that lie outside holes.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub stored_bytes: u64,
 }
 
 /// Returns the routing changes after `known_epoch`. Storage servers and the map service answer it.

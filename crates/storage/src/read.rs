@@ -118,6 +118,7 @@ impl Server {
         let response = ReadResponse {
             checksums: selection.collect_checksums(read.offset, &data),
             data_end_offset: selection.iter_data().last().map_or(read.offset, |(piece, _)| piece.end),
+            stored_bytes: selection.iter_data().map(|(piece, _)| piece.end - piece.start).sum(),
             generation: selection.generation,
             is_backfilling: self.metrics.backfill_remaining_bytes.get() > 0,
         };

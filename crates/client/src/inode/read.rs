@@ -210,8 +210,12 @@ mod tests {
 
     #[test]
     fn hole_beyond_the_known_size_ends_the_valid_bytes() {
-        let build_result =
-            |data_end_offset| ReadResult { data: vec![0; 10].into(), data_end_offset, generation: Generation(0) };
+        let build_result = |data_end_offset| ReadResult {
+            data: vec![0; 10].into(),
+            data_end_offset,
+            stored_bytes: 0,
+            generation: Generation(0),
+        };
         let results = [110, 115, 130].map(build_result);
         let valid_ends = [0, 117, 120, 500].map(|known_size| get_valid_end(100, known_size, &results));
         assert_eq!(valid_ends, [115, 117, 130, 130]);

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochfs_data_client::WriteData;
-use epochfs_protocol::metadata::{Lease, MetadataError, Operation};
+use epochfs_protocol::metadata::{Lease, MetadataError, Operation, SizeCommit};
 use futures::future::join_all;
 
 use super::Inode;
@@ -55,6 +55,15 @@ impl Inode {
     pub async fn punch_hole(self: &Arc<Self>, range: Range<u64>) -> Result<(), Error> {
         let _gate = self.enter_exclusively().await?;
         self.save_writes().await;
+        // Without the lease, another client could fill the hole before the commit, and `st_blocks` would be too low.
+        let freed_bytes = match self.get_lease() {
+            Lease::Exclusive => {
+                let (_, size) = self.resolve_size().await?;
+                self.count_stored_bytes(range.start.min(size)..range.end.min(size)).await
+            }
+            _ => 0,
+        };
+        let error_count = self.get_error_count();
         let mut pieces = self.session.writer.split_hole(self.get_layout(), range);
         let result = loop {
             let result = self.write_zeros(&mut pieces).await;
@@ -63,8 +72,15 @@ impl Inode {
             }
         };
         // A read has no overlay for the hole, so it must not start while the hole can be lost and applied again.
-        self.save_writes().await;
-        result
+        let (commit, cursor) = self.save_writes().await;
+        result?;
+        let has_loss = self.get_error_count() > error_count || self.state.lock().size.bounds.has_uncommitted_loss();
+        if let Some(commit) = commit.filter(|_| freed_bytes > 0 && !has_loss) {
+            let commit = SizeCommit { freed_bytes, ..commit };
+            self.session.send_mutation(Operation::Commit { inode_id: self.id, commit }).await?;
+            self.state.lock().size.record_commit(cursor);
+        }
+        Ok(())
     }
 
     /// Writes zeros in the parts of `pieces` that lie within the file, and removes the pieces that succeed.

@@ -1,4 +1,6 @@
-//! `SEEK_DATA` and `SEEK_HOLE`. Taking a hole for data is allowed; the reverse would make a copy lose data.
+//! Finds holes, for `SEEK_DATA`, `SEEK_HOLE` and `st_blocks`.
+//!
+//! Taking a hole for data is allowed; the reverse would make a copy lose data.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -50,6 +52,16 @@ impl Inode {
         Ok(Some(found.map_or(attributes.size, |data_range| data_range.end)))
     }
 
+    /// Returns a lower bound of the bytes of `range` that lie outside holes. The writes must be saved.
+    pub(super) async fn count_stored_bytes(&self, range: Range<u64>) -> u64 {
+        let (layout, reader) = (self.get_layout(), self.get_reader());
+        let pieces = stream::iter(split_into_requests(layout, range).take(INTERVAL_PIECE_COUNT as usize));
+        let probe_piece = |piece| self.session.resources.storage.probe_range(layout, piece, reader);
+        let probes = pieces.map(probe_piece).buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
+        // A hole can also be punched in unreadable data.
+        probes.try_fold(0, async |sum, probe| Ok(sum + probe.stored_bytes)).await.unwrap_or(0)
+    }
+
     /// Finds the first piece of `range` that `is_match` accepts, given the end offset of the data in it.
     /// Returns the piece up to that offset.
     async fn search_pieces(
@@ -63,10 +75,8 @@ impl Inode {
         self.sync(error_count).await?;
         let (layout, session, reader) = (self.get_layout(), &self.session, self.get_reader());
         let probe_piece = |piece: Range<u64>| async move {
-            let result = session.resources.storage.find_data_end(layout, piece.clone(), reader).await;
-            session
-                .observe_result(result)
-                .map(|stored_end_offset| (get_data_end(layout, &piece, stored_end_offset), piece))
+            let result = session.resources.storage.probe_range(layout, piece.clone(), reader).await;
+            session.observe_result(result).map(|probe| (get_data_end(layout, &piece, probe.data_end_offset), piece))
         };
         let pieces = stream::iter(split_into_requests(layout, range));
         let mut probes = pieces.map(probe_piece).buffered(MAX_CONCURRENT_REQUEST_COUNT);

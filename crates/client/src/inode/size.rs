@@ -116,6 +116,7 @@ impl SizeState {
             modification_time: self.last_change_time,
             epoch,
             deferred_changes: self.get_uncommitted_changes(),
+            freed_bytes: 0,
         })
     }
 

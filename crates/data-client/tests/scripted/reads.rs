@@ -17,6 +17,7 @@ fn create_response() -> ReadResponse {
     ReadResponse {
         checksums: compute_checksums(0, DATA),
         data_end_offset: 4,
+        stored_bytes: 4,
         generation: Generation(0),
         is_backfilling: false,
     }

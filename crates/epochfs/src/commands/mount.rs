@@ -32,6 +32,12 @@ pub struct MountArguments {
     /// Refuse changes through this mount
     #[arg(long)]
     read_only: bool,
+    /// Refuse to run programs from this mount
+    #[arg(long)]
+    noexec: bool,
+    /// SELinux context of all files, such as system_u:object_r:nfs_t:s0
+    #[arg(long)]
+    context: Option<String>,
     /// Let every user access the mount, under their own permissions [default for root]
     #[arg(long)]
     allow_other: bool,
@@ -77,6 +83,8 @@ pub fn run_mount(global: &GlobalArguments, arguments: MountArguments) -> Result<
     let thread_count = arguments.threads.get_worker_threads(&config.process, MAX_DEFAULT_WORKER_THREADS);
     let mut options = MountOptions {
         read_only: arguments.read_only,
+        no_exec: arguments.noexec,
+        security_context: arguments.context.clone(),
         source_name: config_path.display().to_string(),
         ..Default::default()
     };

@@ -3,17 +3,39 @@
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
+use rustix::mount::MountFlags;
+
+use crate::output::print_message;
 
 /// Options that `mount` or systemd interpret, or that describe what every epochfs mount does.
 const IGNORED_OPTIONS: &[&str] = &[
-    "", "defaults", "rw", "auto", "noauto", "nofail", "_netdev", "nouser", "nosuid", "nodev", "exec", "async",
-    "noatime", "relatime",
+    "",
+    "defaults",
+    "rw",
+    "auto",
+    "noauto",
+    "nofail",
+    "_netdev",
+    "nouser",
+    "nosuid",
+    "nodev",
+    "exec",
+    "async",
+    "noatime",
+    "relatime",
+    "nodiratime",
+    "remount",
 ];
+/// Options that restrict or protect a mount, and that are not implemented. Not even `-s` ignores them.
+const UNSUPPORTED_OPTIONS: &[&str] =
+    &["sync", "dirsync", "nosymfollow", "mand", "fscontext", "defcontext", "rootcontext"];
 /// Options that have the name of an option of `epochfs mount`, with `_` for `-`.
 const FORWARDED_OPTIONS: &[&str] = &[
     "allow_other",
+    "noexec",
+    "context",
     "name",
     "write_buffer",
     "read_cache",
@@ -52,6 +74,11 @@ impl HelperArguments {
         let mut arguments = vec!["epochfs".into(), "mount".into(), "--config".into(), self.config.clone().into()];
         for option in &self.options {
             let (key, value) = option.split_at(option.find('=').unwrap_or(option.len()));
+            ensure!(!UNSUPPORTED_OPTIONS.contains(&key), "the mount option {key:?} is not supported; remove it");
+            ensure!(
+                value.matches('"').count() % 2 == 0,
+                "the value of the mount option {key:?} must not contain a comma"
+            );
             if key == "ro" {
                 arguments.push("--read-only".into());
             } else if FORWARDED_OPTIONS.contains(&key) {
@@ -63,6 +90,22 @@ impl HelperArguments {
         arguments.extend(["--".into(), self.mount_point.clone().into()]);
         Ok(arguments)
     }
+
+    fn has_option(&self, name: &str) -> bool {
+        self.options.iter().any(|option| option.split('=').next() == Some(name))
+    }
+
+    /// Changes the kernel's flags of the running mount.
+    fn change_flags(&self) -> Result<()> {
+        let mut flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
+        flags.set(MountFlags::RDONLY, self.has_option("ro"));
+        flags.set(MountFlags::NOEXEC, self.has_option("noexec"));
+        for name in FORWARDED_OPTIONS.iter().filter(|name| **name != "noexec" && self.has_option(name)) {
+            print_message(format_args!("{name} keeps its value until the file system is mounted again"));
+        }
+        rustix::mount::mount_remount(&self.mount_point, flags, "")
+            .with_context(|| format!("cannot remount {}", self.mount_point.display()))
+    }
 }
 
 pub fn is_invoked_as_helper() -> bool {
@@ -73,7 +116,13 @@ pub fn is_invoked_as_helper() -> bool {
 pub fn run_helper() -> Result<()> {
     let helper_arguments = HelperArguments::parse();
     let crate::Arguments { global, command } = crate::Arguments::parse_from(helper_arguments.translate_arguments()?);
-    if helper_arguments.is_fake { Ok(()) } else { command.run(&global) }
+    if helper_arguments.is_fake {
+        Ok(())
+    } else if helper_arguments.has_option("remount") {
+        helper_arguments.change_flags()
+    } else {
+        command.run(&global)
+    }
 }
 
 #[cfg(test)]
@@ -89,6 +138,18 @@ mod tests {
     fn fstab_options_become_arguments() {
         let expected = ["epochfs", "mount", "--config", "/c.toml", "--read-only", "--write-buffer=1GiB", "--", "/mnt"];
         assert_eq!(translate_options("_netdev,ro,write_buffer=1GiB,x-systemd.automount").unwrap(), expected);
-        assert!(translate_options("sync").unwrap_err().to_string().contains("unknown mount option \"sync\""));
+        assert!(translate_options("soft").unwrap_err().to_string().contains("unknown mount option \"soft\""));
+    }
+
+    #[test]
+    fn sloppy_mode_drops_no_restriction() {
+        let translate_sloppily = |options| {
+            HelperArguments::parse_from(["mount.epochfs", "/c.toml", "/mnt", "-s", "-o", options]).translate_arguments()
+        };
+        let arguments = translate_sloppily("soft,noexec,nodiratime,context=a:b:c:s0").unwrap();
+        assert_eq!(arguments[4..], ["--noexec", "--context=a:b:c:s0", "--", "/mnt"]);
+        for options in ["sync", "nosymfollow", "context=\"a:b:c:s0:c1,c2\""] {
+            assert!(translate_sloppily(options).is_err(), "{options} was accepted");
+        }
     }
 }

@@ -170,16 +170,16 @@ fn mount_helper_returns_when_the_mount_is_usable() {
     fs::create_dir(&mount.0).unwrap();
     for _ in 0..2 {
         let mut command = Command::new(&helper_path);
-        expect_success(
-            command
-                .arg(cluster.get_directory().join("client.toml"))
-                .arg(&mount.0)
-                .args(["-o", "ro,_netdev,name=helper"]),
-        );
+        expect_success(command.arg(cluster.get_directory().join("client.toml")).arg(&mount.0).args([
+            "-o",
+            "ro,noexec,_netdev,name=helper",
+            "-s",
+        ]));
     }
     assert_file_equals(&mount.0.join("file"), b"contents");
     assert_eq!(fs::write(mount.0.join("file"), "").unwrap_err().kind(), std::io::ErrorKind::ReadOnlyFilesystem);
     assert_eq!(cluster.run_command(&["client", "list"]).matches("helper").count(), 1);
+    assert!(rustix::fs::statvfs(&mount.0).unwrap().f_flag.contains(rustix::fs::StatVfsMountFlags::NOEXEC));
     drop(mount);
     wait_until("the session has ended", || !cluster.run_command(&["client", "list"]).contains("helper"));
 }

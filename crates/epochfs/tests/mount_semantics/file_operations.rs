@@ -115,6 +115,37 @@ fn holes_read_as_zeros_and_are_found_by_seeking() {
 }
 
 #[test]
+fn block_count_falls_by_the_data_in_a_punched_hole() {
+    const MIB: u64 = 1 << 20;
+    let directory = SharedDirectory::create();
+    fs::write(directory.get_path(0, "file"), vec![1; 8 * MIB as usize]).unwrap();
+    let file = directory.open_file(0, "file");
+    let punch_hole = |offset, length| {
+        rustix::fs::fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length).unwrap()
+    };
+    let list_allocated_bytes =
+        || [0, 1].map(|index| fs::metadata(directory.get_path(index, "file")).unwrap().blocks() * 512);
+    punch_hole(MIB, 4 * MIB);
+    assert_eq!(list_allocated_bytes(), [4 * MIB; 2]);
+    punch_hole(0, 6 * MIB);
+    assert_eq!(list_allocated_bytes(), [2 * MIB; 2]);
+    file.write_all_at(&vec![1; 6 * MIB as usize], 0).unwrap();
+    assert_eq!(list_allocated_bytes(), [8 * MIB; 2]);
+}
+
+#[test]
+fn chown_without_a_new_owner_clears_the_set_id_bits_except_on_a_directory() {
+    let directory = SharedDirectory::create();
+    fs::write(directory.get_path(0, "file"), "").unwrap();
+    fs::create_dir(directory.get_path(0, "directory")).unwrap();
+    for (name, expected_mode) in [("file", 0o755), ("directory", 0o6755)] {
+        fs::set_permissions(directory.get_path(0, name), Permissions::from_mode(0o6755)).unwrap();
+        std::os::unix::fs::chown(directory.get_path(1, name), None, None).unwrap();
+        assert_eq!(fs::metadata(directory.get_path(1, name)).unwrap().mode() & 0o7777, expected_mode, "{name}");
+    }
+}
+
+#[test]
 fn renameat2_exchanges_or_refuses_to_replace() {
     let directory = SharedDirectory::create();
     ["first", "second"].into_iter().for_each(|name| fs::write(directory.get_path(0, name), name).unwrap());

@@ -44,7 +44,8 @@ fn merge_commit(inode: &mut Inode, status: &mut FileStatus, commit: &SizeCommit)
     if data.contents == commit.contents && status.truncation.is_none() {
         inode.size = inode.size.max(commit.end_offset.min(MAX_FILE_SIZE_BYTES));
     }
-    data.allocated_bytes = data.allocated_bytes.saturating_add(commit.written_bytes).min(inode.size);
+    data.allocated_bytes =
+        data.allocated_bytes.saturating_add(commit.written_bytes).min(inode.size).saturating_sub(commit.freed_bytes);
     merge_write_time(inode, status, commit.modification_time);
     if let Some(changes) = &commit.deferred_changes {
         apply_changes(inode, changes);

@@ -154,6 +154,9 @@ pub struct SizeCommit {
     pub epoch: Epoch,
     /// Applied after the writes. Only an `Exclusive` holder defers changes.
     pub deferred_changes: Option<DeferredChanges>,
+    /// Bytes that a hole punch has freed after the writes. Only an `Exclusive` holder knows them.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub freed_bytes: u64,
 }
 
 /// Changes of owner, mode and times whose calls have returned. Each field that is present replaces the inode's.

@@ -183,6 +183,7 @@ impl Fixture {
             contents,
             end_offset,
             written_bytes: end_offset,
+            freed_bytes: 0,
             modification_time,
             epoch: Epoch(1),
             deferred_changes: None,
