@@ -12,6 +12,9 @@ use serde::{Deserialize, Deserializer};
 
 use crate::Address;
 
+/// The value of [`ClusterConfig::encrypt_file_data`] in a new cluster, unless the operator chooses one.
+pub const DEFAULT_ENCRYPT_FILE_DATA: bool = true;
+
 const MAX_NAME_LENGTH: usize = 64;
 const MAX_STRIPE_SIZE: ByteSize = ByteSize::gib(1);
 const MIN_CAPACITY: ByteSize = ByteSize::mib(64);
@@ -155,7 +158,7 @@ pub struct ClusterConfig {
     pub map_addresses: Vec<Address>,
     /// Members of the metadata service.
     pub metadata_addresses: Vec<Address>,
-    /// Whether file data is encrypted on the network.
+    /// Whether file data is encrypted on the network. A file without the key keeps the behavior of version 0.1.0.
     #[serde(default)]
     pub encrypt_file_data: bool,
 }

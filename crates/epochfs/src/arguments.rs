@@ -54,6 +54,23 @@ impl GlobalArguments {
     }
 }
 
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct EncryptionArguments {
+    /// Encrypt and authenticate file data on the network [default for a new cluster]
+    #[arg(long, conflicts_with = "no_encrypt_file_data")]
+    encrypt_file_data: bool,
+    /// Send file data in plaintext, in a new cluster. It saves CPU time; anyone on the network can read and forge the data
+    #[arg(long)]
+    no_encrypt_file_data: bool,
+}
+
+impl EncryptionArguments {
+    /// Returns whether to encrypt file data, or `None` without either option.
+    pub fn get_choice(self) -> Option<bool> {
+        (self.encrypt_file_data || self.no_encrypt_file_data).then_some(self.encrypt_file_data)
+    }
+}
+
 /// Parses a duration such as `90s`, `4h` or `1h 30m`. A number without a unit is in seconds.
 pub fn parse_duration(text: &str) -> Result<Duration> {
     match text.trim().parse::<f64>() {

@@ -65,7 +65,7 @@ pub struct LocalSettings {
     /// Time after which a silent client is evicted.
     pub session_timeout: Option<Duration>,
     /// Whether file data is encrypted on the network.
-    pub encrypt_file_data: bool,
+    pub encrypt_file_data: Option<bool>,
 }
 
 impl LocalSettings {
@@ -81,7 +81,7 @@ impl LocalSettings {
                 ("--stripe-size", format_size(settings.stripe_size_bytes)),
                 ("--groups", settings.group_count.map(|count| count.to_string())),
                 ("--session-timeout", settings.session_timeout.map(|timeout| format!("{timeout:?}"))),
-                ("--encrypt-file-data", settings.encrypt_file_data.then(|| "true".to_owned())),
+                ("--encrypt-file-data", settings.encrypt_file_data.map(|choice| choice.to_string())),
             ]
         };
         for ((option, current), (_, requested)) in list_values(self).into_iter().zip(list_values(requested)) {

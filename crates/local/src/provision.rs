@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use epochfs_config::{
-    ADMIN_CONFIG_NAME, Address, CLIENT_CONFIG_NAME, ClusterConfig, ClusterDirectory, Config, NodeConfig,
+    ADMIN_CONFIG_NAME, Address, CLIENT_CONFIG_NAME, ClusterConfig, ClusterDirectory, Config, DEFAULT_ENCRYPT_FILE_DATA,
+    NodeConfig,
 };
 use epochfs_protocol::Role;
 use epochfs_types::REPLICA_COUNT;
@@ -35,7 +36,8 @@ pub struct ClusterSize {
 /// Returns the manifest of a new cluster.
 ///
 /// Each cluster has its own random address in 127.0.0.0/8, so another cluster cannot take a stopped node's port.
-pub(crate) fn plan_cluster(size: ClusterSize, settings: LocalSettings) -> Result<Manifest> {
+pub(crate) fn plan_cluster(size: ClusterSize, mut settings: LocalSettings) -> Result<Manifest> {
+    settings.encrypt_file_data.get_or_insert(DEFAULT_ENCRYPT_FILE_DATA);
     let server_count = size.server_count.unwrap_or(DEFAULT_SERVER_COUNT);
     ensure!(server_count >= REPLICA_COUNT, "--servers is {server_count}; three copies need at least {REPLICA_COUNT}");
     let host = format!("127.{}.{}.{}", random_range(1..255), random_range(0..256), random_range(1..255));
@@ -101,7 +103,7 @@ pub(crate) fn write_cluster_files(directory: &Path, manifest: &Manifest) -> Resu
     let cluster = ClusterConfig {
         map_addresses: list_addresses(LocalRole::Map),
         metadata_addresses: list_addresses(LocalRole::Metadata),
-        encrypt_file_data: manifest.settings.encrypt_file_data,
+        encrypt_file_data: manifest.settings.encrypt_file_data.unwrap_or(DEFAULT_ENCRYPT_FILE_DATA),
     };
     let mut configs = vec![
         (ADMIN_CONFIG_NAME.to_owned(), files.issue_config(&cluster, Role::Administrator)?),

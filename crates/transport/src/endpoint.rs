@@ -18,8 +18,8 @@ use crate::{Channel, Credentials, Router, ServerOptions};
 pub struct EndpointOptions {
     /// Whether payloads are encrypted. A connection encrypts them if either side sets this option.
     ///
-    /// It protects file data from an attacker on the network. It is off by default because it multiplies the processor
-    /// time per byte; see `journal/transport.md`. Turn it on if the network is not trusted.
+    /// It protects file data from an attacker on the network. The configuration files of a new cluster set it.
+    /// `journal/transport.md` has its cost in processor time.
     pub encrypt_file_data: bool,
 }
 

@@ -6,13 +6,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use epochfs_config::{
-    ADMIN_CONFIG_NAME, Address, CLIENT_CONFIG_NAME, ClusterConfig, ClusterDirectory, Config, HostArgument, NodeConfig,
-    NodeRole, plan_nodes,
+    ADMIN_CONFIG_NAME, Address, CLIENT_CONFIG_NAME, ClusterConfig, ClusterDirectory, Config, DEFAULT_ENCRYPT_FILE_DATA,
+    HostArgument, NodeConfig, NodeRole, plan_nodes,
 };
 use epochfs_protocol::Role;
 use epochfs_types::REPLICA_COUNT;
 
-use crate::arguments::GlobalArguments;
+use crate::arguments::{EncryptionArguments, GlobalArguments};
 use crate::output::{format_table, print_message};
 
 /// A node's metrics port is its own port plus this.
@@ -55,9 +55,8 @@ pub struct InitArguments {
     /// Number of placement groups of a new cluster [default: 16384]
     #[arg(long, value_name = "COUNT")]
     groups: Option<u32>,
-    /// Encrypt file data on the network, in a new cluster
-    #[arg(long)]
-    encrypt_file_data: bool,
+    #[command(flatten)]
+    encryption: EncryptionArguments,
     /// Serve these nodes' metrics on every interface [default: on loopback only]
     #[arg(long)]
     public_metrics: bool,
@@ -112,20 +111,24 @@ impl InitArguments {
 
     fn get_cluster_config(&self, files: &ClusterDirectory, nodes: &[NodeConfig]) -> Result<ClusterConfig> {
         let list_addresses = |role| iter_role(nodes, role).map(|node| node.address.clone()).collect();
-        let mut encrypt_file_data = self.encrypt_file_data;
+        let mut encrypt_file_data = self.encryption.get_choice().unwrap_or(DEFAULT_ENCRYPT_FILE_DATA);
         let map_node =
             iter_role(nodes, NodeRole::Map).next().context("the directory has no member of the map service")?;
         let map_path = files.get_config_path(&map_node.name);
         if map_path.exists() {
             let existing = Config::load(&map_path)?;
-            let is_unchanged = self.groups.is_none_or(|count| Some(count) == existing.map.group_count)
-                && (existing.cluster.encrypt_file_data || !self.encrypt_file_data);
             ensure!(
-                is_unchanged,
-                "--groups and --encrypt-file-data differ from {}; they apply to a new cluster",
+                self.groups.is_none_or(|count| Some(count) == existing.map.group_count),
+                "--groups differs from {}; omit the options that apply to a new cluster",
                 map_path.display()
             );
             encrypt_file_data = existing.cluster.encrypt_file_data;
+            ensure!(
+                self.encryption.get_choice().is_none_or(|choice| choice == encrypt_file_data),
+                "{} has encrypt_file_data = {encrypt_file_data}; omit the options that apply to a new cluster. To change \
+                 the setting, edit that key in every file, and restart the nodes one at a time",
+                map_path.display()
+            );
         }
         Ok(ClusterConfig {
             map_addresses: list_addresses(NodeRole::Map),

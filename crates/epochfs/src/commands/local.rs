@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use epochfs_local::{ClusterSize, LocalCluster, LocalSettings, NodeListing};
 
-use crate::arguments::{GlobalArguments, parse_duration};
+use crate::arguments::{EncryptionArguments, GlobalArguments, parse_duration};
 use crate::output::{format_table, print_message};
 
 #[derive(clap::Subcommand)]
@@ -76,9 +76,8 @@ pub struct UpArguments {
     /// Time after which a silent client is evicted [default: 60s]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     session_timeout: Option<Duration>,
-    /// Encrypt file data on the network
-    #[arg(long)]
-    encrypt_file_data: bool,
+    #[command(flatten)]
+    encryption: EncryptionArguments,
 }
 
 impl LocalCommand {
@@ -109,7 +108,7 @@ async fn start_cluster(global: &GlobalArguments, arguments: UpArguments) -> Resu
         group_count: arguments.groups,
         stripe_size_bytes: arguments.stripe_size.map(|size| size.0),
         session_timeout: arguments.session_timeout,
-        encrypt_file_data: arguments.encrypt_file_data,
+        encrypt_file_data: arguments.encryption.get_choice(),
     };
     let is_new = !epochfs_config::ClusterDirectory::exists(&arguments.directory);
     let cluster = LocalCluster::open_or_create(&arguments.directory, &std::env::current_exe()?, size, settings)?;

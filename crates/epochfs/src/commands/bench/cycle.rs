@@ -15,7 +15,7 @@ use epochfs_config::CLIENT_CONFIG_NAME;
 use epochfs_local::{ClusterSize, LocalCluster, LocalSettings};
 use epochfs_protocol::admin::SetMigration;
 
-use crate::arguments::{GlobalArguments, parse_duration};
+use crate::arguments::{EncryptionArguments, GlobalArguments, parse_duration};
 use crate::commands::temporary_cluster::run_on_temporary_cluster;
 use crate::output::{format_bytes, print_message};
 
@@ -116,6 +116,8 @@ struct ClusterArguments {
     /// Directory under which the cluster is created [default: $TMPDIR or /tmp]
     #[arg(long)]
     directory: Option<PathBuf>,
+    #[command(flatten)]
+    encryption: EncryptionArguments,
 }
 
 #[derive(clap::Args)]
@@ -160,6 +162,7 @@ pub async fn run_benchmark(global: &GlobalArguments, arguments: CycleArguments) 
             memory_limit_bytes: Some(memory_limit.0),
             stripe_size_bytes: Some(stripe_size.0),
             disk_bytes_per_second: Some(server_bandwidth.0).filter(|bandwidth| *bandwidth > 0),
+            encrypt_file_data: arguments.cluster.encryption.get_choice(),
             ..LocalSettings::default()
         };
         let size = ClusterSize { server_count: Some(servers), mount_count: Some(0) };
