@@ -21,10 +21,10 @@ impl Address {
     /// Returns the address that a node binds to accept connections to this one.
     ///
     /// A host name can resolve to a loopback address on the machine that has the name, so the node then listens on
-    /// every IPv4 interface.
+    /// every interface, with IPv4 and IPv6.
     pub fn get_listen_address(&self) -> Self {
         let is_literal = self.host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok() || self.host == "localhost";
-        Self { host: if is_literal { self.host.clone() } else { "0.0.0.0".to_owned() }, port: self.port }
+        Self { host: if is_literal { self.host.clone() } else { "[::]".to_owned() }, port: self.port }
     }
 }
 
@@ -86,7 +86,7 @@ mod tests {
     #[test]
     fn listen_address_is_the_wildcard_only_for_host_names() {
         let cases = [
-            (" Server7:7300 ", "0.0.0.0:7300"),
+            (" Server7:7300 ", "[::]:7300"),
             ("10.0.0.7:7300", "10.0.0.7:7300"),
             ("[fd00::7]:7300", "[fd00::7]:7300"),
             ("localhost:7300", "localhost:7300"),

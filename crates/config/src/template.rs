@@ -36,7 +36,7 @@ impl Template {
         self.add_key("Name in `epochfs status` and in commands.", "name", node.name.as_str());
         self.add_key("HOST:PORT at which other machines reach this node.", "address", node.address.to_string());
         self.add_optional_key(
-            "Address to bind. Default: `address`, or every IPv4 interface if `address` has a host name.",
+            "Address to bind. Default: `address`, or every interface if `address` has a host name.",
             "listen_address",
             node.listen_address.as_ref().map(Address::to_string),
             &format!("\"[::]:{}\"", node.address.port),
@@ -137,7 +137,8 @@ impl Template {
         let comment = "Members of the two services. A process learns the current members from any that answers.";
         self.add_key(comment, "map_addresses", config.cluster.get_map_addresses());
         self.add_key("", "metadata_addresses", config.cluster.get_metadata_addresses());
-        let comment = "Encrypts file data on the network too. Everything else is always encrypted and authenticated.";
+        let comment = "Encrypts and authenticates file data on the network, like all other traffic. With false at both ends\n\
+                       of a connection, anyone on the network can read and forge the data.";
         self.add_key(comment, "encrypt_file_data", config.cluster.encrypt_file_data);
         self.add_table("credentials");
         self.add_key("Certificate of the cluster's authority.", "authority", config.credentials.authority.as_str());

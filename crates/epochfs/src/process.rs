@@ -1,5 +1,6 @@
 //! Set-up that servers and mounts share: limits, threads, metrics and signals.
 
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -7,7 +8,7 @@ use epochfs_config::{Address, ProcessConfig};
 use epochfs_monitoring::SharedRegistry;
 use epochfs_runtime::Task;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -57,13 +58,24 @@ pub fn listen_for_shutdown() -> Result<impl Future<Output = ()> + Send + use<>> 
     })
 }
 
+/// Returns a socket and the address to bind. `[::]` includes IPv4, and becomes `0.0.0.0` on a kernel without IPv6.
+fn create_socket(address: SocketAddr) -> std::io::Result<(TcpSocket, SocketAddr)> {
+    if address.is_ipv4() {
+        return Ok((TcpSocket::new_v4()?, address));
+    }
+    match TcpSocket::new_v6() {
+        Ok(socket) => socket2::SockRef::from(&socket).set_only_v6(false).map(|()| (socket, address)),
+        Err(_) if address.ip().is_unspecified() => create_socket((Ipv4Addr::UNSPECIFIED, address.port()).into()),
+        Err(error) => Err(error),
+    }
+}
+
 /// Listens on `address`. `setting` is the key or option that an error tells the user to change.
 pub async fn bind_listener(address: &Address, setting: &str) -> Result<TcpListener> {
     let bind = async {
         let socket_address = tokio::net::lookup_host(address.to_string()).await?.next();
         let socket_address = socket_address.ok_or(std::io::ErrorKind::AddrNotAvailable)?;
-        let socket =
-            if socket_address.is_ipv4() { tokio::net::TcpSocket::new_v4() } else { tokio::net::TcpSocket::new_v6() }?;
+        let (socket, socket_address) = create_socket(socket_address)?;
         socket.set_reuseaddr(true)?;
         socket.bind(socket_address)?;
         // Every client can connect at once. The kernel lowers the backlog to net.core.somaxconn.
@@ -84,4 +96,18 @@ pub async fn serve_metrics(address: Option<&Address>, registry: &SharedRegistry)
     let Some(address) = address else { return Ok(None) };
     let listener = bind_listener(address, "process.metrics_address").await?;
     Ok(Some(epochfs_runtime::spawn_owned(epochfs_monitoring::serve_metrics(listener, Arc::clone(registry)))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn node_with_a_host_name_accepts_every_address_family_of_its_machine() {
+        let address = Address { host: "server7".to_owned(), port: 0 }.get_listen_address();
+        let listener = bind_listener(&address, "node.address").await.unwrap();
+        for host in ["127.0.0.1", "::1"].into_iter().filter(|host| std::net::TcpListener::bind((*host, 0)).is_ok()) {
+            assert!(std::net::TcpStream::connect((host, listener.local_addr().unwrap().port())).is_ok(), "{host}");
+        }
+    }
 }

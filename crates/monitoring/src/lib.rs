@@ -1,5 +1,6 @@
 //! What operators observe: logs, Prometheus metrics and the status page.
 
+mod http_server;
 mod logging;
 mod metrics;
 mod status_page;

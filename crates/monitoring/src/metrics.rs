@@ -18,6 +18,8 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
+use crate::http_server::serve_http;
+
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// A registry to which a node's components add their metrics.
@@ -41,9 +43,7 @@ fn escape_label_value(value: &str) -> String {
 /// Serves `registry` at `/metrics`.
 pub async fn serve_metrics(listener: TcpListener, registry: SharedRegistry) {
     let router = Router::new().route("/metrics", get(encode_metrics)).with_state(registry);
-    if let Err(error) = axum::serve(listener, router).await {
-        tracing::error!(%error, "the metrics endpoint failed");
-    }
+    serve_http(listener, router).await;
 }
 
 async fn encode_metrics(State(registry): State<SharedRegistry>) -> Result<impl IntoResponse, StatusCode> {

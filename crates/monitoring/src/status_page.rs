@@ -18,6 +18,8 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 
+use crate::http_server::serve_http;
+
 /// Limits the load on the services, however many pages are open.
 const CACHE_DURATION: Duration = Duration::from_millis(500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
@@ -38,7 +40,8 @@ pub async fn serve_status_page(listener: TcpListener, admin: AdminClient) -> Res
         .route("/overview.json", get(get_overview))
         .layer(from_fn_with_state(listener.local_addr()?.ip().is_loopback(), protect_response))
         .with_state(cache);
-    Ok(axum::serve(listener, router).await?)
+    serve_http(listener, router).await;
+    Ok(())
 }
 
 fn serve_file(content_type: &'static str, contents: &'static str) -> MethodRouter<Arc<OverviewCache>> {

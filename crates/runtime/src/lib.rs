@@ -15,6 +15,7 @@ mod memory_disk;
 mod network;
 mod polling;
 mod read_threads;
+mod resolver;
 mod task;
 mod throttled_disk;
 mod zero_copy;

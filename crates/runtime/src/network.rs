@@ -1,17 +1,23 @@
 //! Byte streams: TCP in production, and the host's network in a simulation.
 
 use std::io::{self, IoSlice};
-use std::os::fd::AsFd;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Interest};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
 
 use crate::host::get_host;
+use crate::resolver::resolve_address;
 use crate::zero_copy::send_by_reference;
 
 /// The kernel reduces it to `net.core.somaxconn`.
@@ -22,6 +28,10 @@ const LISTEN_BACKLOG: i32 = 65_535;
 /// of millions of them delay heartbeats.
 const KEEPALIVE_IDLE_SECONDS: std::ops::Range<u64> = 300..1000;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// Time after which a host's next address is tried too, as in RFC 8305.
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
+/// Incoming connections leave this fraction of the file descriptor limit to files and outgoing connections.
+const RESERVED_DESCRIPTOR_DIVISOR: u64 = 8;
 
 /// A reliable, ordered, bidirectional byte stream.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
@@ -78,12 +88,27 @@ pub trait Listener: Send + Sync {
 
 impl Listener for TcpListener {
     fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
-        Box::pin(async { configure_stream(TcpListener::accept(self).await?.0) })
+        Box::pin(async {
+            let (stream, _) = TcpListener::accept(self).await?;
+            check_descriptor_reserve(&stream)?;
+            configure_stream(stream)
+        })
     }
 
     fn get_local_address(&self) -> io::Result<String> {
         Ok(self.local_addr()?.to_string())
     }
+}
+
+/// The kernel assigns the lowest free descriptor, so all below that of `stream` are in use.
+fn check_descriptor_reserve(stream: &TcpStream) -> io::Result<()> {
+    let (used_count, limit) = (stream.as_raw_fd() as u64, getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX));
+    if used_count >= limit - limit / RESERVED_DESCRIPTOR_DIVISOR {
+        return Err(io::Error::other(format!(
+            "{used_count} of {limit} file descriptors are in use; raise RLIMIT_NOFILE"
+        )));
+    }
+    Ok(())
 }
 
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
@@ -95,11 +120,35 @@ fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
 }
 
 /// Opens a stream to `address`, which has the form `host:port`.
-pub async fn connect(address: &str) -> io::Result<Box<dyn Stream>> {
+///
+/// `attempt_timeout` applies to each of the host's IP addresses, and not to the resolution of its name.
+pub async fn connect(address: &str, attempt_timeout: Duration) -> io::Result<Box<dyn Stream>> {
     match get_host() {
-        Some(host) => host.connect(address).await,
-        None => configure_stream(TcpStream::connect(address).await?),
+        Some(host) => timeout(attempt_timeout, host.connect(address)).await?,
+        None => configure_stream(connect_to_any(resolve_address(address).await?, attempt_timeout).await?),
     }
+}
+
+/// Returns the first stream that opens. An attempt starts when an earlier one fails, or after [`NEXT_ADDRESS_DELAY`].
+async fn connect_to_any(addresses: Vec<SocketAddr>, attempt_timeout: Duration) -> io::Result<TcpStream> {
+    let (mut addresses, mut attempts, mut errors) = (addresses.into_iter(), FuturesUnordered::new(), Vec::new());
+    loop {
+        if let Some(address) = addresses.next() {
+            attempts.push(async move { timeout(attempt_timeout, TcpStream::connect(address)).await? });
+        }
+        tokio::select! {
+            result = attempts.next() => match result {
+                Some(Ok(stream)) => return Ok(stream),
+                Some(Err(error)) => errors.push(error),
+                None => break,
+            },
+            () = sleep(NEXT_ADDRESS_DELAY), if addresses.len() > 0 => {}
+        }
+    }
+    // Callers conclude from a refusal that the process has ended, but it may listen on an address that timed out.
+    let get_priority =
+        |error: &io::Error| (error.kind() == io::ErrorKind::TimedOut, error.kind() == io::ErrorKind::ConnectionRefused);
+    Err(errors.into_iter().max_by_key(get_priority).unwrap_or_else(|| io::ErrorKind::AddrNotAvailable.into()))
 }
 
 /// Listens on `address`, which has the form `host:port`.
@@ -111,5 +160,35 @@ pub async fn listen(address: &str) -> io::Result<Box<dyn Listener>> {
             SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
             Ok(Box::new(listener))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpSocket;
+
+    use super::*;
+
+    fn bind_socket() -> (SocketAddr, TcpSocket) {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        (socket.local_addr().unwrap(), socket)
+    }
+
+    #[tokio::test]
+    async fn silent_or_refusing_address_does_not_block_the_next() {
+        let [(silent_address, silent_socket), (refusing_address, _refusing_socket), (open_address, open_socket)] =
+            [(); 3].map(|()| bind_socket());
+        let _listeners = [silent_socket.listen(0).unwrap(), open_socket.listen(1).unwrap()];
+        // With this stream in the backlog, the kernel drops further SYN packets.
+        let _queued_stream = TcpStream::connect(silent_address).await.unwrap();
+
+        let connection = connect_to_any(vec![silent_address, refusing_address, open_address], Duration::MAX);
+        let stream = timeout(Duration::from_secs(60), connection).await.unwrap().unwrap();
+        assert_eq!(stream.peer_addr().unwrap(), open_address);
+        let error = connect_to_any(vec![silent_address, refusing_address], 2 * NEXT_ADDRESS_DELAY).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+        let error = connect_to_any(vec![refusing_address; 2], Duration::MAX).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
     }
 }

@@ -106,8 +106,8 @@ fn convert_tls_error(error: io::Error) -> TransportError {
 
 /// Opens a stream to `address`.
 pub(crate) async fn open_stream(address: &str) -> Result<Box<dyn Stream>, TransportError> {
-    let connection = timeout(CONNECT_TIMEOUT, epochfs_runtime::connect(address)).await;
-    connection.map_err(|_| TransportError::TimedOut)?.map_err(|error| match error.kind() {
+    epochfs_runtime::connect(address, CONNECT_TIMEOUT).await.map_err(|error| match error.kind() {
+        io::ErrorKind::TimedOut => TransportError::TimedOut,
         io::ErrorKind::ConnectionRefused => TransportError::ConnectionRefused,
         _ => TransportError::Unreachable(format!("{address}: {error}")),
     })
