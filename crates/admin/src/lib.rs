@@ -3,6 +3,7 @@
 mod backup;
 mod client;
 mod copies;
+mod credentials;
 mod drain;
 mod files;
 mod member_states;
@@ -14,6 +15,7 @@ mod upgrade;
 mod verify;
 
 pub use client::{AdminClient, Service};
+pub use credentials::{CredentialListing, describe_credential};
 pub use drain::are_drained;
 pub use files::{DamagedFile, FileLocation, StripeLocation};
 pub use member_states::LeaderlessStatus;

@@ -9,10 +9,15 @@ use epochfs_transport::{Credentials, Endpoint, EndpointOptions};
 use crate::Config;
 
 impl Config {
+    /// Returns the file's credentials.
+    pub fn load_credentials(&self) -> Result<Credentials> {
+        Credentials::from_pem(&self.credentials.authority, &self.credentials.identity)
+            .context("invalid [credentials] table; copy the file from the directory of `epochfs init` again")
+    }
+
     /// Returns an endpoint that connects with the file's credentials.
     pub fn create_endpoint(&self) -> Result<Endpoint> {
-        let credentials = Credentials::from_pem(&self.credentials.authority, &self.credentials.identity)
-            .context("invalid [credentials] table; copy the file from the directory of `epochfs init` again")?;
+        let credentials = self.load_credentials()?;
         Ok(Endpoint::new(credentials, EndpointOptions { encrypt_file_data: self.cluster.encrypt_file_data }))
     }
 

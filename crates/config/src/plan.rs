@@ -6,7 +6,7 @@ use std::str::FromStr;
 use anyhow::{Context, Error, Result, ensure};
 
 use crate::address::parse_host_and_port;
-use crate::schema::check_node_name;
+use crate::schema::check_name;
 use crate::{ADMIN_CONFIG_NAME, Address, CLIENT_CONFIG_NAME, NodeConfig, NodeRole};
 
 /// `[NAME=]HOST[:PORT]`.
@@ -30,7 +30,7 @@ impl FromStr for HostArgument {
     fn from_str(text: &str) -> Result<Self> {
         let (name, address) = text.split_once('=').map_or((None, text), |(name, address)| (Some(name.trim()), address));
         if let Some(name) = name {
-            check_node_name(name)?;
+            check_name(name)?;
             ensure!(![ADMIN_CONFIG_NAME, CLIENT_CONFIG_NAME].contains(&name), "the node name {name} is reserved");
         }
         let (host, port) = parse_host_and_port(address)?;

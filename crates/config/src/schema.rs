@@ -236,7 +236,7 @@ impl Config {
 
 impl NodeConfig {
     fn validate(&self, cluster: &ClusterConfig) -> Result<()> {
-        check_node_name(&self.name)?;
+        check_name(&self.name)?;
         ensure!(!self.directories.is_empty(), "node.directories is empty");
         ensure!(self.directories.iter().all(|path| !path.as_os_str().is_empty()), "node.directories has an empty path");
         let member_addresses = match self.role {
@@ -256,13 +256,13 @@ impl NodeConfig {
 }
 
 /// Names become file names and command-line arguments, so their characters are restricted.
-pub(crate) fn check_node_name(name: &str) -> Result<()> {
+pub fn check_name(name: &str) -> Result<()> {
     let is_valid = name.len() <= MAX_NAME_LENGTH
         && name.starts_with(|c: char| c.is_ascii_alphanumeric())
         && name.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
     ensure!(
         is_valid,
-        "invalid node name {name:?}; expected up to {MAX_NAME_LENGTH} ASCII letters, digits, '-', '.' and '_', starting \
+        "invalid name {name:?}; expected up to {MAX_NAME_LENGTH} ASCII letters, digits, '-', '.' and '_', starting \
          with a letter or a digit"
     );
     Ok(())

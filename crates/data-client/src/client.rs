@@ -60,7 +60,7 @@ impl Destination<'_> {
 impl StorageClient {
     /// Creates a client that loads the map at its first request. It must be called inside a runtime.
     pub fn new(endpoint: Endpoint, map_addresses: Vec<String>) -> Self {
-        let routing = Arc::new(Routing::new());
+        let routing = Arc::new(Routing::new(endpoint.clone()));
         let (task_routing, task_endpoint) = (routing.clone(), endpoint.clone());
         let _refresh_task = spawn_owned(async move { task_routing.run_refresh(task_endpoint, map_addresses).await });
         let (loads, member_ids, hedge_turn) = Default::default();

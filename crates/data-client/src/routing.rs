@@ -28,6 +28,7 @@ const STORAGE_ATTEMPT_COUNT: u32 = 3;
 
 /// The routing map. It is refreshed only while somebody waits for a change, so an idle client sends nothing.
 pub(crate) struct Routing {
+    endpoint: Endpoint,
     map: watch::Sender<Arc<RoutingMap>>,
     waiter_count: watch::Sender<usize>,
     pub statistics: Mutex<Statistics>,
@@ -60,8 +61,9 @@ pub(crate) fn get_route(map: &RoutingMap, group: GroupIndex) -> Option<Route> {
 }
 
 impl Routing {
-    pub fn new() -> Self {
+    pub fn new(endpoint: Endpoint) -> Self {
         Self {
+            endpoint,
             map: watch::Sender::default(),
             waiter_count: watch::Sender::new(0),
             statistics: Mutex::default(),
@@ -75,6 +77,7 @@ impl Routing {
 
     /// Installs `delta` if it leads to a higher epoch, and returns whether it did.
     pub fn apply_delta(&self, delta: &RoutingDelta) -> bool {
+        self.endpoint.revoke_credentials(delta.revoked_node_ids.iter().copied());
         self.map.send_if_modified(|map| delta.epoch > map.epoch && Arc::make_mut(map).apply_delta(delta))
     }
 

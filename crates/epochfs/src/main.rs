@@ -2,6 +2,7 @@
 
 mod arguments;
 mod commands;
+mod credential_follower;
 mod output;
 mod process;
 mod progress;

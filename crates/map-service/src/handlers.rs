@@ -25,13 +25,12 @@ use crate::service::Service;
 use crate::state::{MapState, Operation, Outcome, validate_labels};
 use crate::status;
 
-const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
+pub const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Service {
     pub fn add_handlers(self: &Arc<Self>, router: &mut Router) {
-        self.add_method(router, Self::register_server);
+        self.add_credential_handlers(router);
         self.add_method(router, Self::watch_map);
-        self.add_method(router, Self::record_heartbeat);
         self.add_method(router, Self::activate_proposals);
         self.add_method(router, Self::report_complete);
         self.add_method(router, Self::report_corrupt_tail);
@@ -52,7 +51,7 @@ impl Service {
         self.add_method(router, Self::restore_backup);
     }
 
-    fn add_method<M: Method, F: Future<Output = M::Response> + Send + 'static>(
+    pub fn add_method<M: Method, F: Future<Output = M::Response> + Send + 'static>(
         self: &Arc<Self>,
         router: &mut Router,
         handler: fn(Arc<Self>, M) -> F,
@@ -61,7 +60,7 @@ impl Service {
         router.add_method(move |request| handler(service.clone(), request));
     }
 
-    async fn register_server(
+    pub async fn register_server(
         self: Arc<Self>,
         request: RegisterServer,
     ) -> LeaderResponse<Result<Registration, RegistrationRefusal>> {
@@ -89,13 +88,13 @@ impl Service {
         view.get_routing_delta(request.known_epoch)
     }
 
-    async fn wait_for_view(&self, max_wait: Duration, is_new: impl Fn(&View) -> bool) -> Arc<View> {
+    pub async fn wait_for_view(&self, max_wait: Duration, is_new: impl Fn(&View) -> bool) -> Arc<View> {
         let mut views = self.node.get_state().view.subscribe();
         _ = timeout(max_wait, views.wait_for(|view| is_new(view))).await;
         self.get_view()
     }
 
-    async fn record_heartbeat(self: Arc<Self>, heartbeat: Heartbeat) -> LeaderResponse<HeartbeatResponse> {
+    pub async fn record_heartbeat(self: Arc<Self>, heartbeat: Heartbeat) -> LeaderResponse<HeartbeatResponse> {
         let view = self.get_view();
         let has_refusal = heartbeat.unreachable_peers.iter().any(|failure| failure.is_refused);
         self.access_observations(|observations| observations.record_heartbeat(&view.state, heartbeat))?;

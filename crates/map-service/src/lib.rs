@@ -11,6 +11,7 @@
 
 mod backup;
 mod committer;
+mod credentials;
 mod detector;
 mod handlers;
 mod leader;

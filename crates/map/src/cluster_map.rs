@@ -7,7 +7,7 @@ use epochfs_types::{Epoch, FeatureVersion, GroupIndex, Incarnation, Revision, Se
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, Route, RoutingDelta, RoutingServer};
+use crate::{CredentialTable, Group, Route, RoutingDelta, RoutingServer};
 
 /// The administrative state of a storage server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +115,9 @@ pub struct ClusterMap {
     pub ended_sessions: RangeSet<u64>,
     /// Revision of the last change to `ended_sessions`.
     pub ended_sessions_revision: Revision,
+    /// The known credentials.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub credentials: CredentialTable,
     /// The pace of backfill.
     pub migration: MigrationSettings,
     /// The messages, records and leases that the cluster may use. It never decreases.
@@ -139,6 +142,9 @@ pub struct MapDelta {
     pub servers: Option<(Revision, BTreeMap<ServerId, Server>)>,
     /// The ended sessions and their revision, if they changed.
     pub ended_sessions: Option<(Revision, RangeSet<u64>)>,
+    /// The changed credentials.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub credentials: CredentialTable,
     /// The pace of backfill.
     pub migration: MigrationSettings,
     /// The messages, records and leases that the cluster may use. It never decreases.
@@ -169,6 +175,7 @@ impl ClusterMap {
             servers: (self.servers_revision > base_revision).then(|| (self.servers_revision, self.servers.clone())),
             ended_sessions: (self.ended_sessions_revision > base_revision)
                 .then(|| (self.ended_sessions_revision, self.ended_sessions.clone())),
+            credentials: self.credentials.compute_changes(base_revision),
             migration: self.migration.clone(),
             feature_version: self.feature_version,
         }
@@ -191,6 +198,7 @@ impl ClusterMap {
         if let Some(ended_sessions) = delta.ended_sessions {
             (self.ended_sessions_revision, self.ended_sessions) = ended_sessions;
         }
+        self.credentials.apply_changes(&delta.credentials);
         true
     }
 
@@ -211,6 +219,7 @@ impl ClusterMap {
             epoch: self.epoch,
             group_count: self.groups.len() as u32,
             routes: routes.collect(),
+            revoked_node_ids: self.credentials.list_revoked_node_ids(base_epoch),
             servers: servers.collect(),
             feature_version: self.feature_version,
         }

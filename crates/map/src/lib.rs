@@ -3,12 +3,14 @@
 //! Invariant: this crate uses no clock, random source or I/O.
 
 mod cluster_map;
+mod credentials;
 mod group;
 mod placement;
 mod planner;
 mod routing;
 
 pub use cluster_map::{ClusterMap, Exclusion, MapDelta, MigrationSettings, Server, ServerState};
+pub use credentials::{Credential, CredentialKind, CredentialTable, Revocation};
 pub use group::{Configuration, DataLoss, ExistingFiles, FormerMember, Group, Member, Proposal};
 pub use placement::Layout;
 pub use planner::{Candidate, GroupPlacement, compute_replica_quotas, plan_placement};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use epochfs_types::{Epoch, FeatureVersion, GroupIndex, REPLICA_COUNT, ServerId};
+use epochfs_types::{CredentialId, Epoch, FeatureVersion, GroupIndex, REPLICA_COUNT, ServerId};
 use serde::{Deserialize, Serialize};
 
 /// A group's active configuration, as clients see it.
@@ -49,6 +49,9 @@ pub struct RoutingDelta {
     pub group_count: u32,
     /// The changed routes.
     pub routes: Vec<(GroupIndex, Route)>,
+    /// The nodes' credentials that were revoked after `base_epoch`.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub revoked_node_ids: Vec<CredentialId>,
     /// The server table.
     pub servers: BTreeMap<ServerId, RoutingServer>,
     /// The messages, records and leases that the cluster may use. It never decreases.

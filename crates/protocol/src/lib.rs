@@ -7,13 +7,14 @@
 //! |---|---|
 //! | 100 to 199 | [`storage`]: clients to storage servers |
 //! | 200 to 299 | [`peer`]: storage servers to each other |
-//! | 300 to 399 | [`map`]: nodes and clients to the map service |
-//! | 400 to 499 | [`admin`]: operators to the map service |
+//! | 300 to 399 | [`map`]: nodes and clients to the map service; 370 is in [`credentials`] |
+//! | 400 to 499 | [`admin`]: operators to the map service; 470 and 471 are in [`credentials`] |
 //! | 500 to 599 | [`metadata`]: clients and operators to the metadata service |
 //! | 600 to 699 | [`reclamation`]: storage servers to the metadata service |
 //! | 700 to 799 | [`raft`]: operators to either service; from 750, the members of a service to each other |
 
 pub mod admin;
+pub mod credentials;
 mod fragments;
 pub mod map;
 pub mod metadata;

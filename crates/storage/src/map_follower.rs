@@ -173,6 +173,7 @@ impl Server {
         let FollowedMap { map, sets, routing_deltas } = &mut *self.follower.state.lock();
         let (previous_epoch, previous_revision) = (map.epoch, map.revision);
         let changed_groups: Vec<_> = delta.groups.iter().map(|(group, _)| *group).collect();
+        self.endpoint.revoke_credentials(delta.credentials.iter_revoked_ids());
         if !map.apply_delta(delta) {
             return Ok(());
         }

@@ -10,7 +10,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_protocol::Method;
+use epochfs_protocol::{Method, Role};
 use epochfs_runtime::{Task, record_coverage, spawn_owned};
 use epochfs_types::FeatureVersion;
 use parking_lot::Mutex;
@@ -172,15 +172,24 @@ impl ConnectionState {
         let stream = Box::pin(handshake::open_stream(address)).await?;
         self.is_handshaking.store(true, Relaxed);
         // The handshake's state is large, and an established connection does not need it.
-        let result = Box::pin(handshake::connect(stream, &settings.credentials, &settings.create_hello())).await;
+        let result = Box::pin(handshake::connect(
+            stream,
+            &settings.credentials,
+            &settings.create_hello(),
+            &settings.revocations,
+        ))
+        .await;
         self.is_handshaking.store(false, Relaxed);
-        let Wire { mut reader, mut writer } = result?;
+        let Wire { peer_credential_id, mut reader, mut writer } = result?;
         writer.lends_payloads = true;
         let version = writer.version;
         self.version.set(version).expect("a connection has one handshake");
         let input = reader.activity.clone();
         tokio::select! {
             biased;
+            () = settings.revocations.wait_until_revoked(peer_credential_id, Role::Server) => {
+                Err(TransportError::Disconnected)
+            }
             result = self.outbox.send_frames(&mut writer) => result,
             result = self.receive_replies(&mut reader, version) => result,
             result = self.detect_silence(&input) => result,

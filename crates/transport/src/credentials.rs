@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use epochfs_protocol::Role;
-use epochfs_types::ClusterId;
+use epochfs_types::{ClusterId, CredentialId};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 const NAME_SUFFIX: &str = ".epochfs.invalid";
@@ -52,6 +52,19 @@ fn parse_name(certificate: &CertificateDer<'_>) -> Option<(String, ClusterId)> {
 pub(crate) fn parse_identity(certificate: &CertificateDer<'_>) -> Option<(Role, ClusterId)> {
     let (label, cluster_id) = parse_name(certificate)?;
     Some((ROLES.into_iter().find(|role| get_role_label(*role) == label)?, cluster_id))
+}
+
+/// Hashes only the public key. Anyone can turn an ECDSA signature into a second valid one, and so change the hash of
+/// the whole certificate.
+fn compute_credential_id(certificate: &CertificateDer<'_>) -> Option<CredentialId> {
+    let public_key = ParsedCertificate::try_from(certificate).ok()?.subject_public_key_info();
+    let hash = ring::digest::digest(&ring::digest::SHA256, &public_key);
+    Some(CredentialId(u64::from_be_bytes(*hash.as_ref().first_chunk()?)))
+}
+
+/// Returns the ID of the credential with which the peer of `tls` has authenticated.
+pub(crate) fn get_peer_credential_id(tls: &rustls::CommonState) -> Option<CredentialId> {
+    compute_credential_id(tls.peer_certificates()?.first()?)
 }
 
 fn create_parameters(label: &str, cluster_id: ClusterId) -> Result<CertificateParams, rcgen::Error> {
@@ -191,6 +204,7 @@ impl TlsConfiguration {
 pub struct Credentials {
     role: Role,
     cluster_id: ClusterId,
+    id: Option<CredentialId>,
     /// `None` only in a simulation.
     pub(crate) tls: Option<TlsConfiguration>,
 }
@@ -209,15 +223,21 @@ impl Credentials {
         }
         let key = PrivateKeyDer::from_pem_slice(identity_pem.as_ref())
             .map_err(add_context("cannot load the identity's private key"))?;
+        let id = compute_credential_id(&certificate);
         let tls = TlsConfiguration::new(authority, certificate, key, cluster_id)
             .map_err(add_context("the identity is not valid for this authority"))?;
-        Ok(Self { role, cluster_id, tls: Some(tls) })
+        Ok(Self { role, cluster_id, id, tls: Some(tls) })
     }
 
     /// Returns credentials that skip TLS, whose random numbers would break the replay of a simulation seed.
     #[cfg(any(test, feature = "simulation"))]
     pub fn simulated(cluster_id: ClusterId, role: Role) -> Self {
-        Self { role, cluster_id, tls: None }
+        Self { role, cluster_id, id: None, tls: None }
+    }
+
+    /// Returns the ID by which the credential is revoked. It is `None` only in a simulation.
+    pub fn get_id(&self) -> Option<CredentialId> {
+        self.id
     }
 
     /// Returns the role that the certificate grants.

@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::Relaxed;
 
+use epochfs_protocol::Role;
 use epochfs_runtime::{Disk, Executor, Listener, Task, spawn_owned};
-use epochfs_types::FeatureVersion;
+use epochfs_types::{CredentialId, FeatureVersion};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use rustc_hash::FxHashMap;
 
 use crate::handshake::Hello;
+use crate::revocation::Revocations;
 use crate::{Channel, Credentials, Router, ServerOptions};
 
 /// Options of all connections of an [`Endpoint`].
@@ -26,6 +28,7 @@ pub struct EndpointOptions {
 #[derive(Clone)]
 pub(crate) struct Settings {
     pub credentials: Credentials,
+    pub revocations: Arc<Revocations>,
     hello: Hello,
     /// Peers that do not support this version are refused. Isolated endpoints share it.
     required_version: Arc<AtomicU16>,
@@ -59,7 +62,13 @@ impl Endpoint {
     /// Creates an endpoint without connections.
     pub fn new(credentials: Credentials, options: EndpointOptions) -> Self {
         let hello = Hello::new(&credentials, &options);
-        let settings = Settings { credentials, hello, required_version: Arc::default(), executor: None };
+        let settings = Settings {
+            credentials,
+            revocations: Arc::default(),
+            hello,
+            required_version: Arc::default(),
+            executor: None,
+        };
         Self { settings: Arc::new(settings), channels: Arc::default() }
     }
 
@@ -77,6 +86,16 @@ impl Endpoint {
     /// Refuses the peers that do not support the cluster's `version`, also on the connections that they have opened.
     pub fn require_feature_version(&self, version: FeatureVersion) {
         self.settings.required_version.store(version as u16, Relaxed);
+    }
+
+    /// Closes the incoming and outgoing connections of the peers that hold one of `ids`, and refuses new ones.
+    pub fn revoke_credentials(&self, ids: impl IntoIterator<Item = CredentialId>) {
+        self.settings.revocations.revoke_credentials(ids);
+    }
+
+    /// Returns the valid credentials of all present and past peers.
+    pub fn list_peer_credentials(&self) -> Vec<(CredentialId, Role)> {
+        self.settings.revocations.list_peer_credentials()
     }
 
     /// Returns the endpoint's credentials.

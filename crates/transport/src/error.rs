@@ -31,12 +31,17 @@ pub enum TransportError {
     /// The handler dropped its `Responder` without a final reply.
     #[error("the server abandoned the request")]
     Abandoned,
+    /// The peer refused the caller's credential in the handshake. The request was not sent.
+    #[error(
+        "the credential of this configuration file is revoked; an operator can replace it with `epochfs credential issue`"
+    )]
+    Revoked,
 }
 
 impl TransportError {
     /// Returns whether a retry with the same peer would fail in the same way.
     pub fn is_permanent(&self) -> bool {
-        matches!(self, Self::Unauthorized | Self::Incompatible(_) | Self::InvalidMessage(_))
+        matches!(self, Self::Unauthorized | Self::Revoked | Self::Incompatible(_) | Self::InvalidMessage(_))
     }
 }
 

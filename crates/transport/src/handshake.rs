@@ -9,19 +9,23 @@ use std::time::Duration;
 use epochfs_protocol::Role;
 use epochfs_runtime::Stream;
 use epochfs_types::FeatureVersion;
+use rustls::CertificateError;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use crate::credentials::{ROLES, parse_identity};
+use crate::credentials::{ROLES, get_peer_credential_id, parse_identity};
+use crate::revocation::Revocations;
 use crate::wire::Wire;
 use crate::{Credentials, EndpointOptions, TransportError};
 
 /// It is short so that a connection opens soon after a partition heals, not at the kernel's next SYN retransmission.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A server sends this instead of its role if the caller's credential is revoked, and then closes the connection.
+const REVOKED_ROLE_INDEX: u8 = u8::MAX;
 
 /// The layout is the same in all protocol versions.
 #[derive(Clone, FromBytes, IntoBytes, Immutable)]
@@ -75,6 +79,9 @@ impl Hello {
         stream: Box<dyn Stream>,
         tls: Option<rustls::Connection>,
     ) -> Result<(Wire, Role), TransportError> {
+        if peer.role_index == REVOKED_ROLE_INDEX {
+            return Err(TransportError::Revoked);
+        }
         let role = *ROLES.get(usize::from(peer.role_index)).ok_or(TransportError::Unauthorized)?;
         let matches_certificate = tls.as_ref().is_none_or(|tls| {
             let identity = tls.peer_certificates().and_then(<[_]>::first).and_then(parse_identity);
@@ -98,6 +105,10 @@ impl Hello {
 fn convert_tls_error(error: io::Error) -> TransportError {
     use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        // The error is not permanent, because a node with a valid credential can take over the address.
+        Some(InvalidCertificate(CertificateError::Revoked)) => {
+            TransportError::Unreachable("the node at the address has a revoked credential".to_owned())
+        }
         Some(InvalidCertificate(_) | NoCertificatesPresented | AlertReceived(_)) => TransportError::Unauthorized,
         Some(cause) => TransportError::Incompatible(format!("it is not an epochfs program: {cause}")),
         None => error.into(),
@@ -118,12 +129,16 @@ pub(crate) async fn connect(
     mut stream: Box<dyn Stream>,
     credentials: &Credentials,
     hello: &Hello,
+    revocations: &Revocations,
 ) -> Result<Wire, TransportError> {
     let handshake = async {
         let Some(tls) = &credentials.tls else {
             return Ok((hello.send_then_receive(&mut stream).await?, stream, None));
         };
         let mut stream = TlsConnector::from(tls.client.clone()).connect(tls.server_name.clone(), stream).await?;
+        if revocations.is_revoked(get_peer_credential_id(stream.get_ref().1)) {
+            return Err(io::Error::other(rustls::Error::InvalidCertificate(CertificateError::Revoked)));
+        }
         let peer = hello.send_then_receive(&mut stream).await?;
         let (stream, tls) = stream.into_inner();
         Ok((peer, stream, Some(tls.into())))
@@ -136,12 +151,17 @@ pub(crate) async fn accept(
     mut stream: Box<dyn Stream>,
     credentials: &Credentials,
     hello: &Hello,
+    revocations: &Revocations,
 ) -> Result<(Wire, Role), TransportError> {
     let handshake = async {
         let Some(tls) = &credentials.tls else {
             return Ok((hello.receive_then_send(&mut stream).await?, stream, None));
         };
         let mut stream = TlsAcceptor::from(tls.server.clone()).accept(stream).await?;
+        if revocations.is_revoked(get_peer_credential_id(stream.get_ref().1)) {
+            Hello { role_index: REVOKED_ROLE_INDEX, ..hello.clone() }.receive_then_send(&mut stream).await?;
+            return Err(io::Error::other("the caller's credential is revoked"));
+        }
         let peer = hello.receive_then_send(&mut stream).await?;
         let (stream, tls) = stream.into_inner();
         Ok((peer, stream, Some(tls.into())))

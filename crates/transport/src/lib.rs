@@ -20,6 +20,7 @@ mod handshake;
 mod handshake_queue;
 mod liveness;
 mod outbox;
+mod revocation;
 mod router;
 mod server;
 mod service_client;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochfs_protocol::{Method, Role};
 use epochfs_runtime::Executor;
+use epochfs_types::CredentialId;
 use rustc_hash::FxHashMap;
 
 use crate::frame::{Frame, FrameKind, decode_body};
@@ -82,6 +83,11 @@ impl<M: Method> Responder<M> {
     pub fn send_with_payload(self, response: &M::Response, payload: Payload) {
         let frame = self.encode_reply(FrameKind::Reply, response, payload);
         self.request.finish(frame);
+    }
+
+    /// Returns the ID of the caller's credential. It is `None` only in a simulation.
+    pub fn get_caller_credential_id(&self) -> Option<CredentialId> {
+        self.request.connection.peer_credential_id
     }
 
     /// Returns whether the connection is closed, so that no reply can reach the caller.

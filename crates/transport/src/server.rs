@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochfs_protocol::Role;
 use epochfs_runtime::{Executor, Listener, Stream, attach_permit, record_coverage, spawn_owned};
-use epochfs_types::FeatureVersion;
+use epochfs_types::{CredentialId, FeatureVersion};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
@@ -64,6 +64,7 @@ struct RoleBudgets {
 pub(crate) struct IncomingConnection {
     outbox: Outbox,
     pub version: FeatureVersion,
+    pub peer_credential_id: Option<CredentialId>,
     max_queued_reply_bytes: usize,
     pub request_permits: Semaphore,
     /// Whether a request has started to arrive and has not been dispatched.
@@ -169,12 +170,14 @@ impl Server {
     ) -> Result<Infallible, TransportError> {
         let hello = self.settings.create_hello();
         // The handshake's state is large, and an established connection does not need it.
-        let handshake = Box::pin(handshake::accept(stream, &self.settings.credentials, &hello));
+        let handshake =
+            Box::pin(handshake::accept(stream, &self.settings.credentials, &hello, &self.settings.revocations));
         let (mut wire, role) = self.handshake_queue.run_handshake(handshake).await?;
         drop(handshake_permit);
         let guard = CloseGuard(Arc::new(IncomingConnection {
             outbox: Outbox::default(),
             version: wire.writer.version,
+            peer_credential_id: wire.peer_credential_id,
             max_queued_reply_bytes: self.options.max_queued_reply_bytes,
             request_permits: Semaphore::new(MAX_REQUEST_COUNT),
             is_receiving: AtomicBool::new(false),
@@ -198,13 +201,14 @@ impl Server {
     async fn run_connection(
         &self,
         connection: &Arc<IncomingConnection>,
-        Wire { reader, writer }: &mut Wire,
+        Wire { peer_credential_id, reader, writer }: &mut Wire,
         role: Role,
         may_move: bool,
     ) -> Result<Arc<Executor>, TransportError> {
         let (input, output) = (reader.activity.clone(), writer.activity.clone());
         tokio::select! {
             biased;
+            () = self.settings.revocations.wait_until_revoked(*peer_credential_id, role) => Err(TransportError::Revoked),
             Err(error) = connection.outbox.send_frames(writer) => Err(error),
             result = self.receive_requests(connection, reader, role, may_move) => result,
             Err(error) = supervise_connection(connection, &input, &output, &self.budgets[role as usize]) => Err(error),

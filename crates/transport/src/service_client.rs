@@ -102,7 +102,8 @@ impl ServiceClient {
 
     /// Sends `request` until a leader answers it, so the request must be idempotent.
     ///
-    /// It fails only if every known address returns a permanent error. Wrap it in a timeout to bound the wait.
+    /// It fails only if every known address returns a permanent error, or the caller's credential is revoked. Wrap it
+    /// in a timeout to bound the wait.
     pub async fn call_leader<T, M: Method<Response = LeaderResponse<T>>>(
         &self,
         request: &M,
@@ -194,6 +195,7 @@ impl ServiceClient {
                     }
                     (permanent_error, has_redirect) = (None, true);
                 }
+                Some((Err(TransportError::Revoked), _)) => return Err(TransportError::Revoked),
                 Some((Err(error), address)) => {
                     tracing::debug!(address, method_id = M::ID, %error, "call to a service member failed");
                     self.members.lock().demote_address(&address);

@@ -10,12 +10,13 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use epochfs_runtime::{Buffer, Stream};
-use epochfs_types::FeatureVersion;
+use epochfs_types::{CredentialId, FeatureVersion};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use zerocopy::IntoBytes;
 
 use crate::TransportError;
+use crate::credentials::get_peer_credential_id;
 use crate::frame::{Frame, HEADER_BYTES, Header};
 use crate::liveness::Activity;
 use crate::socket::{Part, Socket};
@@ -68,6 +69,8 @@ impl Cipher {
 
 /// An authenticated connection.
 pub(crate) struct Wire {
+    /// `None` only in a simulation.
+    pub peer_credential_id: Option<CredentialId>,
     pub reader: FrameReader,
     pub writer: FrameWriter,
 }
@@ -79,6 +82,7 @@ impl Wire {
         encrypts_payloads: bool,
         version: FeatureVersion,
     ) -> Self {
+        let peer_credential_id = tls.as_ref().and_then(|tls| get_peer_credential_id(tls));
         if let Some(tls) = &mut tls {
             tls.set_buffer_limit(None);
         }
@@ -104,7 +108,7 @@ impl Wire {
             unsent_bytes: 0,
             activity: Arc::default(),
         };
-        Self { reader, writer }
+        Self { peer_credential_id, reader, writer }
     }
 }
 

@@ -1,11 +1,13 @@
 //! Identifiers, extents and checksums that every epochfs crate shares.
 
 mod checksum;
+mod credential_id;
 mod extent;
 mod feature_version;
 mod identifiers;
 
 pub use checksum::{Checksums, compute_checksum, compute_checksums, split_into_blocks};
+pub use credential_id::CredentialId;
 pub use extent::{Extent, ExtentKind, Version, VersionRange};
 pub use feature_version::{FeatureVersion, decode_stored, since_v2};
 pub use identifiers::*;

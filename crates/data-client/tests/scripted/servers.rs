@@ -66,6 +66,7 @@ impl Servers {
             base_epoch: Epoch(0),
             epoch: Epoch(0),
             group_count: 1,
+            revoked_node_ids: Vec::new(),
             routes,
             servers,
             feature_version: epochfs_types::FeatureVersion::LATEST,

@@ -78,6 +78,8 @@ pub fn create_configs(global: &GlobalArguments, arguments: InitArguments) -> Res
         (CLIENT_CONFIG_NAME.to_owned(), client_config),
     ];
     for node in &nodes[old_node_count..] {
+        let path = files.get_config_path(&node.name);
+        ensure!(!path.exists(), "{} exists, and is not the file of that node; choose another name", path.display());
         let config = files.issue_config(&cluster, Role::Server)?;
         configs.push((node.name.clone(), arguments.configure_node(config, node, has_host_domains)));
     }

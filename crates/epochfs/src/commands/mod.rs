@@ -3,6 +3,7 @@
 mod backup;
 mod bench;
 mod client;
+mod credential;
 mod demo;
 mod generate;
 mod init;
@@ -50,6 +51,8 @@ pub enum Command {
     /// List and evict clients
     #[command(subcommand)]
     Client(client::ClientCommand),
+    /// List, issue and revoke credentials
+    Credential(credential::CredentialArguments),
     /// List and replace the members of the map service and the metadata service
     #[command(subcommand)]
     Member(member::MemberCommand),
@@ -98,6 +101,7 @@ impl Command {
             }
             Self::Bench(command) => run_tool(command.run(global)),
             Self::Client(command) => run_tool(command.run(global)),
+            Self::Credential(arguments) => run_tool(arguments.run(global)),
             Self::Member(command) => run_tool(command.run(global)),
             Self::Locate(arguments) => run_tool(locate::locate_files(global, arguments)),
             Self::DiscardLostData => run_tool(locate::discard_lost_data(global)),

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::num::NonZero;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use epochfs_transport::NodeResources;
 use tokio::sync::Notify;
 
 use crate::arguments::GlobalArguments;
+use crate::credential_follower::CredentialFollower;
 use crate::process::{
     MAX_DEFAULT_WORKER_THREADS, ThreadArguments, bind_listener, listen_for_shutdown, run_async, serve_metrics,
 };
@@ -57,12 +59,14 @@ pub fn run_node(global: &GlobalArguments, arguments: ServeArguments) -> Result<(
     run_async(arguments.threads.get_worker_threads(&config.process, max_threads), async {
         let shutdown = listen_for_shutdown()?;
         let resources = acquire_resources(&config, node).await?;
+        let follow_credentials = load_credential_follower(&config, node, &path, &resources)?;
         let _metrics_task = serve_metrics(config.process.metrics_address.as_ref(), &resources.registry).await?;
         tracing::info!(name = node.name, %role, address = %node.address, version = env!("CARGO_PKG_VERSION"), "starting");
         let shutdown_request = Arc::new(Notify::new());
         let mut run = std::pin::pin!(run_role(&config, node, resources, shutdown_request.clone()));
         tokio::select! {
             Err(error) = &mut run => return Err(error.context(format!("{} failed", node.name))),
+            Err(error) = follow_credentials => return Err(error.context(format!("{} failed", node.name))),
             () = shutdown => tracing::info!("stopping after a signal"),
         }
         if role != NodeRole::Storage {
@@ -103,6 +107,24 @@ async fn acquire_resources(config: &Config, node: &NodeConfig) -> Result<NodeRes
         listener: Box::new(listener),
         disks,
         registry: create_registry(&node.name, &node.role.to_string()),
+    })
+}
+
+/// Applies a service member's saved revocations, and returns the future that applies later ones.
+fn load_credential_follower(
+    config: &Config,
+    node: &NodeConfig,
+    config_path: &Path,
+    resources: &NodeResources,
+) -> Result<impl Future<Output = Result<Infallible>> + use<>> {
+    let own_credential = epochfs_admin::describe_credential(config, config_path)?;
+    let load_follower = || CredentialFollower::load(&resources.endpoint, &config.cluster, node, own_credential);
+    let follower = (node.role != NodeRole::Storage).then(load_follower).transpose()?;
+    Ok(async {
+        match follower {
+            Some(follower) => follower.follow_map_service().await,
+            None => std::future::pending().await,
+        }
     })
 }
 

@@ -4,6 +4,7 @@ use anyhow::Result;
 use epochfs_admin::{Service, are_drained};
 use epochfs_protocol::admin::{AdminRefusal, ChangeReport, CheckStop, ServerChange, Status};
 
+use super::credential::finish_server_removal;
 use super::migration::{WaitArguments, wait_with_progress};
 use crate::arguments::GlobalArguments;
 use crate::output::{format_bytes, format_percent, format_seconds, format_table, print_message};
@@ -35,7 +36,7 @@ pub enum ServerCommand {
     },
     /// Return draining or drained servers to service
     CancelDrain(ChangeArguments),
-    /// Forget drained servers, or declare dead ones lost
+    /// Forget drained servers, or declare dead ones lost, and revoke their credentials
     Remove {
         #[command(flatten)]
         target: ChangeArguments,
@@ -100,12 +101,12 @@ impl ServerCommand {
                 Ok(())
             }
             Self::CancelDrain(target) => target.apply_change(global, ServerChange::CancelDrain, &[]).await,
-            Self::Remove { target, lost: false, .. } => target.apply_change(global, ServerChange::Remove, &[]).await,
+            Self::Remove { target, lost: false, .. } => target.remove_servers(global, ServerChange::Remove).await,
             Self::Remove { target, accept_data_loss: true, .. } => {
-                target.apply_change(global, ServerChange::RemoveLastCopies, &[]).await
+                target.remove_servers(global, ServerChange::RemoveLastCopies).await
             }
             Self::Remove { target, .. } => {
-                let result = target.apply_change(global, ServerChange::RemoveLost, &[]).await;
+                let result = target.remove_servers(global, ServerChange::RemoveLost).await;
                 if target.dry_run && result.as_ref().is_err_and(anyhow::Error::is::<AdminRefusal>) {
                     // The dry run fails as the change would, and also reports what --accept-data-loss would do.
                     target.apply_change(global, ServerChange::RemoveLastCopies, &[]).await?;
@@ -121,6 +122,12 @@ impl ServerCommand {
 }
 
 impl ChangeArguments {
+    async fn remove_servers(&self, global: &GlobalArguments, change: ServerChange) -> Result<()> {
+        let previous_map = global.create_admin_client()?.get_map().await?;
+        self.apply_change(global, change, &[]).await?;
+        if self.dry_run { Ok(()) } else { finish_server_removal(global, &previous_map, &self.names).await }
+    }
+
     async fn apply_change(&self, global: &GlobalArguments, change: ServerChange, drain_names: &[String]) -> Result<()> {
         let drains = drain_names.iter().map(|name| (name.clone(), ServerChange::Drain));
         let changes = self.names.iter().map(|name| (name.clone(), change.clone())).chain(drains).collect();

@@ -33,6 +33,7 @@ impl MapState {
         let damaged_group_count = self.check_last_copies(changes)?;
         let previous = self.clone();
         self.replace_servers(servers, &mut change);
+        self.revoke_removed_servers(changes, &previous, &mut change);
         self.commit_change(change);
         Ok(self.create_report(&previous, damaged_group_count))
     }
@@ -52,7 +53,11 @@ impl MapState {
             (Remove | RemoveLost | RemoveLastCopies, Lost)
             | (Add | CancelDrain, Active)
             | (Drain, Draining | Drained) => {}
-            (_, Lost) => return Err(format!("server {name} was declared lost. Start it with empty data directories.")),
+            (_, Lost) => {
+                return Err(format!(
+                    "server {name} was declared lost. Start it with empty directories and a new credential."
+                ));
+            }
             (Add | CancelDrain, _) if self.server_records[&server_id].is_superseded => {
                 return Err(format!("server {name} is a replaced disk. To use it again, start a server on it."));
             }

@@ -7,6 +7,7 @@ mod activation;
 mod admission;
 mod change;
 mod coordinators;
+mod credentials;
 mod data_loss;
 mod members;
 mod reconciliation;
@@ -30,6 +31,7 @@ use epochfs_types::{Epoch, FeatureVersion, Incarnation, Revision, ServerId};
 use serde::{Deserialize, Serialize};
 
 use change::Change;
+pub use credentials::CredentialOperation;
 use redundancy::CopyHistory;
 pub use registration::validate_labels;
 pub use restore::Restoration;
@@ -72,6 +74,7 @@ pub enum Operation {
         completions: Vec<ReportComplete>,
     },
     EndSessions(EndSessions),
+    ChangeCredentials(CredentialOperation),
     ChangeServers(Vec<(String, ServerChange)>),
     SetMigration(SetMigration),
     /// Records the rate at which each receiving server was backfilled, for later estimates.
@@ -174,7 +177,7 @@ impl Totals {
     }
 }
 
-/// The whole state. Its size depends on the numbers of servers, groups and live sessions, and not on the epoch.
+/// The whole state. Its size depends on the numbers of servers, groups, credentials and live sessions, not on the epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapState {
     pub map: ClusterMap,
@@ -218,6 +221,7 @@ impl MapState {
                 self.activate_proposals(&activations, &mut change);
                 completions.iter().for_each(|report| self.record_completions(report, &mut change));
             }
+            Operation::ChangeCredentials(operation) => self.change_credentials(operation, &mut change),
             Operation::EndSessions(request) => self.end_sessions(&request, &mut change),
             Operation::ChangeServers(changes) => return Outcome::ServersChanged(self.change_servers(&changes, change)),
             Operation::SetMigration(request) => {

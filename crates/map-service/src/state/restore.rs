@@ -59,6 +59,7 @@ impl MapState {
             (*server_id, ServerRecord { liveness, is_superseded: server.name.contains('~'), ..record })
         });
         let highest_id = map.servers.keys().copied().fold(next_server_id, ServerId::max);
+        let interim_credentials = self.map.credentials.clone();
         *self = Self {
             server_records: records.collect(),
             group_records: map.groups.iter().map(create_group_record).collect(),
@@ -72,6 +73,7 @@ impl MapState {
         change = Change::new(self, change.time);
         change.start_epoch("restored from a backup".to_owned());
         self.mark_servers_changed(&mut change);
+        self.merge_restored_credentials(&interim_credentials, &mut change);
         // Any group may be sealed by a proposal that the source of the map had not seen.
         self.map.groups.iter_mut().for_each(|group| group.require_new_configuration(change.revision));
         self.plan_targets();

@@ -19,7 +19,7 @@ type ServerChanges<T> = Vec<(ServerId, Option<T>)>;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct StateUpdate {
     base_update_count: u64,
-    /// The new state without its tables.
+    /// The new state without its tables, and with only the changed credentials.
     header: MapState,
     servers: ServerChanges<Server>,
     server_records: ServerChanges<ServerRecord>,
@@ -33,6 +33,7 @@ impl StateUpdate {
     /// Returns the update that turns `base`, and no other state, into `result`.
     pub fn compute(base: &MapState, mut result: MapState) -> Self {
         result.update_count = base.update_count + u64::from(result != *base);
+        result.map.credentials = result.map.credentials.compute_changes(base.map.revision);
         let group_count = result.map.groups.len();
         let rows = take(&mut result.map.groups).into_iter().zip(take(&mut result.group_records)).enumerate();
         let changed_rows = rows.filter(|(index, (group, record))| {
@@ -64,6 +65,8 @@ impl StateUpdate {
             return false;
         }
         let base = std::mem::replace(state, self.header);
+        let changed_credentials = std::mem::replace(&mut state.map.credentials, base.map.credentials);
+        state.map.credentials.apply_changes(&changed_credentials);
         state.map.servers = apply_server_changes(base.map.servers, self.servers);
         state.server_records = apply_server_changes(base.server_records, self.server_records);
         (state.map.groups, state.group_records) = (base.map.groups, base.group_records);

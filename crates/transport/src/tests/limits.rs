@@ -44,13 +44,18 @@ fn peer_without_a_common_version_is_refused_with_both_ranges() {
         let credentials = Credentials::simulated(epochfs_types::ClusterId(7), Role::Client);
         let mut hello = Hello::new(&credentials, &EndpointOptions::default());
         hello.max_version = 9.into();
-        assert!(handshake::connect(Box::new(server.network.open_stream()), &credentials, &hello).await.is_ok());
+        assert!(
+            handshake::connect(Box::new(server.network.open_stream()), &credentials, &hello, &Default::default())
+                .await
+                .is_ok()
+        );
         hello.min_version = 8.into();
-        let message = handshake::connect(Box::new(server.network.open_stream()), &credentials, &hello)
-            .await
-            .err()
-            .unwrap()
-            .to_string();
+        let message =
+            handshake::connect(Box::new(server.network.open_stream()), &credentials, &hello, &Default::default())
+                .await
+                .err()
+                .unwrap()
+                .to_string();
         assert!(message.contains("versions 1 to 2, and this program supports 8 to 9"), "{message}");
     });
 }

@@ -74,3 +74,39 @@ fn mismatched_files_are_refused_when_they_are_loaded() {
     }
     assert!(Authority::from_pem(certificate_pem, &same_id_authority.get_key_pem()).is_err());
 }
+
+#[tokio::test]
+async fn revocation_closes_and_refuses_only_the_connections_of_that_caller() {
+    let cluster = Cluster::new(1);
+    let [endpoint, revoked, valid] =
+        [Role::Server, Role::Client, Role::Client].map(|role| cluster.create_endpoint(role));
+    let mut server = start_server(&endpoint, "127.0.0.1:0", Router::default()).await;
+    let [revoked_channel, valid_channel] = [&revoked, &valid].map(|caller| caller.get_channel(&server.address, 0));
+    let mut revoked_call = revoked_channel.start_call(&Hold(1), Default::default());
+    let (_, revoked_responder) = server.held_requests.recv().await.unwrap();
+    let mut valid_call = valid_channel.start_call(&Hold(2), Default::default());
+    let (_, valid_responder) = server.held_requests.recv().await.unwrap();
+    assert_eq!(revoked_responder.get_caller_credential_id(), revoked.get_credentials().get_id());
+
+    endpoint.new_isolated().revoke_credentials(revoked.get_credentials().get_id());
+    assert_eq!(revoked_call.receive_reply().await.unwrap_err(), TransportError::Disconnected);
+    assert_eq!(revoked_channel.call(&Echo("a".into()), TIMEOUT).await, Err(TransportError::Revoked));
+    valid_responder.send(&2);
+    assert_eq!(valid_call.receive_reply().await.unwrap().response, 2);
+    assert_eq!(endpoint.list_peer_credentials(), [(valid.get_credentials().get_id().unwrap(), Role::Client)]);
+}
+
+#[tokio::test]
+async fn caller_closes_and_refuses_connections_to_a_revoked_node() {
+    let cluster = Cluster::new(1);
+    let [endpoint, caller] = [Role::Server, Role::Client].map(|role| cluster.create_endpoint(role));
+    let mut server = start_server(&endpoint, "127.0.0.1:0", Router::default()).await;
+    let channel = caller.get_channel(&server.address, 0);
+    let mut call = channel.start_call(&Hold(1), Default::default());
+    let _held_request = server.held_requests.recv().await.unwrap();
+
+    caller.revoke_credentials(endpoint.get_credentials().get_id());
+    assert_eq!(call.receive_reply().await.unwrap_err(), TransportError::Disconnected);
+    let error = channel.call(&Echo("a".into()), TIMEOUT).await.unwrap_err();
+    assert!(!error.is_permanent() && error.to_string().contains("has a revoked credential"), "{error}");
+}

@@ -1,6 +1,7 @@
 //! Tests of the state machine, driven as storage servers and operators would drive it.
 
 mod administration;
+mod credentials;
 mod formats;
 mod health;
 mod random;
