@@ -14,7 +14,7 @@ use crate::inode::Inode;
 use crate::read_ahead::ReadAhead;
 use crate::session::{SessionHandle, run_to_completion};
 use crate::write_pattern::WritePattern;
-use crate::{Error, OpenOptions};
+use crate::{Error, LeaseHold, OpenOptions};
 
 /// An open regular file. It survives unlink and rename.
 ///
@@ -91,6 +91,11 @@ impl File {
     /// Returns whether no other client can change the file before [`crate::Client::subscribe_lease_losses`] reports it.
     pub fn is_cacheable(&self) -> bool {
         self.inode.get_lease() >= Lease::Read && self.session_handle.session.is_valid()
+    }
+
+    /// Keeps other clients from using the file, if this client has its exclusive lease and no recall has started.
+    pub fn hold_exclusive_lease(&self) -> Option<LeaseHold> {
+        self.inode.hold_exclusive_lease()
     }
 
     /// Returns a count that rises before another client's call that sets a setuid or setgid bit returns, if this client

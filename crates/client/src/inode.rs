@@ -28,18 +28,21 @@ use tokio::sync::{RwLock, watch};
 
 use self::buffer::WriteBuffer;
 use self::lease::Handle;
+pub use self::lease::LeaseHold;
 use self::locks::LockState;
 use self::ranges::Claims;
 use self::size::SizeState;
 use crate::Error;
 use crate::session::Session;
 
-/// Lock order: a handle's mutex, `append_mutex`, `gate`, `commit_mutex`, `state`, and last the read cache.
+/// Lock order: a handle's mutex, `recall_gate`, `append_mutex`, `gate`, `commit_mutex`, `state`, and last the read cache.
 pub(crate) struct Inode {
     pub id: InodeId,
     session: Arc<Session>,
     /// Reads and writes hold it shared. Changes of the lease, truncations and hole punches hold it exclusively.
     gate: RwLock<()>,
+    /// Each [`crate::LeaseHold`] holds it shared, and the return of a lease exclusively.
+    recall_gate: Arc<RwLock<()>>,
     /// Makes concurrent syncs share one commit.
     commit_mutex: tokio::sync::Mutex<()>,
     append_mutex: tokio::sync::Mutex<()>,
@@ -81,6 +84,7 @@ impl Inode {
             id,
             session,
             gate: RwLock::default(),
+            recall_gate: Arc::default(),
             commit_mutex: Default::default(),
             append_mutex: Default::default(),
             unfinished_write_index: watch::Sender::default(),

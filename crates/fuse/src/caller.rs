@@ -6,7 +6,6 @@ use std::fs::File;
 use std::io::IoSliceMut;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
@@ -15,8 +14,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// Upper limit of the `/proc/TID/syscall` descriptors that stay open.
-const MAX_CACHED_FILE_COUNT: usize = 256;
+/// Upper limit of the descriptors of one kind of `/proc/TID` file that stay open.
+pub const MAX_CACHED_FILE_COUNT: usize = 256;
 /// A caller that has queued its request but is not asleep yet gets this many yields, and then sleeps.
 const YIELD_ATTEMPT_COUNT: u32 = 8;
 const MAX_ATTEMPT_COUNT: u32 = 100_000;
@@ -51,6 +50,16 @@ impl SystemCall {
     /// Returns whether the thread runs an operation of AIO or io_uring.
     pub fn is_asynchronous_io(self) -> bool {
         matches!(self.number, libc::SYS_io_submit | libc::SYS_io_uring_enter)
+    }
+
+    /// Returns whether the call is `ftruncate`, or `ftruncate` or `ftruncate64` of i386.
+    pub fn is_ftruncate(self) -> bool {
+        self.number == libc::SYS_ftruncate || (cfg!(target_arch = "x86_64") && matches!(self.number, 93 | 194))
+    }
+
+    /// Returns whether the call writes the pages of a pipe. The kernel makes a separate write of each filling of it.
+    pub fn is_splice(self) -> bool {
+        matches!(self.number, libc::SYS_splice | libc::SYS_sendfile | libc::SYS_copy_file_range)
     }
 
     /// Returns whether the call resolves a path, and does not return attributes.
@@ -122,32 +131,11 @@ pub struct CallInspector {
     memory_read_permits: Semaphore,
     /// Opening the file costs several times as much as reading it.
     files_by_thread_id: Mutex<FxHashMap<u32, Arc<File>>>,
-    has_write_counters: AtomicBool,
 }
 
 impl CallInspector {
     pub fn new(fuse_thread_count: usize) -> Self {
-        Self {
-            memory_read_permits: Semaphore::new(fuse_thread_count - 1),
-            files_by_thread_id: Mutex::default(),
-            has_write_counters: AtomicBool::new(false),
-        }
-    }
-
-    /// Records that the kernel counts direct writes to FUSE files.
-    pub fn enable_write_counters(&self) {
-        self.has_write_counters.store(true, Ordering::Relaxed);
-    }
-
-    /// Returns a number that changes at the start of each write call of `thread_id`, also for io_uring and under Yama.
-    ///
-    /// It can also change during a call, if the thread reclaims memory.
-    pub fn read_write_counter(&self, thread_id: u32) -> Option<u64> {
-        if !self.has_write_counters.load(Ordering::Relaxed) {
-            return None;
-        }
-        let text = std::fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/io")).ok()?;
-        text.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse().ok()
+        Self { memory_read_permits: Semaphore::new(fuse_thread_count - 1), files_by_thread_id: Mutex::default() }
     }
 
     /// Returns a guard for an inspection on a FUSE thread, or `None` if it `reads_memory` and could block the last one.

@@ -1,14 +1,14 @@
 //! The arguments of the system call behind a read or write request, which the kernel may have split.
 
+use bytes::Buf;
 use nix::sys::uio::RemoteIoVec;
+use procfs::process::{LimitValue, Process};
 
 use crate::caller::{SystemCall, gather_memory, read_memory};
 use crate::request_limit::RequestLimit;
 
 /// Upper limit of the segments in one vectored call (`IOV_MAX`), and of the operations that are read of one `io_submit`.
 pub const MAX_SEGMENT_COUNT: u64 = 1024;
-/// The kernel shortens a longer call to this length (`MAX_RW_COUNT`).
-const MAX_CALL_BYTES: u64 = 0x7fff_f000;
 /// The bytes at the end of a request that are compared with the caller's memory.
 const COMPARED_BYTE_COUNT: usize = 256;
 /// `IOCB_CMD_PREAD` and `IOCB_CMD_PWRITE`.
@@ -23,6 +23,38 @@ struct Segment {
     length: u64,
 }
 
+/// How a system call passes its buffers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Signature {
+    Buffer,
+    Vector,
+    VectorWithFlags,
+    ControlBlocks,
+}
+
+/// Returns the signature of a read or write call, and the size of its pointers in bytes.
+///
+/// `/proc` does not show the ABI of a call. No x86-64 call with one of the i386 numbers reads or writes a file.
+fn find_signature(system_call: SystemCall) -> Option<(Signature, usize)> {
+    Some(match system_call.number {
+        libc::SYS_read | libc::SYS_write | libc::SYS_pread64 | libc::SYS_pwrite64 => (Signature::Buffer, 8),
+        libc::SYS_readv | libc::SYS_writev | libc::SYS_preadv | libc::SYS_pwritev => (Signature::Vector, 8),
+        libc::SYS_preadv2 | libc::SYS_pwritev2 => (Signature::VectorWithFlags, 8),
+        libc::SYS_io_submit => (Signature::ControlBlocks, 8),
+        _ if !cfg!(target_arch = "x86_64") => return None,
+        // The i386 numbers of the first three rows, in the same order.
+        3 | 4 | 180 | 181 => (Signature::Buffer, 4),
+        145 | 146 | 333 | 334 => (Signature::Vector, 4),
+        378 | 379 => (Signature::VectorWithFlags, 4),
+        _ => return None,
+    })
+}
+
+/// Returns the length to which the kernel shortens a longer call (`MAX_RW_COUNT`).
+fn compute_max_call_bytes(page_size_bytes: u64) -> u64 {
+    (1 << 31) - page_size_bytes
+}
+
 /// A call of the `read` or `write` family, or one operation of an `io_submit`.
 #[derive(Debug)]
 pub struct DataCall {
@@ -35,24 +67,25 @@ pub struct DataCall {
 }
 
 impl DataCall {
-    /// Returns whether [`Self::decode`] reads the caller's memory.
-    pub fn has_arguments_in_memory(system_call: SystemCall) -> bool {
-        !matches!(system_call.number, libc::SYS_read | libc::SYS_pread64 | libc::SYS_write | libc::SYS_pwrite64)
+    /// Returns whether the inspection of `system_call` reads the caller's memory, for its arguments or to copy its data.
+    pub fn may_read_memory(system_call: SystemCall, needs_data: bool) -> bool {
+        find_signature(system_call).is_some_and(|(signature, _)| needs_data || signature != Signature::Buffer)
     }
 
     /// Returns the call that has caused a request for the file offset `offset`, or `None` if that is not certain.
     ///
     /// `has_append_flag` says that the request is a write to a descriptor with `O_APPEND`.
     pub fn decode(thread_id: u32, system_call: SystemCall, offset: u64, has_append_flag: bool) -> Option<Self> {
-        let [_, address, count, _, _, flags] = system_call.arguments;
-        let (segments, flags) = match system_call.number {
-            _ if !Self::has_arguments_in_memory(system_call) => (vec![Segment { address, length: count }], 0),
-            libc::SYS_readv | libc::SYS_preadv | libc::SYS_writev | libc::SYS_pwritev => {
-                (read_segments(thread_id, address, count)?, 0)
+        let (signature, word_bytes) = find_signature(system_call)?;
+        let [_, address, count, _, _, flags] =
+            system_call.arguments.map(|value| value & (u64::MAX >> (64 - 8 * word_bytes)));
+        let (segments, flags) = match signature {
+            Signature::Buffer => (vec![Segment { address, length: count }], 0),
+            Signature::Vector => (read_segments(thread_id, address, count, word_bytes)?, 0),
+            Signature::VectorWithFlags => (read_segments(thread_id, address, count, word_bytes)?, flags as i32),
+            Signature::ControlBlocks => {
+                return find_submitted_operation(thread_id, system_call, offset, has_append_flag);
             }
-            libc::SYS_preadv2 | libc::SYS_pwritev2 => (read_segments(thread_id, address, count)?, flags as i32),
-            libc::SYS_io_submit => return find_submitted_operation(thread_id, system_call, offset, has_append_flag),
-            _ => return None,
         };
         Some(Self { thread_id, segments, flags, start_offset: None })
     }
@@ -63,7 +96,8 @@ impl DataCall {
     }
 
     pub fn get_byte_count(&self) -> u64 {
-        self.segments.iter().map(|segment| segment.length).fold(0, u64::saturating_add).min(MAX_CALL_BYTES)
+        let byte_count = self.segments.iter().map(|segment| segment.length).fold(0, u64::saturating_add);
+        byte_count.min(compute_max_call_bytes(rustix::param::page_size() as u64))
     }
 
     /// Returns whether a write appends. FUSE passes on only the descriptor's `O_APPEND`.
@@ -107,15 +141,21 @@ impl DataCall {
         gather_memory(self.thread_id, &sources, buffer)
     }
 
-    /// Returns the caller's soft `RLIMIT_FSIZE`, at which the kernel ends a write, or 0 if it is unknown.
+    /// Returns the caller's soft `RLIMIT_FSIZE`, at which the kernel ends a write.
     ///
     /// The safe wrappers of `prlimit` cannot read a limit without setting it.
     #[allow(unsafe_code)]
-    pub fn get_file_size_limit(&self) -> u64 {
+    pub fn get_file_size_limit(&self) -> Option<u64> {
         let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
         // SAFETY: a null new limit is permitted, and the old limit is written to a live `rlimit`.
-        unsafe { libc::prlimit(self.thread_id as i32, libc::RLIMIT_FSIZE, std::ptr::null(), &raw mut limit) };
-        limit.rlim_cur
+        if unsafe { libc::prlimit(self.thread_id as i32, libc::RLIMIT_FSIZE, std::ptr::null(), &raw mut limit) } == 0 {
+            return Some(limit.rlim_cur);
+        }
+        // For another user, `prlimit` needs `CAP_SYS_RESOURCE`. The slower `/proc/TID/limits` needs no privilege.
+        match Process::new(self.thread_id as i32).ok()?.limits().ok()?.max_file_size.soft_limit {
+            LimitValue::Unlimited => Some(u64::MAX),
+            LimitValue::Value(limit) => Some(limit),
+        }
     }
 }
 
@@ -133,13 +173,13 @@ fn find_submitted_operation(
         return None;
     }
     let mut candidates = Vec::new();
-    for address in read_words(thread_id, list_address, operation_count as usize)? {
+    for address in read_words(thread_id, list_address, operation_count as usize, 8)? {
         // The little-endian layout of `struct iocb`.
         let [_, key_and_flags, opcode_and_descriptor, address, count, start_offset] =
-            read_words(thread_id, address, 6)?.try_into().ok()?;
+            read_words(thread_id, address, 6, 8)?.try_into().ok()?;
         let segments = match opcode_and_descriptor as u16 {
             opcode if AIO_PLAIN_OPCODES.contains(&opcode) => vec![Segment { address, length: count }],
-            opcode if AIO_VECTORED_OPCODES.contains(&opcode) => read_segments(thread_id, address, count)?,
+            opcode if AIO_VECTORED_OPCODES.contains(&opcode) => read_segments(thread_id, address, count, 8)?,
             _ => continue,
         };
         let call = DataCall {
@@ -157,17 +197,18 @@ fn find_submitted_operation(
 }
 
 /// Returns the `iovec` array at `address` in the memory of `thread_id`.
-fn read_segments(thread_id: u32, address: u64, count_argument: u64) -> Option<Vec<Segment>> {
+fn read_segments(thread_id: u32, address: u64, count_argument: u64, word_bytes: usize) -> Option<Vec<Segment>> {
     // The kernel reads only the low half of the register.
     let segment_count = u64::from(count_argument as u32).min(MAX_SEGMENT_COUNT);
-    let words = read_words(thread_id, address, 2 * segment_count as usize)?;
+    let words = read_words(thread_id, address, 2 * segment_count as usize, word_bytes)?;
     Some(words.as_chunks().0.iter().map(|&[address, length]| Segment { address, length }).collect())
 }
 
-fn read_words(thread_id: u32, address: u64, word_count: usize) -> Option<Vec<u64>> {
-    let mut bytes = vec![0; word_count * size_of::<u64>()];
+/// Returns `word_count` little-endian words of `word_bytes` each.
+fn read_words(thread_id: u32, address: u64, word_count: usize, word_bytes: usize) -> Option<Vec<u64>> {
+    let mut bytes = vec![0; word_count * word_bytes];
     read_memory(thread_id, address, &mut bytes)?;
-    Some(bytes.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).collect())
+    Some(bytes.chunks(word_bytes).map(|mut word| word.get_uint_le(word_bytes)).collect())
 }
 
 #[cfg(test)]
@@ -176,6 +217,11 @@ mod tests {
 
     use super::*;
     use crate::caller::CallInspector;
+
+    #[test]
+    fn longest_call_depends_on_the_page_size() {
+        assert_eq!([4096, 65_536].map(compute_max_call_bytes), [0x7fff_f000, 0x7fff_0000]);
+    }
 
     #[test]
     fn only_the_bytes_of_the_first_pages_are_the_first_request() {

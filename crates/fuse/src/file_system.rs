@@ -17,7 +17,7 @@ use crate::dispatcher::{Dispatcher, send_ok};
 use crate::kernel_inodes::convert_deleted_directory;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
-use crate::replies::{send_attributes, send_chunks, send_statistics};
+use crate::replies::{send_attributes, send_chunks, send_entry, send_statistics};
 use crate::request_limit::RequestLimit;
 use crate::split_read::ReadRequest;
 use crate::write_request::WriteRequest;
@@ -39,7 +39,7 @@ impl FileSystem {
 impl Filesystem for FileSystem {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         if config.kernel_abi() >= kernel_settings::WRITE_COUNTER_VERSION {
-            self.state.inspector.enable_write_counters();
+            self.state.write_counters.enable_counters();
         }
         kernel_settings::configure_kernel(config, self.request_limit)
     }
@@ -50,6 +50,9 @@ impl Filesystem for FileSystem {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if let Some(inode_id) = self.state.inode_aliases.parse_name(name) {
+            return self.run(request, reply, async move |state| state.lookup_alias(inode_id), send_entry);
+        }
         let caller = request.into();
         let operation = async move |state: Arc<MountState>, EntryName { parent_id, name }| {
             state.lookup(parent_id, &name, caller).await
@@ -202,7 +205,11 @@ impl Filesystem for FileSystem {
             Ok((state.open_file(InodeId(inode.0), flags, should_clear_set_id_bits).await?, state))
         };
         self.run(request, reply, operation, move |reply, (file, state)| {
-            reply.opened(state.register_file(file), open_flags)
+            let file = state.register_file(file, open_flags);
+            if flags.0 & libc::O_TRUNC != 0 {
+                file.get_inode().truncation_notices.ignore_next_notice();
+            }
+            reply.opened(file.get_handle(), open_flags)
         });
     }
 
@@ -267,15 +274,13 @@ impl Filesystem for FileSystem {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let length = data.len() as u32;
-        self.state.poller.record_transfer(length);
-        let send_length = move |reply: ReplyWrite, ()| reply.written(length);
+        self.state.poller.record_transfer(data.len() as u32);
         let file = match self.state.files.get_file(handle) {
             Ok(file) => file,
             Err(errno) => return reply.error(errno),
         };
         let write = WriteRequest { file, offset, thread_id: request.pid(), write_flags, open_flags: flags };
-        self.run(request, reply, |state| write.start_write(state, data, self.request_limit), send_length);
+        self.run(request, reply, |state| write.start_write(state, data, self.request_limit), ReplyWrite::written);
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
@@ -307,7 +312,11 @@ impl Filesystem for FileSystem {
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.run_on_file(request, reply, handle, async |file| file.sync().await, send_ok);
+        let operation = async |file: Arc<OpenFile>| {
+            file.get_inode().retained_writes.flush_all_tails().await;
+            file.sync().await
+        };
+        self.run_on_file(request, reply, handle, operation, send_ok);
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
@@ -355,6 +364,7 @@ impl Filesystem for FileSystem {
     }
 
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, buffer_bytes: u32, reply: ReplyXattr) {
+        self.state.record_attribute_query(InodeId(inode.0), name, buffer_bytes);
         let name = extended_attributes::check_name(name);
         let operation = async move |state: Arc<MountState>| {
             state.client.get_xattr(InodeId(inode.0), &name?).await.map_err(convert_error)
@@ -375,6 +385,10 @@ impl Filesystem for FileSystem {
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = extended_attributes::check_name(name);
         let operation = async move |state: Arc<MountState>| {
+            // This is the request of a call barrier, or another one under the same exclusive lock.
+            if let Some(inode) = state.files.find_inode(InodeId(inode.0)) {
+                inode.retained_writes.end_calls(|_, _| true);
+            }
             state.client.remove_xattr(InodeId(inode.0), &name?).await.map_err(convert_error)
         };
         self.run(request, reply, operation, send_ok);
@@ -470,6 +484,7 @@ impl Filesystem for FileSystem {
         let state = self.state.clone();
         let operation = async move |file: Arc<OpenFile>| {
             let source = state.files.get_file(source_handle)?;
+            source.get_inode().retained_writes.wait_for_tails_with_timeout(&(source_offset..u64::MAX)).await;
             source.record_size_dependency();
             // The kernel has limited `length` to its size of the source, and does the same with the next call.
             if source_offset + length >= source.get_inode().kernel_size.get_lower_bound() {

@@ -29,13 +29,14 @@ impl FileTable {
         FileHandle(entries.last_handle)
     }
 
-    pub fn insert_file(&self, handle: FileHandle, file: File, is_writable: bool, kernel_size: u64) {
+    pub fn insert_file(&self, handle: FileHandle, file: File, is_writable: bool, kernel_size: u64) -> Arc<OpenFile> {
         let mut entries = self.0.write();
         let (inode, handles) = entries.inodes.entry(file.get_inode()).or_default();
         handles.insert(handle);
         inode.kernel_size.record_growth(kernel_size);
         let open_file = Arc::new(OpenFile::new(handle, file, inode.clone(), is_writable));
-        entries.files.insert(handle, open_file);
+        entries.files.insert(handle, open_file.clone());
+        open_file
     }
 
     pub fn remove_file(&self, handle: FileHandle) -> Option<Arc<OpenFile>> {

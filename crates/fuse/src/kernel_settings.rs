@@ -3,6 +3,7 @@
 use std::io;
 
 use fuser::{InitFlags, KernelConfig, Version};
+use procfs::KernelVersion;
 
 use crate::request_limit::RequestLimit;
 
@@ -29,6 +30,14 @@ const MAX_REQUEST_BYTES: u64 = 16 * 1024 * 1024;
 /// Releases and read-ahead count against it, and a release that waits in the kernel delays its unlocking.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 1024;
 
+/// Returns whether the mount accepts a kernel whose `uname -r` is `release`.
+///
+/// The FUSE features do not decide that, because RHEL 8 has them in Linux 4.18. Before 5.7, `execve` resolves its path
+/// under a lock that `/proc/TID/syscall` also takes, so the inspection of that lookup would never return.
+pub fn is_supported_release(release: &str) -> bool {
+    KernelVersion::from_str(release).map_or(true, |version| version >= KernelVersion::new(5, 11, 0))
+}
+
 /// Returns the largest request that the kernel allows.
 pub fn read_request_limit() -> RequestLimit {
     let page_size_bytes = rustix::param::page_size() as u64;
@@ -47,4 +56,16 @@ pub fn configure_kernel(config: &mut KernelConfig, limit: RequestLimit) -> io::R
     config.set_max_write(limit.get_max_bytes() as u32).map_err(reject_value)?;
     config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).map_err(|value| reject_value(value.into()))?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn kernel_of_rhel_8_is_refused() {
+        let releases =
+            ["4.18.0-553.el8_10.x86_64", "5.10.0-33-amd64", "5.14.0-503.11.1.el9_5.x86_64", "6.1.0-28-amd64"];
+        assert_eq!(releases.map(is_supported_release), [false, false, true, true]);
+    }
 }

@@ -15,7 +15,6 @@ use epochfs_client::metadata::{Attributes, InodeId};
 use epochfs_client::{File, get_total_length};
 use fuser::Errno;
 
-use crate::caller::SystemCall;
 use crate::convert_error;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
@@ -151,15 +150,6 @@ impl MountState {
         if self.files.find_inode(attributes.inode_id).is_some_and(|inode| inode.kernel_size.has_cached_pages()) {
             self.raise_size_of_open_file(attributes.inode_id, attributes.size).await;
         }
-    }
-
-    /// Returns whether a truncation to `size` may be the kernel's own, and would delete the writes of other mounts.
-    ///
-    /// After an asynchronous write beyond its size has failed, the kernel truncates the file to that size.
-    pub fn may_be_write_rollback(&self, file: &OpenFile, size: u64, thread_id: u32) -> bool {
-        let is_safe = file.get_file().is_cacheable()
-            && (size < file.get_inode().kernel_size.get_lower_bound() || size >= file.get_file().get_known_size());
-        !is_safe && self.inspector.find_system_call(thread_id).is_some_and(SystemCall::is_asynchronous_io)
     }
 
     /// Reads pages for a mapping or for `sendfile`. A read of the last page extends the file to its current size.

@@ -8,6 +8,7 @@
 
 mod attribute_cache;
 mod attributes;
+mod call_barrier;
 mod caller;
 mod create;
 mod credentials;
@@ -38,12 +39,15 @@ mod repeated_call;
 mod replies;
 mod request_limit;
 mod request_poller;
+mod retained_writes;
 mod size_reduction;
 mod split_read;
 mod split_write;
 mod watchdog;
 mod write_ahead;
+mod write_counter;
 mod write_request;
+mod write_rollback;
 
 pub use mount::{Mount, MountError, MountOptions};
 

@@ -11,6 +11,7 @@ use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use tokio::sync::oneshot;
 
 use crate::file_system::FileSystem;
+use crate::kernel_settings::is_supported_release;
 use crate::mount_state::MountState;
 use crate::watchdog::Watchdog;
 
@@ -58,6 +59,12 @@ pub enum MountError {
     /// The kernel has no FUSE device.
     #[error("cannot mount {0}: /dev/fuse does not exist. Run `modprobe fuse`, or pass the device into the container")]
     MissingDevice(PathBuf),
+    /// The kernel, whose release is the second field, is too old.
+    #[error(
+        "cannot mount {0}: Linux {1} is too old, and running a program from the mount could deadlock. Boot Linux 5.11 \
+         or later"
+    )]
+    OldKernel(PathBuf, String),
     /// The mount point is unusable.
     #[error("cannot mount {0}: {1}. The mount point must be an existing directory")]
     BadMountPoint(PathBuf, io::Error),
@@ -75,6 +82,7 @@ pub enum MountError {
 /// A mounted file system.
 pub struct Mount {
     mount_point: PathBuf,
+    state: Arc<MountState>,
     unmounter: SessionUnmounter,
     session_result: oneshot::Receiver<io::Result<()>>,
     _tasks: [Task; 3],
@@ -84,6 +92,10 @@ impl Mount {
     /// Mounts the file system of `client`, and returns when it is usable. Call it in a multi-threaded tokio runtime.
     pub fn start(client: Client, mount_point: &Path, options: &MountOptions) -> Result<Self, MountError> {
         let mount_point = mount_point.to_owned();
+        let release = rustix::system::uname().release().to_string_lossy().into_owned();
+        if !is_supported_release(&release) {
+            return Err(MountError::OldKernel(mount_point, release));
+        }
         check_mount_point(&mount_point)?;
         let absolute_path =
             mount_point.canonicalize().map_err(|error| MountError::BadMountPoint(mount_point.clone(), error))?;
@@ -113,7 +125,7 @@ impl Mount {
                 result_sender.send(session.run()).ok();
             })
             .map_err(|error| MountError::Failed(mount_point.clone(), error))?;
-        Ok(Self { mount_point, unmounter, session_result, _tasks: tasks })
+        Ok(Self { mount_point, state, unmounter, session_result, _tasks: tasks })
     }
 
     /// Serves requests until someone unmounts the file system, or `shutdown` resolves, which detaches it even if it is
@@ -123,6 +135,9 @@ impl Mount {
             result = &mut self.session_result => result.unwrap_or_else(|error| Err(io::Error::other(error))),
             () = shutdown => epochfs_runtime::run_blocking(move || self.unmounter.unmount()).await,
         };
+        for file in self.state.files.list_files() {
+            file.get_inode().retained_writes.wait_for_tails_with_timeout(&(0..u64::MAX)).await;
+        }
         result.map_err(|error| MountError::Failed(self.mount_point, error))
     }
 }

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use epochfs_client::metadata::{Attributes, InodeId, MetadataError};
 use epochfs_client::{Client, Error, OpenOptions};
-use fuser::{Errno, FileHandle, INodeNo, OpenAccMode, OpenFlags, SetAttr};
+use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, SetAttr};
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::attribute_cache::{AttributeCache, get_kernel_lifetime};
 use crate::attributes::{change_attributes, clear_set_id_bits, convert_attributes, remove_set_id_bits};
+use crate::call_barrier::InodeAliases;
 use crate::caller::CallInspector;
 use crate::convert_error;
 use crate::deferred_create::DeferredCreates;
@@ -25,12 +26,15 @@ use crate::repeated_call::RepeatedCalls;
 use crate::replies::KernelAttributes;
 use crate::request_poller::RequestPoller;
 use crate::size_reduction::ReducingThreads;
+use crate::write_counter::WriteCounters;
 
 pub struct MountState {
     pub client: Client,
     pub files: FileTable,
     pub kernel_inodes: KernelInodes,
     pub inspector: CallInspector,
+    pub write_counters: WriteCounters,
+    pub inode_aliases: InodeAliases,
     pub page_cache: Arc<PageCache>,
     pub path_descriptors: PathDescriptors,
     pub reducing_threads: ReducingThreads,
@@ -57,6 +61,8 @@ impl MountState {
             files: FileTable::default(),
             kernel_inodes: KernelInodes::default(),
             inspector: CallInspector::new(fuse_thread_count),
+            write_counters: WriteCounters::default(),
+            inode_aliases: InodeAliases::new(mount_point.clone()),
             deferred_creates: DeferredCreates::default(),
             repeated_calls: RepeatedCalls::default(),
             paths: PathPrefetcher::new(mount_point.as_os_str().as_encoded_bytes().to_vec()),
@@ -120,8 +126,10 @@ impl MountState {
         {
             return Ok(KernelAttributes::without_lifetime(&attributes));
         }
+        // A tail can be written and removed while the query runs.
+        let min_size = self.files.find_inode(inode_id).map_or(0, |inode| inode.retained_writes.get_end_offset());
         let attributes = match self.client.get_attributes(inode_id).await {
-            Ok(attributes) => attributes,
+            Ok(attributes) => Attributes { size: attributes.size.max(min_size), ..attributes },
             Err(error) => return self.change_deleted_inode(inode_id, &SetAttr::default(), error),
         };
         if !self.reducing_threads.contains_thread(thread_id) {
@@ -145,7 +153,9 @@ impl MountState {
     /// Records current `attributes`, and prepares them for the kernel.
     pub fn publish_attributes(&self, attributes: &Attributes) -> KernelAttributes {
         self.attribute_cache.record_directory(attributes);
+        let attributes = &mut { *attributes };
         if let Some(inode) = self.files.find_inode(attributes.inode_id) {
+            attributes.size = attributes.size.max(inode.retained_writes.get_end_offset());
             inode.record_set_id_bits(remove_set_id_bits(attributes.mode) != attributes.mode);
             inode.kernel_size.record_reply(attributes.size);
         }
@@ -155,7 +165,7 @@ impl MountState {
     }
 
     pub async fn set_attributes(
-        &self,
+        self: &Arc<Self>,
         inode_id: InodeId,
         handle: Option<FileHandle>,
         request: SetAttr,
@@ -164,17 +174,16 @@ impl MountState {
     ) -> Result<KernelAttributes, Errno> {
         let (inode, file) =
             (self.files.find_inode(inode_id), handle.and_then(|handle| self.files.get_file(handle).ok()));
-        if let (Some(file), Some(size)) = (&file, request.size)
-            && self.may_be_write_rollback(file, size, thread_id)
-        {
-            return Err(Errno::EOPNOTSUPP);
+        if let Some(inode) = &inode {
+            inode.retained_writes.flush_all_tails().await;
         }
+        let changes = self.filter_write_rollback(inode_id, file.as_ref(), request, thread_id).await?;
         let change = async {
             if should_clear_set_id_bits && self.files.find_file(inode_id, |file| !file.may_have_set_id_bits()).is_none()
             {
                 clear_set_id_bits(&self.client, inode_id).await?;
             }
-            change_attributes(&self.client, inode_id, file, request).await
+            change_attributes(&self.client, inode_id, file, changes).await
         };
         let attributes = match change.await {
             Ok(attributes) => attributes,
@@ -207,6 +216,9 @@ impl MountState {
         should_clear_set_id_bits: bool,
     ) -> Result<NewFile, Errno> {
         let options = convert_open_flags(flags);
+        if let Some(inode) = self.files.find_inode(inode_id).filter(|_| options.truncate) {
+            inode.retained_writes.wait_for_tails_with_timeout(&(0..u64::MAX)).await;
+        }
         let file = self.client.open_inode(inode_id, options).await.map_err(convert_error)?;
         if should_clear_set_id_bits {
             clear_set_id_bits(&self.client, inode_id).await.map_err(convert_error)?;
@@ -216,10 +228,11 @@ impl MountState {
         Ok(NewFile { file, is_writable: options.write, kernel_size })
     }
 
-    pub fn register_file(&self, new_file: NewFile) -> FileHandle {
+    pub fn register_file(&self, new_file: NewFile, reply_flags: FopenFlags) -> Arc<OpenFile> {
         let handle = self.files.allocate_handle();
-        self.files.insert_file(handle, new_file.file, new_file.is_writable, new_file.kernel_size);
-        handle
+        let file = self.files.insert_file(handle, new_file.file, new_file.is_writable, new_file.kernel_size);
+        file.record_reply_flags(reply_flags);
+        file
     }
 
     /// Records the `attributes` of a file that `thread_id` has created, and prepares them for the kernel.
@@ -232,6 +245,7 @@ impl MountState {
     pub async fn sync_all_files(&self) -> Result<(), Errno> {
         let mut result = Ok(());
         for file in self.files.list_files() {
+            file.get_inode().retained_writes.wait_for_tails_with_timeout(&(0..u64::MAX)).await;
             result = result.and(file.sync().await.inspect_err(|errno| file.defer_error(*errno)));
         }
         result

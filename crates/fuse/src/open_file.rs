@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use epochfs_client::metadata::LockKind;
 use epochfs_client::{Error, File, get_total_length};
 use epochfs_types::MAX_EXTENT_BYTES;
-use fuser::{Errno, FallocateFlags, FileHandle, LockOwner};
+use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, LockOwner};
 use parking_lot::Mutex;
 
 use crate::convert_error;
@@ -28,6 +28,10 @@ pub struct OpenFile {
     depends_on_size: AtomicBool,
     pub split_reads: SplitReads,
     pub split_writes: SplitWrites,
+    /// Whether the kernel may run write calls on it under a shared inode lock.
+    has_parallel_writes: AtomicBool,
+    /// The number of the inode's tails that were lost before the open.
+    initial_loss_count: u64,
     /// The error of a `syncfs`. The next `fsync` or `close` returns it too.
     deferred_error: Mutex<Option<Errno>>,
 }
@@ -37,14 +41,33 @@ impl OpenFile {
         Self {
             handle,
             file,
+            initial_loss_count: inode.retained_writes.get_loss_count(),
             inode,
             is_writable,
             is_released: AtomicBool::new(false),
             depends_on_size: AtomicBool::new(false),
             split_reads: SplitReads::default(),
             split_writes: SplitWrites::default(),
+            has_parallel_writes: AtomicBool::new(true),
             deferred_error: Mutex::default(),
         }
+    }
+
+    pub fn get_handle(&self) -> FileHandle {
+        self.handle
+    }
+
+    pub fn has_parallel_writes(&self) -> bool {
+        self.has_parallel_writes.load(Ordering::Relaxed)
+    }
+
+    pub fn record_reply_flags(&self, flags: FopenFlags) {
+        self.has_parallel_writes.store(flags.contains(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES), Ordering::Relaxed);
+    }
+
+    /// Fails if the tail of a write call was lost since the open.
+    pub fn check_lost_tails(&self) -> Result<(), Errno> {
+        self.inode.retained_writes.check_losses(self.initial_loss_count)
     }
 
     pub fn get_file(&self) -> &File {
@@ -84,7 +107,7 @@ impl OpenFile {
     /// Returns when all writes to the inode that the client library has accepted are saved.
     pub async fn sync(&self) -> Result<(), Errno> {
         let result = self.file.sync().await.map_err(convert_error);
-        self.deferred_error.lock().take().map_or(result, Err)
+        self.deferred_error.lock().take().map_or(result.and(self.check_lost_tails()), Err)
     }
 
     /// Handles the `close` of one descriptor: saves, and then releases the `fcntl` locks of `owner`.
@@ -92,6 +115,9 @@ impl OpenFile {
         // The flush continues after its caller is killed, and the next process can then have the same owner.
         let has_range_locks = self.inode.range_lock_owners.lock().contains_key(&owner.0);
         let _release_guard = if has_range_locks { Some(self.inode.range_release_mutex.lock().await) } else { None };
+        if self.is_writable || has_range_locks {
+            self.inode.wait_for_returned_writes().await;
+        }
         let sync_result = if self.is_writable { self.sync().await } else { Ok(()) };
         if has_range_locks && self.inode.range_lock_owners.lock().remove(&owner.0).is_some() {
             let unlock_result = release_locks(&self.file, LockKind::Range, owner).await;
@@ -106,6 +132,7 @@ impl OpenFile {
         self.is_released.store(true, Ordering::SeqCst);
         let has_range_locks = self.inode.range_lock_owners.lock().values().any(|handle| *handle == self.handle);
         let _release_guard = if has_range_locks { Some(self.inode.range_release_mutex.lock().await) } else { None };
+        self.inode.retained_writes.flush_tails_of_handle(self.handle).await;
         let sync_result = if self.is_writable { self.sync().await } else { Ok(()) };
         sync_result.and(self.release_all_locks().await.map_err(convert_error))
     }

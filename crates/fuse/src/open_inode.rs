@@ -7,7 +7,10 @@ use fuser::FileHandle;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use crate::call_barrier::CallBarrier;
 use crate::kernel_size::KernelSize;
+use crate::retained_writes::RetainedWrites;
+use crate::write_rollback::TruncationNotices;
 
 #[derive(Default)]
 pub struct OpenInode {
@@ -20,6 +23,9 @@ pub struct OpenInode {
     pub range_lock_owners: Mutex<FxHashMap<u64, FileHandle>>,
     /// Held during the flush of an owner, and the release of a descriptor, that is in `range_lock_owners`.
     pub range_release_mutex: tokio::sync::Mutex<()>,
+    pub retained_writes: RetainedWrites,
+    pub call_barrier: CallBarrier,
+    pub truncation_notices: TruncationNotices,
 }
 
 impl OpenInode {

@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use rustix::fs::AtFlags;
 
-use crate::convert_error;
 use crate::kernel_size::BLOCKED_CHECK_INTERVAL;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
@@ -52,7 +51,7 @@ impl MountState {
         thread_id: u32,
     ) -> Result<Vec<Bytes>, Errno> {
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let chunks = open_file.get_file().read(offset, length).await.map_err(convert_error)?;
+            let chunks = open_file.read_with_retained_bytes(offset, length).await?;
             let end_offset = offset + get_total_length(&chunks);
             let min_end_offset = open_file.get_inode().kernel_size.get_upper_bound().min(offset + length);
             if end_offset >= min_end_offset || !self.lower_kernel_size(open_file, thread_id).await? {

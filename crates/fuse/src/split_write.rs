@@ -1,11 +1,8 @@
 //! The state of a write call between two of the requests into which the kernel splits it.
 //!
-//! Invariant: the state holds no unwritten bytes, so a call's result is right whenever the kernel ends it. This module
-//! does no I/O and uses no clock.
+//! This module does no I/O and uses no clock.
 
 use bytes::Bytes;
-use epochfs_runtime::Buffer;
-use epochfs_types::BLOCK_SIZE_BYTES;
 use fuser::Errno;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -30,47 +27,12 @@ pub struct RequestPosition {
 pub enum Progress {
     /// The mount has copied the call from the caller's memory, and has written it up to `written_end_offset`.
     WrittenAhead { written_end_offset: u64, call_end_offset: u64 },
-    /// The call could not be copied, so it may also have ended with the last request.
-    Unknown(PartialBlock),
-    /// A request has failed, which the kernel reports only as a short count. The next write returns the error.
+    /// The call could not be copied, so it may also have ended with the last request. The chunks are those that a
+    /// synchronous call has had to make visible of its last block.
+    Unknown(Vec<Bytes>),
+    /// A request has failed, which the kernel reports only as a short count. The next write returns the error,
+    /// and so does the repetition with which io_uring would complete the call.
     Failed(Errno),
-}
-
-/// The bytes that a call has written to the block in which its last request has ended.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct PartialBlock {
-    /// The result of [`crate::caller::CallInspector::read_write_counter`] during the call.
-    pub write_counter: Option<u64>,
-    bytes: Vec<u8>,
-}
-
-impl PartialBlock {
-    /// Returns a block without bytes for the call that has `write_counter`.
-    pub fn new(write_counter: Option<u64>) -> Self {
-        Self { write_counter, bytes: Vec::new() }
-    }
-
-    /// Returns the offset and the bytes of a write of `data` at `offset` that repeats the block's earlier bytes.
-    ///
-    /// Another client's write between the two requests is thereby replaced in the whole block, and not in a part of it.
-    /// Without a `write_counter` nothing is repeated, because the bytes of an earlier call would undo such a write.
-    pub fn join_request(&mut self, offset: u64, data: &[u8]) -> (u64, Bytes) {
-        let repeated_length = self.bytes.len();
-        let buffer = concatenate_bytes(&self.bytes, data);
-        if self.write_counter.is_some() {
-            let partial_length = (offset + data.len() as u64) % BLOCK_SIZE_BYTES;
-            self.bytes = buffer[buffer.len().saturating_sub(partial_length as usize)..].to_vec();
-        }
-        (offset - repeated_length as u64, buffer)
-    }
-}
-
-/// Copies `head` and `tail` into one pooled buffer.
-pub fn concatenate_bytes(head: &[u8], tail: &[u8]) -> Bytes {
-    let mut buffer = Buffer::allocate(head.len() + tail.len());
-    buffer[..head.len()].copy_from_slice(head);
-    buffer[head.len()..].copy_from_slice(tail);
-    buffer.into_bytes()
 }
 
 /// The calls on one descriptor that the kernel may continue, by thread ID.
@@ -99,9 +61,6 @@ impl SplitWrites {
 
 #[cfg(test)]
 mod tests {
-    use proptest::prelude::*;
-    use proptest::test_runner::RngSeed;
-
     use super::*;
 
     const CALL: SystemCall = SystemCall { number: libc::SYS_write, arguments: [3, 4096, 2 << 20, 0, 0, 0] };
@@ -147,30 +106,5 @@ mod tests {
             assert!(writes.0.lock().len() <= MIN_PRUNED_THREAD_COUNT);
         }
         assert_eq!(writes.take_progress(POSITION), Some(PROGRESS));
-    }
-
-    #[test]
-    fn bytes_are_not_repeated_without_a_write_counter() {
-        let mut block = PartialBlock::new(None);
-        block.join_request(10, b"abc");
-        assert_eq!(block.join_request(13, b"de"), (13, Bytes::from("de")));
-    }
-
-    proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 64, ..ProptestConfig::default() })]
-
-        #[test]
-        fn each_write_starts_at_a_block_boundary_or_at_the_start_of_its_call(
-            start_offset in 0..200_000u64, lengths in prop::collection::vec(1..100_000u64, 1..10),
-        ) {
-            let build_data = |range: std::ops::Range<u64>| Vec::from_iter(range.map(|offset| (offset % 251) as u8));
-            let (mut block, mut offset) = (PartialBlock::new(Some(1)), start_offset);
-            for length in lengths {
-                let expected_offset = start_offset.max(offset - offset % BLOCK_SIZE_BYTES);
-                let write = block.join_request(offset, &build_data(offset..offset + length));
-                offset += length;
-                prop_assert!(write == (expected_offset, build_data(expected_offset..offset).into()));
-            }
-        }
     }
 }

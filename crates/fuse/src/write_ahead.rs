@@ -14,7 +14,7 @@ use epochfs_types::MAX_EXTENT_BYTES;
 use crate::data_call::DataCall;
 
 /// A longer `O_APPEND` call is appended in several parts, between which other clients can append.
-const MAX_ATOMIC_APPEND_BYTES: u64 = 64 * 1024 * 1024;
+pub const MAX_ATOMIC_APPEND_BYTES: u64 = 64 * 1024 * 1024;
 
 /// The chunks of one write call.
 pub struct WriteAhead {
@@ -27,9 +27,11 @@ pub struct WriteAhead {
 
 impl WriteAhead {
     /// Prepares to copy `call`, whose first request has the file offsets `first_request`.
-    pub fn new(call: DataCall, first_request: Range<u64>, is_append: bool) -> Self {
+    ///
+    /// The kernel ends the call at the file offset `size_limit`.
+    pub fn new(call: DataCall, first_request: Range<u64>, size_limit: u64, is_append: bool) -> Self {
         let start_offset = first_request.start;
-        let end_offset = (start_offset + call.get_byte_count()).min(call.get_file_size_limit()).max(first_request.end);
+        let end_offset = (start_offset + call.get_byte_count()).min(size_limit).max(first_request.end);
         Self { call, is_append, start_offset, remaining: start_offset..end_offset }
     }
 
@@ -111,7 +113,7 @@ mod tests {
             let system_call = SystemCall { number: libc::SYS_writev, arguments };
             let call = DataCall::decode(std::process::id(), system_call, start_offset, is_append).unwrap();
             let mut received_data = &data[..received_length.min(data.len())];
-            let mut chunks = WriteAhead::new(call, start_offset..start_offset + received_data.len() as u64, is_append);
+            let mut chunks = WriteAhead::new(call, start_offset..start_offset + received_data.len() as u64, u64::MAX, is_append);
 
             let mut copied_data = Vec::new();
             while !chunks.is_finished() {

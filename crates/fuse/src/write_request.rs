@@ -1,19 +1,21 @@
 //! The handling of one FUSE write request. See `journal/write-calls.md`.
 
+mod single_request;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochfs_runtime::run_blocking;
+use epochfs_runtime::{Buffer, run_blocking};
 use fuser::{Errno, OpenFlags, WriteFlags};
 
-use crate::caller::is_thread_alive;
-use crate::convert_error;
+use crate::caller::{SystemCall, is_thread_alive};
 use crate::data_call::DataCall;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::request_limit::RequestLimit;
-use crate::split_write::{PartialBlock, Progress, RequestPosition, concatenate_bytes};
+use crate::split_write::{Progress, RequestPosition};
 use crate::write_ahead::WriteAhead;
+use crate::write_counter::RequestRole;
 
 pub struct WriteRequest {
     pub file: Arc<OpenFile>,
@@ -33,82 +35,102 @@ struct CallRequest {
     write_flags: WriteFlags,
     open_flags: OpenFlags,
     limit: RequestLimit,
+    /// Whether an earlier request may belong to the same call.
+    may_continue_call: bool,
+    /// The chunks of [`Progress::Unknown`].
+    exposed_chunks: Vec<Bytes>,
 }
 
 /// The work that remains of a request after its data was copied out of the FUSE thread's buffer.
 enum RemainingWork {
-    WritePages(Arc<OpenFile>, u64, Bytes),
-    Plan(CallRequest, Option<Progress>, Vec<u8>),
+    WritePages(Arc<OpenFile>, Bytes),
+    Plan(CallRequest, Vec<u8>),
     Execute(CallRequest, WritePlan),
-    Reply(Result<(), Errno>),
+    /// The end offset of the bytes that the reply counts.
+    Reply(Result<u64, Errno>),
 }
 
 struct WritePlan {
-    /// The offset and the bytes to write first.
-    chunk: (u64, Bytes),
+    /// The bytes to write first, from the request's offset on.
+    data: Bytes,
     is_append: bool,
-    /// Whether an earlier request may belong to the same call.
-    may_continue_call: bool,
     rest: RestOfCall,
 }
 
 enum RestOfCall {
     Empty,
     InMemory(WriteAhead),
-    Unknown(PartialBlock),
+    Unknown(RequestRole),
 }
 
 impl WriteRequest {
-    /// Copies `data`, and returns the rest of the work.
+    /// Copies `data`, and returns the rest of the work, whose result is the number of written bytes.
     pub fn start_write(
         self,
         state: Arc<MountState>,
         data: &[u8],
         limit: RequestLimit,
-    ) -> impl Future<Output = Result<(), Errno>> + use<> {
+    ) -> impl Future<Output = Result<u32, Errno>> + use<> {
         let Self { file, offset, thread_id, write_flags, open_flags } = self;
         let work = if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            RemainingWork::WritePages(file, offset, Bytes::copy_from_slice(data))
+            RemainingWork::WritePages(file, Bytes::copy_from_slice(data))
         } else {
             let position =
                 RequestPosition { thread_id, system_call: state.inspector.find_system_call(thread_id), offset };
             let end_offset = offset + data.len() as u64;
-            CallRequest { state, file, position, end_offset, write_flags, open_flags, limit }.copy_data(data)
+            CallRequest {
+                state,
+                file,
+                position,
+                end_offset,
+                write_flags,
+                open_flags,
+                limit,
+                may_continue_call: false,
+                exposed_chunks: Vec::new(),
+            }
+            .copy_data(data)
         };
         async move {
-            match work {
-                RemainingWork::WritePages(file, offset, pages) => {
-                    file.get_file().write(offset, pages).await.map_err(convert_error)
+            let end_offset = match work {
+                RemainingWork::WritePages(file, pages) => {
+                    let range = offset..offset + pages.len() as u64;
+                    file.get_inode().retained_writes.wait_for_tails_with_timeout(&range).await;
+                    file.write_or_append(offset, vec![pages], false).await.map(|()| range.end)
                 }
-                RemainingWork::Plan(request, progress, data) => {
-                    let plan = request.inspect_later(move |request| request.plan_write(progress, &data)).await?;
+                RemainingWork::Plan(request, data) => {
+                    let plan = request.inspect_later(move |request| request.plan_write(&data)).await?;
                     request.execute_plan(plan).await
                 }
                 RemainingWork::Execute(request, plan) => request.execute_plan(plan).await,
                 RemainingWork::Reply(result) => result,
-            }
+            };
+            Ok((end_offset? - offset) as u32)
         }
     }
 }
 
 impl CallRequest {
-    fn copy_data(self, data: &[u8]) -> RemainingWork {
-        let progress = match self.file.split_writes.take_progress(self.position) {
+    fn copy_data(mut self, data: &[u8]) -> RemainingWork {
+        match self.file.split_writes.take_progress(self.position) {
             Some(Progress::Failed(errno)) => return RemainingWork::Reply(Err(errno)),
+            // The count is short if the kernel has read a page that the mount could not.
             Some(Progress::WrittenAhead { written_end_offset, call_end_offset })
-                if self.end_offset <= written_end_offset =>
+                if self.position.offset < written_end_offset =>
             {
+                self.end_offset = self.end_offset.min(written_end_offset);
                 self.record_written_ahead(written_end_offset, call_end_offset);
-                return RemainingWork::Reply(Ok(()));
+                return RemainingWork::Reply(Ok(self.end_offset));
             }
-            progress => progress,
-        };
-        let reads_memory = (self.position.system_call)
-            .is_some_and(|call| DataCall::has_arguments_in_memory(call) || self.limit.may_split(data.len() as u64, 1));
+            Some(Progress::Unknown(chunks)) => (self.may_continue_call, self.exposed_chunks) = (true, chunks),
+            progress => self.may_continue_call = progress.is_some(),
+        }
+        let reads_memory =
+            (self.position.system_call).is_some_and(|call| DataCall::may_read_memory(call, self.is_full()));
         let Some(permit) = self.state.inspector.try_permit_inspection(reads_memory) else {
-            return RemainingWork::Plan(self.clone(), progress, data.to_vec());
+            return RemainingWork::Plan(self.clone(), data.to_vec());
         };
-        let plan = self.plan_write(progress, data);
+        let plan = self.plan_write(data);
         drop(permit);
         RemainingWork::Execute(self, plan)
     }
@@ -130,98 +152,112 @@ impl CallRequest {
         .await
     }
 
-    fn plan_write(&self, progress: Option<Progress>, data: &[u8]) -> WritePlan {
-        let RequestPosition { thread_id, system_call, offset } = self.position;
+    fn plan_write(&self, data: &[u8]) -> WritePlan {
+        let (RequestPosition { thread_id, system_call, offset }, length) = (self.position, data.len() as u64);
         let has_append_flag = self.open_flags.0 & libc::O_APPEND != 0;
         let call = system_call.and_then(|call| DataCall::decode(thread_id, call, offset, has_append_flag));
         let is_append = call.as_ref().map_or(has_append_flag, |call| call.is_append(has_append_flag));
-        let (chunk, rest) = match call.filter(|call| progress.is_none() && call.may_start_at(offset)) {
-            Some(call) if call.get_byte_count() == data.len() as u64 => {
-                ((offset, concatenate_bytes(&[], data)), RestOfCall::Empty)
+        let rest = match call.filter(|call| !self.may_continue_call && call.may_start_at(offset)) {
+            Some(call) if call.get_byte_count() == length => RestOfCall::Empty,
+            Some(call)
+                if call.starts_with_request(data, self.limit)
+                    && let Some(size_limit) = call.get_file_size_limit() =>
+            {
+                let mut chunks = WriteAhead::new(call, offset..self.end_offset, size_limit, is_append);
+                return WritePlan { data: chunks.copy_chunk(data).1, is_append, rest: RestOfCall::InMemory(chunks) };
             }
-            Some(call) if call.starts_with_request(data, self.limit) => {
-                let mut chunks = WriteAhead::new(call, offset..self.end_offset, is_append);
-                (chunks.copy_chunk(data), RestOfCall::InMemory(chunks))
+            _ => {
+                let mut role = self.state.write_counters.record_request(thread_id, length);
+                role.ends_call |= !self.limit.may_split_any_call(length)
+                    || (system_call.is_some_and(SystemCall::is_splice) && !self.is_full());
+                RestOfCall::Unknown(role)
             }
-            _ => return self.plan_single_request(progress, data, is_append),
         };
-        WritePlan { chunk, is_append, may_continue_call: false, rest }
+        let mut buffer = Buffer::allocate(data.len());
+        buffer.copy_from_slice(data);
+        WritePlan { data: buffer.into_bytes(), is_append, rest }
     }
 
-    /// Plans a request of a call whose other bytes cannot be copied.
-    fn plan_single_request(&self, progress: Option<Progress>, data: &[u8], is_append: bool) -> WritePlan {
-        let (offset, may_split) = (self.position.offset, self.limit.may_split_any_call(data.len() as u64));
-        let needs_counter = !is_append && (may_split || progress.is_some());
-        let write_counter =
-            needs_counter.then(|| self.state.inspector.read_write_counter(self.position.thread_id)).flatten();
-        let (continued_block, written_length) = match progress {
-            Some(Progress::Unknown(block)) if block.write_counter == write_counter => (Some(block), 0),
-            // The kernel has read a page that the mount could not.
-            Some(Progress::WrittenAhead { written_end_offset, .. }) => {
-                (Some(PartialBlock::new(write_counter)), written_end_offset - offset)
+    /// Returns the end offset of the bytes that the reply counts.
+    async fn execute_plan(self, plan: WritePlan) -> Result<u64, Errno> {
+        self.write_planned_bytes(plan).await.inspect_err(|errno| {
+            self.file.get_inode().truncation_notices.discard_notices();
+            if self.may_continue_call {
+                self.record_progress(self.position.offset, Progress::Failed(*errno));
             }
-            _ => (None, 0),
-        };
-        let may_continue_call = continued_block.is_some();
-        let mut block = continued_block.unwrap_or_else(|| PartialBlock::new(write_counter));
-        let chunk = block.join_request(offset + written_length, &data[written_length as usize..]);
-        let rest = if may_split { RestOfCall::Unknown(block) } else { RestOfCall::Empty };
-        WritePlan { chunk, is_append, may_continue_call, rest }
+        })
     }
 
-    async fn execute_plan(self, mut plan: WritePlan) -> Result<(), Errno> {
-        let may_continue_call = plan.may_continue_call;
-        let result = async {
-            self.write_chunk(plan.chunk, plan.is_append).await?;
-            if let RestOfCall::InMemory(chunks) = plan.rest {
-                plan.rest = RestOfCall::InMemory(self.write_remaining_chunks(chunks, plan.is_append).await?);
-            }
-            self.finish_write(plan.is_append).await.map(|()| plan.rest)
-        };
-        match result.await {
-            Ok(RestOfCall::Empty) => {}
-            Ok(RestOfCall::InMemory(chunks)) => {
-                self.record_written_ahead(chunks.get_offset(), chunks.get_call_end_offset());
-            }
-            Ok(RestOfCall::Unknown(block)) => self.record_progress(self.end_offset, Progress::Unknown(block)),
-            Err(errno) => {
-                if may_continue_call {
-                    self.record_progress(self.position.offset, Progress::Failed(errno));
+    async fn write_planned_bytes(&self, WritePlan { data, is_append, rest }: WritePlan) -> Result<u64, Errno> {
+        let mut chunks = match rest {
+            RestOfCall::Empty => None,
+            RestOfCall::InMemory(chunks) => Some(chunks),
+            RestOfCall::Unknown(role) => {
+                let (end_offset, exposed_chunks) = self.write_single_request(data, is_append, role).await?;
+                self.state.drop_written_pages(&self.file, self.position.offset..end_offset).await;
+                self.finish_write(end_offset, is_append).await?;
+                if !role.ends_call && end_offset == self.end_offset {
+                    self.record_progress(end_offset, Progress::Unknown(exposed_chunks));
                 }
-                return Err(errno);
+                return Ok(end_offset);
             }
+        };
+        self.end_other_calls(is_append);
+        self.write_chunk((self.position.offset, data), is_append).await?;
+        while let Some(mut rest) = chunks.take_if(|chunks| !chunks.is_finished()) {
+            let chunk;
+            (chunk, chunks) = self.inspect_later(move |_| (rest.copy_chunk(&[]), Some(rest))).await?;
+            self.write_chunk(chunk, is_append).await?;
         }
-        Ok(())
+        self.finish_write(self.end_offset, is_append).await?;
+        if let Some(chunks) = chunks {
+            self.record_written_ahead(chunks.get_offset(), chunks.get_call_end_offset());
+        }
+        Ok(self.end_offset)
+    }
+
+    /// Starts to write the tails of the calls that cannot be running beside this one.
+    ///
+    /// Returns whether this call is known to hold the kernel's inode lock exclusively.
+    fn end_other_calls(&self, is_append: bool) -> bool {
+        let (inode, thread_id) = (self.file.get_inode(), self.position.thread_id);
+        let is_exclusive = is_append || !self.file.has_parallel_writes();
+        inode.retained_writes.end_calls(|other, is_other_exclusive| {
+            is_exclusive || is_other_exclusive || (thread_id != 0 && other.thread_id == thread_id)
+        });
+        is_exclusive
     }
 
     async fn write_chunk(&self, (offset, data): (u64, Bytes), is_append: bool) -> Result<(), Errno> {
-        let (file, range) = (self.file.get_file(), offset..offset + data.len() as u64);
-        let result = if is_append { file.append(data).await.map(drop) } else { file.write(offset, data).await };
+        let range = offset..offset + data.len() as u64;
+        let permit = self.file.get_inode().retained_writes.begin_write(range.clone(), false).await;
+        let result = self.file.write_or_append(offset, vec![data], is_append).await;
+        drop(permit);
         self.state.drop_written_pages(&self.file, range).await;
-        result.map_err(convert_error)
+        result
     }
 
-    async fn write_remaining_chunks(&self, mut chunks: WriteAhead, is_append: bool) -> Result<WriteAhead, Errno> {
-        while !chunks.is_finished() {
-            let chunk;
-            (chunk, chunks) = self.inspect_later(move |_| (chunks.copy_chunk(&[]), chunks)).await?;
-            self.write_chunk(chunk, is_append).await?;
-        }
-        Ok(chunks)
+    /// Returns whether a call with a single buffer can continue after this request.
+    fn is_full(&self) -> bool {
+        self.limit.may_split(self.end_offset - self.position.offset, 1)
     }
 
-    async fn finish_write(&self, is_append: bool) -> Result<(), Errno> {
+    /// With direct I/O, the kernel sends no FSYNC for `O_SYNC` and `O_DSYNC`.
+    fn is_synchronous(&self) -> bool {
+        self.open_flags.0 & libc::O_DSYNC != 0
+    }
+
+    async fn finish_write(&self, end_offset: u64, is_append: bool) -> Result<(), Errno> {
         let (file, kernel_size) = (self.file.get_file(), &self.file.get_inode().kernel_size);
-        kernel_size.record_growth(self.end_offset);
+        kernel_size.record_growth(end_offset);
         // The kernel computes the descriptor's offset after the next append from its size.
-        if is_append && file.get_known_size() > self.end_offset {
+        if is_append && file.get_known_size() > end_offset {
             self.state.raise_kernel_size(file, kernel_size, file.get_known_size()).await;
         }
         if self.write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
             self.state.clear_set_id_bits_of_file(&self.file).await?;
         }
-        // With direct I/O, the kernel sends no FSYNC for `O_SYNC` and `O_DSYNC`.
-        if self.open_flags.0 & libc::O_DSYNC != 0 {
+        if self.is_synchronous() {
             self.file.sync().await?;
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Handles, and the changes of a file's lease. These functions are not cancel-safe.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochfs_protocol::metadata::{Lease, Opened, Operation, Outcome};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
@@ -9,6 +10,15 @@ use epochfs_types::RequestId;
 use super::{Inode, State};
 use crate::Error;
 use crate::session::Session;
+
+/// The holder of a [`LeaseHold`] may itself be waiting for the client that has caused the recall.
+const LEASE_HOLD_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Delays the return of a file's exclusive lease until all clones are dropped, by at most 2 s.
+#[derive(Clone)]
+pub struct LeaseHold {
+    _guard: Arc<tokio::sync::OwnedRwLockReadGuard<()>>,
+}
 
 pub(super) struct Handle {
     /// A returned `Range` lease stays here until all other clients have returned theirs.
@@ -73,6 +83,11 @@ impl Inode {
         Ok((inode, opened))
     }
 
+    pub fn hold_exclusive_lease(&self) -> Option<LeaseHold> {
+        let guard = self.recall_gate.clone().try_read_owned().ok()?;
+        (self.get_lease() == Lease::Exclusive).then(|| LeaseHold { _guard: Arc::new(guard) })
+    }
+
     /// Returns the lease of a handle, if it is still the one that `granted_by` set.
     pub async fn return_lease(self: &Arc<Self>, handle_id: RequestId, granted_by: RequestId) -> Result<(), Error> {
         let Some((_handle_guard, lease)) = self.lock_handle(handle_id).await else { return Ok(()) };
@@ -80,6 +95,7 @@ impl Inode {
             return Ok(());
         }
         record_coverage("lease: returned");
+        let _recall_gate = tokio::time::timeout(LEASE_HOLD_TIMEOUT, self.recall_gate.write()).await;
         let gate = self.gate.write().await;
         let build_return = |commit| Operation::ReturnLease { inode_id: self.id, handle_id, commit };
         if lease == Lease::Range {

@@ -5,13 +5,13 @@ use std::fs::{File, OpenOptions};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
-use io_uring::{IoUring, opcode, types};
+use io_uring::{IoUring, opcode, squeue, types};
 
-use crate::atomicity::{PAGE_BYTES, ReadTime, align_buffer, check_blocks_never_mix, check_blocks_of_each_round};
+use crate::atomicity::{PAGE_BYTES, align_buffer, check_blocks_never_mix};
 use crate::directory::{SharedDirectory, read_range};
 
 /// Writes `length` bytes from `address` with AIO, and returns the count or the negated error number.
-fn write_with_aio(file: &File, address: *const u8, length: usize, offset: u64) -> i64 {
+pub fn write_with_aio(file: &File, address: *const u8, length: usize, offset: u64) -> i64 {
     const IOCB_CMD_PWRITE: u64 = 1;
     let opcode_and_descriptor = IOCB_CMD_PWRITE | (file.as_raw_fd() as u64) << 32;
     let control_block = [0, 0, opcode_and_descriptor, address as u64, length as u64, offset, 0, 0];
@@ -27,14 +27,19 @@ fn write_with_aio(file: &File, address: *const u8, length: usize, offset: u64) -
 }
 
 /// Like [`write_with_aio`], with io_uring.
-fn write_with_io_uring(file: &File, address: *const u8, length: usize, offset: u64) -> i64 {
+pub fn write_with_io_uring(file: &File, address: *const u8, length: usize, offset: u64) -> i64 {
     write_to_ring(&mut IoUring::new(1).unwrap(), file, address, length, offset)
 }
 
 fn write_to_ring(ring: &mut IoUring, file: &File, address: *const u8, length: usize, offset: u64) -> i64 {
     let entry = opcode::Write::new(types::Fd(file.as_raw_fd()), address, length as u32).offset(offset).build();
-    // SAFETY: the kernel only reads the buffer, and the write ends before this function does.
-    unsafe { ring.submission().push(&entry) }.unwrap();
+    submit_to_ring(ring, &entry)
+}
+
+/// Runs `entry`, whose buffers must outlive the call, and returns its result.
+pub fn submit_to_ring(ring: &mut IoUring, entry: &squeue::Entry) -> i64 {
+    // SAFETY: the operation ends before this function does.
+    unsafe { ring.submission().push(entry) }.unwrap();
     ring.submit_and_wait(1).unwrap();
     ring.completion().next().unwrap().result().into()
 }
@@ -60,8 +65,8 @@ fn aio_writes_never_mix_within_a_block() {
 }
 
 #[test]
-fn completed_io_uring_writes_are_not_mixed_within_a_block() {
-    check_blocks_of_each_round(40, 0, ReadTime::AfterWrites, |file, data| {
+fn io_uring_writes_never_mix_within_a_block() {
+    check_blocks_never_mix(40, 0, |file, data| {
         assert_eq!(write_with_io_uring(file, data.as_ptr(), data.len(), 0), data.len() as i64);
     });
 }

@@ -9,7 +9,7 @@ use rustix::io::ReadWriteFlags;
 
 use crate::directory::{MOUNT_COUNT, SharedDirectory};
 
-const BLOCK_BYTES: usize = 64 * 1024;
+pub const BLOCK_BYTES: usize = 64 * 1024;
 pub const PAGE_BYTES: usize = 4096;
 
 /// Returns `length` bytes of `storage` that start `page_offset` bytes after a page boundary.
@@ -21,22 +21,6 @@ pub fn align_buffer(storage: &mut [u8], page_offset: usize, length: usize) -> &m
 /// Every mount but the first fills `block_count` blocks with its own value by `write_call`, all at the same time.
 /// Each block must have one value during and after each round. The first mount only reads.
 pub fn check_blocks_never_mix(block_count: usize, open_flags: i32, write_call: impl Fn(&File, &[u8]) + Sync) {
-    check_blocks_of_each_round(block_count, open_flags, ReadTime::DuringWrites, write_call);
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum ReadTime {
-    DuringWrites,
-    AfterWrites,
-}
-
-/// Like [`check_blocks_never_mix`], with reads at `read_time`.
-pub fn check_blocks_of_each_round(
-    block_count: usize,
-    open_flags: i32,
-    read_time: ReadTime,
-    write_call: impl Fn(&File, &[u8]) + Sync,
-) {
     let directory = SharedDirectory::create();
     let length = block_count * BLOCK_BYTES;
     directory.open_file(0, "file").set_len(length as u64).unwrap();
@@ -52,9 +36,6 @@ pub fn check_blocks_of_each_round(
                 let data = align_buffer(&mut storage, 2048, length);
                 data.fill((round * MOUNT_COUNT + mount_index) as u8);
                 write_call(&file, data);
-            }
-            if read_time == ReadTime::AfterWrites {
-                barrier.wait();
             }
             let data = align_buffer(&mut storage, round % 2 * 2048, length);
             file.read_exact_at(data, 0).unwrap();

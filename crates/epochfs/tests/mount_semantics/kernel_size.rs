@@ -168,10 +168,8 @@ fn sendfile_ends_at_a_truncation_beside_a_local_writer() {
 }
 
 #[test]
+#[ignore = "needs root"]
 fn offset_of_an_append_follows_a_truncation_without_a_stat() {
-    if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: the mount opens the file by its handle, which needs root");
-    }
     let directory = SharedDirectory::create();
     let (writer, _reader) = open_writer_and_reader(&directory, &[1; 1_000_000]);
     let mut appender = OpenOptions::new().append(true).open(directory.get_path(1, "file")).unwrap();

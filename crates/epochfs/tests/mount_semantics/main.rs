@@ -2,6 +2,7 @@
 
 mod asynchronous_io;
 mod atomicity;
+mod callers;
 mod creates;
 mod deleted_inodes;
 mod directory;

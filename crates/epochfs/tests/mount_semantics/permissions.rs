@@ -1,6 +1,6 @@
 //! The permission checks of removals and renames, while another mount replaces the entry.
 //!
-//! Only root can act as another user, so these tests return at once otherwise.
+//! Only root can act as another user, so these tests run only with `--include-ignored`.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
@@ -9,7 +9,6 @@ use std::path::Path;
 use std::process::Command;
 
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
-use rustix::process::geteuid;
 
 use crate::directory::{NOBODY_ID, SharedDirectory};
 use crate::support::expect_success;
@@ -22,16 +21,16 @@ fn create_directory(path: &Path, mode: u32) {
 }
 
 /// Returns a directory with the subdirectories `sticky` and `public`, which every user may write.
-fn create_public_directories() -> Option<SharedDirectory> {
-    let directory = geteuid().is_root().then(SharedDirectory::create)?;
+fn create_public_directories() -> SharedDirectory {
+    let directory = SharedDirectory::create();
     create_directory(&directory.get_path(0, "sticky"), 0o1777);
     create_directory(&directory.get_path(0, "public"), 0o777);
-    Some(directory)
+    directory
 }
 
 /// Races `remove`, by the owner of an entry of `parent`, with an exchange of that entry for one of root's.
 fn race_removal_with_exchange(parent: &str, create: fn(&Path), remove: impl Fn(&Path, &Path) -> io::Result<()> + Sync) {
-    let Some(directory) = create_public_directories() else { return };
+    let directory = create_public_directories();
     // Each step has its own mount. A kernel that knows a directory's previous name can fail a lookup with `ESTALE`.
     for round in 0..ROUND_COUNT {
         let [name, root_name, own_name] = [parent, "public", "public"].map(|parent| format!("{parent}/{round}"));
@@ -65,25 +64,29 @@ fn create_file(path: &Path) {
 }
 
 #[test]
+#[ignore = "needs root"]
 fn sticky_bit_protects_a_file_that_has_just_got_its_name() {
     race_removal_with_exchange("sticky", create_file, |path, _| fs::remove_file(path));
     race_removal_with_exchange("sticky", create_file, |path, own_path| fs::rename(own_path, path));
 }
 
 #[test]
+#[ignore = "needs root"]
 fn sticky_bit_protects_a_directory_that_has_just_got_its_name() {
     race_removal_with_exchange("sticky", |path| create_directory(path, 0o777), |path, _| fs::remove_dir(path));
 }
 
 #[test]
+#[ignore = "needs root"]
 fn user_cannot_move_an_unwritable_directory_that_has_just_got_its_name() {
     let move_directory = |path: &Path, own_path: &Path| fs::rename(path, own_path.join("moved"));
     race_removal_with_exchange("public", |path| create_directory(path, 0o755), move_directory);
 }
 
 #[test]
+#[ignore = "needs root"]
 fn supplementary_groups_and_capabilities_permit_removals_and_moves() {
-    let Some(directory) = create_public_directories() else { return };
+    let directory = create_public_directories();
     let run_as_other_user = |options: &[&str], script: &str| {
         let mut command = Command::new("setpriv");
         command.args([format!("--reuid={NOBODY_ID}"), format!("--regid={NOBODY_ID}")]).args(options);
@@ -99,8 +102,9 @@ fn supplementary_groups_and_capabilities_permit_removals_and_moves() {
 }
 
 #[test]
+#[ignore = "needs root"]
 fn new_owner_can_remove_a_file_with_unsaved_writes_from_a_sticky_directory() {
-    let Some(directory) = create_public_directories() else { return };
+    let directory = create_public_directories();
     directory.run_on_all_mounts(|mount_index| {
         let name = format!("sticky/{mount_index}");
         let mut file = directory.open_file(0, &name);

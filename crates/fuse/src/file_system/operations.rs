@@ -65,7 +65,7 @@ impl FileSystem {
     }
 
     /// Like [`Self::run_on_file`], for a change of the contents whose request does not say whether its caller may keep
-    /// the setuid and setgid bits. Only root does.
+    /// the setuid and setgid bits. Only root does. The kernel holds the inode lock exclusively.
     pub(super) fn change_file<R: Reply, T: Send + 'static, F: Future<Output = Result<T, Errno>> + Send + 'static>(
         &self,
         request: &Request,
@@ -76,6 +76,7 @@ impl FileSystem {
     ) {
         let (state, is_root) = (self.state.clone(), request.uid() == Some(0));
         let operation = async move |file: Arc<OpenFile>| {
+            file.get_inode().retained_writes.flush_all_tails().await;
             if !is_root {
                 state.clear_set_id_bits_of_file(&file).await?;
             }
@@ -134,13 +135,13 @@ impl FileSystem {
         let CreateRequest { reply_flags, thread_id, .. } = create;
         let operation = async move |state: Arc<MountState>| state.create_file(create).await;
         self.run(request, reply, operation, move |reply, (file, attributes)| {
-            let handle = state.register_file(file);
+            let handle = state.register_file(file, reply_flags).get_handle();
             send_created(reply, handle, reply_flags, state.record_creation(&attributes, thread_id));
         });
     }
 
     /// Parallel writes let the ranks of one node wait for their round trips to a shared file at the same time. They are
-    /// off where calls probably cannot be inspected, because only the inode lock then keeps their requests together.
+    /// off where calls probably cannot be inspected, because each write then shows that the earlier calls have ended.
     pub(super) fn choose_open_flags(&self, request: &Request, flags: OpenFlags) -> FopenFlags {
         let is_parallel = flags.acc_mode() != OpenAccMode::O_RDONLY
             && flags.0 & libc::O_DIRECT == 0

@@ -1,0 +1,121 @@
+//! Detects the end of a file's write calls without inspecting their callers.
+//!
+//! The kernel holds a file's inode lock throughout each write call, and exclusively during `removexattr`. The mount
+//! therefore calls `removexattr` on the file itself. When that request arrives, no write call is running.
+
+use std::ffi::OsStr;
+use std::hash::{BuildHasher, RandomState};
+use std::path::PathBuf;
+use std::sync::Once;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, UNIX_EPOCH};
+
+use epochfs_client::metadata::InodeId;
+use fuser::{Errno, FileAttr, FileType, INodeNo};
+
+use crate::attributes::PREFERRED_IO_BYTES;
+use crate::mount_state::MountState;
+use crate::open_file::OpenFile;
+use crate::open_inode::OpenInode;
+use crate::replies::KernelAttributes;
+
+/// The kernel checks no permission for this namespace, and the mount stores nothing in it.
+const BARRIER_ATTRIBUTE_NAME: &str = "system.epochfs_barrier";
+
+/// Unlisted names in the root directory, through which the mount reaches the kernel's inode of any open file.
+///
+/// Unlike a file handle they need no privilege, and unlike the file's own name they survive `rename` and `unlink`.
+pub struct InodeAliases {
+    mount_point: PathBuf,
+    /// It is random, so that no other process uses these names.
+    name_prefix: String,
+}
+
+impl InodeAliases {
+    pub fn new(mount_point: PathBuf) -> Self {
+        Self { mount_point, name_prefix: format!(".epochfs-{:016x}-", RandomState::new().hash_one(0)) }
+    }
+
+    pub fn get_path(&self, inode_id: InodeId) -> PathBuf {
+        self.mount_point.join(format!("{}{}", self.name_prefix, inode_id.0))
+    }
+
+    pub fn parse_name(&self, name: &OsStr) -> Option<InodeId> {
+        name.to_str()?.strip_prefix(&self.name_prefix)?.parse().ok().map(InodeId)
+    }
+}
+
+/// The barriers of one inode. One runs at a time, and at most one more is queued.
+#[derive(Default)]
+pub struct CallBarrier {
+    is_queued: AtomicBool,
+    mutex: tokio::sync::Mutex<()>,
+}
+
+impl OpenInode {
+    /// Waits until the client library has the bytes of all returned write calls. The request must hold no kernel lock.
+    pub async fn wait_for_returned_writes(&self) {
+        self.retained_writes.wait_for_all_tails().await;
+        // A running barrier would make an `umount` after the last `close` fail with `EBUSY`.
+        drop(self.call_barrier.mutex.lock().await);
+    }
+}
+
+impl MountState {
+    /// Answers the lookup of an alias without a request to the cluster.
+    pub fn lookup_alias(&self, inode_id: InodeId) -> Result<KernelAttributes, Errno> {
+        let file = self.files.find_file(inode_id, |_| true).ok_or(Errno::ENOENT)?;
+        // The kernel then ignores all attributes of the reply except the type.
+        self.page_cache.invalidate_attributes(inode_id);
+        let attributes = FileAttr {
+            ino: INodeNo(inode_id.0),
+            size: file.get_inode().retained_writes.get_end_offset().max(file.get_file().get_known_size()),
+            blocks: 0,
+            atime: UNIX_EPOCH,
+            mtime: UNIX_EPOCH,
+            ctime: UNIX_EPOCH,
+            crtime: UNIX_EPOCH,
+            kind: FileType::RegularFile,
+            perm: 0,
+            nlink: 1,
+            uid: 0,
+            gid: 0,
+            rdev: 0,
+            blksize: PREFERRED_IO_BYTES,
+            flags: 0,
+        };
+        Ok(KernelAttributes { attributes, lifetime: Duration::ZERO })
+    }
+
+    /// Has the tails of `file` written as soon as their calls have ended.
+    pub fn start_call_barrier(&self, file: &OpenFile) {
+        static FIRST_USE: Once = Once::new();
+        FIRST_USE.call_once(|| {
+            tracing::warn!(
+                "cannot read the arguments of a write call, so other mounts can see its last block shortly after it has \
+                 returned. Except for io_uring, that is avoided by mounting as root with CAP_SYS_PTRACE, in the host's \
+                 PID namespace, and with kernel.yama.ptrace_scope below 3"
+            );
+        });
+        if file.get_inode().call_barrier.is_queued.swap(true, Ordering::SeqCst) {
+            return;
+        }
+        let (inode, path) = (file.get_inode().clone(), self.inode_aliases.get_path(file.get_file().get_inode()));
+        epochfs_runtime::spawn(async move {
+            let _guard = inode.call_barrier.mutex.lock().await;
+            inode.call_barrier.is_queued.store(false, Ordering::SeqCst);
+            if !inode.retained_writes.has_unfinished_calls() {
+                return;
+            }
+            let result = epochfs_runtime::run_blocking(|| rustix::fs::lremovexattr(path, BARRIER_ATTRIBUTE_NAME)).await;
+            if result != Err(rustix::io::Errno::OPNOTSUPP) && inode.retained_writes.has_unfinished_calls() {
+                tracing::warn!(
+                    ?result,
+                    "cannot reach an open file through the mount point, so its next write can fail with EINTR. \
+                     Do not move, cover or detach a mount that is in use"
+                );
+                inode.retained_writes.wait_for_tails_with_timeout(&(0..u64::MAX)).await;
+            }
+        });
+    }
+}

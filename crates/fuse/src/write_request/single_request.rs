@@ -1,0 +1,128 @@
+//! Writes a request of a call whose arguments are unknown, and retains its tail.
+
+use bytes::Bytes;
+use epochfs_client::get_total_length;
+use epochfs_types::BLOCK_SIZE_BYTES;
+use fuser::Errno;
+
+use super::CallRequest;
+use crate::retained_writes::{Tail, TailGuard, WritePosition};
+use crate::split_read::split_off_chunks;
+use crate::write_ahead::MAX_ATOMIC_APPEND_BYTES;
+use crate::write_counter::RequestRole;
+
+/// The retained bytes can include the previous call, if the next one took the inode lock before the barrier.
+const MAX_RETAINED_APPEND_BYTES: u64 = 2 * MAX_ATOMIC_APPEND_BYTES;
+
+/// What happens to the bytes of a request from the last block boundary on, or to all bytes of an append.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TailAction {
+    Write,
+    Retain,
+    /// A synchronous write must be saved before each reply. Under a lease, other calls can wait for the block instead.
+    WriteAndExclude,
+    /// The reply is a short count, which ends the call at the block boundary.
+    Omit,
+    /// A synchronous write that only a vector of many segments can continue. If it does, it repeats these bytes.
+    WriteAndRepeat,
+}
+
+impl CallRequest {
+    /// Returns the end offset of the bytes that the reply counts, and the chunks of [`TailAction::WriteAndRepeat`].
+    ///
+    /// If a request may continue a block that was exposed after a timeout, it fails with `EINTR`. That gives the
+    /// same call a short count, and lets a new call be repeated.
+    pub(super) async fn write_single_request(
+        &self,
+        data: Bytes,
+        is_append: bool,
+        role: RequestRole,
+    ) -> Result<(u64, Vec<Bytes>), Errno> {
+        let (writes, file) = (&self.file.get_inode().retained_writes, self.file.get_file());
+        let (offset, end_offset, thread_id) = (self.position.offset, self.end_offset, self.position.thread_id);
+        let position = WritePosition { handle: self.file.get_handle(), thread_id, offset, is_append };
+        let (guard, previous_tail) = writes.take_tail(position)?.unzip();
+        let has_exclusive_lock = self.end_other_calls(is_append);
+        if previous_tail.as_ref().is_some_and(|tail| tail.chunks.is_empty() && !file.is_cacheable()) {
+            return Err(Errno::EINTR);
+        }
+        let previous_tail = previous_tail.unwrap_or_else(|| {
+            // The bytes of an earlier call would undo another client's write.
+            let chunks = if role.continues_call { self.exposed_chunks.clone() } else { Vec::new() };
+            let start_offset = offset - get_total_length(&chunks);
+            Tail {
+                start_offset,
+                next: position,
+                chunks,
+                has_exclusive_lock,
+                follows_full_request: self.is_full(),
+                lease_hold: None,
+            }
+        });
+        let write_offset = previous_tail.get_unwritten_offset();
+        let Tail { start_offset: previous_start_offset, mut chunks, lease_hold, .. } = previous_tail;
+        let lease_hold = lease_hold.or_else(|| file.hold_exclusive_lease());
+        let start_offset =
+            previous_start_offset.max(if is_append { 0 } else { end_offset - end_offset % BLOCK_SIZE_BYTES });
+        let action = if role.ends_call || start_offset == end_offset {
+            TailAction::Write
+        } else {
+            self.choose_tail_action(start_offset, is_append, lease_hold.is_some())
+        };
+
+        chunks.push(data);
+        let is_tail_written = !matches!(action, TailAction::Retain | TailAction::Omit);
+        let write_end_offset = if is_tail_written { end_offset } else { start_offset.max(write_offset) };
+        let tail_chunks = split_off_chunks(&mut chunks, write_end_offset - write_offset);
+        chunks.retain(|chunk| !chunk.is_empty());
+        let exposed_chunks = match action {
+            TailAction::WriteAndRepeat => {
+                split_off_chunks(&mut chunks.clone(), start_offset.saturating_sub(write_offset))
+            }
+            _ => Vec::new(),
+        };
+        // An append overlaps every tail, including its own. Its first request has waited for the others.
+        let _permit = match (is_append, &guard) {
+            (true, Some(_)) => None,
+            _ => Some(writes.begin_write(offset..end_offset, action == TailAction::WriteAndExclude).await),
+        };
+        if let Err(errno) = self.file.write_or_append(write_offset, chunks, is_append).await {
+            if guard.is_some() && write_offset < offset {
+                writes.record_loss(errno);
+            }
+            return Err(errno);
+        }
+        if matches!(action, TailAction::Retain | TailAction::WriteAndExclude) {
+            // Whoever waits for the previous tail must keep waiting if the new one contains it.
+            let guard = (guard.filter(|_| start_offset == previous_start_offset))
+                .unwrap_or_else(|| TailGuard::new(self.file.clone(), self.state.page_cache.clone()));
+            let next = WritePosition { offset: end_offset, ..position };
+            writes.retain_tail(
+                guard,
+                Tail {
+                    start_offset,
+                    next,
+                    chunks: tail_chunks,
+                    has_exclusive_lock,
+                    follows_full_request: self.is_full(),
+                    lease_hold,
+                },
+            );
+            self.state.start_call_barrier(&self.file);
+        }
+        Ok((if action == TailAction::Omit { start_offset } else { end_offset }, exposed_chunks))
+    }
+
+    fn choose_tail_action(&self, tail_offset: u64, is_append: bool, has_lease: bool) -> TailAction {
+        match (is_append, self.is_synchronous()) {
+            (true, false) if self.is_full() && self.end_offset - tail_offset < MAX_RETAINED_APPEND_BYTES => {
+                TailAction::Retain
+            }
+            (false, false) => TailAction::Retain,
+            (false, true) if has_lease => TailAction::WriteAndExclude,
+            (false, true) if self.is_full() && tail_offset > self.position.offset => TailAction::Omit,
+            (false, true) => TailAction::WriteAndRepeat,
+            (true, _) => TailAction::Write,
+        }
+    }
+}

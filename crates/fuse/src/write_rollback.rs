@@ -1,0 +1,106 @@
+//! Keeps the kernel's own truncations from deleting the writes of other mounts.
+//!
+//! After an asynchronous write beyond its size of a file has failed, the kernel truncates the file to that size. The
+//! request of this rollback is the same as that of `ftruncate`. Two things tell them apart without inspecting the caller:
+//! - A rollback has the kernel's size, unless that was raised while the request was under way.
+//! - Before an application's truncation, the kernel asks for the length of the attribute `security.capability`.
+
+use std::ffi::OsStr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use epochfs_client::metadata::InodeId;
+use fuser::{Errno, SetAttr};
+use rustix::fs::{AtFlags, CWD, StatxFlags};
+
+use crate::caller::SystemCall;
+use crate::convert_error;
+use crate::mount_state::MountState;
+use crate::open_file::OpenFile;
+
+/// Reading the kernel's size takes the root directory's lock, whose holder may be waiting for the truncation.
+const SIZE_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The queries of one inode's `security.capability` whose truncations have not arrived.
+#[derive(Default)]
+pub struct TruncationNotices {
+    pending_count: AtomicU64,
+    ignored_count: AtomicU64,
+}
+
+impl TruncationNotices {
+    /// Records an open with `O_TRUNC`, which is followed by a query without a truncation.
+    pub fn ignore_next_notice(&self) {
+        self.ignored_count.fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// Records a failed write, whose rollback must not use the notice of another call.
+    pub fn discard_notices(&self) {
+        self.pending_count.store(0, Ordering::SeqCst);
+    }
+}
+
+fn try_decrement(count: &AtomicU64) -> bool {
+    count.try_update(Ordering::SeqCst, Ordering::SeqCst, |count| count.checked_sub(1)).is_ok()
+}
+
+impl MountState {
+    /// Records a `getxattr` request with a buffer of `buffer_bytes`.
+    pub fn record_attribute_query(&self, inode_id: InodeId, name: &OsStr, buffer_bytes: u32) {
+        if name == "security.capability"
+            && buffer_bytes == 0
+            && let Some(inode) = self.files.find_inode(inode_id)
+            && !try_decrement(&inode.truncation_notices.ignored_count)
+        {
+            inode.truncation_notices.pending_count.fetch_add(1, Ordering::SeqCst);
+        }
+    }
+
+    /// Returns the changes of `request` that remain to be applied. A possible rollback never shrinks the file.
+    ///
+    /// `file` is the request's descriptor.
+    pub async fn filter_write_rollback(
+        self: &Arc<Self>,
+        inode_id: InodeId,
+        file: Option<&Arc<OpenFile>>,
+        mut request: SetAttr,
+        thread_id: u32,
+    ) -> Result<SetAttr, Errno> {
+        // A change of the owner starts with the same query.
+        let has_notice = (request.size.is_some() || request.uid.is_some() || request.gid.is_some())
+            && self
+                .files
+                .find_inode(inode_id)
+                .is_some_and(|inode| try_decrement(&inode.truncation_notices.pending_count));
+        let (Some(file), Some(size)) = (file, request.size) else { return Ok(request) };
+        if self.inspector.find_system_call(thread_id).is_some_and(SystemCall::is_ftruncate) {
+            return Ok(request);
+        }
+        // The kernel omits the query if one has found nothing since it last received the attributes. Under a lease,
+        // no other mount's write raises its size.
+        if !has_notice && !file.get_file().is_cacheable() {
+            return Err(Errno::EOPNOTSUPP);
+        }
+        if size >= file.get_file().get_size().await.map_err(convert_error)? {
+            file.get_file().allocate(0, size).await.map_err(convert_error)?;
+            request.size = None;
+            return Ok(request);
+        }
+        let is_below_bound = size < file.get_inode().kernel_size.get_lower_bound();
+        if self.query_kernel_size(inode_id).await.map_or(is_below_bound, |kernel_size| kernel_size != size) {
+            return Ok(request);
+        }
+        // An application can repeat its call, which succeeds once the kernel has the current size.
+        let (state, file) = (self.clone(), file.clone());
+        epochfs_runtime::spawn(async move { state.refresh_kernel_size(&file).await.ok() });
+        Err(Errno::EINTR)
+    }
+
+    async fn query_kernel_size(&self, inode_id: InodeId) -> Option<u64> {
+        let path = self.inode_aliases.get_path(inode_id);
+        let query = || rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
+        let result = tokio::time::timeout(SIZE_QUERY_TIMEOUT, epochfs_runtime::run_blocking(query)).await;
+        Some(result.ok()?.ok()?.stx_size)
+    }
+}
