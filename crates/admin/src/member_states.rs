@@ -88,6 +88,22 @@ impl MemberStates {
         (!server_names.is_empty()).then_some(Diagnosis { kind, server_names, message, remedy })
     }
 
+    fn diagnose_full_members(&self) -> Option<Diagnosis> {
+        let missing_mebibytes = self.states.values().filter_map(|state| state.missing_bytes).max()?.div_ceil(1 << 20);
+        let full_members = self.states.values().filter(|state| state.missing_bytes.is_some());
+        let names: BTreeSet<_> = full_members.map(|state| state.name.clone()).collect();
+        let (effect, alternative) = match self.service {
+            Service::Map => ("a member exits when it has used its reserve", ""),
+            Service::Metadata => (
+                "new files fail with ENOSPC unless a majority of the members has space",
+                ", or delete files in a mount",
+            ),
+        };
+        let message = format!("The file system of {} is almost full; {effect}.", join_names(&names));
+        let remedy = format!("Free or add more than {missing_mebibytes} MiB on each{alternative}.");
+        Some(Diagnosis { kind: DiagnosisKind::MemberFull, server_names: Vec::from_iter(names), message, remedy })
+    }
+
     fn diagnose_missing_map_leader(&self, error: &anyhow::Error) -> Diagnosis {
         let silent_members = self.iter_members().filter(|(address, _)| !self.states.contains_key(*address));
         let names: BTreeSet<_> = silent_members.map(|(_, name)| name.clone()).collect();
@@ -140,7 +156,10 @@ impl AdminClient {
         };
         let map_diagnosis = match result {
             Ok(Ok(mut view)) => {
-                view.diagnoses.splice(..0, fetch_metadata_states().await.diagnose_wait());
+                let (map, metadata) = tokio::join!(self.fetch_member_states(Service::Map), fetch_metadata_states());
+                let diagnoses =
+                    [metadata.diagnose_wait(), map.diagnose_full_members(), metadata.diagnose_full_members()];
+                diagnoses.into_iter().flatten().for_each(|diagnosis| view.add_diagnosis(diagnosis));
                 return Ok(view);
             }
             Ok(Err(error)) => match self.fetch_member_states(Service::Map).await {

@@ -16,6 +16,7 @@ use crate::state::{ChangeResult, Command, State};
 #[derive(Default)]
 pub struct Replica {
     state: RwLock<State>,
+    sweep_threshold_bytes: usize,
     /// A copy of the state's, which can be read while a command is applied.
     pub feature_version: watch::Sender<FeatureVersion>,
     /// Receives the events while this member is the leader.
@@ -23,6 +24,11 @@ pub struct Replica {
 }
 
 impl Replica {
+    /// Creates an empty state for a file system of `total_bytes`, of which a sweep needs less than a quarter.
+    pub fn new(total_bytes: u64) -> Self {
+        Self { sweep_threshold_bytes: SWEEP_THRESHOLD_BYTES.min((total_bytes / 32) as usize), ..Self::default() }
+    }
+
     /// Locks the state for reading.
     pub fn read_state(&self) -> RwLockReadGuard<'_, State> {
         self.state.read()
@@ -74,8 +80,12 @@ impl StateMachine for Replica {
     }
 
     fn take_changes(&self) -> Changes {
-        let changes = self.state.write().rows.take_changes(SWEEP_THRESHOLD_BYTES);
+        let changes = self.state.write().rows.take_changes(self.sweep_threshold_bytes);
         Box::new(move |transaction| changes.write(transaction))
+    }
+
+    fn prepare_reclamation(&self, available_bytes: u64) -> usize {
+        self.state.write().rows.start_fast_sweep(available_bytes)
     }
 
     fn publish(&self, transaction: &ReadTransaction) -> Result<(), StateError> {

@@ -56,6 +56,8 @@ struct Sweep {
     next_key: Key,
     /// The journal records below this one are obsolete when the sweep ends.
     first_sequence: u64,
+    /// Each transaction writes at least this number of rows.
+    min_row_count: usize,
 }
 
 /// What one transaction writes: a journal record, and a part of a sweep.
@@ -200,12 +202,35 @@ impl Rows {
         }
     }
 
+    fn start_sweep(&mut self, min_row_count: usize) {
+        self.sweep = Some(Sweep { next_key: Key::default(), first_sequence: self.next_sequence, min_row_count });
+        self.unswept_bytes = 0;
+    }
+
+    /// Starts a fast sweep if it fits in `available_bytes`, and returns the number of transactions that finish it.
+    ///
+    /// Only a sweep frees the space of removed rows.
+    pub fn start_fast_sweep(&mut self, available_bytes: u64) -> usize {
+        /// The B-tree's pages can be half empty, and their sizes are powers of two.
+        const EXPANSION_FACTOR: usize = 3;
+        /// A row copies a few pages of 4 KiB, which a later transaction reuses.
+        const AVAILABLE_BYTES_PER_ROW: u64 = 64 << 10;
+        const MAX_ROW_COUNT: u64 = 4096;
+        let values = self.cached_rows.iter_range(Key::default()..=Key::MAX).filter_map(|(_, row)| row.value.as_ref());
+        let cached_bytes: usize = values.map(|value| size_of::<Key>() + value.len()).sum();
+        if (cached_bytes * EXPANSION_FACTOR) as u64 >= available_bytes {
+            return 0;
+        }
+        let row_count = (available_bytes / AVAILABLE_BYTES_PER_ROW).clamp(1, MAX_ROW_COUNT) as usize;
+        self.start_sweep(row_count);
+        self.cached_rows.count_rows() / row_count + 1
+    }
+
     /// Returns what the next transaction must write. Rows may change before [`Rows::finish_transaction`].
     pub fn take_changes(&mut self, sweep_threshold_bytes: usize) -> RowChanges {
         let (sequence, record) = (self.next_sequence, std::mem::take(&mut self.record));
         if self.sweep.is_none() && self.unswept_bytes > sweep_threshold_bytes {
-            self.sweep = Some(Sweep { next_key: Key::default(), first_sequence: sequence });
-            self.unswept_bytes = 0;
+            self.start_sweep(1);
         }
         self.next_sequence += 1;
         self.unswept_bytes += record.len();
@@ -217,12 +242,12 @@ impl Rows {
         changes
     }
 
-    /// Adds up to `max_row_count` rows to `changes`, and returns their number.
-    fn advance_sweep(&mut self, max_row_count: usize, changes: &mut RowChanges) -> usize {
+    /// Adds up to `row_count_target` or [`Sweep::min_row_count`] rows to `changes`, and returns their number.
+    fn advance_sweep(&mut self, row_count_target: usize, changes: &mut RowChanges) -> usize {
         let Some(sweep) = &mut self.sweep else { return 0 };
         let (first_key, mut row_count) = (sweep.next_key, 0);
         let mut remaining_rows = self.cached_rows.iter_range_mut(first_key..=Key::MAX);
-        for (key, row) in remaining_rows.by_ref().take(max_row_count) {
+        for (key, row) in remaining_rows.by_ref().take(row_count_target.max(sweep.min_row_count)) {
             (row.is_new, row.is_swept) = (false, true);
             append_encoded(&mut changes.swept_rows, &(key, row.value.as_deref().map(ByteString)));
             (self.swept_keys, row_count) = (Some(first_key..=key), row_count + 1);

@@ -63,7 +63,8 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let [disk] = <[_; 1]>::try_from(disks).map_err(|disks| {
         Error::InvalidOption(format!("a metadata member needs exactly 1 directory, but has {}", disks.len()))
     })?;
-    let (replica, mut router) = (Arc::new(Replica::default()), Router::default());
+    let total_bytes = disk.get_space().map_err(RaftError::from)?.total_bytes;
+    let (replica, mut router) = (Arc::new(Replica::new(total_bytes)), Router::default());
     let request_threads = RequestThreads::start(options.raft.busy_poll);
     let proposer_executor = request_threads.get_first_executor();
     router.set_default_executor(move |role| (role != Role::Server).then(|| request_threads.choose_executor()));

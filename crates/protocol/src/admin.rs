@@ -190,6 +190,8 @@ pub enum DiagnosisKind {
     MemberAwaited,
     /// The map service has no leader. `epochfs status` adds this kind.
     MapUnavailable,
+    /// The file system of a member of a Raft service is almost full. `epochfs status` adds this kind.
+    MemberFull,
 }
 
 impl DiagnosisKind {
@@ -198,6 +200,7 @@ impl DiagnosisKind {
         match self {
             Self::DataUnreadable | Self::WritesBlocked | Self::MetadataUnavailable => Health::Unavailable,
             Self::CopiesMissing | Self::DomainShared | Self::CorruptExtents | Self::MemberDown => Health::Degraded,
+            Self::MemberFull => Health::Degraded,
             Self::MemberAwaited | Self::MapUnavailable => Health::Unavailable,
             Self::ServerDown
             | Self::OldDisk

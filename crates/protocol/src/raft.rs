@@ -28,6 +28,8 @@ pub struct MemberState {
     pub member_names: BTreeMap<String, String>,
     /// The members that it waits for after its restart, because they may have the only current log.
     pub awaited_names: BTreeSet<String>,
+    /// While the member is full, the free space that its file system lacks.
+    pub missing_bytes: Option<u64>,
 }
 
 /// Makes one member stop waiting for other members. They remain members, but entries that only they have are lost.

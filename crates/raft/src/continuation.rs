@@ -43,6 +43,7 @@ impl Member {
             is_leader: self.leadership.borrow().is_some(),
             member_names: membership.nodes().map(|(_, node)| (node.address.clone(), node.name.clone())).collect(),
             awaited_names: self.awaited_members.lock().names.values().cloned().collect(),
+            missing_bytes: *self.space.missing_bytes.borrow(),
         }
     }
 

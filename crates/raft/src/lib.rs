@@ -27,9 +27,11 @@ mod node;
 mod options;
 mod pacing;
 mod recovery;
+mod reserve;
 mod runtime;
 mod shutdown_record;
 mod snapshot;
+mod space;
 mod state_machine;
 mod state_store;
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochfs_protocol::{LeaderResponse, Method, NotLeader};
-use epochfs_runtime::{Disk, record_coverage};
+use epochfs_runtime::record_coverage;
 use epochfs_transport::{Endpoint, Router};
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
@@ -25,7 +25,9 @@ use crate::messages::{
 };
 use crate::network::HEARTBEAT_LANE;
 use crate::recovery::Recovery;
+use crate::reserve::DiskWithReserve;
 use crate::snapshot::IncomingSnapshot;
+use crate::space::{ReportFull, SpaceState};
 use crate::types::{Raft, RaftMetrics, Snapshot, TypeConfig, Vote};
 
 /// Least time between two checks of openraft's metrics, which change several times for each entry.
@@ -36,7 +38,8 @@ pub(crate) struct Member {
     pub service_name: &'static str,
     pub raft: Raft,
     pub log: LogStore,
-    pub disk: Arc<dyn Disk>,
+    pub disk: Arc<DiskWithReserve>,
+    pub space: SpaceState,
     pub endpoint: Endpoint,
     pub recovery: Mutex<Recovery>,
     /// See [`Description::has_shutdown_record`].
@@ -154,6 +157,11 @@ impl Member {
         router.add_method(move |request: FenceMembers| member.clone().handle_fence(request));
         let member = self.clone();
         router.add_method(move |request: Incarnations| member.clone().handle_incarnations(request));
+        let member = self.clone();
+        router.add_method(move |ReportFull(member_id)| {
+            member.space.report_times.lock().insert(member_id, tokio::time::Instant::now());
+            std::future::ready(())
+        });
         self.add_peer_handler(router, Self::handle_append);
         self.add_peer_handler(router, |member, message: Addressed<TransferLeaderRequest<TypeConfig>>| async move {
             // The request starts an election.

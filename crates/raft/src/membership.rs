@@ -93,7 +93,7 @@ impl Member {
         self.read_metrics(|metrics| metrics.membership_config.clone())
     }
 
-    fn is_reachable(&self, member_id: MemberId) -> bool {
+    pub fn is_reachable(&self, member_id: MemberId) -> bool {
         let reply_time = self.read_metrics(|metrics| *metrics.heartbeat.as_ref()?.get(&member_id)?);
         member_id == self.log.member_id
             || reply_time.is_some_and(|time| time.elapsed() < self.options.get_silence_timeout())

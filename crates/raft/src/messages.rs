@@ -13,6 +13,7 @@ use crate::confirmation::ConfirmVote;
 use crate::fence::Fences;
 use crate::incarnations::Incarnations;
 use crate::snapshot::Chunk;
+use crate::space::ReportFull;
 use crate::types::{LogId, MemberId, StoredMembership, TypeConfig, Vote};
 
 define_methods! {
@@ -25,6 +26,7 @@ define_methods! {
     756, Server: FenceMembers => PeerResult<Description>;
     757, Server: Addressed<ConfirmVote> => PeerResult<bool>;
     780, Server: Incarnations => PeerResult<()>;
+    781, Server: ReportFull => ();
 }
 
 /// A request that only the member `member_id` may handle, whichever node has its address now.

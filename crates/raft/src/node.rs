@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use epochfs_protocol::Role;
 use epochfs_protocol::{LeaderResponse, NotLeader};
-use epochfs_runtime::{Disk, Executor, Task, spawn_owned};
+use epochfs_runtime::{Disk, Executor, Task, run_blocking, spawn_owned};
 use epochfs_transport::{Endpoint, Router};
 use openraft::async_runtime::WatchReceiver;
 use openraft::impls::ProgressResponder;
@@ -21,6 +21,7 @@ use crate::messages::{Addressed, RequestVote};
 use crate::metrics::MemberCollector;
 use crate::network::Network;
 use crate::recovery::{FencedIds, Recovery};
+use crate::reserve::DiskWithReserve;
 use crate::state_store::StateStore;
 use crate::types::{Command, Raft, TypeConfig};
 use crate::{Options, StateError, StateMachine};
@@ -32,7 +33,10 @@ pub const MAX_COMMAND_BYTES: usize = 4 << 20;
 #[derive(Debug, thiserror::Error)]
 pub enum RaftError {
     /// The directory is unreadable, corrupt, or in another format.
-    #[error("cannot use the directory: {0}. If it is damaged, empty it; the member then copies the others' state")]
+    #[error(
+        "cannot use the directory: {0}. If its file system is full, enlarge that. If it is damaged, empty it; \
+         the member then copies the others' state"
+    )]
     Directory(#[from] std::io::Error),
     /// An option is invalid, or the disk has failed.
     #[error("the Raft member has stopped: {0}")]
@@ -79,6 +83,8 @@ impl<S: StateMachine> RaftNode<S> {
         let (executor, endpoint, untyped_state) =
             (Arc::new(Executor::start_polling("raft", options.busy_poll)), endpoint.new_isolated(), state.clone());
         let start = async move {
+            let reserve_bytes = options.reserve_bytes;
+            let disk = Arc::new(run_blocking(move || DiskWithReserve::open(disk, reserve_bytes)).await?);
             let log = LogStore::open(disk.clone(), S::SERVICE_NAME, S::FORMAT_VERSION).await?;
             let store = StateStore::open(disk.clone(), untyped_state, &options, log.get_last_purged()).await?;
             Ok::<_, RaftError>((
@@ -164,6 +170,11 @@ impl<S: StateMachine> RaftNode<S> {
         self.member.leadership.subscribe()
     }
 
+    /// Returns whether this leader has no majority without a full member. It should then refuse to enlarge the state.
+    pub fn is_full(&self) -> bool {
+        self.member.is_service_full()
+    }
+
     /// Returns the response that directs a caller to the other members.
     pub fn get_not_leader(&self) -> NotLeader {
         self.member.get_not_leader()
@@ -180,6 +191,8 @@ impl<S: StateMachine> RaftNode<S> {
                 error = wait_for_failure(member.clone()) => error,
                 error = member.log.wait_for_failure() => RaftError::Stopped(error),
                 error = store.run_transactions() => RaftError::Stopped(error.to_string()),
+                Err(error) = member.monitor_space(&store) => RaftError::Stopped(error.to_string()),
+                never = member.report_while_full() => match never {},
                 Some(error) = wait_for_divergence => RaftError::Stopped(error),
                 () = member.options.shutdown_request.notified() => shut_down_member(&member).await,
             }
@@ -196,7 +209,7 @@ impl<S: StateMachine> RaftNode<S> {
 async fn start_member(
     options: Options,
     service_name: &'static str,
-    disk: Arc<dyn Disk>,
+    disk: Arc<DiskWithReserve>,
     endpoint: Endpoint,
     log: LogStore,
     store: StateStore,
@@ -218,6 +231,7 @@ async fn start_member(
         failure: watch::Sender::new(None),
         log,
         disk,
+        space: Default::default(),
         endpoint,
         recovery: recovery.into(),
         last_sender_address: Default::default(),

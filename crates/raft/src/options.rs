@@ -23,6 +23,8 @@ pub struct Options {
     pub snapshot_entry_count: u64,
     /// Upper limit of the memory that caches the state database.
     pub cache_size_bytes: usize,
+    /// Upper limit of the disk space that the member holds back for the time when its file system is full.
+    pub reserve_bytes: u64,
     /// Whether the member's threads poll instead of sleeping, while commits or reads are less than 2 ms apart.
     pub busy_poll: bool,
     /// The thread from which the service proposes commands and confirms reads. The leader applies small commands on it.
@@ -40,6 +42,7 @@ impl Default for Options {
             heartbeat_interval: Duration::from_millis(150),
             snapshot_entry_count: 5000,
             cache_size_bytes: 512 << 20,
+            reserve_bytes: 16 << 20,
             busy_poll: true,
             request_executor: None,
             shutdown_request: Arc::default(),

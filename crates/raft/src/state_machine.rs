@@ -46,6 +46,13 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Returns the changes since the last call or [`StateMachine::load`]. Commands are applied while they are written.
     fn take_changes(&self) -> Changes;
 
+    /// Makes the next [`Changes`] drop obsolete rows, if `_available_bytes` suffice for that. Returns their number.
+    ///
+    /// It is called while the disk is almost full, and can run during the other methods.
+    fn prepare_reclamation(&self, _available_bytes: u64) -> usize {
+        0
+    }
+
     /// Runs when `_transaction` shows the last [`Changes`]. It can run during [`StateMachine::apply`].
     fn publish(&self, _transaction: &ReadTransaction) -> Result<(), StateError> {
         Ok(())
@@ -57,6 +64,7 @@ pub(crate) trait UntypedStateMachine: Send + Sync {
     fn load_state(&self, transaction: &ReadTransaction) -> Result<(), StateError>;
     fn apply_encoded(&self, command: &Command) -> Result<Response, StateError>;
     fn take_state_changes(&self) -> Changes;
+    fn prepare_state_reclamation(&self, available_bytes: u64) -> usize;
     fn publish_state(&self, transaction: &ReadTransaction) -> Result<(), StateError>;
 }
 
@@ -67,6 +75,10 @@ impl<S: StateMachine> UntypedStateMachine for S {
 
     fn apply_encoded(&self, command: &Command) -> Result<Response, StateError> {
         Ok(Response { value: Some(Box::new(self.apply(decode_stored(&command.0)?)?)) })
+    }
+
+    fn prepare_state_reclamation(&self, available_bytes: u64) -> usize {
+        self.prepare_reclamation(available_bytes)
     }
 
     fn take_state_changes(&self) -> Changes {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochfs_runtime::{Disk, Executor, record_coverage};
@@ -9,7 +10,7 @@ use futures::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::Mutex;
-use redb::{Database, Durability, ReadTransaction, ReadableDatabase};
+use redb::{Database, Durability, ReadTransaction, ReadableDatabase, ReadableTableMetadata};
 use tokio::sync::Notify;
 
 use crate::database::{open_database, read_record, run_storage_operation, write_record};
@@ -18,7 +19,7 @@ use crate::state_machine::UntypedStateMachine;
 use crate::types::{LogId, Response, Snapshot, SnapshotMeta, StoredMembership, TypeConfig};
 use crate::{Options, StateError};
 
-const FILE_NAME: &str = "raft-state";
+pub(crate) const FILE_NAME: &str = "raft-state";
 const APPLIED_RECORD: &str = "applied";
 const MEMBERSHIP_RECORD: &str = "membership";
 /// A batch ends with the entry that reaches this size.
@@ -50,6 +51,8 @@ pub(crate) struct StateStore {
     /// Locked during a transaction. One that has failed has lost its changes, so no later one may commit.
     failure: Arc<Mutex<Option<String>>>,
     entries_applied: Arc<Notify>,
+    /// Set while space is short. redb allocates disk space late, and reuses freed pages only after a sync.
+    pub syncs_every_transaction: Arc<AtomicBool>,
     request_executor: Option<Arc<Executor>>,
     /// Applies the other entries.
     apply_executor: Arc<Executor>,
@@ -90,6 +93,7 @@ impl StateStore {
                 progress,
                 failure: Arc::default(),
                 entries_applied: Arc::default(),
+                syncs_every_transaction: Arc::default(),
                 request_executor,
                 apply_executor,
             })
@@ -104,7 +108,7 @@ impl StateStore {
     }
 
     /// Stores the changes of applied entries until that fails.
-    pub async fn run_transactions(self) -> io::Error {
+    pub async fn run_transactions(&self) -> io::Error {
         let executor = Executor::start("store");
         loop {
             self.entries_applied.notified().await;
@@ -116,11 +120,28 @@ impl StateStore {
         }
     }
 
-    /// It does not sync, which the log makes unnecessary.
+    pub fn request_transaction(&self) {
+        self.entries_applied.notify_one();
+    }
+
+    /// Lets the state drop obsolete rows, and returns the size of the pages in use. It reads all of them.
+    pub fn reclaim_space(&self, available_bytes: u64) -> Result<u64, StateError> {
+        (0..self.state.prepare_state_reclamation(available_bytes)).try_for_each(|_| self.store_changes())?;
+        let (transaction, mut used_bytes) = (self.begin_read()?, 0);
+        for table in transaction.list_tables()? {
+            let statistics = transaction.open_untyped_table(table)?.stats()?;
+            used_bytes += statistics.stored_bytes() + statistics.metadata_bytes() + statistics.fragmented_bytes();
+        }
+        Ok(used_bytes)
+    }
+
+    /// The log makes a sync unnecessary.
     fn store_changes(&self) -> Result<(), StateError> {
         self.run_exclusively(|| {
             let mut transaction = self.database.begin_write()?;
-            transaction.set_durability(Durability::None)?;
+            if !self.syncs_every_transaction.load(Ordering::Relaxed) {
+                transaction.set_durability(Durability::None)?;
+            }
             let (write_changes, meta) = {
                 let mut progress = self.progress.lock();
                 progress.unstored_bytes = 0;
@@ -226,7 +247,7 @@ impl RaftStateMachine<TypeConfig> for StateStore {
             let is_small = is_awaited && total_bytes < MAX_SMALL_BATCH_BYTES && is_unblocked();
             let executor = self.request_executor.as_ref().filter(|_| is_small).unwrap_or(&self.apply_executor);
             executor.run_blocking(apply_entries).await.map_err(io::Error::other)?;
-            self.entries_applied.notify_one();
+            self.request_transaction();
         }
         Ok(())
     }

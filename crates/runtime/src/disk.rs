@@ -74,6 +74,10 @@ pub trait DiskFile: Send + Sync + std::fmt::Debug {
     fn write_at(&self, offset: u64, buffers: &mut [IoSlice<'_>]) -> io::Result<()>;
     /// Returns the file's length.
     fn get_length(&self) -> io::Result<u64>;
+    /// Returns the disk space that the file occupies, which excludes its holes.
+    fn get_allocated_bytes(&self) -> io::Result<u64> {
+        self.get_length()
+    }
     /// Truncates the file, or extends it with zeros.
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes earlier writes durable. After an error, their state is unknown.
@@ -228,6 +232,11 @@ impl DiskFile for LocalFile {
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
+    }
+
+    fn get_allocated_bytes(&self) -> io::Result<u64> {
+        const STAT_BLOCK_BYTES: u64 = 512;
+        Ok(self.file.metadata()?.blocks() * STAT_BLOCK_BYTES)
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

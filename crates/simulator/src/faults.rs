@@ -1,6 +1,7 @@
 //! The faults and membership changes of a simulation. Each one undoes itself, as far as it can be undone.
 
 mod disks;
+mod members;
 mod network;
 mod processes;
 
@@ -12,7 +13,6 @@ use epochfs_protocol::admin::SetMigration;
 use epochfs_runtime::spawn_owned;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
@@ -34,6 +34,8 @@ pub enum Fault {
     PauseMigration,
     /// Replaces a member of a service online.
     ReplaceMember,
+    /// Restarts all members of a service in any order, a minority with old disks.
+    OldMembers,
     /// Kills a process or cuts its power.
     Crash,
     /// The same, directly before a disk operation or a message, or on a rare path.
@@ -80,8 +82,9 @@ impl Fault {
         [Self::AddServers, Self::DrainServers, Self::CancelDrain, Self::ChangeWeight, Self::PauseMigration];
 
     /// Everything but [`Fault::CHANGES`].
-    pub const FAILURES: [Self; 20] = [
+    pub const FAILURES: [Self; 21] = [
         Self::ReplaceMember,
+        Self::OldMembers,
         Self::Crash,
         Self::TriggeredCrash,
         Self::PowerOutage,
@@ -115,8 +118,6 @@ pub struct Injector {
     /// The services in which a member was replaced.
     replaced_kinds: Mutex<Vec<NodeKind>>,
     has_filled_pool: AtomicBool,
-    /// Every fault holds it shared, except one that must be the only failure.
-    exclusion: RwLock<()>,
 }
 
 impl Injector {
@@ -128,7 +129,6 @@ impl Injector {
             damaged_kinds: Mutex::default(),
             replaced_kinds: Mutex::default(),
             has_filled_pool: AtomicBool::new(false),
-            exclusion: RwLock::default(),
         })
     }
 
@@ -151,7 +151,6 @@ impl Injector {
         {
             return self.damage_member(&node, fault).await;
         }
-        let _guard = self.exclusion.read().await;
         tracing::info!("injecting {fault:?}");
         match fault {
             Fault::AddServers => self.operator.start_servers(world.draw_value(1..=3)),
@@ -160,6 +159,9 @@ impl Injector {
             Fault::ChangeWeight => self.operator.change_weight().await,
             Fault::PauseMigration => self.pause_migration().await,
             Fault::ReplaceMember => self.replace_member(world.draw_option([NodeKind::Map, NodeKind::Metadata])).await,
+            Fault::OldMembers => {
+                self.restart_with_old_members(world.draw_option([NodeKind::Map, NodeKind::Metadata])).await
+            }
             Fault::Crash => self.crash_node(&node).await,
             Fault::TriggeredCrash => self.trigger_crash(&node).await,
             Fault::PowerOutage => self.cut_power().await,

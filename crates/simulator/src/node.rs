@@ -170,6 +170,7 @@ impl Node {
             initial_members: settings.list_initial_members(self.kind),
             snapshot_entry_count: settings.snapshot_entry_count,
             cache_size_bytes: settings.cache_size_bytes,
+            reserve_bytes: settings.reserve_bytes,
             ..Default::default()
         };
         let Settings {

@@ -4,6 +4,7 @@ mod fetches;
 mod leases;
 mod lost_data;
 mod lost_writes;
+mod members;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use self::fetches::{repair_of_a_corrupt_block, stalled_backfill_replies};
 use self::leases::{eviction_of_a_waiting_open, size_during_a_lease_handover};
 use self::lost_data::discard_after_three_losses;
 use self::lost_writes::{growth_during_power_losses, size_of_a_lost_write};
+use self::members::{full_member_disks, restart_with_two_old_members};
 use crate::cluster::Cluster;
 use crate::faults::Fault::{self, *};
 use crate::faults::Injector;
@@ -68,6 +70,8 @@ define_scenarios! {
         (settings.server_count, settings.group_count, settings.store.capacity_bytes) = (3, 1, Some(LARGE_CAPACITY_BYTES));
     },
     reads_from_restarted_members: |settings| (settings.server_count, settings.group_count) = (3, 2),
+    restart_with_two_old_members: |settings| settings.service_member_count = 5,
+    full_member_disks: |settings| settings.reserve_bytes = 4 << 20,
     domain_outages: |settings| (settings.server_count, settings.domain_count) = (7, Some(4)),
     buffered_shared_writes: |settings| settings.buffer_shared_writes = true,
     changes_of_a_full_size_map: |settings| {

@@ -63,6 +63,11 @@ fn missing_session_fence_is_detected() {
 }
 
 #[test]
+fn missing_wait_for_a_member_is_detected() {
+    require_detection(Safeguard::MemberWait, "restart_with_two_old_members");
+}
+
+#[test]
 fn missing_seal_is_detected() {
     require_detection(Safeguard::Seal, "overlapping_changes");
 }

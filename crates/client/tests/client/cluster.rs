@@ -8,7 +8,7 @@ use epochfs_client::{Client, ClientOptions, File};
 use epochfs_protocol::admin::{ChangeServers, ServerChange};
 use epochfs_protocol::metadata::{ATTEMPT_TIMEOUT, EvictClient, ListClients};
 use epochfs_protocol::{LeaderResponse, Method, Role};
-use epochfs_runtime::{DirectoryDisk, Task, listen, spawn_owned};
+use epochfs_runtime::{DirectoryDisk, Disk, Task, listen, spawn_owned};
 use epochfs_transport::{Authority, Endpoint, NodeResources, ServiceClient};
 use epochfs_types::ClusterId;
 use rand::rngs::SmallRng;
@@ -39,12 +39,26 @@ pub fn run_with_cluster(test: impl AsyncFnOnce(&Cluster)) {
 
 /// Runs `test` on a new cluster whose servers have `capacity_bytes` each, and have not been added to the pool.
 pub fn run_with_spare_servers(capacity_bytes: u64, test: impl AsyncFnOnce(&Cluster)) {
+    run_test(capacity_bytes, |disk| disk, test);
+}
+
+/// Runs `test` on a new cluster whose metadata member uses the result of `wrap_disk`.
+pub fn run_with_metadata_disk(wrap_disk: WrapDisk, test: impl AsyncFnOnce(&Cluster)) {
+    run_test(SERVER_CAPACITY_BYTES, wrap_disk, async |cluster| {
+        cluster.add_servers().await;
+        test(cluster).await;
+    });
+}
+
+type WrapDisk = fn(Arc<dyn Disk>) -> Arc<dyn Disk>;
+
+fn run_test(capacity_bytes: u64, wrap_disk: WrapDisk, test: impl AsyncFnOnce(&Cluster)) {
     // Only the first test of the process installs the subscriber.
     let filter = tracing_subscriber::EnvFilter::from_default_env();
     tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init().ok();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
     let _cluster = runtime.block_on(async {
-        let cluster = tokio::time::timeout(TEST_TIMEOUT, Cluster::start(capacity_bytes)).await.unwrap();
+        let cluster = tokio::time::timeout(TEST_TIMEOUT, Cluster::start(capacity_bytes, wrap_disk)).await.unwrap();
         tokio::time::timeout(TEST_TIMEOUT, test(&cluster)).await.unwrap();
         cluster
     });
@@ -81,11 +95,12 @@ fn build_raft_options(address: &str) -> epochfs_raft::Options {
 }
 
 impl Cluster {
-    async fn start(capacity_bytes: u64) -> Self {
+    async fn start(capacity_bytes: u64, wrap_disk: WrapDisk) -> Self {
         let (authority, directory) = (Authority::generate(ClusterId(1)).unwrap(), TempDir::new().unwrap());
         let mut cluster = Self { nodes: Vec::new(), options: ClientOptions::default(), authority, directory };
         let (map_address, map_resources) = cluster.create_resources("map").await;
-        let (metadata_address, metadata_resources) = cluster.create_resources("metadata").await;
+        let (metadata_address, mut metadata_resources) = cluster.create_resources("metadata").await;
+        metadata_resources.disks = metadata_resources.disks.into_iter().map(wrap_disk).collect();
         let map_options =
             epochfs_map_service::Options { raft: build_raft_options(&map_address), group_count: GROUP_COUNT };
         cluster.spawn_node(epochfs_map_service::run(map_options, map_resources));

@@ -4,6 +4,7 @@ mod cluster;
 mod data;
 mod locks;
 mod losses;
+mod metadata_space;
 mod paths;
 mod sessions;
 mod sharing;

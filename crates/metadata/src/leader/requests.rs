@@ -6,11 +6,11 @@ use epochfs_protocol::metadata::{
     Attributes, GetAttributes, LockStatus, Lookup, MetadataError, Mutate, Operation, Outcome, ResolvePath,
     ResolvedPath, Statistics, WaitForLock,
 };
-use epochfs_types::SessionId;
+use epochfs_types::{FeatureVersion, SessionId};
 
 use super::proposer::Proposal;
 use super::{Leader, RequestError, RequestResult};
-use crate::state::{Applied, Change, ChangeResult, Topic, check_request_limits};
+use crate::state::{Applied, Change, ChangeResult, EndOffset, Topic, check_request_limits};
 
 const MAX_PATH_NAME_COUNT: usize = 2048;
 
@@ -29,7 +29,7 @@ impl Leader {
             }
             _ => {}
         }
-        let applied = self.propose(Change::Mutate { request, end_offset }, size_bytes).await?;
+        let applied = self.propose(self.create_change(request, end_offset), size_bytes).await?;
         if let Some((inode_id, informed_id)) = stamp_exchange {
             self.exchange_stamps(inode_id, informed_id).await?;
         }
@@ -54,10 +54,20 @@ impl Leader {
         else {
             return Some((request, context));
         };
-        permit.send(Proposal::new(Change::Mutate { request, end_offset: None }, size_bytes, |result| {
-            on_result(context, result)
-        }));
+        permit.send(Proposal::new(self.create_change(request, None), size_bytes, |result| on_result(context, result)));
         None
+    }
+
+    /// A refusal for lack of space goes through the log too, because an earlier attempt may have taken effect.
+    fn create_change(&self, mut request: Mutate, end_offset: Option<EndOffset>) -> Change {
+        if end_offset.is_some() || !self.service.raft.is_full() || self.get_feature_version() < FeatureVersion::V2 {
+            return Change::Mutate { request, end_offset };
+        }
+        if let Operation::SetExtendedAttribute { value, .. } = &mut request.operation {
+            // The refused value would fill the log.
+            value.clear();
+        }
+        Change::MutateWithoutSpace(request)
     }
 
     /// Waits until the outcome of an applied mutation may be returned.

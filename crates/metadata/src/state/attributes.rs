@@ -85,7 +85,7 @@ impl State {
         let name_list_bytes: usize = attributes.keys().map(|name| name.len() + 1).sum();
         let value_bytes: usize = attributes.values().map(Vec::len).sum();
         require(
-            name_list_bytes <= MAX_NAME_LIST_BYTES && value_bytes <= MAX_TOTAL_VALUE_BYTES,
+            !self.is_full && name_list_bytes <= MAX_NAME_LIST_BYTES && value_bytes <= MAX_TOTAL_VALUE_BYTES,
             MetadataError::NoSpace,
         )?;
         self.write_extended_attributes(inode_id, inode, &attributes);

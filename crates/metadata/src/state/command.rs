@@ -70,6 +70,8 @@ pub enum Change {
         end_offset: EndOffset,
     },
     RaiseFeatureVersion(FeatureVersion),
+    /// A client's request while the members' disks are full. It fails with `NoSpace` if it would add a row.
+    MutateWithoutSpace(Mutate),
 }
 
 /// The leader's options that affect the results of changes.

@@ -119,6 +119,8 @@ pub struct State {
     header: Header,
     /// Time of the command that is being applied.
     now: Timestamp,
+    /// Whether a `Change::MutateWithoutSpace` is being applied.
+    is_full: bool,
     sessions: BTreeMap<SessionId, Session>,
     sessions_by_nonce: BTreeMap<u64, SessionId>,
     /// The files that have a handle or a pending repair. Nothing deterministic iterates over it.
@@ -163,6 +165,12 @@ impl State {
     fn apply_change(&mut self, change: Change) -> StateResult<Applied> {
         match change {
             Change::Mutate { request, end_offset } => return self.apply_mutation(request, end_offset),
+            Change::MutateWithoutSpace(request) => {
+                self.is_full = true;
+                let result = self.apply_mutation(request, None);
+                self.is_full = false;
+                return result;
+            }
             Change::OpenSession { request, timeout } => {
                 return self.open_session(request, timeout).map(Applied::Session);
             }

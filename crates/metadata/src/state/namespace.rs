@@ -76,7 +76,10 @@ impl State {
     ) -> StateResult<(InodeId, Inode)> {
         check_new_node(&node)?;
         bucket.check_vacant()?;
-        require(self.header.inode_count < self.header.settings.max_inode_count, MetadataError::NoSpace)?;
+        require(
+            !self.is_full && self.header.inode_count < self.header.settings.max_inode_count,
+            MetadataError::NoSpace,
+        )?;
         permissions.mode &= MODE_MASK;
         if parent.permissions.mode & SET_GROUP_ID != 0 {
             permissions.group_id = parent.permissions.group_id;
@@ -117,6 +120,7 @@ impl State {
         require(!inode.is_directory(), MetadataError::NotPermitted)?;
         require(inode.link_count > 0, MetadataError::NotFound)?;
         require(inode.link_count < MAX_LINK_COUNT, MetadataError::TooManyLinks)?;
+        require(!self.is_full, MetadataError::NoSpace)?;
         inode.link_count += 1;
         inode.mark_changed(self.now);
         self.put_inode(inode_id, &inode);

@@ -29,7 +29,7 @@ impl Injector {
     /// Returns whether the promises cover one more `damage` to a node of `kind`, and if so counts it.
     ///
     /// They cover two storage servers, of which one may be damaged silently, and a minority of each service.
-    fn reserve_damage(&self, kind: NodeKind, damage: Damage) -> bool {
+    pub(super) fn reserve_damage(&self, kind: NodeKind, damage: Damage) -> bool {
         let max_count = match kind {
             NodeKind::Storage => 2,
             NodeKind::Map | NodeKind::Metadata => self.cluster.settings.service_member_count / 2,
@@ -37,7 +37,9 @@ impl Injector {
         };
         let mut damaged_kinds = self.damaged_kinds.lock();
         let is_covered = damaged_kinds.iter().filter(|(other_kind, _)| *other_kind == kind).count() < max_count
-            && (damage == Damage::Evident || !damaged_kinds.contains(&(kind, Damage::Silent)));
+            && (kind != NodeKind::Storage
+                || damage == Damage::Evident
+                || !damaged_kinds.contains(&(kind, Damage::Silent)));
         if is_covered {
             damaged_kinds.push((kind, damage));
             self.cluster.has_lost_copies.fetch_or(kind == NodeKind::Storage, Ordering::Relaxed);
@@ -71,6 +73,9 @@ impl Injector {
         if faults == DiskFaults::default() {
             if node.kind == NodeKind::Storage {
                 self.cluster.has_filled_file_system.store(true, Ordering::Relaxed);
+                self.cluster.permit_error(libc::ENOSPC);
+            }
+            if node.kind == NodeKind::Metadata {
                 self.cluster.permit_error(libc::ENOSPC);
             }
             disk.set_capacity(disk.get_used_bytes() + world.draw_value(0..200_000));
@@ -175,18 +180,13 @@ impl Injector {
         self.roll_back_node(&self.cluster.draw_node(&[NodeKind::Storage]), self.draw_outage()).await;
     }
 
-    /// A service tolerates an old disk only as part of its failed minority, so no other fault may overlap.
     /// A changed bit can make a disk old by one commit.
     pub(super) async fn damage_member(&self, node: &Arc<Node>, fault: Fault) {
-        let _guard = self.exclusion.write().await;
-        let settling_time = Duration::from_secs(3);
         self.cluster.permit_error(libc::EIO);
-        sleep(settling_time).await;
         match fault {
             Fault::BitFlips => self.flip_bits(node).await,
             _ => self.roll_back_node(node, self.cluster.world.draw_duration(5000)).await,
         }
-        sleep(settling_time).await;
     }
 
     /// Restarts `node` after `age` with the disks that it has now.

@@ -143,6 +143,7 @@ impl Service {
             address: machine.get_address(),
             initial_members: self.initial_members.clone(),
             snapshot_entry_count: 20,
+            reserve_bytes: 4096,
             cache_size_bytes: self.world.draw_option([0, 1 << 20]),
             shutdown_request: self.shutdown_requests[index].clone(),
             ..Options::default()

@@ -1,0 +1,123 @@
+//! Declares a member full while it still has room for deletions, and tells the leader when to refuse growth.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use epochfs_runtime::{Disk, DiskSpace, record_coverage, run_blocking};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::database::run_storage_operation;
+use crate::member::Member;
+use crate::network::HEARTBEAT_LANE;
+use crate::state_store::{self, StateStore};
+use crate::types::MemberId;
+
+/// Room for the log entries and the copied pages of deletions.
+const MIN_HEADROOM_BYTES: u64 = 64 << 20;
+/// Upper limit of the room for [`crate::StateMachine::prepare_reclamation`].
+const MAX_RECLAMATION_BYTES: u64 = 1 << 30;
+/// More than a member writes in `CHECK_INTERVAL`, together with the pages that redb has not written yet.
+const MARGIN_BYTES: u64 = 1 << 30;
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval while less than `MARGIN_BYTES` remain until the member is full.
+const SHORT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A reclamation is followed by a pause of this multiple of its duration.
+const RECLAMATION_PAUSE_FACTOR: u32 = 4;
+
+/// States that this member is full. It expires after the silence timeout.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReportFull(pub MemberId);
+
+#[derive(Default)]
+pub(crate) struct SpaceState {
+    /// While this member is full, the bytes that its file system lacks.
+    pub missing_bytes: watch::Sender<Option<u64>>,
+    /// The time of each other member's last [`ReportFull`].
+    pub report_times: Mutex<BTreeMap<MemberId, Instant>>,
+}
+
+/// Returns the free space below which a member with a state database of `state_bytes` is full.
+fn compute_headroom(space: DiskSpace, state_bytes: u64) -> u64 {
+    // The last term is for the pages that a reader of the whole state keeps from being reused.
+    (MIN_HEADROOM_BYTES + (3 * state_bytes).min(MAX_RECLAMATION_BYTES) + state_bytes / 8).min(space.total_bytes / 4)
+}
+
+impl Member {
+    /// Keeps [`SpaceState::missing_bytes`] current, and reclaims space while the member is full.
+    pub async fn monitor_space(&self, store: &StateStore) -> io::Result<Infallible> {
+        let disk = self.disk.clone();
+        let state_file = run_blocking(move || disk.open_file(state_store::FILE_NAME)).await?;
+        // The file rarely shrinks. After deletions it has free pages, until it grows beyond this size.
+        let mut reusable_until_bytes = 0;
+        let (mut next_reclamation_time, mut reclaimed_log_id) = (Instant::now(), None);
+        loop {
+            let (disk, file) = (self.disk.clone(), state_file.clone());
+            let (space, state_bytes) = run_blocking(move || {
+                disk.fill_reserve(disk.get_space()?)?;
+                io::Result::Ok((disk.get_space()?, file.get_allocated_bytes()?))
+            })
+            .await?;
+            let (available_bytes, headroom_bytes) = (space.available_bytes, compute_headroom(space, state_bytes));
+            let is_nearly_full = available_bytes < headroom_bytes + MARGIN_BYTES;
+            if !store.syncs_every_transaction.swap(is_nearly_full, Ordering::Relaxed) && is_nearly_full {
+                store.request_transaction();
+            }
+            let is_full = available_bytes < headroom_bytes / if state_bytes < reusable_until_bytes { 4 } else { 1 };
+            let missing_bytes = is_full.then(|| headroom_bytes - available_bytes);
+            if self.space.missing_bytes.send_replace(missing_bytes).is_none() && is_full {
+                record_coverage("raft: member full");
+                tracing::warn!(available_bytes, headroom_bytes, "the file system of the directory is almost full");
+            }
+            let (start_time, applied_log_id) = (Instant::now(), self.read_metrics(|metrics| metrics.last_applied));
+            if is_full && start_time >= next_reclamation_time && applied_log_id != reclaimed_log_id {
+                let (store, file) = (store.clone(), state_file.clone());
+                let reclaim = move || Ok((store.reclaim_space(available_bytes)?, file.get_allocated_bytes()?));
+                let (used_bytes, new_state_bytes) = run_storage_operation(reclaim).await?;
+                // The excess over the headroom keeps the state from alternating.
+                let has_room = (available_bytes + state_bytes).saturating_sub(used_bytes) > headroom_bytes * 3 / 2;
+                reusable_until_bytes = if has_room { new_state_bytes + headroom_bytes / 8 } else { 0 };
+                next_reclamation_time =
+                    Instant::now() + CHECK_INTERVAL + start_time.elapsed() * RECLAMATION_PAUSE_FACTOR;
+                reclaimed_log_id = applied_log_id;
+            }
+            sleep(if is_nearly_full { SHORT_CHECK_INTERVAL } else { CHECK_INTERVAL }).await;
+        }
+    }
+
+    /// Informs every other member, since each can become the leader.
+    pub async fn report_while_full(&self) -> Infallible {
+        let (request, timeout) = (&ReportFull(self.log.member_id), self.options.get_silence_timeout() / 2);
+        loop {
+            drop(self.space.missing_bytes.subscribe().wait_for(Option::is_some).await);
+            let membership = self.get_membership();
+            let calls = membership.nodes().filter(|(id, _)| **id != self.log.member_id).map(|(_, node)| {
+                let channel = self.endpoint.get_channel(&node.address, HEARTBEAT_LANE);
+                // The next iteration repeats a failed call.
+                async move { drop(channel.call(request, timeout).await) }
+            });
+            join_all(Vec::from_iter(calls)).await;
+            sleep(self.options.heartbeat_interval).await;
+        }
+    }
+
+    /// See [`crate::RaftNode::is_full`].
+    pub fn is_service_full(&self) -> bool {
+        let is_member_full = self.space.missing_bytes.borrow().is_some();
+        let mut report_times = self.space.report_times.lock();
+        report_times.retain(|_, time| time.elapsed() < self.options.get_silence_timeout());
+        if !is_member_full && report_times.is_empty() {
+            return false;
+        }
+        let is_full = |id: MemberId| report_times.contains_key(&id) || (is_member_full && id == self.log.member_id);
+        self.get_membership().get_joint_config().iter().any(|voters| {
+            voters.iter().filter(|&&id| !is_full(id) && self.is_reachable(id)).count() <= voters.len() / 2
+        })
+    }
+}
