@@ -39,9 +39,8 @@ swaps it for the old one. This needs no argument beyond Raft's own.
 | Survey the peers after each restart | Chosen. |
 
 The survey adopts the highest vote, and refuses candidates whose log is shorter than the longest one seen. It is
-conclusive when all voters answer, or enough recovered ones to intersect every earlier majority. After 5.4 s a bare
-majority suffices: two members are then missing, so an old disk would be a third failure. The cost is that delay when a
-member restarts while two others are down.
+conclusive when all voters answer, or enough recovered ones to intersect every earlier majority. At first, a bare
+majority sufficed after 5.4 s. That lost data; [member-restarts.md](member-restarts.md) has the present rule.
 
 ## Lost acknowledgements
 
@@ -59,8 +58,7 @@ holds B's lost vote is the same problem.
 
 B cannot know a silent member's term, so the fence first covers all terms. At that member's next request, the voter asks
 for its term and limits the fence to it. Fences are durable, since C could otherwise restart and acknowledge the entry without
-its fence. The cost is one election when a restarted member cannot reach a leader that the others follow. A survey by a
-bare majority still cannot be safe: it looks the same as a restart after a power loss that destroyed two members.
+its fence. The cost is one election when a restarted member cannot reach a leader that the others follow.
 
 ## Changed bits
 
