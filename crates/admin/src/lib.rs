@@ -2,6 +2,7 @@
 
 mod backup;
 mod client;
+mod connectivity;
 mod copies;
 mod credentials;
 mod drain;

@@ -10,12 +10,13 @@ use epochfs_protocol::map::{Capacity, ServerStatistics};
 use epochfs_protocol::metadata::ClientStatus;
 use serde::Serialize;
 
+use crate::connectivity::diagnose_connectivity;
 use crate::{AdminClient, MemberView, Service};
 
 /// Longer than an election. The status of the storage servers is useful without the metadata service too.
 const METADATA_TIMEOUT: Duration = Duration::from_secs(5);
 /// A running client renews its session about every 2 s.
-const SILENT_CLIENT_TIME: Duration = Duration::from_secs(10);
+pub(crate) const SILENT_CLIENT_TIME: Duration = Duration::from_secs(10);
 
 /// The output of `epochfs status --json`. See [`Status`] for the fields.
 #[derive(Clone, Debug, Serialize)]
@@ -80,13 +81,19 @@ impl AdminClient {
         let metadata_client = self.clone().with_timeout(METADATA_TIMEOUT);
         let (map_result, metadata_result) =
             tokio::join!(async { tokio::try_join!(self.get_status(), self.list_members(Service::Map)) }, async {
-                tokio::try_join!(metadata_client.list_clients(), metadata_client.list_members(Service::Metadata))
+                tokio::try_join!(
+                    metadata_client.list_clients(),
+                    metadata_client.list_members(Service::Metadata),
+                    metadata_client.get_connectivity()
+                )
             },);
         let (status, map_members) = map_result?;
         let mut view = StatusView::from(&status);
         view.add_members(map_members);
         match metadata_result {
-            Ok((clients, metadata_members)) => {
+            Ok((clients, metadata_members, connectivity)) => {
+                let diagnoses = diagnose_connectivity(&connectivity, &status, &clients, &metadata_members);
+                diagnoses.into_iter().for_each(|diagnosis| view.add_diagnosis(diagnosis));
                 view.add_members(metadata_members);
                 view.client_count = Some(clients.len());
                 diagnose_clients(&clients).into_iter().for_each(|diagnosis| view.add_diagnosis(diagnosis));

@@ -3,10 +3,11 @@
 use epochfs_protocol::Method;
 use epochfs_protocol::metadata::{
     self, AttributeChanges, Attributes, DirectoryPage, EntryName, GetAttributes, GetExtendedAttribute, GetStatistics,
-    InodeId, ListExtendedAttributes, Lookup, LookupPath, MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES,
-    MAX_NAME_BYTES, MetadataError, MetadataResponse, Name, NewNode, Operation, Permissions, ReadDirectory, ReadLink,
-    RenameMode, ResolvePath, User,
+    InodeId, ListExtendedAttributes, Lookup, LookupPath, LookupPromptly, MAX_EXTENDED_ATTRIBUTE_BYTES,
+    MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MetadataError, MetadataResponse, Name, NewNode, Operation, Permissions,
+    PromptAttributes, ReadDirectory, ReadLink, RenameMode, ResolvePath, User,
 };
+use epochfs_types::FeatureVersion;
 
 use crate::session::run_to_completion;
 use crate::{Client, Error, File, OpenOptions};
@@ -25,6 +26,28 @@ impl Client {
     pub async fn lookup(&self, parent_id: InodeId, name: &[u8]) -> Result<Attributes, Error> {
         let session = self.get_session().await?.session;
         session.query_attributes(&Lookup { session_id: Some(session.id), parent_id, name: check_name(name)? }).await
+    }
+
+    /// Like [`Self::lookup`], but returns the committed attributes if a writer of the file does not answer in time.
+    ///
+    /// Their size is at least the one that this client last learned.
+    pub async fn lookup_promptly(&self, parent_id: InodeId, name: &[u8]) -> Result<PromptAttributes, Error> {
+        let session = self.get_session().await?.session;
+        if *session.feature_version.lock() < FeatureVersion::V2 {
+            return self.lookup(parent_id, name).await.map(PromptAttributes::Current);
+        }
+        let request = LookupPromptly(Lookup { session_id: Some(session.id), parent_id, name: check_name(name)? });
+        let (_request_guard, epoch) = (session.begin_request(), self.get_epoch());
+        Ok(match session.call_metadata(&request).await? {
+            PromptAttributes::Current(attributes) => {
+                PromptAttributes::Current(session.merge_query_reply(attributes, epoch))
+            }
+            PromptAttributes::Committed(attributes) => {
+                let attributes = session.merge_attributes(attributes);
+                let known_size = session.find_inode(attributes.inode_id).map_or(0, |inode| inode.get_latest_size());
+                PromptAttributes::Committed(Attributes { size: attributes.size.max(known_size), ..attributes })
+            }
+        })
     }
 
     /// Looks up `names` in turn from the directory `start_id`, in one request. `None` is a missing entry.

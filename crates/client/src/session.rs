@@ -2,6 +2,7 @@
 
 mod background;
 mod clock;
+mod link_reports;
 mod requests;
 
 use std::collections::BTreeMap;

@@ -5,10 +5,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_map::{Route, RoutingMap};
-use epochfs_protocol::Method;
+use epochfs_protocol::relay::Relayable;
 use epochfs_protocol::storage::{Fence, Refusal};
 use epochfs_runtime::{Backoff, Task, spawn_owned};
-use epochfs_transport::{Call, Endpoint, Payload, Reply, TransportError};
+use epochfs_transport::{Endpoint, Payload, Reply, TransportError};
 use epochfs_types::{Epoch, GroupIndex, ServerId, SessionId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -16,6 +16,9 @@ use tokio::time::timeout;
 
 use crate::Statistics;
 use crate::error::Failure;
+use crate::file_size::SizeQueries;
+use crate::link::LinkCall;
+use crate::link_monitor::LinkMonitor;
 use crate::load::ServerLoad;
 use crate::routing::{Routing, get_route};
 
@@ -25,6 +28,10 @@ const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(4);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The last resort against a lost reply. It is long, because resending to a loaded server only adds to its load.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+/// Timeout of the metadata service's requests. They are small and idempotent, so resending them early is cheap.
+pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Added to the lane of a relayed request, so that it shares no connection with the requests for the relay itself.
+const RELAY_LANE_OFFSET: u8 = 128;
 
 /// A client of the storage servers. Clones share the map and the connections.
 #[derive(Clone)]
@@ -36,12 +43,12 @@ pub(crate) struct Shared {
     endpoint: Endpoint,
     pub routing: Arc<Routing>,
     loads: Mutex<FxHashMap<ServerId, Arc<ServerLoad>>>,
-    /// The servers that are a member of any group, as of an epoch.
-    pub member_ids: Mutex<(Epoch, Arc<[ServerId]>)>,
+    pub links: Arc<LinkMonitor>,
+    pub size_queries: SizeQueries,
     /// Held by the one read that has just been repeated at another member. When all clients read at once, every server
     /// has a long queue, and repeating all reads would multiply the load.
     pub hedge_turn: tokio::sync::Mutex<()>,
-    _refresh_task: Task,
+    _tasks: [Task; 2],
 }
 
 /// The receiver of one attempt, and the map from which it was chosen.
@@ -62,9 +69,11 @@ impl StorageClient {
     pub fn new(endpoint: Endpoint, map_addresses: Vec<String>) -> Self {
         let routing = Arc::new(Routing::new(endpoint.clone()));
         let (task_routing, task_endpoint) = (routing.clone(), endpoint.clone());
-        let _refresh_task = spawn_owned(async move { task_routing.run_refresh(task_endpoint, map_addresses).await });
-        let (loads, member_ids, hedge_turn) = Default::default();
-        Self { shared: Arc::new(Shared { endpoint, routing, loads, member_ids, hedge_turn, _refresh_task }) }
+        let refresh_task = spawn_owned(async move { task_routing.run_refresh(task_endpoint, map_addresses).await });
+        let links = Arc::new(LinkMonitor::new(endpoint.clone(), routing.clone()));
+        let _tasks = [refresh_task, spawn_owned(links.clone().run_checks())];
+        let (loads, size_queries, hedge_turn) = Default::default();
+        Self { shared: Arc::new(Shared { endpoint, routing, loads, links, size_queries, hedge_turn, _tasks }) }
     }
 
     /// Returns the epoch of the cached map. It never decreases.
@@ -118,21 +127,27 @@ impl StorageClient {
         let _ = timeout(backoff.take_jittered_delay(), newer_map).await;
     }
 
-    pub(crate) fn start_call<M: Method>(
+    pub(crate) fn start_call<M: Relayable>(
         &self,
         Destination { map, server_id }: Destination<'_>,
         lane: u8,
         request: &M,
         payload: Payload,
-    ) -> Result<Call<M>, Failure> {
-        let server = map.servers.get(&server_id).ok_or(Failure::Refused(Refusal::Unavailable))?;
-        Ok(self.shared.endpoint.get_channel(&server.address, lane).start_call(request, payload))
+    ) -> Result<LinkCall<M>, Failure> {
+        let link = self.shared.links.get_link(server_id);
+        let relay_id = link.get_relay_id();
+        let (receiver_id, lane) = relay_id.map_or((server_id, lane), |relay_id| (relay_id, lane + RELAY_LANE_OFFSET));
+        let receiver = map.servers.get(&receiver_id).ok_or(Failure::Refused(Refusal::Unavailable))?;
+        let channel = self.shared.endpoint.get_channel(&receiver.address, lane);
+        let call = link.start_call((channel, relay_id), request, payload);
+        self.shared.links.call_started.notify_one();
+        Ok(call)
     }
 
     /// Receives the next reply. After a refusal for an old epoch, it returns once the map has the server's epoch.
-    pub(crate) async fn receive_reply<T, M: Method<Response = Result<T, Refusal>>>(
+    pub(crate) async fn receive_reply<T, M: Relayable<Response = Result<T, Refusal>>>(
         &self,
-        call: &mut Call<M>,
+        call: &mut LinkCall<M>,
         reply_timeout: Duration,
     ) -> Result<Reply<T>, Failure> {
         let reply = timeout(reply_timeout, call.receive_reply()).await.unwrap_or(Err(TransportError::TimedOut));
@@ -155,7 +170,7 @@ impl StorageClient {
     }
 
     /// Makes one attempt of a request without payload. It gives up when the map marks the server as down.
-    pub(crate) async fn call_server<T, M: Method<Response = Result<T, Refusal>>>(
+    pub(crate) async fn call_server<T, M: Relayable<Response = Result<T, Refusal>>>(
         &self,
         destination: Destination<'_>,
         request: &M,

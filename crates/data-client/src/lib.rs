@@ -2,21 +2,25 @@
 //!
 //! [`StorageClient`] caches the routing map and sends the requests that need no request ID. [`Writer`] adds the ordered,
 //! exactly-once writes of one session. Every request is retried until it succeeds or fails permanently, so a caller
-//! that needs a deadline applies its own.
+//! that needs a deadline applies its own. Requests to a server that only this client cannot reach go through another one.
 //!
 //! Invariant: the epoch of the cached map never decreases.
 
 mod client;
 mod error;
 mod file_size;
+mod link;
+mod link_monitor;
 mod load;
 mod read;
 mod routing;
 mod statistics;
+mod truncation;
 mod write;
 
 pub use client::StorageClient;
 pub use error::DataError;
 pub use read::{ReadResult, Reader, split_into_requests};
 pub use statistics::Statistics;
+pub use truncation::Truncation;
 pub use write::{WriteData, WriteEvent, WriteTarget, Writer};

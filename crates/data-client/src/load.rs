@@ -15,6 +15,8 @@ const READ_LANE: usize = LANE_COUNT;
 const LANE_SPILL_BYTES: u64 = 4 << 20;
 /// Upper limit of the unacknowledged payload bytes to one server. An epoch change wastes at most these.
 const WRITE_WINDOW_BYTES: usize = 32 << 20;
+/// Upper limit of the truncation records that one primary has in flight. Each costs it a task and two calls.
+const TRUNCATION_WINDOW_RECORD_COUNT: usize = 1024;
 /// A server that is receiving backfill counts as this much more loaded, so only heavy readers still use it.
 const BACKFILL_LOAD_BYTES: u64 = 1 << 20;
 /// Time after which a reader tries such a server again.
@@ -24,6 +26,7 @@ const BACKFILL_MEMORY: Duration = Duration::from_secs(10);
 pub(crate) struct ServerLoad {
     lane_bytes: Mutex<[u64; LANE_COUNT + 1]>,
     write_window: Arc<Semaphore>,
+    truncation_window: Arc<Semaphore>,
     /// The time of its last reply, if that showed backfill.
     backfill_time: Mutex<Option<Instant>>,
 }
@@ -40,6 +43,7 @@ impl Default for ServerLoad {
         Self {
             lane_bytes: Mutex::default(),
             write_window: Arc::new(Semaphore::new(WRITE_WINDOW_BYTES)),
+            truncation_window: Arc::new(Semaphore::new(TRUNCATION_WINDOW_RECORD_COUNT)),
             backfill_time: Mutex::default(),
         }
     }
@@ -59,6 +63,11 @@ impl ServerLoad {
     /// Waits, in call order, until a payload of `byte_count` bytes fits in the window.
     pub async fn acquire_write_window(&self, byte_count: u64) -> OwnedSemaphorePermit {
         self.write_window.clone().acquire_many_owned(byte_count as u32).await.expect("the window is never closed")
+    }
+
+    /// Waits, in call order, until a truncation in `group_count` groups fits in the window.
+    pub async fn acquire_truncation_window(&self, group_count: usize) -> OwnedSemaphorePermit {
+        self.truncation_window.clone().acquire_many_owned(group_count as u32).await.expect("the window is never closed")
     }
 
     /// Chooses the connection for a write of `byte_count` bytes.

@@ -133,7 +133,8 @@ impl StorageClient {
     fn rank_members(&self, map: &RoutingMap, route: Route) -> VecDeque<(ServerId, bool)> {
         let mut ranked_members = route.members.map(|server_id| {
             let is_down = map.servers.get(&server_id).is_none_or(|server| !server.is_up);
-            ((is_down, self.get_load(server_id).estimate_load_bytes()), server_id)
+            let is_cut_off = self.shared.links.get_link(server_id).get_failure(server_id).is_some();
+            ((is_down, is_cut_off, self.get_load(server_id).estimate_load_bytes()), server_id)
         });
         ranked_members.sort_by_key(|(rank, _)| *rank);
         ranked_members.into_iter().map(|(_, server_id)| (server_id, true)).collect()

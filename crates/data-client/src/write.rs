@@ -222,6 +222,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
         let (server_id, payload_bytes) = (route.members[0], payload.len() as u64);
         let load = client.get_load(server_id);
         let window = load.acquire_write_window(payload_bytes).await;
+        let relay_window = client.shared.links.get_link(server_id).acquire_relay_window(payload_bytes).await;
         let reservation = load.reserve_lane(payload_bytes);
         let mut call = {
             // The epoch may have risen during the wait for the window. The map must still name this primary.
@@ -245,7 +246,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
             client.start_call(destination, reservation.lane, &request, payload)?
         };
         let mut stage = client.receive_reply(&mut call, REPLY_TIMEOUT).await?.response;
-        drop((window, reservation));
+        drop((window, relay_window, reservation));
         self.record_acknowledgement();
         while stage != WriteStage::Saved {
             stage = client.receive_reply(&mut call, REPLY_TIMEOUT).await?.response;

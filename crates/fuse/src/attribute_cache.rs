@@ -58,6 +58,10 @@ impl AttributeCache {
         }
     }
 
+    pub fn forget_lookup(&self, thread_id: u32) {
+        self.looked_up_files.lock().remove(&thread_id);
+    }
+
     pub fn has_looked_up_file(&self, inode_id: InodeId, thread_id: u32) -> bool {
         self.looked_up_files.lock().get(&thread_id).is_some_and(|(attributes, _)| attributes.inode_id == inode_id)
     }

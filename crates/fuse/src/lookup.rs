@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochfs_client::Error;
-use epochfs_client::metadata::{Attributes, FileType, InodeId, MetadataError};
+use epochfs_client::metadata::{Attributes, FileType, InodeId, MetadataError, PromptAttributes};
 use fuser::Errno;
 
 use crate::caller::{Caller, PathCall};
@@ -46,7 +46,14 @@ impl MountState {
             Some(None) => return Err(MetadataError::NotFound.into()),
             // An older size would make the kernel discard the mapped pages that an open file has gained since.
             Some(Some(attributes)) if self.files.find_inode(attributes.inode_id).is_none() => attributes,
-            _ => self.client.lookup(parent_id, name).await?,
+            _ => match self.client.lookup_promptly(parent_id, name).await? {
+                PromptAttributes::Current(attributes) => attributes,
+                // They have no lifetime, so the kernel asks for current ones after it has unlocked the directory.
+                PromptAttributes::Committed(attributes) => {
+                    self.attribute_cache.forget_lookup(caller.thread_id);
+                    return Ok(attributes);
+                }
+            },
         };
         self.attribute_cache.record_lookup(&attributes, caller.thread_id);
         Ok(attributes)

@@ -59,6 +59,14 @@ impl Routes<'_> {
             leader.raise_feature_version(request.0).await
         });
         self.add_method("list_clients", |leader, _: ListClients| async move { leader.list_clients().await });
+        self.add_method(
+            "report_links",
+            |leader, request: ReportLinks| async move { leader.report_links(request).await },
+        );
+        self.add_method(
+            "get_connectivity",
+            |leader, _: GetConnectivity| async move { leader.get_connectivity().await },
+        );
         self.add_method("report_size", |leader, request: ReportSize| async move { leader.report_size(request) });
         self.add_leader_method("poll_session", |leader, request: PollSession| async move {
             separate_refusal(leader.poll_session(request).await)
@@ -71,6 +79,9 @@ impl Routes<'_> {
             "resolve_path",
             |leader, request: ResolvePath| async move { leader.resolve_path(request).await },
         );
+        self.add_method("lookup_promptly", |leader, request: LookupPromptly| async move {
+            leader.lookup_promptly(request.0).await
+        });
         self.add_method("lookup_path", |leader, request: LookupPath| async move {
             leader.query_state(|state| state.lookup_path(&request.0)).await
         });

@@ -192,6 +192,10 @@ pub enum DiagnosisKind {
     MapUnavailable,
     /// The file system of a member of a Raft service is almost full. `epochfs status` adds this kind.
     MemberFull,
+    /// A client or the metadata leader cannot reach a server that is up. `epochfs status` adds this kind.
+    LinkFailed,
+    /// Calls wait for a client that does not answer. `epochfs status` adds this kind.
+    ClientAwaited,
 }
 
 impl DiagnosisKind {
@@ -202,6 +206,7 @@ impl DiagnosisKind {
             Self::CopiesMissing | Self::DomainShared | Self::CorruptExtents | Self::MemberDown => Health::Degraded,
             Self::MemberFull => Health::Degraded,
             Self::MemberAwaited | Self::MapUnavailable => Health::Unavailable,
+            Self::LinkFailed | Self::ClientAwaited => Health::Degraded,
             Self::ServerDown
             | Self::OldDisk
             | Self::DrainBlocked

@@ -12,6 +12,7 @@
 //! | 500 to 599 | [`metadata`]: clients and operators to the metadata service |
 //! | 600 to 699 | [`reclamation`]: storage servers to the metadata service |
 //! | 700 to 799 | [`raft`]: operators to either service; from 750, the members of a service to each other |
+//! | 10,100 to 10,199 | [`relay`]: the methods from 100 to 199, through another storage server |
 
 pub mod admin;
 pub mod credentials;
@@ -22,6 +23,7 @@ mod method;
 pub mod peer;
 pub mod raft;
 pub mod reclamation;
+pub mod relay;
 pub mod storage;
 
 pub use fragments::{Fragment, Fragments, MAX_FRAGMENT_COUNT};

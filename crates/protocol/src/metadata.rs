@@ -65,6 +65,7 @@
 mod administration;
 mod attributes;
 mod error;
+mod links;
 mod locks;
 mod mutation;
 mod query;
@@ -77,6 +78,7 @@ use std::time::Duration;
 pub use administration::*;
 pub use attributes::*;
 pub use error::MetadataError;
+pub use links::*;
 pub use locks::*;
 pub use mutation::*;
 pub use query::*;
@@ -107,6 +109,9 @@ crate::define_methods! {
     528, Client: LookupPath => MetadataResponse<Vec<Option<Attributes>>>;
     530, Client: FindConflictingLock => MetadataResponse<Option<HeldLock>>;
     531, Client: WaitForLock => MetadataResponse<LockStatus>;
+    545, Client: ReportLinks => MetadataResponse<()>;
+    546, Administrator: GetConnectivity => MetadataResponse<Connectivity>;
+    547, Client: LookupPromptly => MetadataResponse<PromptAttributes>;
     550, Administrator: ListClients => MetadataResponse<Vec<ClientStatus>>;
     551, Administrator: EvictClient => MetadataResponse<()>;
     552, Administrator: ListFiles => MetadataResponse<FilePage>;

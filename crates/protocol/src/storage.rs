@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_map::{Layout, RoutingDelta};
-use epochfs_types::{Checksums, DataId, Epoch, Generation, GroupIndex, RequestId, ServerId, SessionId, Version};
+use epochfs_types::{
+    Checksums, DataId, Epoch, Generation, GroupIndex, RequestId, ServerId, SessionId, Version, VersionRange,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Fragments;
@@ -18,6 +20,8 @@ crate::define_methods! {
     103, Server: Truncate => Result<(), Refusal>;
     104, Client: GetEndOffset => Result<WriteSummary, Refusal>;
     105, Administrator: VerifyGroups => Result<Vec<GroupDigest>, Refusal>;
+    146, Server: FindStoredFiles => Result<Vec<StoredFiles>, Refusal>;
+    147, Server: GetEndOffsets => Result<Vec<WriteSummary>, Refusal>;
     150, Administrator: SurveyGroups => Result<Vec<GroupSurvey>, Refusal>;
 }
 
@@ -208,6 +212,35 @@ pub struct Truncate {
     pub size: u64,
 }
 
+/// Searches the index of each group of which the receiver has a copy, also as a former member, for some files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindStoredFiles {
+    /// The sender's map.
+    pub fence: Fence,
+    /// At most [`Self::MAX_FILE_COUNT`] files, in ascending order.
+    pub data_ids: Vec<DataId>,
+}
+
+impl FindStoredFiles {
+    /// Number of bits in [`StoredFiles::file_mask`].
+    pub const MAX_FILE_COUNT: usize = u128::BITS as usize;
+}
+
+/// The result of a [`FindStoredFiles`] for one copy of a group.
+///
+/// Copies at one `configuration_epoch` together name all of the group's files if no version is missing in all of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredFiles {
+    /// The group.
+    pub group: GroupIndex,
+    /// Epoch of the group's active configuration in the server's map.
+    pub configuration_epoch: Epoch,
+    /// The copy's gaps. Unless it is the serving primary's, also all versions after its last.
+    pub missing_versions: Vec<VersionRange>,
+    /// Bit `i` is set if the copy has an extent of `data_ids[i]`, or if the group may have lost one.
+    pub file_mask: u128,
+}
+
 /// Summarizes the file's shared writes, over the groups whose primary is the receiver.
 ///
 /// A server refuses while any of its groups is sealed. The maximum is therefore confirmed once *every* server that is a
@@ -220,6 +253,20 @@ pub struct GetEndOffset {
     pub data_id: DataId,
     /// Whether the reply waits until the writes that those groups have ordered are saved.
     pub should_save: bool,
+}
+
+/// Like one [`GetEndOffset`] for each of `files`. The reply has their order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetEndOffsets {
+    /// The sender's map.
+    pub fence: Fence,
+    /// At most [`Self::MAX_FILE_COUNT`] pairs of `data_id` and `should_save`.
+    pub files: Vec<(DataId, bool)>,
+}
+
+impl GetEndOffsets {
+    /// Upper limit of the length of `files`.
+    pub const MAX_FILE_COUNT: usize = 1024;
 }
 
 /// The effect of some writes on a file's attributes.

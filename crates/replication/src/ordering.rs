@@ -87,6 +87,7 @@ impl Replica {
             record_coverage("truncate: repeated");
             return Ok(self.refer_to_version(file.version));
         }
+        record_coverage("truncate: record written");
         let (version, length) = (self.history.log_end.get_successor(), MAX_FILE_SIZE_BYTES - size);
         Ok(Assignment::New(Record {
             extent: Extent { version, data_id, offset: size, length, kind: ExtentKind::Tombstone },

@@ -4,6 +4,7 @@
 //! then run the production code on one thread, deterministically, by providing a [`Host`] and a [`Disk`].
 
 mod backoff;
+mod batcher;
 mod budgeted_bytes;
 mod buffer;
 mod disk;
@@ -21,6 +22,7 @@ mod throttled_disk;
 mod zero_copy;
 
 pub use backoff::Backoff;
+pub use batcher::Batcher;
 pub use budgeted_bytes::attach_permit;
 pub use buffer::{Buffer, limit_spare_buffers};
 pub use disk::{DIRECT_ALIGNMENT_BYTES, DirectoryDisk, Disk, DiskFile, DiskSpace};

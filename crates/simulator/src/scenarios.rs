@@ -5,6 +5,8 @@ mod leases;
 mod lost_data;
 mod lost_writes;
 mod members;
+mod partitions;
+mod trims;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +23,11 @@ use self::leases::{eviction_of_a_waiting_open, size_during_a_lease_handover};
 use self::lost_data::discard_after_three_losses;
 use self::lost_writes::{growth_during_power_losses, size_of_a_lost_write};
 use self::members::{full_member_disks, restart_with_two_old_members};
+use self::partitions::{
+    client_cut_off_from_servers, lease_holder_cut_off_from_all_servers, lookups_of_a_dead_clients_files,
+    metadata_leader_cut_off_from_a_server,
+};
+use self::trims::trims_after_a_client_crash;
 use crate::cluster::Cluster;
 use crate::faults::Fault::{self, *};
 use crate::faults::Injector;
@@ -64,6 +71,11 @@ define_scenarios! {
     two_losses_after_sync: |settings| settings.server_count = 3,
     two_losses_while_one_server_is_down: |settings| settings.server_count = 4,
     server_that_reaches_only_the_map_service: |_| {},
+    client_cut_off_from_servers: partitions::adjust_settings,
+    metadata_leader_cut_off_from_a_server: partitions::adjust_settings,
+    lease_holder_cut_off_from_all_servers: partitions::adjust_settings,
+    lookups_of_a_dead_clients_files: partitions::adjust_settings,
+    trims_after_a_client_crash: trims::adjust_settings,
     bounded_requests_after_a_crash: |settings| settings.server_count = 6,
     full_pool: |settings| (settings.server_count, settings.store.capacity_bytes) = (4, Some(SMALL_CAPACITY_BYTES)),
     corrupt_tail_on_the_coordinator: |settings| {

@@ -31,7 +31,7 @@ trait Workload: Send + Sync {
 }
 
 /// The number of actors of each workload.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 #[allow(missing_docs, reason = "each field is named after its module")]
 pub struct ActorCounts {
     pub files: usize,
@@ -143,7 +143,7 @@ impl Workloads {
 
     /// Like [`Workloads::check_final_state`], but only for the first workload, whose check writes nothing.
     pub async fn check_files(&self) {
-        self.check_workloads(&self.workloads[..1]).await;
+        self.check_workloads(self.workloads.get(..1).unwrap_or_default()).await;
     }
 
     async fn check_workloads(&self, workloads: &[Arc<dyn Workload>]) {

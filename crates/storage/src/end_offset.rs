@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use epochfs_protocol::storage::{GetEndOffset, Refusal, WriteSummary};
+use epochfs_protocol::storage::{GetEndOffset, GetEndOffsets, Refusal, WriteSummary};
 use epochfs_replication::Assignment;
 use epochfs_types::{DataId, GroupIndex};
 use futures::future::{try_join, try_join_all};
@@ -42,6 +42,22 @@ impl Server {
     pub async fn handle_get_end_offset(self: Arc<Self>, request: GetEndOffset) -> Result<WriteSummary, Refusal> {
         let result = self.find_end_offset(&request).await;
         self.complete_refusal(&request.fence, result).await
+    }
+
+    pub async fn handle_get_end_offsets(
+        self: Arc<Self>,
+        GetEndOffsets { fence, files }: GetEndOffsets,
+    ) -> Result<Vec<WriteSummary>, Refusal> {
+        let max_count = GetEndOffsets::MAX_FILE_COUNT;
+        if files.len() > max_count {
+            return Err(Refusal::Invalid(format!("the request has {} files; the limit is {max_count}", files.len())));
+        }
+        let server = &self;
+        let queries = files.into_iter().map(|(data_id, should_save)| async move {
+            server.find_end_offset(&GetEndOffset { fence, data_id, should_save }).await
+        });
+        let result = try_join_all(queries).await;
+        self.complete_refusal(&fence, result).await
     }
 
     async fn find_end_offset(&self, request: &GetEndOffset) -> Result<WriteSummary, Refusal> {

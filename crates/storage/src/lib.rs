@@ -5,7 +5,8 @@
 //! | Process | `startup`, `server`, `group`, `heartbeat`, `metrics` |
 //! | Map | `map_follower`, `fence` |
 //! | Writes | `write`, `retention`, `admission`, `window`, `append`, `peer`, `space` |
-//! | Reads | `read`, `confirmation`, `end_offset` |
+//! | Reads | `read`, `confirmation`, `end_offset`, `stored_files` |
+//! | Requests for other servers | `relay` |
 //! | Configuration changes | `coordinator`, `staging` |
 //! | Copying between servers | `transfer`, `transfer_source`, `backfill`, `pacer` |
 //! | Maintenance | `deletion`, `scrub`, `survey` |
@@ -13,7 +14,6 @@
 mod admission;
 mod append;
 mod backfill;
-mod batcher;
 mod confirmation;
 mod coordinator;
 mod deletion;
@@ -26,6 +26,7 @@ mod metrics;
 mod pacer;
 mod peer;
 mod read;
+mod relay;
 mod repair;
 mod retention;
 mod scrub;
@@ -33,6 +34,7 @@ mod server;
 mod space;
 mod staging;
 mod startup;
+mod stored_files;
 mod survey;
 mod transfer;
 mod transfer_source;

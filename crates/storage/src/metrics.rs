@@ -30,6 +30,7 @@ define_metrics! {
     client_written_bytes: Counter = "Bytes accepted from clients as a primary",
     client_read_bytes: Counter = "Bytes returned to clients",
     stale_requests: Counter = "Client requests refused for an old epoch",
+    relayed_requests: Counter = "Requests forwarded to a server that their sender cannot reach",
     tail_bytes: Counter = "Bytes received in tail transfers",
     backfill_moved_bytes: Counter = "Bytes received by backfill",
     backfill_remaining_bytes: Gauge = "Estimate of the bytes that backfill has yet to receive",

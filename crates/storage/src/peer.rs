@@ -8,6 +8,7 @@ use epochfs_map::Configuration;
 use epochfs_protocol::Method;
 use epochfs_protocol::map::{PeerFailure, PeerLatency};
 use epochfs_protocol::peer::{PeerRefusal, Ping};
+use epochfs_runtime::Batcher;
 use epochfs_transport::{Call, Channel, Payload, Reply, TransportError};
 use epochfs_types::{Epoch, GroupIndex, Incarnation, ServerId, Version};
 use parking_lot::Mutex;
@@ -15,7 +16,6 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::admission::PeerLag;
-use crate::batcher::Batcher;
 use crate::server::Server;
 use crate::space::PeerSpace;
 

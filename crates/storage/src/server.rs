@@ -7,14 +7,13 @@ use std::time::Duration;
 use epochfs_map::Member;
 use epochfs_protocol::map::Activation;
 use epochfs_replication::SessionState;
-use epochfs_runtime::Backoff;
+use epochfs_runtime::{Backoff, Batcher};
 use epochfs_transport::{Endpoint, ServiceClient};
 use epochfs_types::{Epoch, GroupIndex, Revision, ServerId, SessionId};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::batcher::Batcher;
 use crate::deletion::RecentDeletions;
 use crate::end_offset::SharedFiles;
 use crate::group::Groups;
@@ -60,6 +59,8 @@ pub struct Server {
     pub fetch_budget: Arc<Semaphore>,
     /// One permit for each byte of the replies to other servers' backfill.
     pub backfill_reply_budget: Arc<Semaphore>,
+    /// One permit for each relayed payload byte. It leaves half of the receive buffers to this server's own writes.
+    pub relay_budget: Arc<Semaphore>,
     /// Signals that the set of groups that need backfill may have changed.
     pub backfill_changed: Notify,
     /// Signals that a peer has begun to refuse connections, which the next heartbeat should report at once.

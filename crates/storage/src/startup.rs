@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use epochfs_map::MapDelta;
 use epochfs_protocol::Method;
 use epochfs_protocol::map::{RegisterServer, Registration, RegistrationRefusal, WatchMap};
-use epochfs_protocol::storage::Read;
+use epochfs_protocol::storage::{FindStoredFiles, GetEndOffset, GetEndOffsets, Read, Truncate, Write};
 use epochfs_runtime::{get_random_u64, get_read_executor, limit_spare_buffers, spawn_isolated, spawn_owned};
 use epochfs_store::Store;
 use epochfs_transport::{NodeResources, Request, Responder, Router, ServerOptions, ServiceClient};
@@ -85,6 +85,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         read_budget: Arc::new(Semaphore::new(budget_bytes)),
         fetch_budget: Arc::new(Semaphore::new(budget_bytes)),
         backfill_reply_budget: Arc::new(Semaphore::new(budget_bytes / 2)),
+        relay_budget: Arc::new(Semaphore::new(budget_bytes / 2)),
         backfill_changed: Default::default(),
         peer_refused: Default::default(),
         corrupt_extents: Default::default(),
@@ -157,9 +158,18 @@ fn create_router(server: &Arc<Server>) -> Router {
     routes.add_handler(Server::handle_read);
     routes.add_handler(Server::handle_append);
     routes.add_handler(Server::handle_fetch_extents);
+    routes.add_handler(Server::handle_relayed::<Write>);
+    routes.add_handler(Server::handle_relayed::<Read>);
+    routes.add_handler(Server::handle_relayed::<Truncate>);
+    routes.add_handler(Server::handle_relayed::<GetEndOffset>);
+    routes.add_handler(Server::handle_relayed::<GetEndOffsets>);
+    routes.add_handler(Server::handle_relayed::<FindStoredFiles>);
+    routes.add_method(Server::handle_probe_server);
     routes.add_method(Server::handle_get_routing);
     routes.add_method(Server::handle_truncate);
     routes.add_method(Server::handle_get_end_offset);
+    routes.add_method(Server::handle_get_end_offsets);
+    routes.add_method(Server::handle_find_stored_files);
     routes.add_method(Server::handle_verify_groups);
     routes.add_method(Server::handle_survey_groups);
     routes.add_method(Server::handle_advance_durable);

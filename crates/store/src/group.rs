@@ -196,6 +196,11 @@ impl<M: GroupMetadata> GroupGuard<'_, M> {
         self.state.index.list_data_ids().into_iter().collect()
     }
 
+    /// Returns the indexes of those of `sorted_data_ids` that have unstaged extents, with repetitions.
+    pub fn find_files(&self, sorted_data_ids: &[DataId]) -> Vec<usize> {
+        self.state.index.find_files(sorted_data_ids)
+    }
+
     /// Returns the payload bytes of the group's extents, without the staged ones.
     pub fn get_stored_bytes(&self) -> u64 {
         self.state.index.get_stored_bytes()

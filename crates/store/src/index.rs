@@ -81,6 +81,10 @@ impl ExtentIndex {
         self.durable_view.list_files().chain(self.tail_view.list_files()).chain(staged_ids).collect()
     }
 
+    pub fn find_files(&self, sorted_data_ids: &[DataId]) -> Vec<usize> {
+        [self.durable_view.find_files(sorted_data_ids), self.tail_view.find_files(sorted_data_ids)].concat()
+    }
+
     pub fn resolve_range(&self, data_id: DataId, range: Range<u64>) -> Vec<(Range<u64>, StoredExtent)> {
         let mut pieces = Vec::new();
         let mut next_offset = range.start;

@@ -76,17 +76,25 @@ impl View {
     }
 
     /// Removes the pieces of the given files, and returns their extents, with repetitions.
-    pub fn remove_files(&mut self, mut sorted_data_ids: &[DataId]) -> Vec<StoredExtent> {
+    pub fn remove_files(&mut self, sorted_data_ids: &[DataId]) -> Vec<StoredExtent> {
         let mut extents = Vec::new();
-        // Each side skips to the other's next ID, so the cost depends on the smaller side.
-        while let Some(data_id) = sorted_data_ids.first().and_then(|&first_id| self.find_next_file(first_id)) {
-            if sorted_data_ids.binary_search(&data_id).is_ok() {
-                let pieces = self.pieces.extract_if((data_id, 0)..=(data_id, u64::MAX), |_, _| true);
-                extents.extend(pieces.map(|(_, (_, extent))| extent));
-            }
-            sorted_data_ids = &sorted_data_ids[sorted_data_ids.partition_point(|&id| id <= data_id)..];
+        for index in self.find_files(sorted_data_ids) {
+            let data_id = sorted_data_ids[index];
+            let pieces = self.pieces.extract_if((data_id, 0)..=(data_id, u64::MAX), |_, _| true);
+            extents.extend(pieces.map(|(_, (_, extent))| extent));
         }
         extents
+    }
+
+    /// Returns the indexes of those of `sorted_data_ids` that have pieces.
+    pub fn find_files(&self, sorted_data_ids: &[DataId]) -> Vec<usize> {
+        let (mut indexes, mut next_index) = (Vec::new(), 0);
+        // Each side skips to the other's next ID, so the cost depends on the smaller side.
+        while let Some(data_id) = sorted_data_ids.get(next_index).and_then(|&next_id| self.find_next_file(next_id)) {
+            indexes.extend(sorted_data_ids.binary_search(&data_id).ok());
+            next_index = sorted_data_ids.partition_point(|&id| id <= data_id);
+        }
+        indexes
     }
 
     /// Returns the files that have pieces, in ascending order.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use epochfs_protocol::{Method, Role};
 use epochfs_runtime::Executor;
 use epochfs_types::CredentialId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::frame::{Frame, FrameKind, decode_body};
 use crate::server::IncomingConnection;
@@ -110,6 +110,7 @@ type ExecutorChoice = Box<dyn Fn(Role) -> Option<Arc<Executor>> + Send + Sync>;
 #[derive(Default)]
 pub struct Router {
     handlers: FxHashMap<u16, Handler>,
+    client_method_ids: FxHashSet<u16>,
     executors: FxHashMap<u16, ExecutorChoice>,
     default_executor: Option<ExecutorChoice>,
 }
@@ -142,6 +143,7 @@ impl Router {
                 Err(error) => request.finish(Err(error)),
             }
         };
+        self.client_method_ids.extend((M::ROLE == Role::Client).then_some(M::ID));
         let previous_handler = self.handlers.insert(M::ID, Box::new(decoding_handler));
         assert!(previous_handler.is_none(), "method_id {} has two handlers", M::ID);
     }
@@ -175,6 +177,12 @@ impl Router {
         choose_executor: impl Fn(Role) -> Option<Arc<Executor>> + Send + Sync + 'static,
     ) {
         self.default_executor = Some(Box::new(choose_executor));
+    }
+
+    /// Returns the role whose budget holds a payload. A write that a server relays must not take the memory of the
+    /// records for which writes wait.
+    pub(crate) fn get_budget_role(&self, method_id: u16, caller_role: Role) -> Role {
+        if self.client_method_ids.contains(&method_id) { Role::Client } else { caller_role }
     }
 
     pub(crate) fn choose_executor(&self, method_id: u16, role: Role) -> Option<Arc<Executor>> {

@@ -258,7 +258,10 @@ impl Server {
         }
         let payload_permit = match header.get_payload_length() {
             0 => None,
-            length => Some(budgets.payloads.acquire(length, &reader.activity).await),
+            length => {
+                let budget_role = self.router.get_budget_role(header.method_id.get(), role);
+                Some(self.budgets[budget_role as usize].payloads.acquire(length, &reader.activity).await)
+            }
         };
         let _body_permit = match header.get_body_length() {
             ..MIN_BUDGETED_BODY_BYTES => None,

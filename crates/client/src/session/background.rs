@@ -50,7 +50,7 @@ impl Session {
                 tracing::warn!(session_id = %self.id, %error, "the session did not close cleanly");
             }
         };
-        futures::join!(close_when_unused, self.run_renewals());
+        futures::join!(close_when_unused, self.run_renewals(), self.report_link_failures());
     }
 
     /// Polls until the session has ended, and then invalidates what it has cached.

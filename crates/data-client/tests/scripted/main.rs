@@ -2,4 +2,5 @@
 
 mod reads;
 mod servers;
+mod truncations;
 mod writes;

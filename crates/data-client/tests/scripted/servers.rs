@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use epochfs_data_client::StorageClient;
 use epochfs_map::{Layout, Route, RoutingDelta, RoutingServer};
-use epochfs_protocol::storage::{GetRouting, Read, Write};
+use epochfs_protocol::storage::{FindStoredFiles, GetRouting, Read, Truncate, Write};
 use epochfs_protocol::{Method, Role};
 use epochfs_runtime::{Task, listen};
 use epochfs_transport::{Authority, Endpoint, Request, Responder, Router};
@@ -29,6 +29,8 @@ pub struct Servers {
     pub client: StorageClient,
     pub writes: mpsc::UnboundedReceiver<Received<Write>>,
     pub reads: mpsc::UnboundedReceiver<Received<Read>>,
+    pub searches: mpsc::UnboundedReceiver<Received<FindStoredFiles>>,
+    pub truncations: mpsc::UnboundedReceiver<Received<Truncate>>,
     routing: watch::Sender<Arc<RoutingDelta>>,
     _tasks: Vec<Task>,
 }
@@ -73,6 +75,8 @@ impl Servers {
         };
         let routing = watch::Sender::new(Arc::new(delta.clone()));
         let ((write_sender, writes), (read_sender, reads)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let ((search_sender, searches), (truncation_sender, truncations)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let mut tasks = Vec::new();
         // The last one is the map service.
         for index in 0..=SERVER_COUNT {
@@ -82,12 +86,14 @@ impl Servers {
             let mut router = build_router(routing.subscribe());
             forward_requests(&mut router, index, write_sender.clone());
             forward_requests(&mut router, index, read_sender.clone());
+            forward_requests(&mut router, index, search_sender.clone());
+            forward_requests(&mut router, index, truncation_sender.clone());
             tasks.push(create_endpoint(Role::Server).serve(listener, router, Default::default()));
         }
         let map_address = delta.servers.remove(&ServerId(SERVER_COUNT)).unwrap().address;
         routing.send_replace(Arc::new(delta));
-        let client = StorageClient::new(create_endpoint(Role::Client), vec![map_address]);
-        let servers = Self { client, writes, reads, routing, _tasks: tasks };
+        let client = StorageClient::new(create_endpoint(Role::Server), vec![map_address]);
+        let servers = Self { client, writes, reads, searches, truncations, routing, _tasks: tasks };
         servers.activate_members([0, 1, 2]);
         servers
     }

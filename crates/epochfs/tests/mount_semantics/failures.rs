@@ -161,3 +161,32 @@ fn mounts_that_create_one_file_together_buffer_their_writes_while_the_servers_ar
     assert!(have_writes_returned, "a write waited for the paused servers");
     assert_eq!(std::fs::read(directory.get_path(0, "0")).unwrap(), b"xxxx");
 }
+
+#[test]
+fn stat_of_a_paused_mounts_file_blocks_no_change_of_its_directory() {
+    let cluster = Arc::new(TestCluster::start(3, 2));
+    let directory = SharedDirectory::create_on(cluster.clone());
+    let writer = directory.open_file(0, "partial");
+    writer.write_all_at(b"uncommitted", 0).unwrap();
+    // `send_signal` starts a process, which would close its copy of `writer` on the paused mount.
+    let pid = rustix::process::Pid::from_raw(cluster.get_node("mount-0").pid.unwrap()).unwrap();
+    writer.write_all_at(b" bytes", 11).unwrap();
+    rustix::process::kill_process(pid, Signal::STOP).unwrap();
+
+    let (path, (thread_id_sender, thread_id)) = (directory.get_path(1, "partial"), std::sync::mpsc::channel());
+    let stat_thread = std::thread::spawn(move || {
+        thread_id_sender.send(nix::unistd::gettid()).unwrap();
+        std::fs::metadata(path).unwrap().len()
+    });
+    let wait_channel_path = format!("/proc/self/task/{}/wchan", thread_id.recv().unwrap());
+    wait_until("stat is blocked", || {
+        let wait_channel = std::fs::read_to_string(&wait_channel_path).unwrap();
+        wait_channel.contains("request") || wait_channel.contains("fuse")
+    });
+    std::fs::write(directory.get_path(1, "next"), "data").unwrap();
+    let has_stat_returned = stat_thread.is_finished();
+
+    rustix::process::kill_process(pid, Signal::CONT).unwrap();
+    assert_eq!((has_stat_returned, stat_thread.join().unwrap()), (false, 17));
+    writer.sync_all().expect("the mount was not evicted");
+}

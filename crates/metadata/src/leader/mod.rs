@@ -3,8 +3,10 @@
 //! A [`Leader`] exists for one period of leadership, and nothing in it is replicated. The next one derives recalls,
 //! repairs and evictions from the state, and clients repeat the requests that were waiting.
 
+mod awaited_reports;
 mod backup;
 mod data_loss;
+mod links;
 mod notifier;
 mod proposer;
 mod ranges;
@@ -25,6 +27,7 @@ use epochfs_protocol::NotLeader;
 use epochfs_protocol::metadata::{MetadataError, Timestamp};
 use epochfs_runtime::get_random_u64;
 use epochfs_types::FeatureVersion;
+use links::LinkReports;
 pub use notifier::Notifier;
 use proposer::Proposal;
 use ranges::ClaimTables;
@@ -64,6 +67,7 @@ pub struct Leader {
     open_backup: OpenBackup,
     claim_tables: ClaimTables,
     upgraded_sessions: upgrade::UpgradedSessions,
+    link_reports: LinkReports,
     /// Its sender is dropped when the leadership ends.
     stop_signal: watch::Receiver<()>,
 }
@@ -94,6 +98,7 @@ impl Leader {
             open_backup,
             claim_tables,
             upgraded_sessions: Default::default(),
+            link_reports: LinkReports::default(),
             stop_signal,
         });
         let proposer = service.proposer_executor.spawn_owned(leader.clone().run_proposer(proposal_receiver));
@@ -123,6 +128,7 @@ impl Leader {
             self.run_timeouts(),
             self.report_ended_sessions(),
             self.run_repairs(),
+            self.run_batched_truncations(),
             self.sweep_claim_tables()
         )
         .map(drop)

@@ -3,16 +3,23 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochfs_data_client::DataError;
+use epochfs_data_client::{DataError, Truncation};
 use epochfs_protocol::metadata::{Contents, InodeId};
+use epochfs_protocol::storage::FindStoredFiles;
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 
 use super::{Leader, RequestResult};
 use crate::state::{Change, EndOffset, Repair, Topic};
 
 const MAX_CONCURRENT_REPAIR_COUNT: usize = 64;
+const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+fn build_truncation(Contents { layout, generation }: Contents, size: u64) -> Truncation {
+    Truncation { layout, generation, size }
+}
 
 impl Leader {
     pub(super) async fn run_repairs(&self) -> RequestResult<()> {
@@ -33,14 +40,41 @@ impl Leader {
         }
     }
 
+    /// Runs each [`Repair::TruncateStoredGroups`]. The files of a batch share one search of the storage servers.
+    pub(super) async fn run_batched_truncations(&self) -> RequestResult<()> {
+        let batch_length = FindStoredFiles::MAX_FILE_COUNT;
+        loop {
+            let files = self.wait_for_state(&[Topic::Repairs], |state| {
+                let files = state.list_batched_truncations().take(MAX_CONCURRENT_BATCH_COUNT * batch_length);
+                Ok(Some(Vec::from_iter(files)).filter(|files| !files.is_empty()))
+            });
+            try_join_all(files.await?.chunks(batch_length).map(|batch| self.truncate_batch(batch))).await?;
+        }
+    }
+
+    /// Finishes the truncations of `files`, unless the leadership cannot be confirmed.
+    async fn truncate_batch(&self, files: &[(InodeId, Contents, u64)]) -> RequestResult<()> {
+        let truncations = Vec::from_iter(files.iter().map(|&(_, contents, size)| build_truncation(contents, size)));
+        // Only a later leader can have finished them.
+        let confirm_pending = || async { self.confirm_leadership().await.is_ok() };
+        let storage = &self.service.storage;
+        if !self.call_storage(|| storage.truncate_stored_groups(truncations.clone(), confirm_pending)).await? {
+            tokio::time::sleep(RETRY_DELAY).await;
+            return Ok(());
+        }
+        self.service.metrics.truncations.inc_by(files.len() as u64);
+        let finish = |&(inode_id, contents, _)| self.propose_small(Change::FinishTruncation { inode_id, contents });
+        try_join_all(files.iter().map(finish)).await.map(drop)
+    }
+
     /// Runs the file's next repair, and returns `inode_id`.
     async fn repair_file(&self, inode_id: InodeId) -> RequestResult<InodeId> {
         let change = match self.read_state(|state| state.get_repair(inode_id))? {
-            None => return Ok(inode_id),
+            None | Some(Repair::TruncateStoredGroups { .. }) => return Ok(inode_id),
             Some(Repair::Truncate { contents, size, used_size }) => {
                 self.service.metrics.truncations.inc();
-                let storage = &self.service.storage;
-                self.call_storage(|| storage.truncate(contents.layout, contents.generation, size, used_size)).await?;
+                let truncation = build_truncation(contents, size);
+                self.call_storage(|| self.service.storage.truncate(truncation, used_size)).await?;
                 Change::FinishTruncation { inode_id, contents }
             }
             Some(Repair::RecoverSize { contents, eviction_epoch }) => Change::FinishSizeRecovery {

@@ -1,18 +1,23 @@
 //! Mutations, and the queries that can wait.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    Attributes, GetAttributes, LockStatus, Lookup, MetadataError, Mutate, Operation, Outcome, ResolvePath,
-    ResolvedPath, Statistics, WaitForLock,
+    Attributes, GetAttributes, LockStatus, Lookup, MetadataError, Mutate, Operation, Outcome, PromptAttributes,
+    ResolvePath, ResolvedPath, Statistics, WaitForLock,
 };
 use epochfs_types::{FeatureVersion, SessionId};
+use tokio::time::{Instant, timeout_at};
 
 use super::proposer::Proposal;
 use super::{Leader, RequestError, RequestResult};
-use crate::state::{Applied, Change, ChangeResult, EndOffset, Topic, check_request_limits};
+use crate::state::{Applied, Change, ChangeResult, EndOffset, SizeSource, Topic, check_request_limits};
 
 const MAX_PATH_NAME_COUNT: usize = 2048;
+/// Longest wait of a prompt lookup for a size. It counts from the oldest unanswered query, so that the lookups of a dead
+/// client's files do not each wait.
+const PROMPT_SIZE_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Leader {
     pub async fn mutate(self: &Arc<Self>, mut request: Mutate) -> RequestResult<Outcome> {
@@ -103,6 +108,30 @@ impl Leader {
 
     pub async fn lookup(self: &Arc<Self>, Lookup { session_id, parent_id, name }: Lookup) -> RequestResult<Attributes> {
         Ok(self.resolve_path(ResolvePath { session_id, start_id: parent_id, names: vec![name] }).await?.attributes)
+    }
+
+    pub async fn lookup_promptly(self: &Arc<Self>, request: Lookup) -> RequestResult<PromptAttributes> {
+        let (session_id, names) = (request.session_id, [request.name]);
+        self.confirm_leadership().await?;
+        let mut is_overdue = false;
+        loop {
+            let (attributes, source) = self.read_state(|state| {
+                let attributes = state.resolve_path(request.parent_id, &names)?.attributes;
+                Ok((attributes, state.get_size_source(attributes.inode_id, session_id)))
+            })?;
+            if source == SizeSource::Committed {
+                return Ok(PromptAttributes::Current(attributes));
+            } else if is_overdue {
+                return Ok(PromptAttributes::Committed(attributes));
+            }
+            let start_time = self.get_size_wait_start_time(attributes.inode_id, source).unwrap_or_else(Instant::now);
+            let query = self.get_current_attributes(attributes.inode_id, session_id);
+            match timeout_at(start_time + PROMPT_SIZE_TIMEOUT, query).await {
+                Ok(Err(RequestError::Refused(MetadataError::StaleInode))) => {}
+                Ok(result) => return result.map(PromptAttributes::Current),
+                Err(_) => is_overdue = true,
+            }
+        }
     }
 
     pub async fn resolve_path(self: &Arc<Self>, request: ResolvePath) -> RequestResult<ResolvedPath> {

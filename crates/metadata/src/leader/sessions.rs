@@ -99,6 +99,7 @@ impl Leader {
                 self.notifier.renew_all_sessions();
             }
             self.open_backup.close_if_idle();
+            self.link_reports.remove_expired_reports();
             let session_ids = self.notifier.expire_sessions(check_time);
             if let Some(first_session_id) = session_ids.first() {
                 tracing::warn!(%first_session_id, session_count = session_ids.len(), "evicting timed-out sessions");

@@ -4,13 +4,11 @@ use std::sync::Arc;
 
 use epochfs_protocol::metadata::{Attributes, Contents, InodeId, Notification, ReportSize, SizeCommit};
 use epochfs_protocol::storage::WriteSummary;
-use epochfs_runtime::get_random_u64;
 use epochfs_types::{MAX_FILE_SIZE_BYTES, SessionId};
 use futures::future::try_join_all;
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::time::Instant;
 
+use super::awaited_reports::AwaitedReports;
 use super::shared_queries::SharedQueries;
 use super::{Leader, RequestResult};
 use crate::state::{EndOffset, Event, SizeReport, SizeSource, Topic};
@@ -18,8 +16,7 @@ use crate::state::{EndOffset, Event, SizeReport, SizeSource, Topic};
 #[derive(Default)]
 pub struct SizeQueries {
     shared: SharedQueries<SizeReport>,
-    /// By query ID.
-    awaited_reports: Mutex<FxHashMap<u64, oneshot::Sender<Option<SizeCommit>>>>,
+    pub awaited_reports: AwaitedReports,
 }
 
 /// Returns what the storage servers would report about the writes of `commit`.
@@ -75,12 +72,17 @@ impl Leader {
         Ok(None)
     }
 
-    pub fn report_size(&self, ReportSize { query_id, uncommitted }: ReportSize) -> RequestResult<()> {
-        if let Some(sender) = self.size_queries.awaited_reports.lock().remove(&query_id) {
-            // The query may just have been abandoned.
-            sender.send(uncommitted).ok();
-        }
+    pub fn report_size(&self, report: ReportSize) -> RequestResult<()> {
+        self.size_queries.awaited_reports.deliver_report(report);
         Ok(())
+    }
+
+    /// Returns the time since which the file, or its `source`, has had a size query without an answer.
+    pub(super) fn get_size_wait_start_time(&self, inode_id: InodeId, source: SizeSource) -> Option<Instant> {
+        match source {
+            SizeSource::Holder(session_id) => self.size_queries.awaited_reports.get_oldest_start_time(session_id),
+            _ => self.size_queries.shared.get_start_time(inode_id),
+        }
     }
 
     /// Returns the report of a query that starts after this call, or `None` if the caller must check the state again.
@@ -149,19 +151,13 @@ impl Leader {
         build_notification: impl FnOnce(u64) -> Notification,
         cancellation: impl Future<Output = RequestResult<()>>,
     ) -> RequestResult<Option<Option<SizeCommit>>> {
-        let (query_id, (sender, receiver)) = (get_random_u64(), oneshot::channel());
-        let receive_report = async {
-            self.size_queries.awaited_reports.lock().insert(query_id, sender);
-            self.notifier.handle_events([Event::Notify(session_id, build_notification(query_id))]);
-            receiver.await
-        };
-        let result = tokio::select! {
+        let send_query =
+            |query_id| self.notifier.handle_events([Event::Notify(session_id, build_notification(query_id))]);
+        tokio::select! {
             biased;
             result = cancellation => result.map(|()| None),
-            Ok(uncommitted) = receive_report => Ok(Some(uncommitted)),
-        };
-        self.size_queries.awaited_reports.lock().remove(&query_id);
-        result
+            report = self.size_queries.awaited_reports.await_report(session_id, send_query) => Ok(Some(report)),
+        }
     }
 
     pub(super) async fn wait_for_session_end(&self, session_id: SessionId) -> RequestResult<()> {

@@ -33,7 +33,7 @@ impl State {
         for (key, status) in self.rows.scan::<FileStatus>(RowKind::FileStatus.get_keys_from(0, 0), usize::MAX)? {
             self.open_files.entry(InodeId(key.1)).or_default().status = status;
             if status.needs_repair() {
-                self.files_to_repair.insert(InodeId(key.1));
+                self.files_to_repair.insert(InodeId(key.1), &status);
             }
         }
         self.open_files.values_mut().for_each(OpenFile::update_summary);
@@ -374,7 +374,7 @@ impl State {
             false => self.rows.put_new(key, &file.status),
         }
         if file.status.needs_repair() {
-            self.files_to_repair.insert(inode_id);
+            self.files_to_repair.insert(inode_id, &file.status);
             self.emit_change(Topic::Repairs);
         } else if self.files_to_repair.remove(&inode_id) {
             self.emit_change(Topic::File(inode_id));

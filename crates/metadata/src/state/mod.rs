@@ -125,7 +125,7 @@ pub struct State {
     sessions_by_nonce: BTreeMap<u64, SessionId>,
     /// The files that have a handle or a pending repair. Nothing deterministic iterates over it.
     open_files: FxHashMap<InodeId, OpenFile>,
-    files_to_repair: BTreeSet<InodeId>,
+    files_to_repair: repairs::RepairQueues,
     files_with_queued_locks: BTreeSet<InodeId>,
     events: Vec<Event>,
 }

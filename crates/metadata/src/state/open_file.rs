@@ -55,6 +55,9 @@ pub struct Truncation {
     pub size: u64,
     /// No write has reached or will reach this offset. `u64::MAX` if that is unknown.
     pub used_size: u64,
+    /// Whether only the groups that store anything of the file are truncated, instead of all below `used_size`.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub skips_empty_groups: bool,
 }
 
 /// The state of an open file that belongs to no session. The repairs run in the order of their fields.

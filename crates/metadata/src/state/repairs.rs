@@ -1,11 +1,13 @@
 //! The work on the storage servers that a file needs after a truncation, a lost write or an eviction.
 
+use std::collections::BTreeSet;
+
 use epochfs_protocol::metadata::{Attributes, Contents, InodeId, Lease, MetadataError, SizeCommit};
 use epochfs_runtime::record_coverage;
 use epochfs_types::{Epoch, SessionId};
 
 use super::inode::{Body, Inode};
-use super::open_file::{Handle, Truncation};
+use super::open_file::{FileStatus, Handle, Truncation};
 use super::size::merge_end_offset;
 use super::{EndOffset, State, StateResult, require};
 
@@ -14,8 +16,34 @@ use super::{EndOffset, State, StateResult, require};
 pub enum Repair {
     /// Ends with `Change::FinishTruncation`.
     Truncate { contents: Contents, size: u64, used_size: u64 },
+    /// A truncation with `skips_empty_groups`. Ends with `Change::FinishTruncation`.
+    TruncateStoredGroups { contents: Contents, size: u64 },
     /// Ends with `Change::FinishSizeRecovery`.
     RecoverSize { contents: Contents, eviction_epoch: Epoch },
+}
+
+/// The files that need a repair, by the kind of their next one.
+#[derive(Debug, Default)]
+pub(super) struct RepairQueues {
+    batched_files: BTreeSet<InodeId>,
+    other_files: BTreeSet<InodeId>,
+}
+
+impl RepairQueues {
+    pub fn insert(&mut self, inode_id: InodeId, status: &FileStatus) {
+        self.remove(&inode_id);
+        let is_batched = status.truncation.is_some_and(|truncation| truncation.skips_empty_groups);
+        if is_batched { &mut self.batched_files } else { &mut self.other_files }.insert(inode_id);
+    }
+
+    /// Returns whether the file was in a queue.
+    pub fn remove(&mut self, inode_id: &InodeId) -> bool {
+        self.batched_files.remove(inode_id) || self.other_files.remove(inode_id)
+    }
+
+    pub fn len(&self) -> usize {
+        self.batched_files.len() + self.other_files.len()
+    }
 }
 
 impl State {
@@ -90,7 +118,7 @@ impl State {
             // Every handle gets the new contents with the reply that it is waiting for.
             match inode.size {
                 0 => self.replace_data(inode_id, &mut inode)?,
-                size => self.start_truncation(inode_id, &mut inode, size, u64::MAX)?,
+                size => self.start_truncation(inode_id, &mut inode, size, u64::MAX, true)?,
             }
             self.update_status(inode_id, |status| status.needs_trim = false);
         }
@@ -98,16 +126,28 @@ impl State {
         Ok(())
     }
 
-    /// Returns the files that need a repair.
+    /// Returns the files that need a repair, except those of [`Self::list_batched_truncations`].
     pub fn list_files_to_repair(&self) -> impl Iterator<Item = InodeId> {
-        self.files_to_repair.iter().copied()
+        self.files_to_repair.other_files.iter().copied()
+    }
+
+    /// Returns the file, the contents and the size of each [`Repair::TruncateStoredGroups`].
+    pub fn list_batched_truncations(&self) -> impl Iterator<Item = (InodeId, Contents, u64)> {
+        self.files_to_repair.batched_files.iter().filter_map(|&inode_id| {
+            self.get_status(inode_id).truncation.map(|truncation| (inode_id, truncation.contents, truncation.size))
+        })
     }
 
     /// Returns the next repair of `inode_id`.
     pub fn get_repair(&self, inode_id: InodeId) -> StateResult<Option<Repair>> {
         let status = self.get_status(inode_id);
         Ok(match (status.truncation, status.size_recovery) {
-            (Some(Truncation { contents, size, used_size }), _) => Some(Repair::Truncate { contents, size, used_size }),
+            (Some(Truncation { contents, size, skips_empty_groups: true, .. }), _) => {
+                Some(Repair::TruncateStoredGroups { contents, size })
+            }
+            (Some(Truncation { contents, size, used_size, .. }), _) => {
+                Some(Repair::Truncate { contents, size, used_size })
+            }
             (None, Some(eviction_epoch)) => {
                 Some(Repair::RecoverSize { contents: self.get_inode(inode_id)?.get_data()?.contents, eviction_epoch })
             }

@@ -58,7 +58,7 @@ impl State {
     pub(super) fn trim_excess_bytes(&mut self, inode_id: InodeId, inode: &mut Inode) -> StateResult<()> {
         let Body::Regular(data) = &mut inode.body else { return Ok(()) };
         if std::mem::take(&mut data.has_excess_bytes) {
-            self.start_truncation(inode_id, inode, inode.size, u64::MAX)?;
+            self.start_truncation(inode_id, inode, inode.size, u64::MAX, true)?;
             self.put_inode(inode_id, inode);
         }
         Ok(())

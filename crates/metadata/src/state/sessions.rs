@@ -62,6 +62,13 @@ impl State {
         }
     }
 
+    /// Returns whether the session has a file open that has another session, and a writer.
+    pub fn shares_written_file(&self, session_id: SessionId) -> bool {
+        let inode_ids = self.sessions.get(&session_id).into_iter().flat_map(|session| &session.open_files);
+        let mut summaries = inode_ids.map(|inode_id| self.open_files[inode_id].summary);
+        summaries.any(|summary| summary.has_several_sessions && summary.has_writer)
+    }
+
     /// Returns the sessions in `phase`, with their timeouts.
     pub fn list_sessions(&self, phase: SessionPhase) -> impl Iterator<Item = (SessionId, Duration)> {
         self.sessions

@@ -1,12 +1,15 @@
 //! The size and modification time of an open file: commits, reports and truncation.
 
 use epochfs_protocol::metadata::{Attributes, InodeId, MetadataError, SizeCommit, Timestamp};
-use epochfs_types::{MAX_FILE_SIZE_BYTES, SessionId};
+use epochfs_types::{FeatureVersion, MAX_FILE_SIZE_BYTES, SessionId};
 
 use super::attributes::apply_changes;
 use super::inode::{Body, Inode};
 use super::open_file::{FileStatus, Truncation};
 use super::{EndOffset, State, StateResult, require};
+
+/// Truncating this many groups costs less than asking all storage servers which of them store the file.
+const MAX_UNSEARCHED_STRIPE_COUNT: u64 = 256;
 
 /// Where the current size of a file is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -208,29 +211,36 @@ impl State {
         size: u64,
     ) -> StateResult<()> {
         let file = &self.open_files[&inode_id];
-        if size == 0 && !file.has_other_session(session_id) {
+        let is_quiescent = !file.has_other_session(session_id);
+        if size == 0 && is_quiescent {
             return self.replace_data(inode_id, inode);
         }
         // Another writer can store bytes in any group until that group has the new generation.
         let has_other_writer =
             file.iter_handles().any(|(holder_id, handle)| holder_id != session_id && handle.is_writer);
         let used_size = if has_other_writer { u64::MAX } else { inode.size };
-        self.start_truncation(inode_id, inode, size, used_size)
+        self.start_truncation(inode_id, inode, size, used_size, is_quiescent)
     }
 
+    /// `is_quiescent` says that no client can still write with the old generation, or read with the old size.
     pub(super) fn start_truncation(
         &mut self,
         inode_id: InodeId,
         inode: &mut Inode,
         size: u64,
         used_size: u64,
+        is_quiescent: bool,
     ) -> StateResult<()> {
         let mut data = inode.get_data()?;
         let mut contents = data.contents;
         contents.generation.0 += 1;
         (data.allocated_bytes, data.is_written) = (data.allocated_bytes.min(size), true);
         inode.body = Body::Regular(data);
-        self.update_status(inode_id, |status| status.truncation = Some(Truncation { contents, size, used_size }));
+        let skips_empty_groups = is_quiescent
+            && used_size / u64::from(contents.layout.stripe_size_bytes) > MAX_UNSEARCHED_STRIPE_COUNT
+            && self.get_feature_version() >= FeatureVersion::V2;
+        let truncation = Truncation { contents, size, used_size, skips_empty_groups };
+        self.update_status(inode_id, |status| status.truncation = Some(truncation));
         Ok(())
     }
 }

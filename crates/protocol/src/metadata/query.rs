@@ -17,6 +17,20 @@ pub struct Lookup {
     pub name: Name,
 }
 
+/// Like [`Lookup`], but waits only briefly for the size of a file that has writers. A mount's kernel locks the directory
+/// during a lookup, so waiting for a dead writer would block all changes of that directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookupPromptly(pub Lookup);
+
+/// The reply to a [`LookupPromptly`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PromptAttributes {
+    /// The result of a [`Lookup`].
+    Current(Attributes),
+    /// The attributes without the writers' uncommitted changes. [`GetAttributes`] waits for those.
+    Committed(Attributes),
+}
+
 /// Looks up each of `names` in turn, and stops early at a symbolic link.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ResolvePath {

@@ -52,13 +52,22 @@ impl Injector {
             }
             _ => {}
         }
-        let (outgoing_links, incoming_links) = (list_links(&side, &others), list_links(&others, &side));
-        let links = match world.draw_value(0..4) {
+        self.block_links(self.draw_links(&side, &others), sleep(self.draw_outage())).await;
+    }
+
+    /// Separates `node` from `others`, in one direction or both, until `wait` returns.
+    pub async fn cut_links(&self, node: &Arc<Node>, others: &[Arc<Node>], wait: impl Future<Output = ()>) {
+        self.block_links(self.draw_links(std::slice::from_ref(node), others), wait).await;
+    }
+
+    /// Returns the links from `side` to `others`, those in the other direction, or both.
+    fn draw_links(&self, side: &[Arc<Node>], others: &[Arc<Node>]) -> Vec<(Arc<str>, Arc<str>)> {
+        let (outgoing_links, incoming_links) = (list_links(side, others), list_links(others, side));
+        match self.cluster.world.draw_value(0..4) {
             0 => outgoing_links,
             1 => incoming_links,
             _ => [outgoing_links, incoming_links].concat(),
-        };
-        self.block_links(links, sleep(self.draw_outage())).await;
+        }
     }
 
     pub(super) async fn delay_packets(&self) {

@@ -1,7 +1,7 @@
 //! Size commits, times, truncation and repairs.
 
 use epochfs_protocol::storage::WriteSummary;
-use epochfs_types::Generation;
+use epochfs_types::{FeatureVersion, Generation};
 
 use super::*;
 
@@ -28,6 +28,16 @@ fn finish_truncation(fixture: &mut Fixture, inode_id: InodeId) -> (u64, u64) {
     };
     fixture.apply(Change::FinishTruncation { inode_id, contents }).unwrap();
     (size, used_size)
+}
+
+/// Finishes the file's truncation, which must skip the groups that do not store it, and returns its `size`.
+fn finish_stored_truncation(fixture: &mut Fixture, inode_id: InodeId) -> u64 {
+    let Some(Repair::TruncateStoredGroups { contents, size }) = fixture.state.get_repair(inode_id).unwrap() else {
+        panic!("inode {inode_id} has no truncation of its stored groups");
+    };
+    assert_eq!(Vec::from_iter(fixture.state.list_batched_truncations()), [(inode_id, contents, size)]);
+    fixture.apply(Change::FinishTruncation { inode_id, contents }).unwrap();
+    size
 }
 
 fn open_with_range_leases(fixture: &mut Fixture) -> [TestHandle; 2] {
@@ -93,6 +103,19 @@ fn only_writer_truncates_its_used_groups_or_replaces_the_data() {
 }
 
 #[test]
+fn shrinking_a_large_file_skips_empty_groups_only_if_no_other_session_knows_its_size() {
+    let mut fixture = Fixture::new();
+    fixture.apply(Change::RaiseFeatureVersion(FeatureVersion::V2)).unwrap();
+    let writer = open_file_with_size(&mut fixture, 1 << 41);
+    resize_file(&mut fixture, writer, 1 << 40, None).unwrap();
+    assert_eq!(finish_stored_truncation(&mut fixture, writer.inode_id), 1 << 40);
+    fixture.open_in_new_session("file", Access::Read);
+    assert_eq!(fixture.return_lease(writer, None), Lease::Uncached);
+    resize_file(&mut fixture, writer, 30, Some(0)).unwrap();
+    assert_eq!(finish_truncation(&mut fixture, writer.inode_id), (30, 1 << 40));
+}
+
+#[test]
 fn shared_truncation_counts_uncommitted_writes_and_ignores_their_late_commits() {
     let mut fixture = Fixture::new();
     let [first, second] = open_shared_file(&mut fixture);
@@ -121,6 +144,18 @@ fn open_waits_until_an_evicted_exclusive_holders_unsaved_bytes_are_trimmed() {
     let opened = fixture.complete_open(reader).unwrap();
     assert_eq!((opened.minimum_epoch, opened.attributes.size), (Epoch(9), 100));
     assert_eq!(opened.attributes.contents.unwrap().generation, Generation(1));
+}
+
+#[test]
+fn trim_skips_empty_groups_although_opens_wait_for_it() {
+    let mut fixture = Fixture::new();
+    fixture.apply(Change::RaiseFeatureVersion(FeatureVersion::V2)).unwrap();
+    let writer = open_file_with_size(&mut fixture, 100);
+    let reader = fixture.open_in_new_session("file", Access::Read);
+    fixture.evict_session(writer.session_id, Epoch(9));
+    assert_eq!((fixture.complete_open(reader), fixture.state.list_files_to_repair().count()), (None, 0));
+    assert_eq!(finish_stored_truncation(&mut fixture, writer.inode_id), 100);
+    assert_eq!(fixture.complete_open(reader).unwrap().attributes.contents.unwrap().generation, Generation(1));
 }
 
 #[test]

@@ -36,7 +36,7 @@ impl<Item: Send + 'static, Output: Send + 'static> Batcher<Item, Output> {
         };
         if !was_sending {
             let queue = self.0.clone();
-            epochfs_runtime::spawn(async move {
+            crate::spawn(async move {
                 while let Some((items, senders)) = take_batch(&queue) {
                     for (sender, output) in senders.into_iter().zip(send_batch(items).await) {
                         // The caller may have stopped waiting.

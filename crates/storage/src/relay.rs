@@ -1,0 +1,69 @@
+//! Forwards the requests of clients that cannot reach another storage server.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_protocol::peer::Ping;
+use epochfs_protocol::relay::{ProbeServer, Relayable, Relayed};
+use epochfs_runtime::{attach_permit, record_coverage};
+use epochfs_transport::{Reply, Request, Responder};
+use tokio::time::timeout;
+
+use crate::server::{HOLD_TIMEOUT, Server};
+
+/// Longest wait for `relay_budget`. A waiting write occupies a receive buffer, which the target of another relay may
+/// need, so an unlimited wait could deadlock two servers that relay to each other.
+const BUDGET_TIMEOUT: Duration = Duration::from_millis(200);
+
+impl Server {
+    pub async fn handle_probe_server(self: Arc<Self>, ProbeServer { server_id, .. }: ProbeServer) -> bool {
+        match self.get_peer(server_id) {
+            Some(peer) => peer.control.call(&Ping { server_id }, HOLD_TIMEOUT).await == Ok(Ok(())),
+            None => server_id == self.identity.server_id,
+        }
+    }
+
+    /// Abandons the request if it cannot be forwarded, so that each reply is one of the target.
+    pub async fn handle_relayed<M: Relayable>(
+        self: Arc<Self>,
+        request: Request<Relayed<M>>,
+        responder: Responder<Relayed<M>>,
+    ) {
+        let final_reply = tokio::select! {
+            biased;
+            reply = self.forward_request(request, &responder) => reply,
+            () = responder.wait_closed() => None,
+        };
+        if let Some(Reply { response, payload }) = final_reply {
+            responder.send_with_payload(&response, payload.into());
+        }
+    }
+
+    /// Sends the target's progress replies to `responder`, and returns its final reply.
+    async fn forward_request<M: Relayable>(
+        &self,
+        Request { message: Relayed(message), payload, .. }: Request<Relayed<M>>,
+        responder: &Responder<Relayed<M>>,
+    ) -> Option<Reply<M::Response>> {
+        let target = self.get_peer(message.get_fence().server_id)?;
+        let buffer_bytes = message.get_reply_bytes().max(payload.len() as u32);
+        let acquisition = self.relay_budget.clone().acquire_many_owned(buffer_bytes);
+        let mut permit = Some(timeout(BUDGET_TIMEOUT, acquisition).await.ok()?.expect("the budget stays open"));
+        record_coverage("relay: request forwarded");
+        self.metrics.relayed_requests.inc();
+        // Each method has its own connection, so that neither records nor size queries wait behind relayed writes.
+        let channel = self.endpoint.get_channel(target.control.get_address(), M::ID as u8);
+        let mut call = channel.start_call(&message, payload.into());
+        loop {
+            let Reply { response, payload } = call.receive_reply().await.ok()?;
+            let payload = match permit.take() {
+                Some(permit) if !payload.is_empty() => attach_permit(payload, permit),
+                _ => payload,
+            };
+            if M::is_final_response(&response) {
+                return Some(Reply { response, payload });
+            }
+            responder.send_progress(&response);
+        }
+    }
+}
