@@ -14,6 +14,7 @@ mod size;
 mod size_bounds;
 mod sync;
 mod write;
+mod write_fence;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -59,6 +60,8 @@ struct State {
     claims: Claims,
     size: SizeState,
     buffer: WriteBuffer,
+    /// The result of the latest truncation that the service has announced.
+    write_fence: Option<Contents>,
     has_flush_timer: bool,
     /// Number of times that the service has announced a change of the attributes.
     attribute_change_count: u64,
@@ -75,6 +78,7 @@ impl Inode {
             claims: Claims::default(),
             size: SizeState::new(contents),
             buffer: WriteBuffer::default(),
+            write_fence: None,
             has_flush_timer: false,
             attribute_change_count: 0,
             error_count: 0,

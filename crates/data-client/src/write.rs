@@ -12,7 +12,7 @@ use epochfs_protocol::metadata::Timestamp;
 use epochfs_protocol::storage::{Refusal, Write, WriteContent, WriteStage};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_transport::Payload;
-use epochfs_types::{Epoch, Generation, GroupIndex, RequestId, SessionId};
+use epochfs_types::{DataId, Epoch, Generation, GroupIndex, RequestId, SessionId};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
@@ -31,6 +31,8 @@ pub struct WriteTarget {
     pub layout: Layout,
     /// The generation that the metadata service issued.
     pub generation: Generation,
+    /// With a lower `generation`, the write is not sent before [`WriteEvent::GenerationRequired`].
+    pub minimum_generation: Generation,
     /// The stamp of a shared write. If it is `None`, the caller must keep its exclusive lease or its claim until the
     /// write has finished. The write is then applied again if all members lose it.
     pub shared_write_time: Option<Timestamp>,
@@ -113,6 +115,11 @@ impl Writer {
         stripe_starts.take(group_count).map(|start| start.max(range.start)..get_end(start)).collect()
     }
 
+    /// Returns the highest end offset of the writes to `data_id` that a server can still apply, or 0.
+    pub fn get_unsettled_end_offset(&self, data_id: DataId) -> u64 {
+        self.shared.order.lock().get_unsettled_end_offset(data_id)
+    }
+
     /// Fails all unsaved and future writes with [`DataError::Evicted`].
     pub fn mark_evicted(&self) {
         self.shared.is_evicted.send_if_modified(|is_evicted| !std::mem::replace(is_evicted, true));
@@ -157,6 +164,11 @@ struct WriteTask<'a, O> {
 impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
     async fn run_attempts(&mut self, may_start: oneshot::Receiver<()>) -> Result<(), DataError> {
         may_start.await.expect("the order keeps the signal until it is sent");
+        let WriteTarget { generation, minimum_generation, .. } = self.write.target;
+        if generation < minimum_generation && is_safeguard_enabled(Safeguard::WriteFence) {
+            record_coverage("write: stopped by a fence");
+            self.replace_generation(minimum_generation).await?;
+        }
         let (client, group) = (&self.shared.client, self.write.group);
         let mut backoff = create_backoff();
         loop {
@@ -172,10 +184,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
             match result {
                 Some(Ok(())) => break,
                 Some(Err(Failure::Refused(Refusal::StaleGeneration { generation }))) => {
-                    let (sender, receiver) = oneshot::channel();
-                    (self.observer)(WriteEvent::GenerationRequired(sender));
-                    self.write.target.generation =
-                        receiver.await.map_err(|_| DataError::StaleGeneration { generation })?;
+                    self.replace_generation(generation).await?;
                 }
                 Some(Err(failure)) => {
                     if self.retry_state.apply_failure(&failure)? == Retry::AfterBackoff {
@@ -194,6 +203,14 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
             });
         }
         client.update_statistics(|statistics| statistics.written_bytes += self.write.payload.len() as u64);
+        Ok(())
+    }
+
+    /// Asks the observer for the file's generation, which is at least `generation`.
+    async fn replace_generation(&mut self, generation: Generation) -> Result<(), DataError> {
+        let (sender, receiver) = oneshot::channel();
+        (self.observer)(WriteEvent::GenerationRequired(sender));
+        self.write.target.generation = receiver.await.map_err(|_| DataError::StaleGeneration { generation })?;
         Ok(())
     }
 

@@ -31,6 +31,8 @@ pub enum Safeguard {
     ReplacedDiskDrain,
     /// A group refuses a write from before a truncation.
     TruncateGeneration,
+    /// A client that has been told of a truncation starts no write of an older generation.
+    WriteFence,
     /// The `Range` leases of waiting opens end when an `Exclusive` holder becomes `Uncached`.
     RangeRevocation,
     /// A write that extends a file checks its predecessor before it enters a later configuration.

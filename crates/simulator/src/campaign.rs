@@ -25,6 +25,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::LastCopyCheck,
     Safeguard::ReplacedDiskDrain,
     Safeguard::TruncateGeneration,
+    Safeguard::WriteFence,
     Safeguard::RangeRevocation,
     Safeguard::PredecessorCheck,
     Safeguard::StripeEndSave,

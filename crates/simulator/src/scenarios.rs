@@ -27,7 +27,7 @@ use self::partitions::{
     client_cut_off_from_servers, lease_holder_cut_off_from_all_servers, lookups_of_a_dead_clients_files,
     metadata_leader_cut_off_from_a_server,
 };
-use self::trims::trims_after_a_client_crash;
+use self::trims::{shrinks_of_a_shared_file, trims_after_a_client_crash};
 use crate::cluster::Cluster;
 use crate::faults::Fault::{self, *};
 use crate::faults::Injector;
@@ -75,6 +75,7 @@ define_scenarios! {
     metadata_leader_cut_off_from_a_server: partitions::adjust_settings,
     lease_holder_cut_off_from_all_servers: partitions::adjust_settings,
     lookups_of_a_dead_clients_files: partitions::adjust_settings,
+    shrinks_of_a_shared_file: trims::adjust_settings,
     trims_after_a_client_crash: trims::adjust_settings,
     bounded_requests_after_a_crash: |settings| settings.server_count = 6,
     full_pool: |settings| (settings.server_count, settings.store.capacity_bytes) = (4, Some(SMALL_CAPACITY_BYTES)),

@@ -103,6 +103,11 @@ fn missing_truncate_generation_is_detected() {
 }
 
 #[test]
+fn missing_write_fence_is_detected() {
+    require_detection(Safeguard::WriteFence, "shrinks_of_a_shared_file");
+}
+
+#[test]
 fn missing_range_revocation_is_detected() {
     require_detection(Safeguard::RangeRevocation, "eviction_of_a_waiting_open");
 }

@@ -47,9 +47,11 @@ fn get_durability(lease: Lease) -> Durability {
     if matches!(lease, Lease::Exclusive | Lease::Range) { Durability::Stable } else { Durability::Volatile }
 }
 
-fn build_target(Contents { layout, generation }: Contents, lease: Lease, time: Timestamp) -> WriteTarget {
-    let is_shared = get_durability(lease) == Durability::Volatile;
-    WriteTarget { layout, generation, shared_write_time: is_shared.then_some(time), confirmed_epoch: None }
+/// The write must start before `state` is unlocked, so that [`Inode::fence_writes`] either stops it or reports it.
+fn build_target(Contents { layout, generation }: Contents, state: &State, time: Timestamp) -> WriteTarget {
+    let shared_write_time = (get_durability(state.lease) == Durability::Volatile).then_some(time);
+    let minimum_generation = state.get_minimum_generation(layout);
+    WriteTarget { layout, generation, minimum_generation, shared_write_time, confirmed_epoch: None }
 }
 
 /// Removes those of the first `pieces` whose `results` are successes, and returns the first error.
@@ -220,7 +222,7 @@ impl Inode {
     /// Sends the buffered writes.
     pub(super) fn flush_dirty(self: &Arc<Self>, state: &mut State) {
         let Some((dirty, mut permit)) = state.buffer.take_dirty() else { return };
-        let target = build_target(state.size.bounds.contents, state.lease, state.size.get_last_change_time());
+        let target = build_target(state.size.bounds.contents, state, state.size.get_last_change_time());
         let epoch = self.session.resources.storage.get_epoch();
         for data in build_requests(target.layout, dirty) {
             let share: u64 = data.get_ranges().iter().map(|range| range.end - range.start + WRITE_OVERHEAD_BYTES).sum();
@@ -308,7 +310,7 @@ impl Inode {
         let time = state.size.record_change(0, time);
         let (epoch, durability) = (self.session.resources.storage.get_epoch(), get_durability(state.lease));
         let confirmed_epoch = predecessors.map(|predecessors| predecessors.get_confirmed_epoch(&state, epoch));
-        let target = WriteTarget { confirmed_epoch, ..build_target(contents, state.lease, time) };
+        let target = WriteTarget { confirmed_epoch, ..build_target(contents, &state, time) };
         let write_index = state.buffer.begin_write(epoch, None);
         self.session.writer.start_write(target, data, move |event| {
             let result = match event {

@@ -106,7 +106,7 @@ impl Session {
         let _ = receiver.await;
     }
 
-    async fn apply_notification(&self, notification: Notification) -> Result<(), Error> {
+    async fn apply_notification(self: &Arc<Self>, notification: Notification) -> Result<(), Error> {
         match notification {
             Notification::Recall { inode_id, handle_id, granted_by } => {
                 self.wait_for_request(granted_by).await;
@@ -124,6 +124,10 @@ impl Session {
                     inode.record_attribute_change();
                 });
                 let uncommitted = inode.and_then(|inode| inode.get_uncommitted());
+                self.call_metadata(&ReportSize { query_id, uncommitted }).await
+            }
+            Notification::FenceWrites { inode_id, contents, query_id } => {
+                let uncommitted = Some(Inode::fence_writes(self, inode_id, contents));
                 self.call_metadata(&ReportSize { query_id, uncommitted }).await
             }
             Notification::RecallRanges { inode_id, query_id } => {

@@ -87,6 +87,13 @@ impl<S> WriteOrder<S> {
         self.entries.first_key_value().map_or(self.next_request_id, |(request_id, _)| *request_id)
     }
 
+    pub fn get_unsettled_end_offset(&self, data_id: DataId) -> u64 {
+        let footprints = self.entries.values().flat_map(|entry| &entry.footprint);
+        let ranges =
+            footprints.filter(|footprint| footprint.data_id == data_id).flat_map(|footprint| &footprint.ranges);
+        ranges.map(|range| range.end).max().unwrap_or(0)
+    }
+
     fn remove_footprint(&mut self, request_id: RequestId, Footprint { data_id, group, ranges }: Footprint) {
         let Some(last_writes) = self.last_writes.get_mut(&(data_id, group)) else { return };
         let own_ranges = ranges

@@ -18,6 +18,7 @@ fn start_write(writer: &Writer, is_shared: bool, offset: u64, text: &'static str
     let target = WriteTarget {
         layout: LAYOUT,
         generation: Generation(0),
+        minimum_generation: Generation(0),
         shared_write_time: is_shared.then(Default::default),
         confirmed_epoch: None,
     };

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochfs_data_client::{DataError, Truncation};
-use epochfs_protocol::metadata::{Contents, InodeId};
+use epochfs_protocol::metadata::{Contents, InodeId, Notification};
 use epochfs_protocol::storage::FindStoredFiles;
+use epochfs_runtime::record_coverage;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
@@ -15,6 +16,8 @@ use crate::state::{Change, EndOffset, Repair, Topic};
 
 const MAX_CONCURRENT_REPAIR_COUNT: usize = 64;
 const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
+/// If a writer has not answered a `FenceWrites` within this time, all groups are truncated.
+const FENCE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 fn build_truncation(Contents { layout, generation }: Contents, size: u64) -> Truncation {
@@ -71,6 +74,10 @@ impl Leader {
     async fn repair_file(&self, inode_id: InodeId) -> RequestResult<InodeId> {
         let change = match self.read_state(|state| state.get_repair(inode_id))? {
             None | Some(Repair::TruncateStoredGroups { .. }) => return Ok(inode_id),
+            Some(Repair::FindUsedSize { contents, minimum_used_size }) => {
+                let used_size = self.fence_writers(inode_id, contents).await?.max(minimum_used_size);
+                Change::SetUsedSize { inode_id, contents, used_size }
+            }
             Some(Repair::Truncate { contents, size, used_size }) => {
                 self.service.metrics.truncations.inc();
                 let truncation = build_truncation(contents, size);
@@ -87,6 +94,21 @@ impl Leader {
         };
         self.propose_small(change).await?;
         Ok(inode_id)
+    }
+
+    /// Returns an offset that no shared write of a generation below that of `contents` has exceeded, or will.
+    async fn fence_writers(&self, inode_id: InodeId, contents: Contents) -> RequestResult<u64> {
+        let build_fence = |query_id| Notification::FenceWrites { inode_id, contents, query_id };
+        let writers = self.read_state(|state| Ok(state.list_writers(inode_id)))?.into_iter();
+        let reports = writers.map(|(id, _)| self.request_report(id, build_fence, self.wait_for_session_end(id)));
+        let Ok(reports) = tokio::time::timeout(FENCE_TIMEOUT, try_join_all(reports)).await else {
+            record_coverage("truncate: a writer did not answer");
+            return Ok(u64::MAX);
+        };
+        let unsettled_end_offset = reports?.into_iter().flatten().flatten().map(|report| report.end_offset).max();
+        // This query starts after the reports, so it includes every write that they omit.
+        let stored_end_offset = self.query_end_offset(contents, false).await?.writes.end_offset;
+        Ok(stored_end_offset.max(unsettled_end_offset.unwrap_or(0)))
     }
 
     pub(super) async fn query_end_offset(&self, contents: Contents, should_save: bool) -> RequestResult<EndOffset> {

@@ -72,6 +72,12 @@ pub enum Change {
     RaiseFeatureVersion(FeatureVersion),
     /// A client's request while the members' disks are full. It fails with `NoSpace` if it would add a row.
     MutateWithoutSpace(Mutate),
+    /// No write of a generation below that of `contents` has reached or will reach `used_size`.
+    SetUsedSize {
+        inode_id: InodeId,
+        contents: Contents,
+        used_size: u64,
+    },
 }
 
 /// The leader's options that affect the results of changes.

@@ -187,6 +187,7 @@ impl State {
             Change::ReleaseUnreferencedData => self.release_unreferenced_data(),
             Change::RetireDataIds => self.header.last_retired_id = self.header.last_id,
             Change::CommitEndOffset { inode_id, end_offset } => self.commit_end_offset(inode_id, end_offset)?,
+            Change::SetUsedSize { inode_id, contents, used_size } => self.set_used_size(inode_id, contents, used_size),
             Change::FinishTruncation { inode_id, contents } => self.finish_truncation(inode_id, contents)?,
             Change::FinishSizeRecovery { inode_id, eviction_epoch, end_offset, save_epoch } => {
                 self.header.minimum_epoch = self.header.minimum_epoch.max(save_epoch);

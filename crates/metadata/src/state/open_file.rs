@@ -58,6 +58,9 @@ pub struct Truncation {
     /// Whether only the groups that store anything of the file are truncated, instead of all below `used_size`.
     #[serde(with = "epochfs_types::since_v2")]
     pub skips_empty_groups: bool,
+    /// The old size, until the leader has determined `used_size` from it and from the other writers.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub minimum_used_size: Option<u64>,
 }
 
 /// The state of an open file that belongs to no session. The repairs run in the order of their fields.

@@ -14,6 +14,8 @@ use super::{EndOffset, State, StateResult, require};
 /// Work on the storage servers that must finish before a file's size or generation is returned again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Repair {
+    /// Precedes the `Truncate` of a file with other writers. Ends with `Change::SetUsedSize`.
+    FindUsedSize { contents: Contents, minimum_used_size: u64 },
     /// Ends with `Change::FinishTruncation`.
     Truncate { contents: Contents, size: u64, used_size: u64 },
     /// A truncation with `skips_empty_groups`. Ends with `Change::FinishTruncation`.
@@ -142,6 +144,9 @@ impl State {
     pub fn get_repair(&self, inode_id: InodeId) -> StateResult<Option<Repair>> {
         let status = self.get_status(inode_id);
         Ok(match (status.truncation, status.size_recovery) {
+            (Some(Truncation { contents, minimum_used_size: Some(minimum_used_size), .. }), _) => {
+                Some(Repair::FindUsedSize { contents, minimum_used_size })
+            }
             (Some(Truncation { contents, size, skips_empty_groups: true, .. }), _) => {
                 Some(Repair::TruncateStoredGroups { contents, size })
             }
@@ -153,6 +158,17 @@ impl State {
             }
             (None, None) => None,
         })
+    }
+
+    /// Only the first result counts, so that a former leader's delayed request reaches no group that the next one skips.
+    pub(super) fn set_used_size(&mut self, inode_id: InodeId, contents: Contents, used_size: u64) {
+        self.update_status(inode_id, |status| {
+            if let Some(truncation) = status.truncation.as_mut().filter(|truncation| truncation.contents == contents)
+                && truncation.minimum_used_size.take().is_some()
+            {
+                truncation.used_size = used_size;
+            }
+        });
     }
 
     pub(super) fn finish_truncation(&mut self, inode_id: InodeId, contents: Contents) -> StateResult<()> {

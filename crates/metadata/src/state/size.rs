@@ -236,10 +236,11 @@ impl State {
         contents.generation.0 += 1;
         (data.allocated_bytes, data.is_written) = (data.allocated_bytes.min(size), true);
         inode.body = Body::Regular(data);
-        let skips_empty_groups = is_quiescent
-            && used_size / u64::from(contents.layout.stripe_size_bytes) > MAX_UNSEARCHED_STRIPE_COUNT
+        let is_worth_narrowing = used_size / u64::from(contents.layout.stripe_size_bytes) > MAX_UNSEARCHED_STRIPE_COUNT
             && self.get_feature_version() >= FeatureVersion::V2;
-        let truncation = Truncation { contents, size, used_size, skips_empty_groups };
+        let skips_empty_groups = is_worth_narrowing && is_quiescent;
+        let minimum_used_size = (is_worth_narrowing && !is_quiescent && used_size == u64::MAX).then_some(inode.size);
+        let truncation = Truncation { contents, size, used_size, skips_empty_groups, minimum_used_size };
         self.update_status(inode_id, |status| status.truncation = Some(truncation));
         Ok(())
     }

@@ -118,6 +118,17 @@ pub enum Notification {
         /// An `Uncached` handle.
         handle_id: RequestId,
     },
+    /// The file is being shrunk. The client must start no more writes of an older generation than that of `contents`,
+    /// also after an open that is in flight. It then sends [`ReportSize`] with the highest end offset of its writes that
+    /// are not acknowledged, without waiting for them.
+    FenceWrites {
+        /// The file.
+        inode_id: InodeId,
+        /// Its contents after the truncation.
+        contents: super::Contents,
+        /// Identifies the query.
+        query_id: u64,
+    },
 }
 
 /// Answers a [`Notification`] that has a `query_id`. It changes no stored state.

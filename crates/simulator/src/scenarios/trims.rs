@@ -1,11 +1,11 @@
-//! The trims of a crashed client's files: what they discard, and how many records they write.
+//! Trims and shrinks: what they discard, and how many records they write.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_client::{Client, Error, File, OpenOptions};
 use epochfs_protocol::admin::SetMigration;
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use tokio::time::sleep;
 
 use super::run_without_error;
@@ -92,4 +92,46 @@ pub(super) async fn trims_after_a_client_crash(injector: Arc<Injector>) {
         "a trim and a shrink of {FILE_COUNT} files wrote {record_count} records; expected {expected_count}"
     );
     set_paused(false).await;
+}
+
+/// Another client writes to groups that the file has not used: after one shrink, and during another.
+pub(super) async fn shrinks_of_a_shared_file(injector: Arc<Injector>) {
+    const PATH: &str = "/shared";
+    let (cluster, world) = (&injector.cluster, &injector.cluster.world);
+    let [writer, truncator] = world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let open_file = |options| move |client: Client| async move { client.open_path(PATH, options).await.map(Arc::new) };
+    let truncated_file = run_without_error(&truncator, open_file(OpenOptions::CREATE)).await;
+    // It rules out `Range` leases.
+    let _reader = run_without_error(&truncator, open_file(OpenOptions::READ)).await;
+    let written_file = run_without_error(&writer, open_file(OpenOptions::WRITE)).await;
+    let save_stripe = |stripe_index: u64| {
+        let file = written_file.clone();
+        run_without_error(&writer, move |_| async move {
+            file.write(stripe_index * STRIPE_BYTES, SAVED_DATA.into()).await?;
+            file.sync().await
+        })
+    };
+    let shrink_file = || {
+        let file = truncated_file.clone();
+        run_without_error(&truncator, |_| async move { file.set_size(1).await })
+    };
+    // A commit of an old generation is ignored.
+    let check_committed_size = async |stripe_index: u64| {
+        let attributes = run_without_error(&truncator, |client| async move { client.resolve_path(PATH).await }).await;
+        let expected_size = stripe_index * STRIPE_BYTES + SAVED_DATA.len() as u64;
+        assert_eq!(attributes.committed_size, expected_size, "{PATH} has lost the saved stripe {stripe_index}");
+    };
+    save_stripe(1).await;
+    shrink_file().await;
+    save_stripe(2).await;
+    check_committed_size(2).await;
+
+    let shrink_later = async {
+        sleep(Duration::from_millis(300)).await;
+        shrink_file().await;
+    };
+    join(injector.isolate_nodes(std::slice::from_ref(&writer), &[NodeKind::Storage], shrink_later), save_stripe(9))
+        .await;
+    check_committed_size(9).await;
+    assert_eq!(world.get_coverage_count(TRUNCATION_EVENT), 2 + 10, "wrong number of records for two shrinks");
 }

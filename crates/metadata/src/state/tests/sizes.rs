@@ -116,6 +116,20 @@ fn shrinking_a_large_file_skips_empty_groups_only_if_no_other_session_knows_its_
 }
 
 #[test]
+fn shared_truncation_keeps_the_first_used_size() {
+    let mut fixture = Fixture::new();
+    fixture.apply(Change::RaiseFeatureVersion(FeatureVersion::V2)).unwrap();
+    let [writer @ TestHandle { inode_id, .. }, _] = open_shared_file(&mut fixture);
+    resize_file(&mut fixture, writer, 50, Some(900)).unwrap();
+    let repair = fixture.state.get_repair(inode_id).unwrap();
+    let Some(Repair::FindUsedSize { contents, minimum_used_size: 900 }) = repair else { panic!("got {repair:?}") };
+    for used_size in [u64::MAX, 1000] {
+        fixture.apply(Change::SetUsedSize { inode_id, contents, used_size }).unwrap();
+    }
+    assert_eq!(finish_truncation(&mut fixture, inode_id), (50, u64::MAX));
+}
+
+#[test]
 fn shared_truncation_counts_uncommitted_writes_and_ignores_their_late_commits() {
     let mut fixture = Fixture::new();
     let [first, second] = open_shared_file(&mut fixture);
