@@ -3,7 +3,6 @@
 use anyhow::{Context, Result, bail};
 use epochfs_map::{Server, ServerState};
 use epochfs_protocol::admin::Status;
-use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 
 /// Returns whether the disks of all of `names` may be destroyed, or an error if a drain has ended in another way.
 ///
@@ -24,8 +23,7 @@ pub fn are_drained(status: &Status, names: &[String]) -> Result<bool> {
         let is_needed_earlier_disk = |server: &Server| {
             server.is_in_service() && server.name.split_once('~').is_some_and(|(prefix, _)| prefix == name)
         };
-        is_drained &=
-            !(iter_servers().any(is_needed_earlier_disk) && is_safeguard_enabled(Safeguard::ReplacedDiskDrain));
+        is_drained &= !iter_servers().any(is_needed_earlier_disk);
     }
     Ok(is_drained)
 }

@@ -6,9 +6,9 @@ use std::path::{Component, Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use epochfs_map::{ClusterMap, ExistingFiles, Layout};
-use epochfs_protocol::admin::{DiscardLostData, ListDamagedGroups};
+use epochfs_protocol::admin::{DiscardLostData, ListCorruptData, ListDamagedGroups};
 use epochfs_protocol::metadata::{FileCursor, InodeId, ListFiles, PrepareDataLoss, ResolvePath};
-use epochfs_types::{DataId, GroupIndex, ServerId, Version};
+use epochfs_types::{DataId, FeatureVersion, GroupIndex, ServerId, Version};
 use serde::Serialize;
 
 use crate::{AdminClient, Service};
@@ -47,7 +47,7 @@ pub struct StripeLocation {
     pub former_servers: Vec<String>,
 }
 
-/// A file with stripes in groups in which some data has no copy on a server that is up.
+/// A file with stripes in groups in which some data has no copy on a server that is up, or with unrepairable blocks.
 #[derive(Clone, Debug, Serialize)]
 pub struct DamagedFile {
     /// Path from the file system's root.
@@ -95,10 +95,15 @@ impl AdminClient {
     /// Returns the files that have stripes in damaged groups, ordered by path.
     pub async fn list_damaged_files(&self) -> Result<Vec<DamagedFile>> {
         let damaged_groups = self.call_service(Service::Map, &ListDamagedGroups).await?;
-        let damaged_groups: BTreeMap<_, _> =
-            damaged_groups.into_iter().map(|row| (row.group, row.down_server_names)).collect();
-        let rows = self.get_map().await?.groups;
-        let has_damage = !damaged_groups.is_empty() || rows.iter().any(|row| row.data_loss.is_some());
+        let mut damage: BTreeMap<_, _> =
+            damaged_groups.into_iter().map(|row| ((row.group, None), row.down_server_names)).collect();
+        let ClusterMap { groups: rows, feature_version, .. } = self.get_map().await?;
+        if feature_version >= FeatureVersion::V2 {
+            for row in self.call_service(Service::Map, &ListCorruptData).await? {
+                damage.entry((row.location.group, row.location.data_id)).or_insert(row.down_server_names);
+            }
+        }
+        let has_damage = !damage.is_empty() || rows.iter().any(|row| row.data_loss.is_some());
         let (mut files, mut next_cursor) = (Vec::new(), has_damage.then(FileCursor::default));
         while let Some(cursor) = next_cursor {
             let page = self.call_service(Service::Metadata, &ListFiles { cursor }).await??;
@@ -114,7 +119,8 @@ impl AdminClient {
                 };
                 for (group, stripe_count) in count_stripes_by_group(listed.layout, listed.size, rows.len() as u32) {
                     let is_discarded = rows[group.to_usize()].may_have_lost(listed.layout.data_id, Version::ZERO);
-                    let down_servers = damaged_groups.get(&group);
+                    let down_servers =
+                        damage.get(&(group, None)).or_else(|| damage.get(&(group, Some(listed.layout.data_id))));
                     if is_discarded || down_servers.is_some() {
                         file.damaged_stripe_count += stripe_count;
                         file.is_lost |= is_discarded || down_servers.is_some_and(Vec::is_empty);

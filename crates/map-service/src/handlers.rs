@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use epochfs_map::{MapDelta, MigrationSettings, RoutingDelta};
 use epochfs_protocol::admin::{
-    AdminRefusal, ChangeReport, ChangeServers, CheckStop, DamagedGroup, DiscardLostData, GetHistory, GetMap, GetStatus,
-    History, ListDamagedGroups, RaiseMapVersion, SetMigration, Status,
+    AdminRefusal, ChangeReport, ChangeServers, CheckStop, CorruptData, DamagedGroup, DiscardLostData, GetHistory,
+    GetMap, GetStatus, History, ListCorruptData, ListDamagedGroups, RaiseMapVersion, SetMigration, Status,
 };
 use epochfs_protocol::map::{
-    Capacity, EndSessions, GetCapacity, GetRevision, Heartbeat, HeartbeatResponse, RegisterServer, Registration,
-    RegistrationRefusal, ReportCorruptTail, WatchMap,
+    Capacity, EndSessions, GetCapacity, GetRevision, GetUnrepairableData, Heartbeat, HeartbeatResponse, RegisterServer,
+    Registration, RegistrationRefusal, ReportCorruptTail, ReportUnrepairableData, UnrepairableData, WatchMap,
 };
 use epochfs_protocol::storage::GetRouting;
 use epochfs_protocol::{LeaderResponse, Method};
@@ -34,6 +34,9 @@ impl Service {
         self.add_method(router, Self::activate_proposals);
         self.add_method(router, Self::report_complete);
         self.add_method(router, Self::report_corrupt_tail);
+        self.add_method(router, Self::report_unrepairable_data);
+        self.add_method(router, Self::get_unrepairable_data);
+        self.add_method(router, Self::list_corrupt_data);
         self.add_method(router, Self::get_revision);
         self.add_method(router, Self::end_sessions);
         self.add_method(router, Self::get_capacity);
@@ -110,6 +113,26 @@ impl Service {
 
     async fn raise_feature_version(self: Arc<Self>, request: RaiseMapVersion) -> LeaderResponse<()> {
         self.commit_operation(Operation::RaiseFeatureVersion(request.0)).await.map(drop)
+    }
+
+    async fn report_unrepairable_data(self: Arc<Self>, report: ReportUnrepairableData) -> LeaderResponse<()> {
+        self.commit_operation(Operation::ReportUnrepairableData(report)).await.map(drop)
+    }
+
+    async fn get_unrepairable_data(
+        self: Arc<Self>,
+        request: GetUnrepairableData,
+    ) -> LeaderResponse<Vec<UnrepairableData>> {
+        self.node.confirm_leadership().await?;
+        let view = self.get_view();
+        let record = view.state.server_records.get(&request.server_id);
+        Ok(record.map(|record| record.get_unrepairable_data().to_vec()).unwrap_or_default())
+    }
+
+    async fn list_corrupt_data(self: Arc<Self>, _: ListCorruptData) -> LeaderResponse<Vec<CorruptData>> {
+        self.node.confirm_leadership().await?;
+        let view = self.get_view();
+        Ok(run_blocking(move || status::list_corrupt_data(&view.state)).await)
     }
 
     async fn get_revision(self: Arc<Self>, _: GetRevision) -> LeaderResponse<Revision> {

@@ -10,7 +10,7 @@ use epochfs_types::{Epoch, FeatureVersion, GroupIndex, Revision, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::LeaderResponse;
-use crate::map::{Capacity, ServerStatistics};
+use crate::map::{Capacity, ServerStatistics, UnrepairableData};
 
 crate::define_methods! {
     400, Administrator: GetStatus => LeaderResponse<Status>;
@@ -23,6 +23,7 @@ crate::define_methods! {
     407, Administrator: ReadMapBackup => LeaderResponse<Vec<u8>>;
     408, Administrator: RestoreMap => LeaderResponse<Result<Epoch, AdminRefusal>>;
     409, Administrator: DiscardLostData => LeaderResponse<Option<u32>>;
+    430, Administrator: ListCorruptData => LeaderResponse<Vec<CorruptData>>;
     475, Administrator: RaiseMapVersion => LeaderResponse<()>;
 }
 
@@ -139,6 +140,7 @@ pub struct MigrationStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Diagnosis {
     /// The kind of condition.
+    #[serde(serialize_with = "serialize_kind")]
     pub kind: DiagnosisKind,
     /// Names of the servers concerned.
     pub server_names: Vec<String>,
@@ -219,6 +221,16 @@ impl DiagnosisKind {
             | Self::ClientSilent => Health::Ok,
         }
     }
+}
+
+/// Replaces a kind that a program of [`FeatureVersion::V1`] cannot decode, so that it still prints the message.
+fn serialize_kind<S: serde::Serializer>(kind: &DiagnosisKind, serializer: S) -> Result<S::Ok, S::Error> {
+    let known_kind = match kind.get_health() {
+        _ if *kind <= DiagnosisKind::MemberDown || FeatureVersion::get_encoding() >= FeatureVersion::V2 => *kind,
+        Health::Unavailable => DiagnosisKind::WritesBlocked,
+        Health::Degraded | Health::Ok => DiagnosisKind::ServerDown,
+    };
+    known_kind.serialize(serializer)
 }
 
 /// Sorts `diagnoses`, most severe first, and returns the health that they imply.
@@ -377,6 +389,19 @@ pub struct DamagedGroup {
     /// The group.
     pub group: GroupIndex,
     /// Names of the servers that are down and may have the data. If it is empty, the data is permanently lost.
+    pub down_server_names: Vec<String>,
+}
+
+/// Returns the data that is corrupt on every holder that is up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListCorruptData;
+
+/// Data that is corrupt on every holder that is up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CorruptData {
+    /// Its group and file.
+    pub location: UnrepairableData,
+    /// Names of the servers that are down and may have a valid copy. If it is empty, the data is permanently lost.
     pub down_server_names: Vec<String>,
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_map::{MapDelta, Member};
-use epochfs_types::{Epoch, GroupIndex, Incarnation, REPLICA_COUNT, Revision, ServerId, SessionId, Version};
+use epochfs_types::{DataId, Epoch, GroupIndex, Incarnation, REPLICA_COUNT, Revision, ServerId, SessionId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::LeaderResponse;
@@ -19,6 +19,8 @@ crate::define_methods! {
     306, Server: EndSessions => LeaderResponse<Epoch>;
     307, Client: GetCapacity => LeaderResponse<Capacity>;
     308, Server: ReportCorruptTail => LeaderResponse<()>;
+    330, Server: ReportUnrepairableData => LeaderResponse<()>;
+    331, Server: GetUnrepairableData => LeaderResponse<Vec<UnrepairableData>>;
 }
 
 /// Time between two heartbeats of a storage server.
@@ -173,6 +175,33 @@ pub struct ReportCorruptTail {
     pub group: GroupIndex,
     /// Identifies the proposal. The report is ignored if that is no longer current.
     pub proposal_revision: Revision,
+}
+
+/// Locates blocks that are corrupt on one server, and of which no server that is up has a valid copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct UnrepairableData {
+    /// Their group.
+    pub group: GroupIndex,
+    /// Their file. `None` stands for any file, if there are too many to list.
+    pub data_id: Option<DataId>,
+}
+
+/// Replaces the sender's list of unrepairable data. The map service keeps it across restarts of the sender.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportUnrepairableData {
+    /// The sender.
+    pub member: Member,
+    /// Orders the reports of one incarnation.
+    pub sequence: u64,
+    /// The whole list.
+    pub entries: Vec<UnrepairableData>,
+}
+
+/// Returns the entries of a server's last [`ReportUnrepairableData`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetUnrepairableData {
+    /// The server.
+    pub server_id: ServerId,
 }
 
 /// Reports that a member has finished its backfill. Entries that name another configuration are ignored.

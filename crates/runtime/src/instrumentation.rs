@@ -27,8 +27,10 @@ pub enum Safeguard {
     StopAfterRecovery,
     /// `remove --lost` keeps the last copy of any data.
     LastCopyCheck,
-    /// A drain also waits for the disks that the server had before a restart.
-    ReplacedDiskDrain,
+    /// A server reports the data that it cannot repair.
+    UnrepairableReport,
+    /// A dry run does not count a copy that its server already has.
+    ExistingCopyForecast,
     /// A group refuses a write from before a truncation.
     TruncateGeneration,
     /// A client that has been told of a truncation starts no write of an older generation.

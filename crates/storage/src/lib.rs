@@ -9,7 +9,7 @@
 //! | Requests for other servers | `relay` |
 //! | Configuration changes | `coordinator`, `staging` |
 //! | Copying between servers | `transfer`, `transfer_source`, `backfill`, `pacer` |
-//! | Maintenance | `deletion`, `scrub`, `survey` |
+//! | Maintenance | `deletion`, `scrub`, `repair`, `unrepairable`, `survey` |
 
 mod admission;
 mod append;
@@ -38,6 +38,7 @@ mod stored_files;
 mod survey;
 mod transfer;
 mod transfer_source;
+mod unrepairable;
 mod window;
 mod write;
 

@@ -111,7 +111,10 @@ impl Server {
         for block in split_into_blocks(extent.get_range()) {
             if self.groups.store.read_extent(stored, block.clone()).await.is_err() {
                 let fragment = Extent { offset: block.start, length: block.end - block.start, ..extent };
-                replacements.extend(self.fetch_block(&sources, fragment).await);
+                match self.fetch_block(&sources, fragment).await {
+                    Some(replacement) => replacements.push(replacement),
+                    None => self.failed_repairs.insert(group, fragment),
+                }
             }
         }
         let is_current = |locked: &LockedGroup<'_>| extent.version <= locked.get_log_end() && !replacements.is_empty();

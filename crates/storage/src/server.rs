@@ -24,6 +24,7 @@ use crate::peer::Peer;
 use crate::repair::CorruptExtents;
 use crate::retention::RetainedPayloads;
 use crate::space::SpaceHolds;
+use crate::unrepairable::FailedRepairs;
 use crate::window::Window;
 
 /// Longest time for which a request waits for a map, a configuration change or an earlier record.
@@ -66,6 +67,7 @@ pub struct Server {
     /// Signals that a peer has begun to refuse connections, which the next heartbeat should report at once.
     pub peer_refused: Arc<Notify>,
     pub corrupt_extents: CorruptExtents,
+    pub failed_repairs: FailedRepairs,
     pub retained_payloads: RetainedPayloads,
     pub shared_files: SharedFiles,
     pub space_holds: SpaceHolds,

@@ -89,6 +89,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         backfill_changed: Default::default(),
         peer_refused: Default::default(),
         corrupt_extents: Default::default(),
+        failed_repairs: Default::default(),
         retained_payloads: RetainedPayloads::new(budget_bytes),
         shared_files: Default::default(),
         space_holds: Default::default(),
@@ -104,6 +105,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let _heartbeats = spawn_isolated("heartbeat", server.clone().send_heartbeats());
     let _backfill = spawn_owned(server.clone().run_backfill());
     let _repairs = spawn_owned(server.clone().run_repairs());
+    let _reports = spawn_owned(server.clone().report_unrepairable_data());
     let _scrub = spawn_owned(server.clone().run_scrub(options.scrub_interval));
     tokio::select! {
         error = server.groups.store.run_until_failed() => Err(error.into()),

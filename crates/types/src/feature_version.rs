@@ -36,6 +36,11 @@ impl FeatureVersion {
         if number >= Self::V2 as u16 { Self::V2 } else { Self::V1 }
     }
 
+    /// Returns the version whose encoding the current call of serde uses.
+    pub fn get_encoding() -> Self {
+        ENCODING_VERSION.get()
+    }
+
     /// Runs `operation`, whose calls of serde use the encoding of this version.
     pub fn run_with_encoding<T>(self, operation: impl FnOnce() -> T) -> T {
         struct RestoreGuard(FeatureVersion);

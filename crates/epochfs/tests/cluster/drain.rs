@@ -112,3 +112,22 @@ fn weight_sets_the_share_of_the_groups() {
         ["storage-0", "storage-1"].map(|name| cluster.get_server_status(name)["member_group_count"].as_u64().unwrap());
     assert!(group_counts[0].abs_diff(600) <= 1 && group_counts[1].abs_diff(300) <= 1, "{group_counts:?}");
 }
+
+#[test]
+fn drain_waits_for_the_disk_that_a_server_had_before_its_restart() {
+    let cluster = TestCluster::start(4, 0);
+    let checkpoint = Checkpoint::new(0, 16 * MIB).write(&cluster);
+    cluster.run_command(&["migration", "pause"]);
+    cluster.run_command(&["server", "drain", "storage-0"]);
+    // With two usable servers, no copy can be restored.
+    cluster.kill_node("storage-1");
+    cluster.destroy_node("storage-0");
+    cluster.run_local("start", &["storage-0"]);
+    wait_until("the empty disk has registered", || cluster.get_server_status("storage-0")["state"] == "standby");
+    cluster.run_refused(&["server", "drain", "storage-0", "--wait", "--timeout", "1s"]);
+    assert_eq!(cluster.get_server_status("storage-0")["state"], "drained");
+    cluster.run_local("start", &["storage-1"]);
+    cluster.run_command(&["migration", "resume"]);
+    cluster.run_command(&["server", "drain", "storage-0", "--wait"]);
+    checkpoint.verify(&cluster);
+}

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochfs_map::{Candidate, Server, ServerState, compute_replica_quotas, plan_placement};
 use epochfs_protocol::admin::{AdminRefusal, ChangeReport, ServerChange, ServerForecast};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{REPLICA_COUNT, ServerId};
 
 use super::{Change, MapState};
@@ -202,8 +203,11 @@ impl MapState {
         let mut gains = BTreeMap::<ServerId, u32>::new();
         for ((old, new), group) in previous.group_records.iter().zip(&self.group_records).zip(&previous.map.groups) {
             let Some((old_target, new_target)) = old.target.zip(new.target) else { continue };
-            let needs_copy =
-                |id: &ServerId| !old_target.contains(id) && group.iter_holders().all(|holder| holder != (*id, true));
+            let has_copy = |id: ServerId| {
+                group.iter_holders().any(|holder| holder == (id, true))
+                    && is_safeguard_enabled(Safeguard::ExistingCopyForecast)
+            };
+            let needs_copy = |id: &ServerId| !old_target.contains(id) && !has_copy(*id);
             new_target.into_iter().filter(needs_copy).for_each(|id| *gains.entry(id).or_default() += 1);
         }
         let group_bytes = previous.estimate_group_bytes();

@@ -7,6 +7,7 @@ mod activation;
 mod admission;
 mod change;
 mod coordinators;
+mod corruption;
 mod credentials;
 mod data_loss;
 mod members;
@@ -25,7 +26,7 @@ use epochfs_map::{ClusterMap, Group, GroupPlacement, Member, MigrationSettings, 
 use epochfs_protocol::admin::{AdminRefusal, ChangeReport, DiscardLostData, EpochRecord, ServerChange, SetMigration};
 use epochfs_protocol::map::{
     ActivateProposals, EndSessions, RegisterServer, Registration, RegistrationRefusal, ReportComplete,
-    ReportCorruptTail, ServerStatistics,
+    ReportCorruptTail, ReportUnrepairableData, ServerStatistics,
 };
 use epochfs_types::{Epoch, FeatureVersion, Incarnation, Revision, ServerId};
 use serde::{Deserialize, Serialize};
@@ -84,6 +85,7 @@ pub enum Operation {
     /// Does nothing but record the command's reports.
     RecordReports,
     Restore(Box<Restoration>),
+    ReportUnrepairableData(ReportUnrepairableData),
     ReportCorruptTail(ReportCorruptTail),
     DiscardLostData(DiscardLostData),
     RaiseFeatureVersion(FeatureVersion),
@@ -151,6 +153,9 @@ pub struct ServerRecord {
     /// Whether another store has registered under this server's name.
     pub is_superseded: bool,
     pub statistics: ServerStatistics,
+    /// The last report of any incarnation.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub unrepairable_report: Option<ReportUnrepairableData>,
 }
 
 /// What the map service knows about a group, beyond its row of the map.
@@ -240,6 +245,7 @@ impl MapState {
             }
             Operation::RecordReports => {}
             Operation::ReportCorruptTail(report) => self.record_corrupt_tail(report, &mut change),
+            Operation::ReportUnrepairableData(report) => self.record_unrepairable_data(report),
             Operation::Restore(restoration) => return Outcome::Restored(self.restore_backup(*restoration, change)),
             Operation::RecordMigrationRate { bytes_per_second } => {
                 self.migration_rate_per_server = Some(bytes_per_second).filter(|rate| *rate > 0);

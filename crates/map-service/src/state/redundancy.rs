@@ -7,7 +7,7 @@ use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{GroupIndex, ServerId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Change, MapState, has_unrepaired_extents};
+use super::{Change, MapState};
 
 /// Limit on the holder sets of one group. Beyond it, sets are merged, which can only understate the copies.
 const MAX_HOLDER_SETS: usize = 16;
@@ -104,16 +104,17 @@ impl MapState {
 
     /// Finds the data of which `server_ids`, which are down, may have the last valid copy.
     ///
-    /// The copy of another server that is down does not count, because its disks may be gone too.
+    /// The copy of another server that is down does not count, because its disks may be gone too. Any member or former
+    /// member among `server_ids` counts, because an unfinished backfill or an old disk can have more than is recorded.
     pub(super) fn find_last_copies(&self, server_ids: &BTreeSet<ServerId>) -> LastCopies {
         let has_valid_copy = |server_id: &ServerId| {
-            self.get_live_member(*server_id).is_some()
-                && !has_unrepaired_extents(&self.server_records[server_id].statistics)
+            self.get_live_member(*server_id).is_some() && !self.server_records[server_id].has_corrupt_data()
         };
         let mut last_copies = LastCopies::default();
-        for (group, _) in self.map.iter_groups().take_while(|_| !server_ids.is_empty()) {
+        let is_given_up = |id: ServerId| server_ids.contains(&id) && self.map.servers[&id].state != ServerState::Lost;
+        for (group, _) in self.map.iter_groups().filter(|(_, row)| row.iter_holders().any(|(id, _)| is_given_up(id))) {
             let mut sets = self.list_holder_sets(group);
-            sets.retain(|set| !set.is_disjoint(server_ids) && !set.iter().any(has_valid_copy));
+            sets.retain(|set| !set.iter().any(has_valid_copy));
             last_copies.group_count += u32::from(!sets.is_empty());
             last_copies.other_holder_ids.extend(sets.iter().flat_map(|set| set.difference(server_ids)));
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use epochfs_map::{Group, ServerState};
-use epochfs_protocol::admin::{DamagedGroup, GroupCounts};
+use epochfs_protocol::admin::{CorruptData, DamagedGroup, GroupCounts};
 use epochfs_types::{GroupIndex, REPLICA_COUNT, ServerId};
 use smallvec::SmallVec;
 
@@ -58,8 +58,10 @@ fn get_availability(state: &MapState, index: GroupIndex) -> Availability {
 pub(super) fn summarize_groups(state: &MapState) -> GroupSummary {
     let mut counts = GroupCounts { total: state.map.groups.len() as u32, ..GroupCounts::default() };
     let mut shared_domain_count = 0;
+    let corrupt_groups = BTreeSet::from_iter(state.list_unrepairable_data().into_iter().map(|entry| entry.group));
     for (index, group) in state.map.iter_groups() {
         let Availability { is_writable, copy_count, has_shared_domain } = get_availability(state, index);
+        let copy_count = if corrupt_groups.contains(&index) { 0 } else { copy_count };
         let has_incomplete_member = group.configuration.iter().any(|active| active.is_complete.contains(&false));
         counts.clean += u32::from(state.has_three_complete_members(group) && group.former_members.is_empty());
         counts.changing += u32::from(is_writable && group.proposal.is_some());
@@ -72,6 +74,16 @@ pub(super) fn summarize_groups(state: &MapState) -> GroupSummary {
     GroupSummary { counts, shared_domain_count }
 }
 
+pub fn list_corrupt_data(state: &MapState) -> Vec<CorruptData> {
+    let entries = state.list_unrepairable_data().into_iter().map(|location| {
+        let holder_ids = state.map.groups[location.group.to_usize()].iter_holders().map(|(server_id, _)| server_id);
+        let down_ids = Vec::from_iter(holder_ids.filter(|server_id| state.get_live_member(*server_id).is_none()));
+        CorruptData { location, down_server_names: state.list_server_names(&down_ids) }
+    });
+    entries.collect()
+}
+
+/// Returns the groups that lack a holder that is up. It omits those that have only corrupt data.
 pub fn list_damaged_groups(state: &MapState) -> Vec<DamagedGroup> {
     let groups = state.map.iter_groups().filter(|(index, _)| get_availability(state, *index).copy_count == 0);
     groups

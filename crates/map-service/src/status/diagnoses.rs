@@ -8,7 +8,7 @@ use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, ServerStatus, Status};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::REPLICA_COUNT;
 
-use super::{LiveFigures, list_damaged_groups};
+use super::{LiveFigures, list_corrupt_data, list_damaged_groups};
 use crate::state::{FULL_DIVISOR, MapState, has_unrepaired_extents, is_full};
 use crate::text::{format_bytes, join_arguments, join_names};
 
@@ -17,6 +17,7 @@ const STALL_TIME: Duration = Duration::from_secs(180);
 pub fn list_diagnoses(state: &MapState, status: &Status, live_figures: &LiveFigures) -> Vec<Diagnosis> {
     let mut diagnoses = diagnose_servers(state, status);
     diagnoses.extend(diagnose_unreadable_data(state, status));
+    diagnoses.extend(diagnose_corrupt_data(state));
     diagnoses.extend(diagnose_missing_copies(status));
     diagnoses.extend(diagnose_blocked_writes(status));
     diagnoses.extend(diagnose_blocked_drain(state, status));
@@ -99,6 +100,7 @@ fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
 
 fn diagnose_unreadable_data(state: &MapState, status: &Status) -> Option<Diagnosis> {
     let groups = (status.groups.unreadable > 0).then(|| list_damaged_groups(state))?;
+    let group_count = Some(groups.len()).filter(|count| *count > 0)?;
     let lost_count = groups.iter().filter(|group| group.down_server_names.is_empty()).count();
     let server_names =
         Vec::from_iter(BTreeSet::from_iter(groups.into_iter().flat_map(|group| group.down_server_names)));
@@ -112,8 +114,23 @@ fn diagnose_unreadable_data(state: &MapState, status: &Status) -> Option<Diagnos
             join_names(&server_names)
         ),
     };
-    let message =
-        format!("{} groups have unreadable data; in {lost_count} of them no copy is left.", status.groups.unreadable);
+    let message = format!("{group_count} groups have unreadable data; in {lost_count} of them no copy is left.");
+    Some(Diagnosis { kind: DiagnosisKind::DataUnreadable, server_names, message, remedy })
+}
+
+fn diagnose_corrupt_data(state: &MapState) -> Option<Diagnosis> {
+    let entries = Some(list_corrupt_data(state)).filter(|entries| !entries.is_empty())?;
+    let group_count = BTreeSet::from_iter(entries.iter().map(|entry| entry.location.group)).len();
+    let server_names =
+        Vec::from_iter(BTreeSet::from_iter(entries.into_iter().flat_map(|entry| entry.down_server_names)));
+    let remedy = match server_names.is_empty() {
+        true => "List the affected files with `epochfs locate --damaged`, and delete or overwrite them.".to_owned(),
+        false => format!(
+            "Start {}, which may have valid copies. `epochfs locate --damaged` lists the files.",
+            join_names(&server_names)
+        ),
+    };
+    let message = format!("{group_count} groups have blocks that are corrupt on every server that is up.");
     Some(Diagnosis { kind: DiagnosisKind::DataUnreadable, server_names, message, remedy })
 }
 

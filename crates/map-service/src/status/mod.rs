@@ -13,8 +13,8 @@ use epochfs_types::{REPLICA_COUNT, ServerId};
 
 use crate::state::{Liveness, MapState};
 use crate::traffic::MigrationRate;
-pub use availability::list_damaged_groups;
 use availability::{GroupSummary, summarize_groups};
+pub use availability::{list_corrupt_data, list_damaged_groups};
 pub use stop::check_stop;
 
 /// The figures that only the leader has.

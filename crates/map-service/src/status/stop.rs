@@ -7,7 +7,7 @@ use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{REPLICA_COUNT, ServerId};
 
 use super::summarize_groups;
-use crate::state::{Command, Liveness, MapState, Operation, has_unrepaired_extents};
+use crate::state::{Command, Liveness, MapState, Operation};
 use crate::text::join_names;
 
 /// Succeeds if every group stays readable and writable without `names`, and has recovered from earlier failures.
@@ -38,7 +38,7 @@ fn check_availability(state: &MapState) -> Result<(), String> {
             "{count} groups would not accept writes, which need {REPLICA_COUNT} servers. Add or restart servers first."
         )),
         (count, _) => Err(format!(
-            "{count} groups would have unreadable data. Restart the servers that are down, or stop fewer at a time."
+            "{count} groups would have unreadable data. Stop fewer servers at a time, or see `epochfs status`."
         )),
     }
 }
@@ -52,10 +52,8 @@ fn check_recovery(state: &MapState, server_ids: &[ServerId]) -> Result<(), Strin
              and retry."
         ));
     }
-    let corrupt_records = state
-        .server_records
-        .iter()
-        .filter(|(id, record)| !server_ids.contains(id) && has_unrepaired_extents(&record.statistics));
+    let corrupt_records =
+        state.server_records.iter().filter(|(id, record)| !server_ids.contains(id) && record.has_corrupt_data());
     let corrupt_names =
         state.list_server_names(corrupt_records.map(|(id, _)| id).filter(|id| state.get_live_member(**id).is_some()));
     match corrupt_names.is_empty() {

@@ -1,0 +1,128 @@
+//! Tells the map service which files have a block without a valid copy on any server that is up.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_protocol::map::{GetUnrepairableData, ReportUnrepairableData, UnrepairableData};
+use epochfs_protocol::peer::{FetchPurpose, PeerRefusal};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
+use epochfs_types::{Extent, FeatureVersion, GroupIndex, MAX_FILE_SIZE_BYTES};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::server::{CALL_TIMEOUT, Server};
+
+/// Further blocks are noticed again by reads and by scrub.
+const MAX_BLOCK_COUNT: usize = 65_536;
+/// A report about more files names only their groups.
+const MAX_REPORTED_FILE_COUNT: usize = 1024;
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The corrupt blocks that a repair could not fetch.
+#[derive(Default)]
+pub struct FailedRepairs {
+    blocks: Mutex<BTreeSet<(GroupIndex, Extent)>>,
+    inserted: Notify,
+}
+
+impl FailedRepairs {
+    pub fn insert(&self, group: GroupIndex, block: Extent) {
+        let mut blocks = self.blocks.lock();
+        if blocks.len() < MAX_BLOCK_COUNT && blocks.insert((group, block)) {
+            self.inserted.notify_one();
+        }
+    }
+}
+
+enum BlockCondition {
+    /// A server has a valid copy, or no file has the block any more.
+    Resolved,
+    Unrepairable,
+    /// The block may not be saved, or a server that is up did not answer.
+    Unknown,
+}
+
+impl Server {
+    /// Keeps the map service's list of this server's unrepairable data current.
+    ///
+    /// Its calls fail only for reasons that also stop the map follower, and with it the server.
+    pub async fn report_unrepairable_data(self: Arc<Self>) {
+        self.follower.wait_for_view(|view| view.feature_version >= FeatureVersion::V2).await;
+        let request = GetUnrepairableData { server_id: self.identity.server_id };
+        let entries = self.map_service.call_leader(&request, CALL_TIMEOUT).await.unwrap_or_default();
+        for entry in entries.iter().filter(|entry| self.groups.contains(entry.group)) {
+            self.check_reported_data(*entry).await;
+        }
+        let mut report = ReportUnrepairableData { member: self.identity, sequence: 0, entries };
+        while is_safeguard_enabled(Safeguard::UnrepairableReport) {
+            let entries = self.list_unrepairable_data(&report.entries).await;
+            if entries != report.entries {
+                record_coverage("scrub: unrepairable data reported");
+                (report.entries, report.sequence) = (entries, report.sequence + 1);
+                let _ = self.map_service.call_leader(&report, CALL_TIMEOUT).await;
+            }
+            let delay = if self.failed_repairs.blocks.lock().is_empty() { Duration::MAX } else { CHECK_INTERVAL };
+            let _ = timeout(delay, self.failed_repairs.inserted.notified()).await;
+        }
+    }
+
+    /// Reads what an earlier incarnation has reported, which finds the blocks that are still corrupt.
+    async fn check_reported_data(&self, UnrepairableData { group, data_id }: UnrepairableData) {
+        let mut data_ids = data_id.map_or_else(|| self.groups.lock(group).extents.list_data_ids(), |id| vec![id]);
+        data_ids.sort_unstable();
+        for data_id in data_ids {
+            let pieces = self.groups.lock(group).extents.resolve_range(data_id, 0..MAX_FILE_SIZE_BYTES);
+            self.check_extents(group, pieces.into_iter().map(|(_, stored)| stored).collect()).await;
+        }
+    }
+
+    /// Returns sorted entries. A block of unknown condition keeps its entry of `reported_entries`.
+    async fn list_unrepairable_data(&self, reported_entries: &[UnrepairableData]) -> Vec<UnrepairableData> {
+        let (blocks, mut entries) = (self.failed_repairs.blocks.lock().clone(), BTreeSet::new());
+        let widen_entry = |entry| UnrepairableData { data_id: None, ..entry };
+        for (group, block) in blocks {
+            let entry = UnrepairableData { group, data_id: Some(block.data_id) };
+            if entries.contains(&entry) {
+                continue;
+            }
+            let is_reported =
+                [entry, widen_entry(entry)].iter().any(|entry| reported_entries.binary_search(entry).is_ok());
+            match self.check_block(group, block).await {
+                BlockCondition::Resolved => _ = self.failed_repairs.blocks.lock().remove(&(group, block)),
+                BlockCondition::Unknown if !is_reported => {}
+                BlockCondition::Unknown | BlockCondition::Unrepairable => _ = entries.insert(entry),
+            }
+        }
+        if entries.len() > MAX_REPORTED_FILE_COUNT {
+            entries = entries.into_iter().map(widen_entry).collect();
+        }
+        Vec::from_iter(entries)
+    }
+
+    async fn check_block(&self, group: GroupIndex, block: Extent) -> BlockCondition {
+        let (pieces, phase, is_durable) = {
+            let locked = self.groups.lock(group);
+            let mut pieces = locked.extents.resolve_range(block.data_id, block.get_range());
+            let is_discarded = locked.get_row().may_have_lost(block.data_id, block.version);
+            pieces.retain(|(_, stored)| stored.get_extent().version == block.version && !is_discarded);
+            (pieces, locked.get_phase(), block.version <= locked.get_durable_version())
+        };
+        let mut is_readable = true;
+        for (range, stored) in pieces {
+            is_readable &= self.groups.store.read_extent(&stored, range).await.is_ok();
+        }
+        if is_readable {
+            return BlockCondition::Resolved;
+        }
+        let mut is_certain = is_durable;
+        for source in self.list_sources(group, phase) {
+            match self.fetch_extents(&source, vec![block], FetchPurpose::Foreground).await {
+                Ok(_) => return BlockCondition::Resolved,
+                Err(refusal) => is_certain &= matches!(refusal, PeerRefusal::Corrupt | PeerRefusal::NotCovered),
+            }
+        }
+        if is_certain { BlockCondition::Unrepairable } else { BlockCondition::Unknown }
+    }
+}
