@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use epochfs_map::{ClusterMap, ExistingFiles, Layout};
 use epochfs_protocol::admin::{DiscardLostData, ListCorruptData, ListDamagedGroups};
 use epochfs_protocol::metadata::{FileCursor, InodeId, ListFiles, PrepareDataLoss, ResolvePath};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{DataId, FeatureVersion, GroupIndex, ServerId, Version};
 use serde::Serialize;
 
@@ -97,6 +98,7 @@ impl AdminClient {
         let damaged_groups = self.call_service(Service::Map, &ListDamagedGroups).await?;
         let mut damage: BTreeMap<_, _> =
             damaged_groups.into_iter().map(|row| ((row.group, None), row.down_server_names)).collect();
+        damage.retain(|_, _| is_safeguard_enabled(Safeguard::DamagedGroupList));
         let ClusterMap { groups: rows, feature_version, .. } = self.get_map().await?;
         if feature_version >= FeatureVersion::V2 {
             for row in self.call_service(Service::Map, &ListCorruptData).await? {

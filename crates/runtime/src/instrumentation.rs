@@ -23,6 +23,10 @@ pub enum Safeguard {
     IdleGroupCopies,
     /// The status reports copies that share a failure domain.
     SharedDomainReport,
+    /// `locate --damaged` lists the files of the groups that have no copy on a server that is up.
+    DamagedGroupList,
+    /// `ok-to-stop` fails if a group would become unavailable.
+    StopAvailability,
     /// `ok-to-stop` fails while a server is catching up.
     StopAfterRecovery,
     /// `remove --lost` keeps the last copy of any data.

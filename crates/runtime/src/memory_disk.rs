@@ -158,7 +158,7 @@ impl MemoryDisk {
     }
 
     /// Returns whether `predicate` accepts the synced content of some file.
-    pub fn has_durable_content(&self, predicate: impl Fn(&[u8]) -> bool) -> bool {
+    pub fn has_durable_content(&self, mut predicate: impl FnMut(&[u8]) -> bool) -> bool {
         self.state.lock().entries.values().any(|inode| predicate(&inode.lock().durable_content))
     }
 

@@ -21,6 +21,8 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::ReleaseRule,
     Safeguard::IdleGroupCopies,
     Safeguard::SharedDomainReport,
+    Safeguard::DamagedGroupList,
+    Safeguard::StopAvailability,
     Safeguard::StopAfterRecovery,
     Safeguard::LastCopyCheck,
     Safeguard::UnrepairableReport,

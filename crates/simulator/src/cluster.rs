@@ -19,6 +19,7 @@ use tokio::sync::{Notify, broadcast};
 use crate::history::Tick;
 use crate::node::{Node, NodeKind};
 use crate::settings::Settings;
+use crate::workloads::markers::Marker;
 use crate::world::World;
 
 /// Time after which the operator repeats a request.
@@ -45,6 +46,8 @@ pub struct Cluster {
     pub save_events: Notify,
     /// Receives each client that starts to open, for writing, a file that another program has just written.
     pub opening_clients: broadcast::Sender<Arc<Node>>,
+    /// The markers that have been saved.
+    pub markers: Mutex<Vec<Marker>>,
     /// Set before more servers are erased than the promises cover.
     pub may_lose_data: AtomicBool,
     /// The group table after the operator's last `discard-lost-data`. It is empty before.
@@ -57,6 +60,7 @@ pub struct Cluster {
     /// The errors that the faults so far can cause in a client's calls.
     permitted_errors: Mutex<BTreeSet<i32>>,
     last_tick: AtomicU64,
+    next_marker_index: AtomicU64,
 }
 
 impl Cluster {
@@ -79,6 +83,8 @@ impl Cluster {
             nodes: Mutex::default(),
             permitted_errors: Mutex::default(),
             last_tick: AtomicU64::new(0),
+            markers: Mutex::default(),
+            next_marker_index: AtomicU64::new(0),
         });
         for kind in [NodeKind::Map, NodeKind::Metadata, NodeKind::Storage, NodeKind::Client] {
             for _ in 0..cluster.settings.get_node_count(kind) {
@@ -128,6 +134,11 @@ impl Cluster {
     /// Returns a tick that is higher than all earlier ones.
     pub fn take_tick(&self) -> Tick {
         self.last_tick.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    /// Returns an index within a stripe that no marker has had.
+    pub fn take_marker_index(&self) -> u64 {
+        self.next_marker_index.fetch_add(1, Ordering::Relaxed)
     }
 
     /// Lets later calls of clients fail with `errno`.

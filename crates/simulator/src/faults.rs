@@ -36,6 +36,8 @@ pub enum Fault {
     ReplaceMember,
     /// Restarts all members of a service in any order, a minority with old disks.
     OldMembers,
+    /// Stops storage servers for a while, if `ok-to-stop` approves.
+    ApprovedStop,
     /// Kills a process or cuts its power.
     Crash,
     /// The same, directly before a disk operation or a message, or on a rare path.
@@ -82,9 +84,10 @@ impl Fault {
         [Self::AddServers, Self::DrainServers, Self::CancelDrain, Self::ChangeWeight, Self::PauseMigration];
 
     /// Everything but [`Fault::CHANGES`].
-    pub const FAILURES: [Self; 21] = [
+    pub const FAILURES: [Self; 22] = [
         Self::ReplaceMember,
         Self::OldMembers,
+        Self::ApprovedStop,
         Self::Crash,
         Self::TriggeredCrash,
         Self::PowerOutage,
@@ -161,6 +164,11 @@ impl Injector {
             Fault::ReplaceMember => self.replace_member(world.draw_option([NodeKind::Map, NodeKind::Metadata])).await,
             Fault::OldMembers => {
                 self.restart_with_old_members(world.draw_option([NodeKind::Map, NodeKind::Metadata])).await
+            }
+            Fault::ApprovedStop => {
+                let outage = self.draw_outage();
+                let _holds = self.operator.stop_approved_servers().await;
+                sleep(outage).await;
             }
             Fault::Crash => self.crash_node(&node).await,
             Fault::TriggeredCrash => self.trigger_crash(&node).await,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use epochfs_admin::are_drained;
 use epochfs_map::{ClusterMap, ServerState};
 use epochfs_protocol::admin::{ChangeReport, ChangeServers, Health, ServerChange, ServerStatus, SetMigration, Status};
 use epochfs_protocol::raft::ChangeMembers;
@@ -15,7 +16,10 @@ use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
-use crate::node::{Node, NodeKind};
+use crate::node::{Node, NodeKind, RestartHold};
+use crate::reports::{check_finished_drain, remove_lost_servers, request_stop};
+use crate::workloads::markers::MARKER_PATH;
+use crate::world::CrashKind;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Time in which the space of overwritten and deleted data is normally freed. It exceeds the session timeout.
@@ -55,7 +59,8 @@ impl Operator {
             for row in &status.servers {
                 let name = std::slice::from_ref(&row.server.name);
                 match (self.cluster.find_node(&name[0]), row.server.state) {
-                    (Some(node), state) if node.is_retired() || state == ServerState::Drained => {
+                    (Some(node), _) if node.is_retired() || are_drained(&status, name).unwrap_or(false) => {
+                        check_finished_drain(&self.cluster, &name[0]).await;
                         self.cluster.world.record_coverage("operator: drained server destroyed");
                         node.retire();
                         self.change_servers(name, ServerChange::Remove).await.expect("the server is in no group");
@@ -72,9 +77,11 @@ impl Operator {
     }
 
     async fn declare_lost(&self, names: &[String]) {
-        let may_lose_data = self.cluster.may_lose_data.load(Ordering::Relaxed);
-        let change = if may_lose_data { ServerChange::RemoveLastCopies } else { ServerChange::RemoveLost };
-        if self.change_servers(names, change).await.is_some() {
+        let is_removed = match self.cluster.may_lose_data.load(Ordering::Relaxed) {
+            true => self.change_servers(names, ServerChange::RemoveLastCopies).await.is_some(),
+            false => remove_lost_servers(&self.cluster, names, false).await,
+        };
+        if is_removed {
             self.cluster.world.record_coverage("operator: server declared lost");
         }
     }
@@ -91,6 +98,18 @@ impl Operator {
         tracing::info!("discarded the lost data of {group_count} groups");
         let groups = cluster.fetch_map().await.groups;
         *cluster.groups_after_discard.lock() = groups;
+    }
+
+    /// Stops up to three random servers if `ok-to-stop` approves. They restart when the result is dropped.
+    pub async fn stop_approved_servers(&self) -> Vec<RestartHold> {
+        let nodes = self.cluster.draw_servers::<3>();
+        let nodes = &nodes[..self.cluster.world.draw_option([1, 1, 2, 2, 3])];
+        if !request_stop(&self.cluster, &Vec::from_iter(nodes.iter().map(|node| node.machine.name.to_string()))).await {
+            return Vec::new();
+        }
+        self.cluster.world.record_coverage("operator: approved servers stopped");
+        nodes.iter().filter_map(|node| node.machine.get_process()).for_each(|process| process.crash(CrashKind::Kill));
+        nodes.iter().map(Node::hold_restart).collect()
     }
 
     /// Starts `count` servers, up to a limit. They are added when they register.
@@ -186,7 +205,8 @@ impl Operator {
             let node = self.cluster.draw_node(&[NodeKind::Client]);
             let result = node.run_client(|client| async move { client.list_path("/").await }).await;
             if let Some(entries) = result.and_then(|result| self.cluster.check_result(result)) {
-                return entries.iter().map(|entry| entry.attributes.size).sum();
+                let dense_files = entries.iter().filter(|entry| entry.name[..] != MARKER_PATH.as_bytes()[1..]);
+                return dense_files.map(|entry| entry.attributes.size).sum();
             }
         }
     }

@@ -1,5 +1,6 @@
 //! The sequences of faults that a simulation can run. All have the same load and the same checks.
 
+mod administration;
 mod fetches;
 mod leases;
 mod lost_data;
@@ -18,6 +19,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join, join_all};
 use tokio::time::sleep;
 
+use self::administration::{approved_stops_and_removals, forecast_of_a_change, make_groups_idle, unrepairable_block};
 use self::fetches::{repair_of_a_corrupt_block, stalled_backfill_replies};
 use self::leases::{eviction_of_a_waiting_open, size_during_a_lease_handover};
 use self::lost_data::discard_after_three_losses;
@@ -106,6 +108,12 @@ define_scenarios! {
     discard_after_three_losses: |settings| {
         (settings.server_count, settings.group_count, settings.domain_count) = (6, 7, None);
         (settings.stripe_size_bytes, settings.store.capacity_bytes) = (64 << 10, Some(LARGE_CAPACITY_BYTES));
+    },
+    approved_stops_and_removals: make_groups_idle,
+    unrepairable_block: make_groups_idle,
+    forecast_of_a_change: |settings| {
+        make_groups_idle(settings);
+        (settings.group_count, settings.domain_count) = (14, None);
     },
     size_of_a_lost_write: |settings| {
         (settings.server_count, settings.client_count, settings.buffer_shared_writes) = (3, 2, false);

@@ -13,9 +13,11 @@ use crate::cluster::Cluster;
 use crate::faults::Injector;
 use crate::node::{Node, NodeKind};
 use crate::observer::{check_domains, observe_maps};
+use crate::reports::check_reports;
 use crate::scenarios::Scenario;
 use crate::settings::Settings;
 use crate::workloads::Workloads;
+use crate::workloads::markers::save_first_markers;
 use crate::world::{Outcome, World, run_simulation};
 
 /// Virtual time after which a phase counts as stuck. It exceeds the interval at which servers look for orphaned data.
@@ -39,11 +41,13 @@ async fn run_phases(world: Arc<World>, scenario: &Scenario) {
     run_phase(&cluster, "start", async {
         operator.set_migration(&cluster.settings.migration).await;
         operator.wait_until_clean().await;
+        save_first_markers(&cluster).await;
     })
     .await;
 
     let mut workloads = Workloads::start(&cluster);
     let copy_checks = workloads.start_copy_checks();
+    let report_checks = spawn_owned(check_reports(cluster.clone()));
     run_phase(&cluster, "faults", (scenario.inject_faults)(injector.clone())).await;
     run_phase(&cluster, "pending calls", workloads.stop()).await;
     sleep(DETECTION_TIME).await;
@@ -57,6 +61,7 @@ async fn run_phases(world: Arc<World>, scenario: &Scenario) {
     if cluster.world.draw_bool(0.75) {
         run_phase(&cluster, "reads after two losses", read_after_two_losses(&cluster, &workloads)).await;
     } else {
+        drop(report_checks);
         run_phase(&cluster, "reclamation", delete_all_files(&cluster)).await;
     }
 }

@@ -4,6 +4,7 @@ mod appends;
 mod files;
 mod handovers;
 mod locks;
+pub mod markers;
 mod namespace;
 mod streams;
 mod times;
@@ -38,6 +39,7 @@ pub struct ActorCounts {
     pub appends: usize,
     pub handovers: usize,
     pub locks: usize,
+    pub markers: usize,
     pub namespace: usize,
     pub streams: usize,
     pub times: usize,
@@ -52,6 +54,7 @@ impl ActorCounts {
             appends: draw_count(2),
             handovers: draw_count(2),
             locks: draw_count(2),
+            markers: 1,
             namespace: draw_count(1),
             streams: draw_count(4),
             times: draw_count(3),
@@ -88,6 +91,7 @@ impl Workloads {
         this.add_workload(Arc::new(appends::AppendWorkload::new(cluster)), counts.appends);
         this.add_actors(counts.handovers, move || handovers.clone().run_step());
         this.add_workload(Arc::new(locks::LockWorkload::new(cluster)), counts.locks);
+        this.add_workload(Arc::new(markers::MarkerWorkload(cluster.clone())), counts.markers);
         this.add_workload(Arc::new(namespace::NamespaceWorkload::new(cluster)), counts.namespace.min(1));
         this.add_workload(Arc::new(streams::StreamWorkload::new(cluster)), counts.streams);
         this.add_workload(Arc::new(times::TimeWorkload::new(cluster)), counts.times);

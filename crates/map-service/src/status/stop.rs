@@ -34,6 +34,7 @@ fn check_availability(state: &MapState) -> Result<(), String> {
     let counts = summarize_groups(state).counts;
     match (counts.unreadable, counts.unwritable) {
         (0, 0) => Ok(()),
+        _ if !is_safeguard_enabled(Safeguard::StopAvailability) => Ok(()),
         (0, count) => Err(format!(
             "{count} groups would not accept writes, which need {REPLICA_COUNT} servers. Add or restart servers first."
         )),

@@ -142,6 +142,11 @@ impl Injector {
     /// Changes a bit in every occurrence of `bytes` on the disks of `node`.
     pub fn corrupt_bytes(&self, node: &Node, bytes: &[u8]) {
         assert!(self.reserve_damage(node.kind, Damage::Silent), "the promises do not cover more damage");
+        self.corrupt_bytes_beyond_promises(node, bytes);
+    }
+
+    /// Like [`Injector::corrupt_bytes`], for any number of servers. No workload may depend on `bytes`.
+    pub fn corrupt_bytes_beyond_promises(&self, node: &Node, bytes: &[u8]) {
         node.has_corrupt_disk.store(true, Ordering::Relaxed);
         for disk in node.machine.get_disks() {
             for name in disk.list_files().expect("the disk works") {

@@ -33,6 +33,7 @@ pub(super) struct Conditions {
     pub extra_disk_delay: Duration,
     pub wall_clock_offset: Duration,
     pub boot_clock_offset: Duration,
+    has_old_disks: bool,
 }
 
 impl Machine {
@@ -97,6 +98,12 @@ impl Machine {
         self.lose_power();
         disks.iter().for_each(|disk| disk.set_capacity(DISK_CAPACITY_BYTES));
         *self.disks.lock() = disks;
+        self.conditions.lock().has_old_disks = true;
+    }
+
+    /// Returns whether [`Machine::replace_disks`] was called since the disks were last empty.
+    pub fn has_old_disks(&self) -> bool {
+        self.conditions.lock().has_old_disks
     }
 
     /// Powers the machine off, and replaces its disks with empty ones.
@@ -108,6 +115,7 @@ impl Machine {
     fn install_empty_disks(&self, disk_count: usize) {
         let create_disk = |index| Arc::new(MemoryDisk::new(&format!("{}/{index}", self.name), DISK_CAPACITY_BYTES));
         *self.disks.lock() = (0..disk_count).map(create_disk).collect();
+        self.conditions.lock().has_old_disks = false;
     }
 
     /// Makes every disk operation take up to `delay` longer.

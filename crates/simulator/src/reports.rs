@@ -1,0 +1,136 @@
+//! Compares what the administrative commands report and approve with what the disks hold.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use epochfs_protocol::admin::{ChangeServers, CheckStop, Health, ServerChange};
+use epochfs_types::REPLICA_COUNT;
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::disk_survey::DiskSurvey;
+use crate::node::NodeKind;
+use crate::workloads::markers::MARKER_PATH;
+
+/// Asks questions that change nothing, and checks the answers. Never returns.
+pub async fn check_reports(cluster: Arc<Cluster>) {
+    let wait = || sleep(Duration::from_millis(cluster.world.draw_value(100..1200)));
+    let check_statuses = async {
+        loop {
+            wait().await;
+            let Some(survey) = check_status(&cluster).await else { continue };
+            if !survey.list_groups_below(1, &[]).is_empty() {
+                check_damaged_files(&cluster).await;
+            }
+            let down_servers = survey.map.servers.values().filter(|server| server.down_since.is_some());
+            let names =
+                Vec::from_iter(down_servers.filter(|_| cluster.world.draw_bool(0.7)).map(|server| server.name.clone()));
+            if !names.is_empty() {
+                remove_lost_servers(&cluster, &names, true).await;
+            }
+        }
+    };
+    // Each answer takes more than a second.
+    let check_stops = async {
+        loop {
+            wait().await;
+            let nodes = cluster.list_nodes(&[NodeKind::Storage]);
+            let nodes = (0..cluster.world.draw_value(1..=3)).filter_map(|_| cluster.world.draw_item(&nodes));
+            let names = Vec::from_iter(nodes.map(|node| node.machine.name.to_string()));
+            request_stop(&cluster, &names).await;
+        }
+    };
+    futures::join!(check_statuses, check_stops);
+}
+
+async fn check_status(cluster: &Cluster) -> Option<DiskSurvey> {
+    let (status, survey) = DiskSurvey::take_with(cluster, cluster.fetch_status()).await;
+    let (survey, health, counts) = (survey?, status.health, status.groups);
+    for (copy_count, reported_count, expected_health) in
+        [(REPLICA_COUNT, counts.degraded, Health::Degraded), (1, counts.unreadable, Health::Unavailable)]
+    {
+        let groups = survey.list_groups_below(copy_count, &[]);
+        assert!(
+            groups.is_empty() || (reported_count as usize >= groups.len() && health >= expected_health),
+            "false status: {health:?} with {counts:?}, but {groups:?} have fewer than {copy_count} copies: {:?}",
+            Vec::from_iter(groups.iter().map(|group| &survey.map.groups[group.to_usize()]))
+        );
+    }
+    for marker in survey.markers.iter().filter(|_| health == Health::Ok) {
+        let domains =
+            BTreeSet::from_iter(survey.list_live_holders(marker, &[]).iter().map(|server| &server.failure_domain));
+        assert!(
+            domains.len() >= REPLICA_COUNT,
+            "unreported shared domain: health is ok, but {marker:?} is only in {domains:?}"
+        );
+    }
+    cluster.world.record_coverage(match health {
+        Health::Ok => "check: status ok",
+        Health::Degraded => "check: status degraded",
+        Health::Unavailable => "check: status unavailable",
+    });
+    Some(survey)
+}
+
+/// Checks that `locate --damaged` counts every stripe with a marker that has no copy on a server that is up.
+pub async fn check_damaged_files(cluster: &Cluster) {
+    let admin = cluster.create_admin_client().with_timeout(Duration::from_secs(2));
+    let (Ok(files), Some(survey)) = DiskSurvey::take_with(cluster, admin.list_damaged_files()).await else { return };
+    let groups = survey.list_groups_below(1, &[]);
+    let stripe_count = files.iter().find(|file| file.path == MARKER_PATH).map_or(0, |file| file.damaged_stripe_count);
+    assert!(
+        stripe_count as usize >= groups.len(),
+        "unlisted damage: {MARKER_PATH} has no copy in {groups:?}, but the list is {files:?}"
+    );
+    cluster.world.record_coverage("check: damaged files listed");
+}
+
+/// Runs `ok-to-stop`, checks an approval, and returns whether there was one.
+pub async fn request_stop(cluster: &Cluster, names: &[String]) -> bool {
+    let request = CheckStop { names: names.to_vec() };
+    let (result, survey) = DiskSurvey::take_with(cluster, cluster.call_map_service(&request)).await;
+    let Some(survey) = survey.filter(|_| result.is_ok()) else { return result.is_ok() };
+    let servers = Vec::from_iter(
+        survey.map.servers.values().filter(|server| server.is_in_service() && names.contains(&server.name)),
+    );
+    let groups = survey.list_groups_below(1, names);
+    assert!(servers.is_empty() || groups.is_empty(), "unsafe stop: {groups:?} have no copy without {names:?}");
+    if servers.iter().any(|server| server.down_since.is_none()) {
+        for marker in &survey.markers {
+            let mut members =
+                survey.map.groups[marker.group.to_usize()].configuration.iter().flat_map(|active| active.members);
+            let member = members.find(|member| !marker.holder_ids.contains(&member.server_id));
+            assert!(member.is_none(), "early stop: {names:?} may stop while {member:?} has yet to copy {marker:?}");
+        }
+    }
+    cluster.world.record_coverage("check: stop approved");
+    true
+}
+
+/// Runs `remove --lost` without `--accept-data-loss`, and returns whether it succeeded. A dry run precedes the change.
+pub async fn remove_lost_servers(cluster: &Cluster, names: &[String], is_dry_run: bool) -> bool {
+    let changes = Vec::from_iter(names.iter().map(|name| (name.clone(), ServerChange::RemoveLost)));
+    let request = ChangeServers { changes, is_dry_run: true };
+    let (result, survey) = DiskSurvey::take_with(cluster, cluster.call_map_service(&request)).await;
+    cluster.world.record_coverage(if result.is_ok() { "check: removal approved" } else { "check: removal refused" });
+    if let Some(survey) = survey.filter(|_| result.is_ok()) {
+        for marker in survey.markers.iter().filter(|marker| survey.list_live_holders(marker, &[]).is_empty()) {
+            let mut holders = marker.holder_ids.iter().map(|server_id| &survey.map.servers[server_id]);
+            let is_given_up = holders.any(|server| server.is_in_service() && names.contains(&server.name));
+            assert!(!is_given_up, "unsafe removal: {names:?} may have the last copy of {marker:?}");
+        }
+    }
+    result.is_ok() && (is_dry_run || cluster.call_map_service(&ChangeServers { is_dry_run, ..request }).await.is_ok())
+}
+
+/// Promise 5: when the drain of `name` has finished, and no disk has been damaged, all data has three copies elsewhere.
+pub async fn check_finished_drain(cluster: &Cluster, name: &str) {
+    let ((), Some(survey)) = DiskSurvey::take_with(cluster, async {}).await else { return };
+    for marker in survey.markers.iter().filter(|_| !cluster.has_lost_copies.load(Ordering::Relaxed)) {
+        let copy_count =
+            marker.holder_ids.iter().filter(|server_id| survey.map.servers[server_id].name != name).count();
+        assert!(copy_count >= REPLICA_COUNT, "early end of a drain: {name} is drained, but the copies are {marker:?}");
+    }
+}
