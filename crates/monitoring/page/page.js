@@ -146,7 +146,7 @@ function renderChart(samples) {
 /** @param {unknown} error */
 function describeError(error) {
   if (!(error instanceof Error)) return String(error);
-  return ["TimeoutError", "AbortError"].includes(error.name) ? `no answer within ${REQUEST_TIMEOUT_SECONDS} s` : error.message;
+  return error.name === "TimeoutError" ? `no answer within ${REQUEST_TIMEOUT_SECONDS} s` : error.message;
 }
 
 async function refreshPage() {

@@ -117,6 +117,7 @@ pub(super) async fn forecast_of_a_change(injector: Arc<Injector>) {
         let request = ChangeServers { changes: vec![(name.clone(), change)], is_dry_run };
         cluster.call_map_service(&request).await.expect("three failure domains remain")
     };
+    sleep(Duration::from_millis(cluster.world.draw_value(0..1000))).await;
     let mut change = ServerChange::Drain;
     if cluster.world.draw_bool(0.5) {
         operator.set_migration(&SetMigration { is_paused: Some(true), ..SetMigration::default() }).await;
