@@ -42,6 +42,7 @@ async fn start_members(endpoint: &Endpoint, directory: &std::path::Path) -> Resu
 async fn start_server(service: ServiceClient, index: u64) -> Result<Box<dyn Listener>> {
     let listener = listen("127.0.0.1:0").await?;
     let request = RegisterServer {
+        has_stopped_cleanly: false,
         store_id: index,
         start_id: index,
         predecessor: None,

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use epochfs_map::{MapDelta, MigrationSettings, RoutingDelta};
 use epochfs_protocol::admin::{
-    AdminRefusal, ChangeReport, ChangeServers, CheckStop, CorruptData, DamagedGroup, DiscardLostData, GetHistory,
-    GetMap, GetStatus, History, ListCorruptData, ListDamagedGroups, RaiseMapVersion, SetMigration, Status,
+    AdminRefusal, ChangeReport, ChangeServers, CheckStop, ContinuationReport, ContinueWithoutServers, CorruptData,
+    DamagedGroup, DiscardLostData, GetHistory, GetMap, GetStatus, History, ListCorruptData, ListDamagedGroups,
+    RaiseMapVersion, SetMigration, Status,
 };
 use epochfs_protocol::map::{
     Capacity, EndSessions, GetCapacity, GetRevision, GetUnrepairableData, Heartbeat, HeartbeatResponse, RegisterServer,
@@ -47,6 +48,7 @@ impl Service {
         self.add_method(router, Self::change_servers);
         self.add_method(router, Self::check_stop);
         self.add_method(router, Self::set_migration);
+        self.add_method(router, Self::continue_without_servers);
         self.add_method(router, Self::list_damaged_groups);
         self.add_method(router, Self::discard_lost_data);
         self.add_method(router, Self::raise_feature_version);
@@ -224,6 +226,16 @@ impl Service {
         match self.commit_operation(Operation::SetMigration(request)).await? {
             Outcome::MigrationSet(result) => Ok(result),
             outcome => unreachable!("a migration setting has the outcome {outcome:?}"),
+        }
+    }
+
+    async fn continue_without_servers(
+        self: Arc<Self>,
+        request: ContinueWithoutServers,
+    ) -> LeaderResponse<Result<ContinuationReport, AdminRefusal>> {
+        match self.commit_operation(Operation::ContinueWithoutServers(request)).await? {
+            Outcome::Continued(result) => Ok(result),
+            outcome => unreachable!("continuing without servers has the outcome {outcome:?}"),
         }
     }
 

@@ -60,6 +60,9 @@ pub struct FormerMember {
     pub last_version: Version,
     /// Whether it was complete in its last configuration, and so covers everything up to `last_version`.
     pub was_complete: bool,
+    /// The last version of the coordinator that replaced it. Later records are not part of the group's history.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub coordinator_log_end: Option<Version>,
 }
 
 /// An operator's decision that a group continues without the data of which no copy is left.

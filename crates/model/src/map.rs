@@ -103,11 +103,9 @@ impl State {
         }
         let is_trusted = |old: &Member| self.records[old.server_index].old_disk_incarnation <= old.incarnation;
         let trusted: Vec<_> = up.iter().copied().filter(is_trusted).collect();
-        if trusted.len() >= 2 || (trusted.len() == 1 && !self.rules.contains(Rule::TwoCandidates)) {
-            return Some(list_identities(&trusted));
-        }
-        // The other members are lost or have old disks. Those are the two faults that a group tolerates.
-        (up.len() == remaining.len() && (!trusted.is_empty() || up.len() == 1)).then(|| list_identities(&up))
+        let has_missing_member = remaining.iter().any(|old| is_trusted(old) && !up.contains(old));
+        require_condition(!has_missing_member || (trusted.len() >= 2 && !self.rules.contains(Rule::ThirdLog)))?;
+        (!trusted.is_empty()).then(|| list_identities(&trusted))
     }
 
     pub fn send_completeness_report(&mut self, server_index: usize) -> Option<()> {
@@ -187,7 +185,7 @@ impl State {
         server.incarnation += 1;
         server.queued_requests.clear();
         (server.disk, server.copy, server.session_bounds) = (disk, disk.copy, Default::default());
-        if disk.position < record.reported_position && self.rules.contains(Rule::OldDiskDetection) {
+        if disk.position < record.reported_position {
             record.old_disk_incarnation = server.incarnation;
         }
         record.reported_position = disk.position;

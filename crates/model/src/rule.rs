@@ -21,12 +21,10 @@ pub enum Rule {
     Seal,
     /// A restarted server does not serve in a configuration that names its earlier incarnation.
     IncarnationBinding,
-    /// A restarted member is a coordinator candidate only together with another member, unless those are lost.
-    TwoCandidates,
+    /// Restarted members compare their logs with every member that is not known to be lost or to have an old disk.
+    ThirdLog,
     /// The candidate with the longest log coordinates.
     LongestLog,
-    /// A disk that is behind its reported log position does not count among the two candidates.
-    OldDiskDetection,
     /// A server whose disk missed a configuration that became durable discards its copy.
     OldCopyDiscard,
     /// A proposed member syncs its staged tail before it replies.

@@ -18,7 +18,7 @@ pub(crate) const SESSION_COUNT: usize = 2;
 pub(crate) const EVICTABLE_SESSION: usize = 0;
 /// The session that reads, and that takes over the lease of an evicted session.
 pub(crate) const SUCCESSOR_SESSION: usize = 1;
-/// Limit on the destroyed servers plus the old disks. At most one old disk may be undetectable.
+/// Limit on the destroyed servers plus the old disks.
 pub(crate) const MAX_FAULT_COUNT: usize = 2;
 
 /// What survives a power loss.
@@ -78,7 +78,6 @@ pub(crate) struct State {
     pub fault_count: usize,
     /// The queued requests that passed the checks although the epoch had advanced.
     pub outdated_request_count: u64,
-    pub has_undetected_old_disk: bool,
     pub has_lost_power: bool,
     /// Whether a read that started after the eviction has returned.
     pub has_successor_read: bool,
@@ -121,7 +120,6 @@ impl State {
             returned_versions: VersionSet::default(),
             fault_count: 0,
             outdated_request_count: 0,
-            has_undetected_old_disk: false,
             has_lost_power: false,
             has_successor_read: false,
             violation: None,
@@ -200,10 +198,8 @@ impl State {
     pub fn restore_backup(&mut self, server_index: usize) -> Option<()> {
         let server = self.get_running_server(server_index)?;
         let backup = server.backup.filter(|backup| backup.copy != server.disk.copy)?;
-        let is_detectable = backup.position < self.records[server_index].reported_position;
-        require_condition(self.fault_count < MAX_FAULT_COUNT && (is_detectable || !self.has_undetected_old_disk))?;
+        require_condition(self.fault_count < MAX_FAULT_COUNT)?;
         self.fault_count += 1;
-        self.has_undetected_old_disk |= !is_detectable;
         self.has_lost_power = true;
         self.restart_server(server_index, backup)
     }

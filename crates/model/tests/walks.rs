@@ -15,13 +15,13 @@ fn walks_with_all_rules_find_no_violation() {
 /// take too long. After a change of the model, `epochfs-model --remove-rule RULE` finds the new seed.
 fn get_first_seed(rule: Rule) -> u64 {
     match rule {
-        Rule::TwoCandidates => 1109,
         Rule::ReadConfirmation => 2106,
         Rule::LeaseEpoch => 7606,
         Rule::ConfirmationEpoch => 8487,
+        Rule::ThirdLog => 8594,
         Rule::OldCopyDiscard => 9662,
+        Rule::AcknowledgedWithoutPayload => 12_639,
         Rule::EpochCheck => 16_940,
-        Rule::OldDiskDetection => 65_598,
         _ => 0,
     }
 }

@@ -25,6 +25,7 @@ crate::define_methods! {
     409, Administrator: DiscardLostData => LeaderResponse<Option<u32>>;
     430, Administrator: ListCorruptData => LeaderResponse<Vec<CorruptData>>;
     475, Administrator: RaiseMapVersion => LeaderResponse<()>;
+    435, Administrator: ContinueWithoutServers => LeaderResponse<Result<ContinuationReport, AdminRefusal>>;
 }
 
 /// Raises the map's feature version. The caller has checked that the running nodes support it.
@@ -317,6 +318,26 @@ pub enum ServerChange {
     },
     /// Like `RemoveLost`, and also if that gives up the last copy of some data.
     RemoveLastCopies,
+}
+
+/// Lets the groups that wait for these servers continue from their other members, whose disks may be old.
+///
+/// The servers keep their state and their data. The request has no effect on a group that begins to wait later.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ContinueWithoutServers {
+    /// The servers' names.
+    pub names: Vec<String>,
+}
+
+/// The effect of a [`ContinueWithoutServers`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContinuationReport {
+    /// Groups that no longer wait.
+    pub continued_group_count: u32,
+    /// Those of them in which every member that is up is known to have an old disk.
+    pub old_disk_group_count: u32,
+    /// Groups that still wait, for a server that was not named.
+    pub waiting_group_count: u32,
 }
 
 /// The effect of a [`ChangeServers`].

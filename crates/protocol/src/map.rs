@@ -37,6 +37,9 @@ pub struct RegisterServer {
     pub stored_incarnation: Incarnation,
     /// The store's log position after recovery.
     pub log_position: u64,
+    /// Whether the store has the record with which `stored_incarnation` closed it.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub has_stopped_cleanly: bool,
     /// The process that last registered under `name`, as a refusal has reported it. A request that was delayed past a
     /// later registration names the wrong one, and so cannot pass for a restart with an old disk.
     pub predecessor: Option<Member>,
@@ -162,6 +165,9 @@ pub struct Activation {
     pub proposal_revision: Revision,
     /// The coordinator's durable version.
     pub base_version: Version,
+    /// The coordinator's last version.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub coordinator_log_end: Option<Version>,
     /// For each proposed member, whether it durably covers everything up to `base_version`.
     pub is_complete: [bool; REPLICA_COUNT],
 }

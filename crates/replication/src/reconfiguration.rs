@@ -50,6 +50,16 @@ impl Replica {
             record_coverage("replica: old disk discards its copy");
             return Some(Update::Leave(Version::ZERO));
         }
+        // The operator continued from old disks, which lacked durable records. This copy has reclaimed what those
+        // superseded, so it differs from the others. It is kept only if they may need its older data.
+        if former_membership
+            .and_then(|former| former.coordinator_log_end)
+            .is_some_and(|end| end < history.durable_version)
+            && row.configuration.as_ref().is_some_and(|active| active.is_complete.contains(&true))
+        {
+            record_coverage("replica: a copy with abandoned records is discarded");
+            return Some(Update::Leave(Version::ZERO));
+        }
         if let (Some(active), Some(staging)) = (membership, &history.staging)
             && staging.proposal_revision == active.proposal_revision
             && let Some((_, kept_version)) = staging.tail

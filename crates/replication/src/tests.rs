@@ -72,7 +72,12 @@ impl TestGroup {
         let (members, base_version) = (members.map(create_member), tail.versions.after);
         let previous_members = self.row.configuration.iter().flat_map(|configuration| configuration.members);
         self.row.former_members.extend(previous_members.filter(|member| !members.contains(member)).map(|member| {
-            FormerMember { server_id: member.server_id, last_version: base_version, was_complete: true }
+            FormerMember {
+                server_id: member.server_id,
+                last_version: base_version,
+                was_complete: true,
+                coordinator_log_end: None,
+            }
         }));
         self.epoch.0 += 1;
         let (epoch, proposal_revision) = (self.epoch, tail.proposal_revision);

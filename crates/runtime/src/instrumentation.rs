@@ -15,6 +15,10 @@ pub enum Safeguard {
     LeaseEpoch,
     /// A write is saved only when all three members have synced it.
     ThirdSync,
+    /// Two restarted members wait for the third, unless one of them stopped cleanly.
+    ThirdLog,
+    /// A store verifies the payloads that the watermarks of its directories do not confirm.
+    DirectoryWatermark,
     /// A group applies each request ID at most once.
     Deduplication,
     /// A former member is released only when three members are complete.

@@ -17,6 +17,8 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::ReadConfirmation,
     Safeguard::LeaseEpoch,
     Safeguard::ThirdSync,
+    Safeguard::ThirdLog,
+    Safeguard::DirectoryWatermark,
     Safeguard::Deduplication,
     Safeguard::ReleaseRule,
     Safeguard::IdleGroupCopies,

@@ -4,6 +4,7 @@ mod disks;
 mod members;
 mod network;
 mod processes;
+mod rollbacks;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -15,6 +16,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+pub use self::rollbacks::{DiskBackup, DiskLoss};
 use crate::cluster::Cluster;
 use crate::node::{Node, NodeKind};
 use crate::operator::Operator;
@@ -72,8 +74,12 @@ pub enum Fault {
     BitFlips,
     /// Restarts a node with empty disks.
     EmptyDisk,
-    /// Restarts a node with an earlier copy of its disks.
+    /// Restarts a node with an earlier copy of its disks, or of one directory.
     OldDisk,
+    /// Restarts all storage servers in any order, two of them with old or empty disks or directories.
+    RestartWithDiskLosses,
+    /// Stops one storage server or all of them cleanly.
+    CleanRestart,
     /// Directly after a sync has returned, cuts the power of all storage servers, and erases two of them.
     DoubleLoss,
 }
@@ -84,7 +90,7 @@ impl Fault {
         [Self::AddServers, Self::DrainServers, Self::CancelDrain, Self::ChangeWeight, Self::PauseMigration];
 
     /// Everything but [`Fault::CHANGES`].
-    pub const FAILURES: [Self; 22] = [
+    pub const FAILURES: [Self; 24] = [
         Self::ReplaceMember,
         Self::OldMembers,
         Self::ApprovedStop,
@@ -106,6 +112,8 @@ impl Fault {
         Self::BitFlips,
         Self::EmptyDisk,
         Self::OldDisk,
+        Self::RestartWithDiskLosses,
+        Self::CleanRestart,
         Self::DoubleLoss,
     ];
 }
@@ -117,7 +125,7 @@ pub struct Injector {
     /// Its operator.
     pub operator: Arc<Operator>,
     /// The kinds of the nodes whose disks were erased, rolled back or corrupted, one entry for each time.
-    damaged_kinds: Mutex<Vec<(NodeKind, disks::Damage)>>,
+    damaged_kinds: Mutex<Vec<NodeKind>>,
     /// The services in which a member was replaced.
     replaced_kinds: Mutex<Vec<NodeKind>>,
     has_filled_pool: AtomicBool,
@@ -188,6 +196,8 @@ impl Injector {
             Fault::BitFlips => self.flip_bits(&self.cluster.draw_node(&[NodeKind::Storage])).await,
             Fault::EmptyDisk => self.erase_node(&node).await,
             Fault::OldDisk => self.roll_back_server().await,
+            Fault::RestartWithDiskLosses => self.restart_with_disk_losses(self.cluster.draw_servers()).await,
+            Fault::CleanRestart => self.restart_cleanly().await,
             Fault::DoubleLoss => self.lose_two_servers().await,
         }
     }

@@ -7,11 +7,15 @@ use std::time::Duration;
 use epochfs_client::{Client, ClientOptions};
 use epochfs_protocol::Role;
 use epochfs_transport::NodeResources;
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
 
 use crate::cluster::{Cluster, create_endpoint};
 use crate::settings::{LARGE_CAPACITY_BYTES, Settings};
 use crate::world::{Machine, Process};
+
+/// Time after which a service manager kills a process that it has asked to stop.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The program that a node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +55,8 @@ pub struct Node {
     /// Set when the operator has given a storage server the capacity [`LARGE_CAPACITY_BYTES`].
     pub is_enlarged: AtomicBool,
     is_retired: AtomicBool,
+    /// Stops the current process of a storage server.
+    shutdown_request: Mutex<Arc<Notify>>,
     /// The number of [`RestartHold`]s.
     hold_count: watch::Sender<u32>,
     /// The library, if the node is a client that has connected since its last crash.
@@ -81,6 +87,7 @@ impl Node {
             has_corrupt_disk: AtomicBool::new(false),
             is_enlarged: AtomicBool::new(false),
             is_retired: AtomicBool::new(false),
+            shutdown_request: Mutex::default(),
             hold_count: watch::Sender::new(0),
             client: watch::Sender::new(None),
         });
@@ -92,6 +99,15 @@ impl Node {
     pub fn hold_restart(self: &Arc<Self>) -> RestartHold {
         self.hold_count.send_modify(|count| *count += 1);
         RestartHold(self.clone())
+    }
+
+    /// Asks a storage server to stop, and powers its machine off when it has done so or after a timeout.
+    pub async fn stop_cleanly(&self) {
+        if let Some(process) = self.machine.get_process() {
+            self.shutdown_request.lock().notify_one();
+            let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, process.wait_crashed()).await;
+        }
+        self.machine.lose_power();
     }
 
     /// Powers the machine off for good.
@@ -150,7 +166,9 @@ impl Node {
     fn handle_exit(&self, process: &Process, error: &str) {
         tracing::info!("{} exited: {error}", self.machine.name);
         process.crash(crate::world::CrashKind::Kill);
-        if process.has_seen_disk_error() {
+        if error == epochfs_storage::Error::Stopped.to_string() {
+            self.machine.world.record_coverage("node: stopped cleanly");
+        } else if process.has_seen_disk_error() {
             self.machine.world.record_coverage("node: exited after a disk error");
         } else {
             assert!(self.has_corrupt_disk.swap(false, Ordering::Relaxed), "{} exited: {error}", self.machine.name);
@@ -206,7 +224,10 @@ impl Node {
                 describe_exit(epochfs_metadata::run(options, resources).await)
             }
             NodeKind::Storage => {
+                let shutdown_request = Arc::new(Notify::new());
+                *self.shutdown_request.lock() = shutdown_request.clone();
                 let options = epochfs_storage::Options {
+                    shutdown_request,
                     name,
                     address,
                     map_addresses,

@@ -7,6 +7,7 @@ mod lost_data;
 mod lost_writes;
 mod members;
 mod partitions;
+mod restarts;
 mod trims;
 
 use std::sync::Arc;
@@ -28,6 +29,10 @@ use self::members::{full_member_disks, restart_with_two_old_members};
 use self::partitions::{
     client_cut_off_from_servers, lease_holder_cut_off_from_all_servers, lookups_of_a_dead_clients_files,
     metadata_leader_cut_off_from_a_server,
+};
+use self::restarts::{
+    old_directory_then_two_losses, one_missing_after_a_power_loss, two_disk_losses_in_a_restart,
+    two_missing_after_a_clean_shutdown,
 };
 use self::trims::{shrinks_of_a_shared_file, trims_after_a_client_crash};
 use crate::cluster::Cluster;
@@ -87,6 +92,13 @@ define_scenarios! {
     reads_from_restarted_members: |settings| (settings.server_count, settings.group_count) = (3, 2),
     restart_with_two_old_members: |settings| settings.service_member_count = 5,
     full_member_disks: |settings| settings.reserve_bytes = 4 << 20,
+    two_disk_losses_in_a_restart: |settings| settings.group_count = settings.group_count.min(2),
+    old_directory_then_two_losses: |settings| {
+        restarts::configure_pool(settings, 3);
+        settings.disk_count = settings.disk_count.max(2);
+    },
+    two_missing_after_a_clean_shutdown: |settings| restarts::configure_pool(settings, 5),
+    one_missing_after_a_power_loss: |settings| restarts::configure_pool(settings, 4),
     domain_outages: |settings| (settings.server_count, settings.domain_count) = (7, Some(4)),
     buffered_shared_writes: |settings| settings.buffer_shared_writes = true,
     changes_of_a_full_size_map: |settings| {

@@ -52,7 +52,7 @@ impl Settings {
             service_member_count: world.draw_option([1, 1, 3, 3, 3, 5]),
             server_count: world.draw_value(3..=7),
             client_count: world.draw_value(2..=4),
-            disk_count: world.draw_option([1, 1, 2]),
+            disk_count: world.draw_option([1, 2, 3]),
             group_count: world.draw_option([1, 2, 4, 7, 16]),
             stripe_size_bytes: BLOCK_SIZE_BYTES as u32 * world.draw_option([1, 1, 2, 4]),
             snapshot_entry_count: world.draw_option([10, 100, 5000]),

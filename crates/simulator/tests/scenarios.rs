@@ -88,6 +88,16 @@ fn missing_third_sync_is_detected() {
 }
 
 #[test]
+fn comparison_of_only_two_logs_is_detected() {
+    require_detection(Safeguard::ThirdLog, "two_disk_losses_in_a_restart");
+}
+
+#[test]
+fn missing_directory_watermark_is_detected() {
+    require_detection(Safeguard::DirectoryWatermark, "old_directory_then_two_losses");
+}
+
+#[test]
 fn missing_deduplication_is_detected() {
     require_detection(Safeguard::Deduplication, "duplicated_requests");
 }

@@ -236,6 +236,9 @@ impl Server {
 
     /// Tells the map service that `group` has no gap in the configuration of `epoch`, once that is durable.
     fn report_complete(self: &Arc<Self>, group: GroupIndex, epoch: Epoch) {
+        if self.has_missing_payloads(group) {
+            return;
+        }
         let server = self.clone();
         self.completeness_reports.submit((group, epoch), move |groups| server.clone().send_completeness_report(groups));
     }

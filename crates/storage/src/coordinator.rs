@@ -30,6 +30,7 @@ type ProposalKey = (GroupIndex, Revision);
 /// A tail on its way to the proposed members.
 struct Transfer {
     tail: Tail,
+    log_end: Version,
     members: [Member; REPLICA_COUNT],
     copies: [Option<StagedCopy>; REPLICA_COUNT],
 }
@@ -150,6 +151,7 @@ impl Server {
                         group,
                         proposal_revision: transfer.tail.proposal_revision,
                         base_version: transfer.tail.versions.after,
+                        coordinator_log_end: Some(transfer.log_end),
                         is_complete: [first, second, third].map(|copy| copy.is_complete),
                     });
                 } else if copy.is_none() && self.is_proposal_current((group, transfer.tail.proposal_revision)) {
@@ -168,7 +170,12 @@ impl Server {
         let mut locked = self.groups.lock(group);
         let has_tail_extents = locked.has_tail_extents();
         let tail = locked.start_coordination(revision, has_tail_extents)?;
-        Some(Transfer { tail, members: locked.get_proposal(revision)?.members?, copies: [None; REPLICA_COUNT] })
+        Some(Transfer {
+            tail,
+            log_end: locked.get_log_end(),
+            members: locked.get_proposal(revision)?.members?,
+            copies: [None; REPLICA_COUNT],
+        })
     }
 
     /// Makes one attempt to stage `tails` on `member`, after the delay of `backoff` if it is a retry.

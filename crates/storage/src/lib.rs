@@ -42,6 +42,7 @@ mod unrepairable;
 mod window;
 mod write;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_store::StoreError;
@@ -49,6 +50,7 @@ pub use epochfs_store::StoreOptions;
 use epochfs_transport::TransportError;
 use epochfs_types::{ClusterId, MAX_EXTENT_BYTES};
 pub use startup::run;
+use tokio::sync::Notify;
 
 /// The part of the memory limit for the program, its threads, the map and the state of the groups.
 const BASE_MEMORY_BYTES: u64 = 80 << 20;
@@ -72,6 +74,8 @@ pub struct Options {
     pub memory_limit_bytes: u64,
     /// Time in which the background scrub reads all stored data once.
     pub scrub_interval: Duration,
+    /// [`Notify::notify_one`] makes the server close its store, and return [`Error::Stopped`].
+    pub shutdown_request: Arc<Notify>,
 }
 
 impl Options {
@@ -96,6 +100,7 @@ impl Default for Options {
             store: StoreOptions::default(),
             memory_limit_bytes: 1 << 30,
             scrub_interval: Duration::from_secs(7 * 24 * 3600),
+            shutdown_request: Arc::default(),
         }
     }
 }
@@ -123,6 +128,9 @@ pub enum Error {
         /// The cluster of the credentials.
         cluster_id: ClusterId,
     },
+    /// [`Options::shutdown_request`] was notified.
+    #[error("the server has stopped cleanly")]
+    Stopped,
     /// The map no longer has this process.
     #[error("the server was removed from the map, or another process has registered with a copy of its disk")]
     Removed,

@@ -26,6 +26,8 @@ const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct CorruptExtents {
     extents: Mutex<BTreeSet<(GroupIndex, Extent)>>,
+    /// The groups with payloads that the store lacked at its start, until all their corrupt extents are repaired.
+    incomplete_groups: Mutex<BTreeSet<GroupIndex>>,
     inserted: Notify,
 }
 
@@ -48,9 +50,38 @@ impl Server {
         }
     }
 
+    /// Makes the background task repair all extents whose payloads the store lacked at its start.
+    pub fn report_missing_extents(&self) {
+        let missing_extents = self.groups.store.take_missing_extents();
+        self.corrupt_extents.incomplete_groups.lock().extend(missing_extents.iter().map(|(group, _)| *group));
+        let mut extents = self.corrupt_extents.extents.lock();
+        extents.extend(missing_extents);
+        self.metrics.corrupt_extents.inc_by(extents.len() as u64);
+        self.corrupt_extents.inserted.notify_one();
+    }
+
+    /// Returns whether `group` lacks payloads of versions that it covers, so that it must not count as complete.
+    pub fn has_missing_payloads(&self, group: GroupIndex) -> bool {
+        self.corrupt_extents.incomplete_groups.lock().contains(&group)
+    }
+
+    /// Lets the groups without corrupt extents count as complete.
+    async fn complete_repaired_groups(&self) {
+        let CorruptExtents { extents, incomplete_groups, .. } = &self.corrupt_extents;
+        if incomplete_groups.lock().is_empty() {
+            return;
+        }
+        let corrupt_groups = BTreeSet::from_iter(extents.lock().iter().map(|(group, _)| *group));
+        incomplete_groups.lock().retain(|group| corrupt_groups.contains(group));
+        if incomplete_groups.lock().is_empty() {
+            // A failure of the store stops the server.
+            let _ = self.groups.store.finish_repair().await;
+        }
+    }
+
     /// Retries the repair of each corrupt extent until it is readable, or is no longer stored.
     pub async fn run_repairs(self: Arc<Self>) {
-        let CorruptExtents { extents, inserted } = &self.corrupt_extents;
+        let CorruptExtents { extents, inserted, .. } = &self.corrupt_extents;
         loop {
             let pending_extents = extents.lock().clone();
             for (group, extent) in pending_extents {
@@ -60,6 +91,7 @@ impl Server {
                     self.metrics.repaired_extents.inc();
                 }
             }
+            self.complete_repaired_groups().await;
             let delay = if extents.lock().is_empty() { Duration::MAX } else { REPAIR_RETRY_DELAY };
             let _ = timeout(delay, inserted.notified()).await;
         }

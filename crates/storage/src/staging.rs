@@ -60,6 +60,6 @@ impl Server {
         let mut locked = self.groups.lock(group);
         let (update, copy) = locked.finish_staging(tail, missing_versions)?;
         locked.commit_update(update, Vec::new()).ok()?;
-        Some(copy)
+        Some(StagedCopy { is_complete: copy.is_complete && !self.has_missing_payloads(group) })
     }
 }

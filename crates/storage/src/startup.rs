@@ -26,6 +26,9 @@ use crate::server::{CALL_TIMEOUT, Server, create_backoff};
 use crate::window::Window;
 use crate::{Error, Options};
 
+/// Follows the encoded [`ServerRecord`] in the last record of an incarnation that stops cleanly.
+const SHUTDOWN_MARKER: &[u8] = &[1];
+
 /// What a server stores about itself. It is part of the store's format.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ServerRecord {
@@ -36,16 +39,18 @@ pub struct ServerRecord {
 }
 
 impl ServerRecord {
-    fn load(store: &Store<StoredReplica>, cluster_id: ClusterId) -> Result<Self, Error> {
+    /// Returns the record, and whether its incarnation stopped cleanly.
+    fn load(store: &Store<StoredReplica>, cluster_id: ClusterId) -> Result<(Self, bool), Error> {
         let bytes = store.get_server_record();
         if bytes.is_empty() {
-            return Ok(Self { cluster_id, incarnation: Incarnation(0), deletion_cursor: None });
+            return Ok((Self { cluster_id, incarnation: Incarnation(0), deletion_cursor: None }, false));
         }
-        let record: Self = postcard::from_bytes(&bytes).map_err(|error| Error::ServerRecord(error.to_string()))?;
+        let (record, suffix): (Self, _) =
+            postcard::take_from_bytes(&bytes).map_err(|error| Error::ServerRecord(error.to_string()))?;
         if record.cluster_id != cluster_id {
             return Err(Error::ForeignStore { stored_cluster_id: record.cluster_id, cluster_id });
         }
-        Ok(record)
+        Ok((record, suffix == SHUTDOWN_MARKER))
     }
 
     pub async fn save(&self, store: &Store<StoredReplica>) -> Result<(), Error> {
@@ -53,18 +58,38 @@ impl ServerRecord {
     }
 }
 
-/// Runs a storage server until its store fails or the cluster refuses it. The caller must then end the process.
+/// Runs a storage server until it is stopped, its store fails or the cluster refuses it. The caller must then end the
+/// process.
 pub async fn run(options: Options, resources: NodeResources) -> Result<Infallible, Error> {
+    let (shutdown_request, mut registered_store) = (options.shutdown_request.clone(), None);
+    tokio::select! {
+        biased;
+        () = shutdown_request.notified() => {}
+        result = run_server(options, resources, &mut registered_store) => return result,
+    }
+    if let Some(store) = registered_store {
+        store.close_with_server_record([&store.get_server_record(), SHUTDOWN_MARKER].concat()).await?;
+    }
+    Err(Error::Stopped)
+}
+
+/// Sets `registered_store` once the store has recorded the new incarnation.
+async fn run_server(
+    options: Options,
+    resources: NodeResources,
+    registered_store: &mut Option<Store<StoredReplica>>,
+) -> Result<Infallible, Error> {
     let NodeResources { endpoint, listener, disks, registry } = resources;
     let store = Store::open(disks, options.store.clone()).await?;
-    let mut record = ServerRecord::load(&store, endpoint.get_credentials().get_cluster_id())?;
+    let (mut record, has_stopped_cleanly) = ServerRecord::load(&store, endpoint.get_credentials().get_cluster_id())?;
     let map_service = ServiceClient::new(endpoint.clone(), options.map_addresses.clone());
-    let registration = register_server(&options, &store, &map_service, record.incarnation).await?;
+    let registration = register_server(&options, &store, &map_service, record.incarnation, has_stopped_cleanly).await?;
     record.incarnation = registration.member.incarnation;
     // A server that joins in mid-checkpoint sees no other sync without a queue.
     let sync_start_time = Instant::now();
     record.save(&store).await?;
     let sync_latency = sync_start_time.elapsed();
+    *registered_store = Some(store.clone());
     let map = load_map(&map_service, registration.revision).await?;
 
     let budget_bytes = options.get_budget_bytes();
@@ -97,6 +122,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         write_window: Window::new(MIN_CONCURRENT_WRITES, sync_latency),
         metrics: Metrics::register(&mut registry.lock()),
     });
+    server.report_missing_extents();
     server.apply_map_delta(map)?;
     tracing::info!(server_id = %server.identity.server_id, incarnation = %record.incarnation, "storage server started");
 
@@ -120,12 +146,14 @@ async fn register_server(
     store: &Store<StoredReplica>,
     map_service: &ServiceClient,
     stored_incarnation: Incarnation,
+    has_stopped_cleanly: bool,
 ) -> Result<Registration, Error> {
     let mut request = RegisterServer {
         store_id: store.get_store_id(),
         start_id: get_random_u64(),
         stored_incarnation,
         log_position: store.get_synced_position(),
+        has_stopped_cleanly,
         predecessor: None,
         name: options.name.clone(),
         address: options.address.clone(),

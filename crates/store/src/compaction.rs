@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_runtime::{record_coverage, run_blocking};
-use epochfs_types::{GroupIndex, MAX_EXTENT_BYTES};
+use epochfs_types::{GroupIndex, MAX_EXTENT_BYTES, compute_checksums};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::allocator::{Allocator, MIN_GARBAGE_DIVISOR, PayloadClass, Pressure};
@@ -216,6 +216,13 @@ fn move_payload<M: GroupMetadata>(
         return Ok(());
     };
     let payload = location.read_unverified(shared.log.geometry.select_io_mode(location.length.into()))?;
+    let extent = live_extent.extent.get_extent();
+    // Recovery looks for a missing payload only in the segment in which it first found it missing.
+    if shared.watermarks.is_damaged(segment_id)
+        && compute_checksums(extent.offset - u64::from(location.head_bytes), &payload) != location.checksums
+    {
+        return Err(StoreError::Corrupt { extent, reason: "its payload is not repaired yet".to_owned() });
+    }
     let mut guard = shared.lock_group(live_extent.group);
     let index = &guard.state.index;
     let extents = if live_extent.is_staged { index.get_staged_extents() } else { index.get_extents() };
@@ -223,7 +230,7 @@ fn move_payload<M: GroupMetadata>(
     if extents.get(&live_extent.extent).and_then(StoredExtent::get_segment_id) != Some(segment_id) {
         return Ok(());
     }
-    let content = NewExtent { extent: live_extent.extent.get_extent(), checksums: location.checksums, payload };
+    let content = NewExtent { extent, checksums: location.checksums, payload };
     let copy = UnwrittenExtent { content, head_bytes: location.head_bytes };
     let operation = if live_extent.is_staged { Operation::Stage(copy) } else { Operation::Put(copy) };
     guard.commit_unchecked(&[operation], None, PayloadClass::Compacted).map(drop)

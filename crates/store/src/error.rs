@@ -19,6 +19,9 @@ pub enum StoreError {
         /// What failed, and in which file.
         reason: String,
     },
+    /// The store was closed. The commit had no effect.
+    #[error("the store is closed")]
+    Closed,
     /// An argument violates the documented conditions. The call had no effect.
     #[error("invalid store argument: {0}")]
     InvalidArgument(String),

@@ -27,6 +27,7 @@ mod segment;
 mod snapshot;
 mod store;
 mod view;
+mod watermark;
 
 pub use allocator::Usage;
 pub use error::StoreError;

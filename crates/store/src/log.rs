@@ -29,6 +29,7 @@ pub(crate) struct LogState {
     pub dirty_segments: BTreeMap<SegmentId, (Arc<dyn DiskFile>, bool)>,
     pub server_record: Vec<u8>,
     failure: Option<StoreError>,
+    is_closed: bool,
 }
 
 impl LogState {
@@ -39,7 +40,7 @@ impl LogState {
     }
 
     fn check_health(&self) -> Result<(), StoreError> {
-        self.failure.clone().map_or(Ok(()), Err)
+        self.failure.clone().or(self.is_closed.then_some(StoreError::Closed)).map_or(Ok(()), Err)
     }
 
     fn push_record(&mut self, encoded_record: Vec<u8>) -> LogPosition {
@@ -86,6 +87,7 @@ impl Log {
             dirty_segments: BTreeMap::new(),
             server_record,
             failure: None,
+            is_closed: false,
         };
         Self {
             geometry,
@@ -145,17 +147,19 @@ impl Log {
     }
 
     pub fn append_deletion(&self, sorted_data_ids: &[DataId]) -> Result<LogPosition, StoreError> {
-        self.append_record(&JournalRecord::DeleteData { sorted_data_ids: sorted_data_ids.to_vec() })
+        self.append_record(&JournalRecord::DeleteData { sorted_data_ids: sorted_data_ids.to_vec() }, false)
     }
 
-    pub fn append_server_record(&self, server_record: Vec<u8>) -> Result<LogPosition, StoreError> {
-        self.append_record(&JournalRecord::PutServerRecord(server_record))
+    /// If `is_last` is set, every later record is refused with [`StoreError::Closed`].
+    pub fn append_server_record(&self, server_record: Vec<u8>, is_last: bool) -> Result<LogPosition, StoreError> {
+        self.append_record(&JournalRecord::PutServerRecord(server_record), is_last)
     }
 
-    fn append_record(&self, record: &JournalRecord) -> Result<LogPosition, StoreError> {
+    fn append_record(&self, record: &JournalRecord, is_last: bool) -> Result<LogPosition, StoreError> {
         let encoded_record = encode_value(record);
         let mut state = self.state.lock();
         state.check_health()?;
+        state.is_closed = is_last;
         if let JournalRecord::PutServerRecord(server_record) = record {
             state.server_record.clone_from(server_record);
         }

@@ -202,6 +202,7 @@ pub(crate) async fn free_segments<M>(shared: Arc<Shared<M>>) -> Result<Infallibl
         let segment_ids = log.files.take_retired_segments();
         // A record has its position before it is applied, so this covers the records that emptied the segments.
         log.sync_all().await?;
+        shared.watermarks.write_watermarks().await?;
         log.state.lock().allocator.free_segments(&segment_ids);
         log.pool_signal.notify_one();
     }

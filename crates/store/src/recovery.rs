@@ -1,11 +1,14 @@
 //! Formatting of empty directories, and recovery of a store from its files.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochfs_runtime::{Disk, get_random_u64, run_blocking};
+use epochfs_types::GroupIndex;
 
 use crate::allocator::Allocator;
 use crate::error::{FilePath, list_files, remove_file, sync_directory};
+use crate::group::GroupTable;
 use crate::journal::{self, Journal, JournalStart};
 use crate::label::{check_labels, write_labels};
 use crate::log::{Log, measure_space};
@@ -14,12 +17,22 @@ use crate::replay::Replay;
 use crate::segment::{SegmentFiles, SegmentId};
 use crate::snapshot::{SNAPSHOT_NAME, SnapshotTrigger, SnapshotWriter, TEMPORARY_SNAPSHOT_NAME, load_snapshot};
 use crate::store::Shared;
-use crate::{GroupMetadata, StoreError, StoreOptions};
+use crate::watermark::{PayloadSelector, WatermarkWriter};
+use crate::{GroupMetadata, StoreError, StoreOptions, StoredExtent};
 
 pub(crate) struct RecoveredStore<M> {
     pub shared: Shared<M>,
     pub journal: Journal,
     pub snapshot_bytes: u64,
+}
+
+struct ReplayedStore<M> {
+    log: Arc<Log>,
+    groups: GroupTable<M>,
+    journal: Journal,
+    replayed_bytes: u64,
+    /// The extents whose payloads a directory may lack.
+    unconfirmed_extents: Vec<(GroupIndex, StoredExtent)>,
 }
 
 /// Recovers the store in `disks`. If they hold no data, it first formats them.
@@ -32,7 +45,12 @@ pub(crate) async fn recover_store<M: GroupMetadata>(
     let store_id = run_blocking(move || prepare_directories(&disks, new_store_id)).await?;
     let (start, snapshot_bytes) = load_snapshot(&replay, store_id).await?;
     let replay = Arc::into_inner(replay).expect("every frame has been applied");
-    let (shared, journal) = run_blocking(move || replay_journal(replay, store_id, start, &options)).await?;
+    let ReplayedStore { log, groups, journal, replayed_bytes, unconfirmed_extents } =
+        run_blocking(move || replay_journal(replay, store_id, start, &options)).await?;
+    let watermarks = WatermarkWriter::start_run(log.clone(), store_id, unconfirmed_extents).await?;
+    let snapshot_trigger = Arc::new(SnapshotTrigger::default());
+    snapshot_trigger.add_replay_cost(replayed_bytes);
+    let shared = Shared { store_id, log, groups, snapshot_trigger, watermarks };
     Ok(RecoveredStore { shared, journal, snapshot_bytes })
 }
 
@@ -59,17 +77,27 @@ fn replay_journal<M: GroupMetadata>(
     store_id: u64,
     start: JournalStart,
     options: &StoreOptions,
-) -> Result<(Shared<M>, Journal), StoreError> {
+) -> Result<ReplayedStore<M>, StoreError> {
     let disk = replay.files.disks[0].clone();
-    let (journal, replayed_bytes) =
-        Journal::replay(&disk, store_id, start, |position, record| replay.apply_journal_record(position, record))?;
+    let mut selector = PayloadSelector::load(&replay.files.disks, store_id)?;
+    let (journal, replayed_bytes) = Journal::replay(&disk, store_id, start, |position, record| {
+        selector.add_record(position, &record);
+        replay.apply_journal_record(position, record)
+    })?;
     if let Some((group, state)) =
         replay.groups.list_groups().find(|(_, state)| state.lock().position > journal.last_position)
     {
         let reason = format!("group {group} includes record {}, which the journal lacks", state.lock().position);
         return Err(FilePath(&*disk, SNAPSHOT_NAME).report_damage(reason));
     }
-    let segments = replay.list_segments()?;
+    let file_lengths = replay.measure_segments()?;
+    let mut lengths = file_lengths.clone();
+    let unconfirmed_extents = match replay.files.disks.len() {
+        1 => Vec::new(),
+        _ => selector.select_extents(&replay.groups, &(start.position..=journal.last_position), &mut lengths),
+    };
+    create_segment_files(&replay.files, lengths.keys().copied().filter(|id| !file_lengths.contains_key(id)))?;
+    let segments = replay.list_segments(lengths)?;
     journal::remove_older_files(&*disk, start.number)?;
 
     let geometry = compute_geometry(&replay.files.disks, options, segments.iter().map(|(_, length)| length).sum())?;
@@ -77,9 +105,17 @@ fn replay_journal<M: GroupMetadata>(
     let log =
         Arc::new(Log::new(geometry, replay.files, allocator, journal.last_position, replay.server_record.into_inner()));
     log.refresh_free_space()?;
-    let snapshot_trigger = Arc::new(SnapshotTrigger::default());
-    snapshot_trigger.add_replay_cost(replayed_bytes);
-    Ok((Shared { store_id, log, groups: replay.groups, snapshot_trigger }, journal))
+    Ok(ReplayedStore { log, groups: replay.groups, journal, replayed_bytes, unconfirmed_extents })
+}
+
+/// Durably creates the files that an old copy of a directory lacks, since the allocator reuses them after the repair.
+fn create_segment_files(files: &SegmentFiles, segment_ids: impl Iterator<Item = SegmentId>) -> Result<(), StoreError> {
+    let mut directory_indexes = BTreeSet::new();
+    for id in segment_ids {
+        files.check_io("create", id, files.get_disk(id).open_file(&id.get_file_name()))?;
+        directory_indexes.insert(usize::from(id.directory_index));
+    }
+    directory_indexes.into_iter().try_for_each(|index| sync_directory(&*files.disks[index]))
 }
 
 /// Returns `false` for empty directories, and for what an interrupted [`format_store`] leaves.

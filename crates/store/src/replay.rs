@@ -97,18 +97,24 @@ impl<M: GroupMetadata> Replay<M> {
         Ok(())
     }
 
-    /// Returns every segment file with its length. Those without payloads are retired when the result is dropped.
-    pub fn list_segments(&self) -> Result<Vec<(Arc<Segment>, u64)>, StoreError> {
-        let mut named_segments = std::mem::take(&mut *self.segments.write());
-        let mut segments = Vec::new();
+    /// Returns the length of every segment file.
+    pub fn measure_segments(&self) -> Result<BTreeMap<SegmentId, u64>, StoreError> {
+        let mut lengths = BTreeMap::new();
         for (directory_index, disk) in self.files.disks.iter().enumerate() {
             for name in list_files(&**disk)? {
                 let Some(id) = SegmentId::parse_file_name(directory_index, &name) else { continue };
-                let length =
-                    self.files.check_io("read", id, disk.open_file(&name).and_then(|file| file.get_length()))?;
-                segments.push((named_segments.remove(&id).unwrap_or_else(|| Segment::new(id, &self.files)), length));
+                let length = disk.open_file(&name).and_then(|file| file.get_length());
+                lengths.insert(id, self.files.check_io("read", id, length)?);
             }
         }
+        Ok(lengths)
+    }
+
+    /// Returns the segments of `lengths`. Those without payloads are retired when the result is dropped.
+    pub fn list_segments(&self, lengths: BTreeMap<SegmentId, u64>) -> Result<Vec<(Arc<Segment>, u64)>, StoreError> {
+        let mut named_segments = std::mem::take(&mut *self.segments.write());
+        let mut take_segment = |id| named_segments.remove(&id).unwrap_or_else(|| Segment::new(id, &self.files));
+        let segments = lengths.into_iter().map(|(id, length)| (take_segment(id), length)).collect();
         if let Some(segment) = named_segments.values().find(|segment| segment.get_live_bytes() > 0) {
             let name = segment.id.get_file_name();
             return Err(FilePath(self.files.get_disk(segment.id), &name).report_damage("the file is missing"));

@@ -151,6 +151,7 @@ async fn take_snapshot<M: GroupMetadata>(
     let file = run_blocking(move || write_snapshot(&writer_shared, start)).await?;
     // The snapshot includes commits whose payloads may not be synced yet.
     shared.log.sync_all().await?;
+    shared.watermarks.write_watermarks().await?;
     let (snapshot_bytes, disk) = (file.get_offset(), shared.log.files.disks[0].clone());
     run_blocking(move || file.publish_as(SNAPSHOT_NAME)).await?;
     run_blocking(move || remove_older_files(&*disk, start.number)).await?;

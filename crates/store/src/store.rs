@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use epochfs_runtime::{Disk, Task, run_blocking, spawn_owned};
-use epochfs_types::{DataId, GroupIndex};
+use epochfs_types::{DataId, Extent, GroupIndex};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -17,6 +18,7 @@ use crate::log::Log;
 use crate::recovery::{RecoveredStore, recover_store};
 use crate::segment::IoMode;
 use crate::snapshot::{SnapshotTrigger, take_snapshots};
+use crate::watermark::WatermarkWriter;
 use crate::{GroupGuard, GroupMetadata, LogPosition, StoreError, StoreOptions, StoredExtent, Usage, pipeline};
 
 const MAX_DIRECTORY_COUNT: usize = 256;
@@ -27,6 +29,7 @@ pub(crate) struct Shared<M> {
     pub log: Arc<Log>,
     pub groups: GroupTable<M>,
     pub snapshot_trigger: Arc<SnapshotTrigger>,
+    pub watermarks: Arc<WatermarkWriter>,
 }
 
 impl<M: GroupMetadata> Shared<M> {
@@ -68,6 +71,7 @@ impl<M: GroupMetadata> Store<M> {
             spawn_stage(log, pipeline::trim_pool(log.clone())),
             spawn_stage(log, take_snapshots(shared.clone(), journal, snapshot_bytes)),
             spawn_stage(log, compact_segments(shared.clone())),
+            spawn_stage(log, shared.watermarks.clone().write_periodically()),
         ];
         tasks.extend(
             (0..log.lane_signals.len()).map(|index| spawn_stage(log, pipeline::write_payloads(log.clone(), index))),
@@ -87,7 +91,27 @@ impl<M: GroupMetadata> Store<M> {
 
     /// Durably replaces the small, opaque record of the server, after everything that was committed before.
     pub async fn put_server_record(&self, record: Vec<u8>) -> Result<(), StoreError> {
-        self.wait_synced(self.shared.log.append_server_record(record)?).await
+        self.wait_synced(self.shared.log.append_server_record(record, false)?).await
+    }
+
+    /// Like [`Self::put_server_record`], but refuses every later commit. A store that has `record` thus has all commits.
+    pub async fn close_with_server_record(&self, record: Vec<u8>) -> Result<(), StoreError> {
+        self.wait_synced(self.shared.log.append_server_record(record, true)?).await?;
+        self.shared.watermarks.write_watermarks().await
+    }
+
+    /// Returns, once, the extents whose payloads recovery did not find, as when one directory is an old copy.
+    ///
+    /// Every later recovery verifies them again, until [`Self::finish_repair`] is called.
+    pub fn take_missing_extents(&self) -> Vec<(GroupIndex, Extent)> {
+        std::mem::take(&mut self.shared.watermarks.missing_extents.lock())
+    }
+
+    /// Records that all extents of [`Self::take_missing_extents`] were stored again or removed.
+    pub async fn finish_repair(&self) -> Result<(), StoreError> {
+        self.sync_all().await?;
+        self.shared.watermarks.is_repaired.store(true, Ordering::Release);
+        Ok(())
     }
 
     /// Locks `group`, which must be below [`epochfs_types::MAX_GROUP_COUNT`].
@@ -173,6 +197,8 @@ fn spawn_stage(log: &Arc<Log>, stage: impl Future<Output = Result<Infallible, St
     let log = log.clone();
     spawn_owned(async move {
         let Err(error) = stage.await;
-        log.report_failure(error);
+        if error != StoreError::Closed {
+            log.report_failure(error);
+        }
     })
 }

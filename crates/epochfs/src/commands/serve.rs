@@ -69,12 +69,10 @@ pub fn run_node(global: &GlobalArguments, arguments: ServeArguments) -> Result<(
             Err(error) = follow_credentials => return Err(error.context(format!("{} failed", node.name))),
             () = shutdown => tracing::info!("stopping after a signal"),
         }
-        if role != NodeRole::Storage {
-            shutdown_request.notify_one();
-            match tokio::time::timeout(SHUTDOWN_TIMEOUT, run).await {
-                Ok(Err(reason)) => tracing::info!("{reason:#}"),
-                Err(_) => tracing::warn!("the position was not recorded within {SHUTDOWN_TIMEOUT:?}"),
-            }
+        shutdown_request.notify_one();
+        match tokio::time::timeout(SHUTDOWN_TIMEOUT, run).await {
+            Ok(Err(reason)) => tracing::info!("{reason:#}"),
+            Err(_) => tracing::warn!("the position was not recorded within {SHUTDOWN_TIMEOUT:?}"),
         }
         Ok(())
     })
@@ -161,6 +159,7 @@ async fn run_role(
                 failure_domain: config.storage.failure_domain.clone(),
                 map_addresses,
                 metadata_addresses,
+                shutdown_request,
                 ..Default::default()
             };
             options.store.capacity_bytes = config.storage.capacity.map(|size| size.0);

@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use epochfs_admin::{Service, are_drained};
-use epochfs_protocol::admin::{AdminRefusal, ChangeReport, CheckStop, ServerChange, Status};
+use epochfs_protocol::admin::{
+    AdminRefusal, ChangeReport, CheckStop, ContinuationReport, ContinueWithoutServers, ServerChange, Status,
+};
 
 use super::credential::finish_server_removal;
 use super::migration::{WaitArguments, wait_with_progress};
@@ -46,6 +48,17 @@ pub enum ServerCommand {
         /// With --lost, also give up data that has no valid copy on a server that is up. This cannot be undone
         #[arg(long, requires = "lost")]
         accept_data_loss: bool,
+    },
+    /// Stop waiting for servers that did not return after a crash. This can lose saved writes
+    ///
+    /// A group whose three members have all crashed waits for each of them, because the other two may have returned
+    /// with old disks. This command continues from the members that are up. If their disks are old, writes that only
+    /// the named servers have are lost, and older data is read instead. The named servers are neither erased nor
+    /// declared lost, and rejoin when they start.
+    ContinueWithout {
+        /// Names of the servers, as `epochfs status` prints them
+        #[arg(required = true, value_delimiter = ',', value_name = "NAME")]
+        names: Vec<String>,
     },
     /// Set the weight or the rack of servers
     #[command(group = clap::ArgGroup::new("attributes").required(true).multiple(true))]
@@ -113,6 +126,11 @@ impl ServerCommand {
                 }
                 result
             }
+            Self::ContinueWithout { names } => {
+                let request = ContinueWithoutServers { names };
+                let report = global.create_admin_client()?.call_service(Service::Map, &request).await??;
+                global.print_result(&report, |report| format_continuation(report, &request.names.join(", ")))
+            }
             Self::Set { target, weight, rack } => {
                 target.apply_change(global, ServerChange::Configure { weight, failure_domain: rack }, &[]).await
             }
@@ -144,6 +162,27 @@ async fn check_stop(global: &GlobalArguments, names: Vec<String>) -> Result<()> 
         Err(_) => String::new(),
     })?;
     Ok(verdict?)
+}
+
+fn format_continuation(report: &ContinuationReport, names: &str) -> String {
+    let ContinuationReport { continued_group_count, old_disk_group_count, waiting_group_count } = *report;
+    let mut text = match continued_group_count {
+        0 => format!("Nothing to change: no group waits only for {names}."),
+        count => format!(
+            "{count} groups continue without {names}, which can rejoin at any time.\nRisk: where the other members \
+             have old disks, saved writes that only {names} had are lost, and older data is read instead."
+        ),
+    };
+    if old_disk_group_count > 0 {
+        text += &format!(
+            "\nIn {old_disk_group_count} groups, those disks are known to be old. A group stays unavailable if they \
+             are older than its last change of members."
+        );
+    }
+    if waiting_group_count > 0 {
+        text += &format!("\n{waiting_group_count} groups wait for other servers; `epochfs status` names them.");
+    }
+    text
 }
 
 fn format_report(report: &ChangeReport, is_dry_run: bool) -> String {

@@ -13,6 +13,7 @@ mod map_restore;
 mod member_restarts;
 mod metadata;
 mod monitoring;
+mod old_disks;
 mod recovery;
 mod roles;
 mod space;

@@ -3,6 +3,7 @@
 use epochfs_map::{Configuration, FormerMember, Member, ServerState};
 use epochfs_protocol::map::{ActivateProposals, Activation, ReportComplete};
 use epochfs_runtime::record_coverage;
+use epochfs_types::Version;
 
 use super::{Change, MapState};
 
@@ -13,7 +14,11 @@ impl MapState {
             for activation in &request.activations {
                 match self.create_configuration(request.coordinator, activation, change) {
                     Some(configuration) => {
-                        self.install_configuration(activation.group.to_usize(), configuration);
+                        self.install_configuration(
+                            activation.group.to_usize(),
+                            configuration,
+                            activation.coordinator_log_end,
+                        );
                         self.map.groups[activation.group.to_usize()].changed_revision = change.use_revision();
                         change.groups.push(activation.group);
                         activated_count += 1;
@@ -52,13 +57,22 @@ impl MapState {
         })
     }
 
-    fn install_configuration(&mut self, index: usize, configuration: Configuration) {
+    fn install_configuration(
+        &mut self,
+        index: usize,
+        configuration: Configuration,
+        coordinator_log_end: Option<Version>,
+    ) {
         self.record_copies(index, &configuration);
         if let Some(previous) = self.map.groups[index].configuration.take() {
             for (Member { server_id, .. }, was_complete) in previous.members.into_iter().zip(previous.is_complete) {
                 if self.map.servers[&server_id].state != ServerState::Lost {
-                    let former_member =
-                        FormerMember { server_id, last_version: configuration.base_version, was_complete };
+                    let former_member = FormerMember {
+                        server_id,
+                        last_version: configuration.base_version,
+                        was_complete,
+                        coordinator_log_end,
+                    };
                     self.map.groups[index].former_members.push(former_member);
                 }
             }

@@ -20,10 +20,14 @@ pub(crate) mod tests;
 mod update;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use epochfs_map::{ClusterMap, Group, GroupPlacement, Member, MigrationSettings, Server};
-use epochfs_protocol::admin::{AdminRefusal, ChangeReport, DiscardLostData, EpochRecord, ServerChange, SetMigration};
+use epochfs_protocol::admin::{
+    AdminRefusal, ChangeReport, ContinuationReport, ContinueWithoutServers, DiscardLostData, EpochRecord, ServerChange,
+    SetMigration,
+};
 use epochfs_protocol::map::{
     ActivateProposals, EndSessions, RegisterServer, Registration, RegistrationRefusal, ReportComplete,
     ReportCorruptTail, ReportUnrepairableData, ServerStatistics,
@@ -87,6 +91,7 @@ pub enum Operation {
     Restore(Box<Restoration>),
     ReportUnrepairableData(ReportUnrepairableData),
     ReportCorruptTail(ReportCorruptTail),
+    ContinueWithoutServers(ContinueWithoutServers),
     DiscardLostData(DiscardLostData),
     RaiseFeatureVersion(FeatureVersion),
 }
@@ -99,6 +104,7 @@ pub enum Outcome {
     ServersChanged(Result<ChangeReport, AdminRefusal>),
     Restored(Result<Epoch, AdminRefusal>),
     LostDataDiscarded(Option<u32>),
+    Continued(Result<ContinuationReport, AdminRefusal>),
     MigrationSet(Result<MigrationSettings, AdminRefusal>),
 }
 
@@ -150,6 +156,9 @@ pub struct ServerRecord {
     pub log_position: u64,
     /// The last incarnation that started with an old disk. What earlier incarnations stored may be missing.
     pub old_disk_incarnation: Incarnation,
+    /// Incarnations that stopped cleanly, and of which the disk of the latest registration has every record.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub clean_incarnations: Range<Incarnation>,
     /// Whether another store has registered under this server's name.
     pub is_superseded: bool,
     pub statistics: ServerStatistics,
@@ -166,6 +175,9 @@ pub struct GroupRecord {
     pub copies: CopyHistory,
     /// The member of the active configuration that last reported a corrupt tail.
     pub corrupt_tail_holder: Option<ServerId>,
+    /// Another member that reported one before `corrupt_tail_holder`. It has no meaning while that is `None`.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub previous_corrupt_tail_holder: Option<ServerId>,
 }
 
 /// Counters since the cluster was formatted.
@@ -242,6 +254,9 @@ impl MapState {
                     self.map.feature_version = version;
                     change.start_epoch(format!("raised the feature version to {version}"));
                 }
+            }
+            Operation::ContinueWithoutServers(request) => {
+                return Outcome::Continued(self.continue_without_servers(&request, change));
             }
             Operation::RecordReports => {}
             Operation::ReportCorruptTail(report) => self.record_corrupt_tail(report, &mut change),

@@ -115,6 +115,7 @@ impl MapState {
         else {
             return false;
         };
+        record.update_clean_incarnations(server.incarnation, &request);
         server.incarnation = Incarnation(server.incarnation.max(request.stored_incarnation).0.saturating_add(1));
         let is_old_disk =
             request.stored_incarnation < record.stored_incarnation || request.log_position < record.log_position;
@@ -211,6 +212,21 @@ impl MapState {
             }
         }
         has_condition_changed
+    }
+}
+
+impl ServerRecord {
+    /// Records what `request`, which follows `last_incarnation`, proves about the store's disk.
+    fn update_clean_incarnations(&mut self, last_incarnation: Incarnation, request: &RegisterServer) {
+        let (incarnations, stored_incarnation) = (&mut self.clean_incarnations, request.stored_incarnation);
+        // Only a disk that has recorded the last incarnation descends from the disk of the last registration.
+        if stored_incarnation != last_incarnation {
+            *incarnations = Default::default();
+        }
+        if request.has_stopped_cleanly {
+            let start = if incarnations.end == stored_incarnation { incarnations.start } else { stored_incarnation };
+            *incarnations = start..Incarnation(stored_incarnation.0.saturating_add(1));
+        }
     }
 }
 

@@ -56,7 +56,15 @@ impl MapState {
                 Some(exclusion) if exclusion.is_reachable => Liveness::Slow,
                 Some(_) => Liveness::Partitioned,
             };
-            (*server_id, ServerRecord { liveness, is_superseded: server.name.contains('~'), ..record })
+            (
+                *server_id,
+                ServerRecord {
+                    liveness,
+                    is_superseded: server.name.contains('~'),
+                    clean_incarnations: Default::default(),
+                    ..record
+                },
+            )
         });
         let highest_id = map.servers.keys().copied().fold(next_server_id, ServerId::max);
         let interim_credentials = self.map.credentials.clone();

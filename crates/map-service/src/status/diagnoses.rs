@@ -8,6 +8,7 @@ use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, ServerStatus, Status};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::REPLICA_COUNT;
 
+use super::awaited_servers::diagnose_awaited_servers;
 use super::{LiveFigures, list_corrupt_data, list_damaged_groups};
 use crate::state::{FULL_DIVISOR, MapState, has_unrepaired_extents, is_full};
 use crate::text::{format_bytes, join_arguments, join_names};
@@ -16,6 +17,7 @@ const STALL_TIME: Duration = Duration::from_secs(180);
 
 pub fn list_diagnoses(state: &MapState, status: &Status, live_figures: &LiveFigures) -> Vec<Diagnosis> {
     let mut diagnoses = diagnose_servers(state, status);
+    diagnoses.extend(diagnose_awaited_servers(state));
     diagnoses.extend(diagnose_unreadable_data(state, status));
     diagnoses.extend(diagnose_corrupt_data(state));
     diagnoses.extend(diagnose_missing_copies(status));
@@ -99,7 +101,10 @@ fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
 }
 
 fn diagnose_unreadable_data(state: &MapState, status: &Status) -> Option<Diagnosis> {
-    let groups = (status.groups.unreadable > 0).then(|| list_damaged_groups(state))?;
+    let mut groups = (status.groups.unreadable > 0).then(|| list_damaged_groups(state))?;
+    groups.retain(|entry| {
+        entry.down_server_names.is_empty() || state.list_awaited_servers(entry.group.to_usize()).is_empty()
+    });
     let group_count = Some(groups.len()).filter(|count| *count > 0)?;
     let lost_count = groups.iter().filter(|group| group.down_server_names.is_empty()).count();
     let server_names =

@@ -1,6 +1,7 @@
 //! Reports on the state: health, migration progress, capacity, and whether servers may be stopped.
 
 mod availability;
+mod awaited_servers;
 mod diagnoses;
 mod stop;
 

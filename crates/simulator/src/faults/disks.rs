@@ -9,39 +9,27 @@ use epochfs_client::OpenOptions;
 use epochfs_runtime::{Disk, DiskFaults};
 use tokio::time::{sleep, timeout};
 
-use super::{Fault, Injector};
+use super::{DiskLoss, Fault, Injector};
 use crate::node::{Node, NodeKind};
 use crate::world::{flip_used_bit, read_file};
 
 const FILLER_PATH: &str = "/filler";
 const FILLER_CHUNK_BYTES: u64 = 1 << 20;
 
-/// A loss of stored data.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Damage {
-    /// The node can tell that its data is gone.
-    Evident,
-    /// The node may start with an earlier state.
-    Silent,
-}
-
 impl Injector {
-    /// Returns whether the promises cover one more `damage` to a node of `kind`, and if so counts it.
+    /// Returns whether the promises cover one more loss of stored data on a node of `kind`, and if so counts it.
     ///
-    /// They cover two storage servers, of which one may be damaged silently, and a minority of each service.
-    pub(super) fn reserve_damage(&self, kind: NodeKind, damage: Damage) -> bool {
+    /// They cover two storage servers, and a minority of each service.
+    pub(super) fn reserve_damage(&self, kind: NodeKind) -> bool {
         let max_count = match kind {
             NodeKind::Storage => 2,
             NodeKind::Map | NodeKind::Metadata => self.cluster.settings.service_member_count / 2,
             NodeKind::Client => 0,
         };
         let mut damaged_kinds = self.damaged_kinds.lock();
-        let is_covered = damaged_kinds.iter().filter(|(other_kind, _)| *other_kind == kind).count() < max_count
-            && (kind != NodeKind::Storage
-                || damage == Damage::Evident
-                || !damaged_kinds.contains(&(kind, Damage::Silent)));
+        let is_covered = damaged_kinds.iter().filter(|other_kind| **other_kind == kind).count() < max_count;
         if is_covered {
-            damaged_kinds.push((kind, damage));
+            damaged_kinds.push(kind);
             self.cluster.has_lost_copies.fetch_or(kind == NodeKind::Storage, Ordering::Relaxed);
         }
         is_covered
@@ -118,7 +106,7 @@ impl Injector {
 
     /// Changes stored bits of `node`.
     pub async fn flip_bits(&self, node: &Arc<Node>) {
-        if !self.reserve_damage(node.kind, Damage::Silent) {
+        if !self.reserve_damage(node.kind) {
             return;
         }
         let world = &self.cluster.world;
@@ -141,7 +129,7 @@ impl Injector {
 
     /// Changes a bit in every occurrence of `bytes` on the disks of `node`.
     pub fn corrupt_bytes(&self, node: &Node, bytes: &[u8]) {
-        assert!(self.reserve_damage(node.kind, Damage::Silent), "the promises do not cover more damage");
+        assert!(self.reserve_damage(node.kind), "the promises do not cover more damage");
         self.corrupt_bytes_beyond_promises(node, bytes);
     }
 
@@ -159,7 +147,7 @@ impl Injector {
 
     /// Erases the disks of `node`, which then stays down for a while.
     pub async fn erase_node(&self, node: &Arc<Node>) {
-        if self.reserve_damage(node.kind, Damage::Evident) {
+        if self.reserve_damage(node.kind) {
             tracing::info!("erasing {}", node.machine.name);
             self.cluster.world.record_coverage("fault: empty disk");
             let _hold = node.hold_restart();
@@ -181,28 +169,12 @@ impl Injector {
         futures::join!(self.erase_node(&first_node), self.erase_node(&second_node), self.cut_power());
     }
 
-    pub(super) async fn roll_back_server(&self) {
-        self.roll_back_node(&self.cluster.draw_node(&[NodeKind::Storage]), self.draw_outage()).await;
-    }
-
     /// A changed bit can make a disk old by one commit.
     pub(super) async fn damage_member(&self, node: &Arc<Node>, fault: Fault) {
         self.cluster.permit_error(libc::EIO);
         match fault {
             Fault::BitFlips => self.flip_bits(node).await,
-            _ => self.roll_back_node(node, self.cluster.world.draw_duration(5000)).await,
-        }
-    }
-
-    /// Restarts `node` after `age` with the disks that it has now.
-    async fn roll_back_node(&self, node: &Node, age: Duration) {
-        let (old_disks, original_disks) = (node.machine.copy_disks(), node.machine.get_disks());
-        sleep(age).await;
-        let has_same_disks = node.machine.get_disks().iter().zip(&original_disks).all(|(a, b)| Arc::ptr_eq(a, b));
-        if has_same_disks && self.reserve_damage(node.kind, Damage::Silent) {
-            tracing::info!("rolling {} back by {age:?}", node.machine.name);
-            self.cluster.world.record_coverage("fault: old disk");
-            node.machine.replace_disks(old_disks);
+            _ => self.roll_back_node(node, DiskLoss::OldDisks, self.cluster.world.draw_duration(5000)).await,
         }
     }
 }

@@ -7,7 +7,6 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::Injector;
-use super::disks::Damage;
 use crate::node::{Node, NodeKind};
 
 impl Injector {
@@ -28,7 +27,7 @@ impl Injector {
         nodes.iter().for_each(|node| node.machine.lose_power());
         for (node, (original_disks, copies)) in old_nodes.iter().zip(backups) {
             let has_same_disk = Arc::ptr_eq(&node.machine.get_disks()[0], &original_disks[0]);
-            if has_same_disk && self.reserve_damage(kind, Damage::Silent) {
+            if has_same_disk && self.reserve_damage(kind) {
                 tracing::info!("rolling {} back by {age:?}", node.machine.name);
                 world.record_coverage("fault: old member in a restart of its service");
                 node.machine.replace_disks(copies);

@@ -7,6 +7,7 @@ mod directories;
 mod extents;
 mod fixtures;
 mod host;
+mod old_directories;
 mod reference;
 mod space;
 mod support;

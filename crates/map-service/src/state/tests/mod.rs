@@ -6,6 +6,7 @@ mod formats;
 mod health;
 mod random;
 mod recovery;
+mod restarts;
 
 use std::time::SystemTime;
 
@@ -72,6 +73,7 @@ impl Cluster {
             start_id: self.next_start_id,
             stored_incarnation: known.map_or(Incarnation(0), |(_, server, _)| server.incarnation),
             log_position: known.map_or(0, |(.., record)| record.log_position),
+            has_stopped_cleanly: false,
             predecessor: self.state.find_named_member(&get_name(index)),
             name: get_name(index),
             address: format!("{}:7000", get_name(index)),
@@ -153,7 +155,13 @@ impl Cluster {
         });
         let base_version =
             configuration.as_ref().map_or(Version::ZERO, |active| Version { epoch: active.epoch, sequence: 1 });
-        let activation = Activation { group, proposal_revision: proposal.revision, base_version, is_complete };
+        let activation = Activation {
+            group,
+            proposal_revision: proposal.revision,
+            base_version,
+            coordinator_log_end: None,
+            is_complete,
+        };
         Some(ActivateProposals { coordinator: proposal.coordinator_candidates[0], activations: vec![activation] })
     }
 

@@ -64,7 +64,7 @@ fn check_transition(old: &ClusterMap, cluster: &Cluster) {
         if let Some(proposal) = &group.proposal {
             let candidates = &proposal.coordinator_candidates;
             assert!(candidates.iter().all(|member| active.find_member(member.server_id).is_some()));
-            assert!(candidates.len() >= 2 || active.members.contains(&candidates[0]), "a restarted member is alone");
+            assert!(candidates.len() == 3 || active.members.contains(&candidates[0]), "a restarted member is left out");
         }
     }
 }

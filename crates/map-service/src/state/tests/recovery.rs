@@ -69,7 +69,7 @@ fn former_member_is_kept_while_a_complete_member_is_down() {
 }
 
 #[test]
-fn restarted_members_coordinate_only_in_pairs() {
+fn restarted_members_coordinate_only_all_together() {
     let mut cluster = Cluster::new(6, 1);
     let [first, second, third] = cluster.list_member_ids()[0];
     cluster.start_server(first);
@@ -77,7 +77,9 @@ fn restarted_members_coordinate_only_in_pairs() {
     cluster.set_liveness(&[second, third], Liveness::Down);
     assert_eq!((cluster.list_candidate_ids(), cluster.get_status().groups.unreadable), (None, 1));
     cluster.start_server(third);
-    assert_eq!(cluster.list_candidate_ids(), Some(vec![first, third]));
+    assert_eq!(cluster.list_candidate_ids(), None);
+    cluster.start_server(second);
+    assert_eq!(cluster.list_candidate_ids(), Some(vec![first, second, third]));
 }
 
 #[test]

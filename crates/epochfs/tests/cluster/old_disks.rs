@@ -1,0 +1,144 @@
+//! Storage servers that are missing after a restart, or that return with old or empty disks or directories.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::support::*;
+
+/// Starts a cluster in which `storage-0` to `storage-2` are the members of every group.
+fn start_three_servers(options: &[&str]) -> TestCluster {
+    TestCluster::start_with_options(3, 2, &[&["--groups", "4"], options].concat())
+}
+
+/// Saves random bytes at the start of a file through the first mount, and returns them.
+fn overwrite_file(cluster: &TestCluster, length: u64) -> Vec<u8> {
+    let (path, data) = (cluster.get_mount_point(0).join("file"), generate_random_bytes(length));
+    let mut file = fs::File::options().create(true).truncate(false).write(true).open(path).unwrap();
+    std::io::Write::write_all(&mut file, &data).unwrap();
+    file.sync_all().unwrap();
+    data
+}
+
+fn check_file(cluster: &TestCluster, expected_data: &[u8]) {
+    assert_file_equals(&cluster.get_mount_point(1).join("file"), expected_data);
+}
+
+fn verify_copies(cluster: &TestCluster) {
+    cluster.run_command(&["migration", "wait"]);
+    cluster.run_command(&["verify"]);
+}
+
+/// A directory, and a copy of it.
+struct Backup {
+    directory: PathBuf,
+    copy: PathBuf,
+}
+
+impl Backup {
+    /// Copies `subdirectory` of the server `name` while that is paused.
+    fn create(cluster: &TestCluster, name: &str, subdirectory: impl AsRef<Path>) -> Self {
+        let directory = cluster.get_node(name).directory.join(subdirectory);
+        let copy = cluster.get_directory().join(format!("{name}.old"));
+        cluster.send_signal(name, Signal::STOP);
+        expect_success(Command::new("cp").arg("-a").arg(&directory).arg(&copy));
+        cluster.send_signal(name, Signal::CONT);
+        Self { directory, copy }
+    }
+
+    fn restore_directory(self) {
+        fs::remove_dir_all(&self.directory).unwrap();
+        fs::rename(self.copy, self.directory).unwrap();
+    }
+}
+
+/// Overwrites a file, crashes all servers, and restarts two with disks from before. Returns the old and the new data.
+fn restart_two_servers_on_old_disks(cluster: &TestCluster) -> [Vec<u8>; 2] {
+    let old_data = overwrite_file(cluster, MIB);
+    let backups = ["storage-0", "storage-1"].map(|name| Backup::create(cluster, name, ""));
+    let new_data = overwrite_file(cluster, MIB);
+    ["storage-0", "storage-1", "storage-2"].iter().for_each(|name| cluster.kill_node(name));
+    backups.into_iter().for_each(Backup::restore_directory);
+    cluster.run_local("start", &["storage-0", "storage-1"]);
+    [old_data, new_data]
+}
+
+/// Waits until `status` offers to continue without `storage-2`, and returns the arguments of that command.
+fn wait_for_continuation_command(cluster: &TestCluster) -> Vec<String> {
+    let mut command = None;
+    wait_until("the status names the missing member", || {
+        let status = cluster.run_command(&["status"]);
+        let is_command = |text: &&str| text.starts_with("epochfs server continue-without storage-2");
+        command = status.split('`').find(is_command).map(str::to_owned);
+        command.is_some()
+    });
+    command.unwrap().split_whitespace().skip(1).map(str::to_owned).collect()
+}
+
+#[test]
+fn two_old_disks_wait_for_the_third_member() {
+    let cluster = start_three_servers(&[]);
+    let [_, new_data] = restart_two_servers_on_old_disks(&cluster);
+    wait_for_continuation_command(&cluster);
+    assert_eq!(cluster.get_status()["health"], "unavailable");
+    cluster.run_local("start", &["storage-2"]);
+    check_file(&cluster, &new_data);
+    verify_copies(&cluster);
+}
+
+#[test]
+fn copies_are_equal_after_a_continuation_from_old_disks_and_the_return_of_the_third_member() {
+    let cluster = start_three_servers(&[]);
+    cluster.run_command(&["migration", "set", "--repair-delay", "1h"]);
+    cluster.run_local("add-server", &[]);
+    cluster.run_command(&["server", "drain", "storage-3", "--wait"]);
+    let [old_data, _] = restart_two_servers_on_old_disks(&cluster);
+    cluster.run_command(&["server", "add", "storage-3"]);
+    let arguments = wait_for_continuation_command(&cluster);
+    let arguments = Vec::from_iter(arguments.iter().map(String::as_str));
+    assert_contains(&cluster.run_command(&arguments), "saved writes");
+    assert_contains(&cluster.run_command(&arguments), "Nothing to change");
+    check_file(&cluster, &old_data);
+    wait_until("every group has new members", || cluster.get_status()["groups"]["changing"] == 0);
+    cluster.run_local("start", &["storage-2"]);
+    verify_copies(&cluster);
+    assert_eq!(cluster.get_server_status("storage-2")["state"], "active");
+}
+
+#[test]
+fn two_empty_disks_after_a_crash_of_all_servers_need_no_operator() {
+    let cluster = start_three_servers(&[]);
+    let data = overwrite_file(&cluster, 8 * MIB);
+    cluster.kill_node("storage-2");
+    ["storage-0", "storage-1"].iter().for_each(|name| cluster.destroy_node(name));
+    cluster.run_local("start", &["storage-0", "storage-1", "storage-2"]);
+    check_file(&cluster, &data);
+    verify_copies(&cluster);
+}
+
+#[test]
+fn two_missing_servers_after_a_clean_shutdown_need_no_operator() {
+    let cluster = TestCluster::start_with_options(5, 2, &["--groups", "16"]);
+    let data = overwrite_file(&cluster, 16 * MIB);
+    cluster.run_local("down", &[]);
+    let nodes = cluster.list_nodes();
+    let names = nodes.iter().map(|node| node.name.as_str()).filter(|name| !["storage-0", "storage-1"].contains(name));
+    cluster.run_local("start", &Vec::from_iter(names));
+    wait_until("every group is available", || cluster.get_status()["health"] == "degraded");
+    check_file(&cluster, &data);
+    check_file(&cluster, &overwrite_file(&cluster, 16 * MIB));
+}
+
+#[test]
+fn server_with_one_old_directory_is_complete_only_after_its_repair() {
+    let cluster = start_three_servers(&["--directories", "2"]);
+    overwrite_file(&cluster, 4 * MIB);
+    let backup = Backup::create(&cluster, "storage-0", "1");
+    let data = overwrite_file(&cluster, 16 * MIB);
+    cluster.kill_node("storage-0");
+    backup.restore_directory();
+    cluster.run_local("start", &["storage-0"]);
+    cluster.run_command(&["migration", "wait"]);
+    ["storage-1", "storage-2"].iter().for_each(|name| cluster.destroy_node(name));
+    check_file(&cluster, &data);
+}

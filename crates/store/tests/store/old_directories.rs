@@ -1,0 +1,76 @@
+//! Recovery finds exactly the payloads that are missing after one directory was replaced by an old copy.
+
+use std::time::Duration;
+
+use epochfs_runtime::{Disk, MemoryDisk};
+use epochfs_store::StoreOptions;
+use epochfs_types::Extent;
+
+use crate::host::run_simulation;
+use crate::support::*;
+
+fn create_disks() -> [MemoryDisk; 3] {
+    ["first", "second", "third"].map(|name| MemoryDisk::new(name, 16 * MIB))
+}
+
+/// Opens the store, checks that it reports exactly its unreadable extents, and returns them.
+async fn check_missing_extents(disks: &[MemoryDisk], options: &StoreOptions) -> Vec<Extent> {
+    let store = open_store(disks, options).await.unwrap();
+    let missing_extents = Vec::from_iter(store.take_missing_extents().into_iter().map(|(_, extent)| extent));
+    assert_eq!(missing_extents, find_corrupt_extents(&store).await);
+    missing_extents
+}
+
+#[test]
+fn every_combination_of_old_directories_reports_its_missing_payloads() {
+    for seed in 0..8 {
+        run_simulation(seed, async move {
+            // Overwrites make the store compact and reuse its segments.
+            let options = StoreOptions {
+                segment_bytes: Some(64 * KIB),
+                journal_bytes: Some(if seed % 2 == 0 { 32 * KIB } else { MIB }),
+                compaction_delay: Duration::ZERO,
+                ..StoreOptions::default()
+            };
+            let (disks, mut copies) = (create_disks(), Vec::new());
+            let store = open_store(&disks, &options).await.unwrap();
+            for sequence in 1..=90 {
+                let data_id = if sequence % 4 == 0 { sequence } else { 1 };
+                put_durable_extent(&store, create_extent(sequence, data_id, 0..10_000)).unwrap();
+                store.sync_all().await.unwrap();
+                tokio::time::sleep(Duration::from_millis(seed * 20)).await;
+                if sequence % 30 == 0 {
+                    copies.push(disks.each_ref().map(|disk| disk.copy_after_power_loss(seed)));
+                }
+            }
+            for combination in 0..27 {
+                let ages = [combination % 3, combination / 3 % 3, combination / 9];
+                let disks = [0, 1, 2].map(|index| copies[ages[index]][index].copy_after_power_loss(0));
+                let missing_extents = check_missing_extents(&disks, &options).await;
+                assert!(ages != [ages[0]; 3] || missing_extents.is_empty(), "{ages:?}: {missing_extents:?}");
+                assert!(ages != [2, 0, 0] || !missing_extents.is_empty());
+                let disks = disks.map(|disk| disk.copy_after_power_loss(0));
+                assert_eq!(check_missing_extents(&disks, &options).await, missing_extents, "after a second start");
+            }
+        });
+    }
+}
+
+#[test]
+fn start_after_a_clean_shutdown_reads_no_payload() {
+    run_simulation(0, async {
+        let (disks, options) = (create_disks(), StoreOptions::default());
+        let store = open_store(&disks, &options).await.unwrap();
+        for sequence in 1..10 {
+            put_durable_extent(&store, create_extent(sequence, sequence, 0..1000)).unwrap();
+        }
+        store.close_with_server_record(b"last".into()).await.unwrap();
+        assert!(put_durable_extent(&store, create_extent(10, 10, 0..1000)).is_err());
+        let disks = disks.map(|disk| disk.copy_after_power_loss(0));
+        let segment_name = disks[1].list_files().unwrap().into_iter().find(|name| name.starts_with("segment"));
+        disks[1].flip_bit(&segment_name.unwrap(), 0).unwrap();
+        let store = open_store(&disks, &options).await.unwrap();
+        assert_eq!((store.get_server_record(), store.list_data_ids().len()), (b"last".into(), 9));
+        assert_eq!((store.take_missing_extents().len(), find_corrupt_extents(&store).await.len()), (0, 1));
+    });
+}
