@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::data::compute_word;
 
+/// Size of the header of [`Pattern::Irregular`], which is aligned to neither blocks nor pages.
+const HEADER_BYTES: u64 = 2_008;
+
 /// How the ranks' data is arranged in files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -17,14 +20,19 @@ pub enum Pattern {
     Segments,
     /// One shared file, in which the ranks' records alternate
     Interleaved,
+    /// As a model writes: one file per rank, with uneven sizes, records of all sizes, a header that is rewritten last,
+    /// and a rename
+    Irregular,
 }
 
 impl Pattern {
     /// Returns the default size of one write. That of interleaved records is aligned to neither blocks nor pages.
+    /// For irregular records, it is the maximum.
     pub fn get_default_record_bytes(self) -> u64 {
         match self {
             Self::FilePerProcess | Self::Segments => 1 << 20,
             Self::Interleaved => 47_008,
+            Self::Irregular => 4 << 20,
         }
     }
 }
@@ -44,9 +52,9 @@ pub struct Checkpoint {
     pub pattern: Pattern,
     /// Number of writers, on all machines together. It is positive.
     pub rank_count: u32,
-    /// Bytes that each rank writes.
+    /// Bytes that each rank writes, on average.
     pub rank_bytes: u64,
-    /// Bytes per write, which is positive. A rank's last record can be shorter.
+    /// Bytes per write, which is positive. A rank's last record, and any irregular record, can be shorter.
     pub record_bytes: u64,
 }
 
@@ -69,35 +77,63 @@ impl Checkpoint {
     }
 
     pub(crate) fn get_file_count(&self) -> u32 {
-        if self.pattern == Pattern::FilePerProcess { self.rank_count } else { 1 }
+        if matches!(self.pattern, Pattern::FilePerProcess | Pattern::Irregular) { self.rank_count } else { 1 }
     }
 
     pub(crate) fn get_file_index(&self, rank: u32) -> u32 {
         rank % self.get_file_count()
     }
 
-    pub(crate) fn get_file_size(&self) -> u64 {
-        self.get_total_bytes() / u64::from(self.get_file_count())
+    /// Irregular files have 0.25 to 1.75 times the mean size. The deviations of each pair of files cancel, so machines
+    /// with the same even number of consecutive ranks write the same number of bytes.
+    pub(crate) fn get_file_size(&self, file_index: u32) -> u64 {
+        let mean_size = self.get_total_bytes() / u64::from(self.get_file_count());
+        if self.pattern != Pattern::Irregular || file_index | 1 >= self.rank_count {
+            return mean_size;
+        }
+        let deviation = compute_word(!self.seed, u64::from(file_index / 2)) % (mean_size / 4 * 3 + 1);
+        if file_index & 1 == 0 { mean_size + deviation } else { mean_size - deviation }
     }
 
     pub(crate) fn get_file_path(&self, file_index: u32) -> String {
         format!("{}/{}-{file_index}", self.get_directory(), self.pattern)
     }
 
+    /// Returns the path of an irregular file until it is complete.
+    pub(crate) fn get_temporary_path(&self, file_index: u32) -> String {
+        self.get_file_path(file_index) + ".tmp"
+    }
+
     pub(crate) fn get_file_seed(&self, file_index: u32) -> u64 {
         compute_word(self.seed, u64::from(file_index) + 1)
     }
 
+    /// Returns the length of the record that follows the first `position` bytes of `rank`, if the file is long enough.
+    /// The lengths of irregular records are log-uniform.
+    fn get_record_length(&self, rank: u32, position: u64) -> u64 {
+        match (self.pattern, position) {
+            (Pattern::Irregular, 0) => HEADER_BYTES.min(self.record_bytes),
+            (Pattern::Irregular, _) => {
+                let exponent = compute_word(!self.get_file_seed(rank), position) as f64 / u64::MAX as f64;
+                (self.record_bytes as f64).powf(exponent) as u64
+            }
+            _ => self.record_bytes,
+        }
+    }
+
     /// Returns the ranges that `rank` writes to its file, in order.
     pub(crate) fn iter_records(self, rank: u32) -> impl Iterator<Item = Range<u64>> {
-        (0..self.rank_bytes).step_by(self.record_bytes as usize).map(move |position| {
-            let length = self.record_bytes.min(self.rank_bytes - position);
+        let rank_bytes = if self.pattern == Pattern::Irregular { self.get_file_size(rank) } else { self.rank_bytes };
+        let mut position = 0;
+        std::iter::from_fn(move || {
+            let length = self.get_record_length(rank, position).min(rank_bytes - position);
             let offset = match self.pattern {
-                Pattern::FilePerProcess => position,
+                Pattern::FilePerProcess | Pattern::Irregular => position,
                 Pattern::Segments => u64::from(rank) * self.rank_bytes + position,
                 Pattern::Interleaved => position * u64::from(self.rank_count) + u64::from(rank) * length,
             };
-            offset..offset + length
+            position += length;
+            (length > 0).then_some(offset..offset + length)
         })
     }
 }
@@ -108,10 +144,11 @@ mod tests {
 
     #[test]
     fn ranks_write_every_byte_of_every_file_once() {
-        for pattern in [Pattern::FilePerProcess, Pattern::Segments, Pattern::Interleaved] {
+        for pattern in [Pattern::FilePerProcess, Pattern::Segments, Pattern::Interleaved, Pattern::Irregular] {
             let checkpoint = Checkpoint { seed: 1, pattern, rank_count: 3, rank_bytes: 100, record_bytes: 7 };
-            let mut write_counts =
-                vec![vec![0; checkpoint.get_file_size() as usize]; checkpoint.get_file_count() as usize];
+            let mut write_counts = Vec::from_iter(
+                (0..checkpoint.get_file_count()).map(|index| vec![0; checkpoint.get_file_size(index) as usize]),
+            );
             for rank in 0..checkpoint.rank_count {
                 for offset in checkpoint.iter_records(rank).flatten() {
                     write_counts[checkpoint.get_file_index(rank) as usize][offset as usize] += 1;
@@ -119,5 +156,17 @@ mod tests {
             }
             assert_eq!(write_counts.concat(), [1; 300], "{pattern}");
         }
+    }
+
+    #[test]
+    fn irregular_files_are_uneven_and_have_records_from_bytes_to_megabytes() {
+        let checkpoint = Checkpoint { seed: 1, ..Checkpoint::generate(Pattern::Irregular, 128, 16 << 20) };
+        let sizes = Vec::from_iter((0..128).map(|index| checkpoint.get_file_size(index)));
+        assert_eq!(sizes.iter().sum::<u64>(), checkpoint.get_total_bytes());
+        assert!(sizes.iter().min() < Some(&(8 << 20)) && sizes.iter().max() > Some(&(24 << 20)), "{sizes:?}");
+        let lengths = Vec::from_iter(
+            (0..8).flat_map(|rank| checkpoint.iter_records(rank)).map(|record| record.end - record.start),
+        );
+        assert!(lengths.iter().min() < Some(&8) && lengths.iter().max() > Some(&(2 << 20)), "{lengths:?}");
     }
 }

@@ -34,9 +34,9 @@ impl FieldTable {
         let mut fields = Vec::new();
         for file_index in 0..checkpoint.get_file_count() {
             let mut offset = 0;
-            while offset < checkpoint.get_file_size() {
+            while offset < checkpoint.get_file_size(file_index) {
                 let length = random.random_range(MIN_FIELD_BYTES.ln()..MAX_FIELD_BYTES.ln()).exp() as u64;
-                fields.push((file_index, offset..checkpoint.get_file_size().min(offset + length)));
+                fields.push((file_index, offset..checkpoint.get_file_size(file_index).min(offset + length)));
                 offset += length;
             }
         }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use epochfs_client::{Client, OpenOptions};
 use epochfs_config::Config;
-use epochfs_runtime::Buffer;
+use epochfs_runtime::{Buffer, Task, spawn_owned};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Checkpoint;
@@ -24,7 +24,7 @@ pub async fn connect_client(config_path: &Path) -> Result<Client> {
     config.connect_client(config.create_client_options(format!("bench:{}", std::process::id())), CONNECT_TIMEOUT).await
 }
 
-/// A directory of a file system. System calls block the calling thread, so a process has only one rank on a mount.
+/// A directory of a file system. On a mount, the methods block the calling thread.
 #[derive(Clone)]
 pub enum FileSystem {
     /// A directory of any mounted file system.
@@ -39,6 +39,23 @@ pub(crate) enum OpenFile {
 }
 
 impl FileSystem {
+    /// Runs `future`, which uses this file system. On a mount it gets a thread, which dropping the task does not stop.
+    pub(crate) fn spawn_task<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Task<Result<T>> {
+        match self {
+            Self::Library(_) => spawn_owned(future),
+            Self::Mount(_) => spawn_owned(async {
+                let (runtime, (sender, receiver)) =
+                    (tokio::runtime::Handle::current(), tokio::sync::oneshot::channel());
+                let run_future = move || drop(sender.send(runtime.block_on(future)));
+                std::thread::Builder::new().spawn(run_future).context("cannot start a thread")?;
+                receiver.await?
+            }),
+        }
+    }
+
     /// Creates the directory `path` if it is missing.
     pub async fn create_directory(&self, path: &str) -> Result<()> {
         match self {
@@ -63,14 +80,31 @@ impl FileSystem {
         }
     }
 
+    pub(crate) async fn rename_path(&self, path: &str, new_path: &str) -> Result<()> {
+        let result = match self {
+            Self::Mount(root) => std::fs::rename(root.join(path), root.join(new_path)),
+            Self::Library(client) => client.rename_path(path, new_path).await.map_err(Into::into),
+        };
+        result.with_context(|| format!("cannot rename {path} to {new_path}"))
+    }
+
     /// Removes the checkpoint's files and its directory, as far as they exist.
     pub(crate) async fn delete_checkpoint(&self, checkpoint: Checkpoint) -> Result<()> {
-        let remove_file = async |index| self.remove_path(&checkpoint.get_file_path(index)).await;
+        self.remove_files(checkpoint, Checkpoint::get_file_path).await?;
+        if self.remove_path(&checkpoint.get_directory()).await.is_ok() {
+            return Ok(());
+        }
+        // A rank that failed has not renamed its file.
+        self.remove_files(checkpoint, Checkpoint::get_temporary_path).await?;
+        self.remove_path(&checkpoint.get_directory()).await
+    }
+
+    async fn remove_files(&self, checkpoint: Checkpoint, get_path: fn(&Checkpoint, u32) -> String) -> Result<()> {
+        let remove_file = |index| async move { self.remove_path(&get_path(&checkpoint, index)).await };
         stream::iter(0..checkpoint.get_file_count())
             .map(Ok)
-            .try_for_each_concurrent(MAX_CONCURRENT_REMOVALS, &remove_file)
-            .await?;
-        self.remove_path(&checkpoint.get_directory()).await
+            .try_for_each_concurrent(MAX_CONCURRENT_REMOVALS, remove_file)
+            .await
     }
 
     /// Ends a library client's session.

@@ -8,18 +8,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
-use epochfs_runtime::{Buffer, Task, spawn_owned};
+use epochfs_runtime::{Buffer, Task};
 use serde::{Deserialize, Serialize};
 
-use crate::Checkpoint;
 use crate::data::{count_wrong_bytes, fill_data};
 use crate::fields::FieldTable;
 use crate::file_system::{FileSystem, OpenFile};
+use crate::{Checkpoint, Pattern};
 
 /// What every rank does in a phase.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Operation {
-    /// Opens its file, writes its records, syncs and closes.
+    /// Opens its file, writes its records, syncs and closes. It then renames an irregular file.
     Write,
     /// Reads its records through another client than the one that wrote them, and compares them.
     Verify,
@@ -38,7 +38,7 @@ pub enum Operation {
 pub(crate) struct RankResult {
     /// Before the first open.
     pub start_time: SystemTime,
-    /// After the last close.
+    /// After the last close or rename.
     pub end_time: SystemTime,
     pub bytes: u64,
     pub wrong_bytes: u64,
@@ -57,7 +57,7 @@ pub(crate) struct Rank {
 impl Rank {
     /// `fields` is the table for [`Operation::ReadFields`].
     pub fn spawn_operation(self, operation: Operation, fields: Option<Arc<FieldTable>>) -> Task<Result<RankResult>> {
-        spawn_owned(async move {
+        self.file_system.clone().spawn_task(async move {
             self.run_operation(operation, fields.as_deref()).await.with_context(|| format!("rank {}", self.index))
         })
     }
@@ -79,16 +79,26 @@ impl Rank {
 
     async fn write_records(&self, result: &mut RankResult) -> Result<()> {
         let file_index = self.checkpoint.get_file_index(self.index);
-        let file = self.file_system.open_file(&self.checkpoint.get_file_path(file_index), true).await?;
-        for record in self.checkpoint.iter_records(self.index) {
-            let mut data = Buffer::allocate((record.end - record.start) as usize);
-            fill_data(self.checkpoint.get_file_seed(file_index), record.start, &mut data);
-            file.write(record.start, data).await?;
+        let (path, seed) = (self.checkpoint.get_file_path(file_index), self.checkpoint.get_file_seed(file_index));
+        let is_irregular = self.checkpoint.pattern == Pattern::Irregular;
+        let temporary_path = is_irregular.then(|| self.checkpoint.get_temporary_path(file_index));
+        let file = self.file_system.open_file(temporary_path.as_ref().unwrap_or(&path), true).await?;
+        let mut records = self.checkpoint.iter_records(self.index);
+        let header = if is_irregular { records.next() } else { None };
+        if let Some(header) = &header {
+            // The first version has other bytes, so that verification detects a lost rewrite.
+            write_range(&file, !seed, header).await?;
+        }
+        for record in records.chain(header) {
+            write_range(&file, seed, &record).await?;
             self.count_bytes(&record, result);
         }
         let close_start = Instant::now();
         file.save_and_close().await?;
         result.latencies.push(close_start.elapsed());
+        if let Some(temporary_path) = temporary_path {
+            self.file_system.rename_path(&temporary_path, &path).await?;
+        }
         Ok(())
     }
 
@@ -98,7 +108,7 @@ impl Rank {
         for record in self.checkpoint.iter_records(self.index) {
             self.verify_range(&file, file_index, record, result).await?;
         }
-        let size = self.checkpoint.get_file_size();
+        let size = self.checkpoint.get_file_size(file_index);
         let excess_data = file.read(size..size + 1).await?;
         result.wrong_bytes += excess_data.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
         Ok(())
@@ -161,4 +171,10 @@ impl Rank {
         result.bytes += range.end - range.start;
         self.progress_bytes.fetch_add(range.end - range.start, Ordering::Relaxed);
     }
+}
+
+async fn write_range(file: &OpenFile, seed: u64, range: &Range<u64>) -> Result<()> {
+    let mut data = Buffer::allocate((range.end - range.start) as usize);
+    fill_data(seed, range.start, &mut data);
+    file.write(range.start, data).await
 }

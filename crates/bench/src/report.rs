@@ -16,6 +16,8 @@ const GIB: f64 = (1 << 30) as f64;
 pub struct PhaseReport {
     /// Time from the first rank's open to the last rank's close.
     pub wall_seconds: f64,
+    /// For each rank, the time from the first rank's open to its own end.
+    pub rank_seconds: Option<Percentiles>,
     /// Bytes written or read.
     pub bytes: u64,
     /// `bytes` divided by `wall_seconds`.
@@ -68,6 +70,7 @@ impl PhaseReport {
         let bytes = results.iter().map(|result| result.bytes).sum();
         Self {
             wall_seconds,
+            rank_seconds: compute_completion_times(results, 1),
             bytes,
             mib_per_second: bytes as f64 / MIB / wall_seconds,
             wrong_bytes: results.iter().map(|result| result.wrong_bytes).sum(),
@@ -77,6 +80,13 @@ impl PhaseReport {
             end_unix_seconds: start_unix_seconds + wall_seconds,
         }
     }
+}
+
+/// Returns the times from the first start in `results` to the last end of each `group_size` consecutive ranks.
+pub(crate) fn compute_completion_times(results: &[RankResult], group_size: usize) -> Option<Percentiles> {
+    let start_time = results.iter().map(|result| result.start_time).min()?;
+    let end_times = results.chunks(group_size).filter_map(|group| group.iter().map(|result| result.end_time).max());
+    Percentiles::compute(end_times.map(|time| time.duration_since(start_time).unwrap_or_default()).collect())
 }
 
 /// Returns the time for which the machine's cores have been busy since boot.

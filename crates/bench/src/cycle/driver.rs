@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use epochfs_admin::Service;
 use epochfs_protocol::admin::GetHistory;
+use epochfs_runtime::Task;
 use futures::FutureExt;
 
 use super::events::{CLIENT_PAUSE_TIME, EventRun};
@@ -15,6 +16,8 @@ use super::probe::{PROBE_PATH, Probe};
 use super::worker::{Request, Response};
 use super::worker_pool::WorkerPool;
 use super::{CycleReport, CycleSettings, Environment, Event, EventRecord, IntervalRecord, NodeControl, Summary};
+use crate::rank::RankResult;
+use crate::report::compute_completion_times;
 use crate::{Checkpoint, FileSystem, Operation, Percentiles, PhaseReport};
 
 const KEPT_CHECKPOINT_COUNT: usize = 2;
@@ -66,9 +69,10 @@ pub async fn run_cycle(
 ) -> Result<CycleReport> {
     let mut workers = WorkerPool::start(environment).await?;
     let client_count = workers.get_client_count();
+    let rank_count = client_count.checked_mul(settings.ranks_per_client).context("the clients have too many ranks")?;
     ensure!(
-        (1..=settings.checkpoint_bytes).contains(&client_count.into()),
-        "{client_count} clients need a larger --size"
+        (1..=settings.checkpoint_bytes).contains(&rank_count.into()),
+        "{client_count} clients with {rank_count} ranks need a larger --size"
     );
     let (start_time, start_wall_time) = (Instant::now(), SystemTime::now());
     workers.call_workers(|_| Request::Connect).await?;
@@ -137,8 +141,11 @@ async fn list_epochs(environment: &Environment, start_time: SystemTime) -> Resul
 impl Driver<'_> {
     async fn run_rounds(&mut self) -> Result<Vec<EventRecord>> {
         for index in 1..=self.settings.fill_count {
-            let (checkpoint, time) = self.write_checkpoint(0).await?;
-            (self.report_progress)(format!("long-lived data {index}: {:.3} s", time.as_secs_f64()));
+            let (checkpoint, _) = self.write_checkpoint(0).await?;
+            (self.report_progress)(format!(
+                "long-lived data {index}: {:.3} s",
+                self.last_checkpoint_time.as_secs_f64()
+            ));
             self.long_lived_data.push(checkpoint);
         }
         let mut events = Vec::new();
@@ -190,17 +197,27 @@ impl Driver<'_> {
         let mut record = IntervalRecord { start_seconds, is_during_event, ..IntervalRecord::default() };
         if self.settings.has_checkpoints {
             let probe = Probe::start(self.file_system.clone());
-            let (checkpoint, time) = self.write_checkpoint(paused_worker_count).await?;
-            let stall_time = probe.stop().await?;
+            let deletion = self.start_deleting_oldest_checkpoint();
+            let (checkpoint, results) = self.write_checkpoint(paused_worker_count).await?;
+            let (time, stall_time) = (self.last_checkpoint_time, probe.stop().await?);
+            record.rank_seconds = compute_completion_times(&results, 1);
+            record.client_seconds = compute_completion_times(&results, self.settings.ranks_per_client as usize);
+            let median_seconds = record.rank_seconds.map_or(0.0, |seconds| seconds.p50);
             self.measurements[usize::from(is_during_event)].checkpoint_times.push(time);
             self.measurements[usize::from(is_during_event)].stall_times.push(stall_time);
             (record.checkpoint_seconds, record.longest_stall_seconds) =
                 (Some(time.as_secs_f64()), Some(stall_time.as_secs_f64()));
             let label = if is_during_event { "during the event" } else { "quiet" };
             (self.report_progress)(format!(
-                "checkpoint at {start_seconds:.0} s, {label}: {time:.3?}, longest stall {stall_time:.3?}"
+                "checkpoint at {start_seconds:.0} s, {label}: slowest rank {:.3} s, median rank {median_seconds:.3} s, \
+                 longest stall {stall_time:.3?}",
+                time.as_secs_f64()
             ));
-            self.replace_oldest_checkpoint(checkpoint).await?;
+            self.run_phase(checkpoint, Operation::Verify, 1).await?;
+            self.checkpoints.push_back(checkpoint);
+            if let Some(deletion) = deletion {
+                record.deletion_seconds = Some(deletion.await?.as_secs_f64());
+            }
         }
         let latencies = self.read_until_next_interval(start_time, is_event_running).await?;
         self.measurements[usize::from(is_during_event)].read_latencies.extend(&latencies);
@@ -236,29 +253,31 @@ impl Driver<'_> {
         }
     }
 
-    /// Returns the checkpoint, and its time without the first `paused_worker_count` workers.
-    async fn write_checkpoint(&mut self, paused_worker_count: usize) -> Result<(Checkpoint, Duration)> {
-        let rank_count = self.workers.get_client_count();
+    /// Returns the checkpoint, and its ranks' results without those of the first `paused_worker_count` workers.
+    async fn write_checkpoint(&mut self, paused_worker_count: usize) -> Result<(Checkpoint, Vec<RankResult>)> {
+        let CycleSettings { pattern, ranks_per_client, record_bytes, .. } = *self.settings;
+        let rank_count = self.workers.get_client_count() * ranks_per_client;
         let rank_bytes = self.settings.checkpoint_bytes / u64::from(rank_count);
-        let checkpoint = Checkpoint::generate(self.settings.pattern, rank_count, rank_bytes);
+        let checkpoint = Checkpoint { record_bytes, ..Checkpoint::generate(pattern, rank_count, rank_bytes) };
         self.file_system.create_directory(&checkpoint.get_directory()).await?;
         let responses = self.run_phase(checkpoint, Operation::Write, 1).await?;
         let results: Vec<_> =
             responses.into_iter().skip(paused_worker_count).flat_map(|response| response.results).collect();
         self.last_checkpoint_time = Duration::from_secs_f64(PhaseReport::new(&results, 0.0).wall_seconds);
-        Ok((checkpoint, self.last_checkpoint_time))
+        Ok((checkpoint, results))
     }
 
-    async fn replace_oldest_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<()> {
-        self.run_phase(checkpoint, Operation::Verify, 1).await?;
-        self.checkpoints.push_back(checkpoint);
-        if self.checkpoints.len() > KEPT_CHECKPOINT_COUNT
-            && self.wrong_bytes == 0
-            && let Some(oldest) = self.checkpoints.pop_front()
-        {
-            self.file_system.delete_checkpoint(oldest).await?;
+    /// The task returns the time of the deletion. After a wrong byte, all files are kept.
+    fn start_deleting_oldest_checkpoint(&mut self) -> Option<Task<Result<Duration>>> {
+        if self.checkpoints.len() < KEPT_CHECKPOINT_COUNT || self.wrong_bytes > 0 {
+            return None;
         }
-        Ok(())
+        let (checkpoint, file_system) = (self.checkpoints.pop_front()?, self.file_system.clone());
+        Some(self.file_system.spawn_task(async move {
+            let start_time = Instant::now();
+            file_system.delete_checkpoint(checkpoint).await?;
+            Ok(start_time.elapsed())
+        }))
     }
 
     async fn read_fields(&mut self, duration: Duration) -> Result<Vec<Duration>> {
@@ -267,7 +286,7 @@ impl Driver<'_> {
             return Ok(Vec::new());
         }
         let data = self.long_lived_data[self.intervals.len() % self.long_lived_data.len()];
-        let rank_step = (data.rank_count / reader_count).max(1);
+        let rank_step = (self.workers.get_client_count() / reader_count).max(1) * self.settings.ranks_per_client;
         let bytes_per_second = Some(read_bytes_per_second as f64 / f64::from(data.rank_count.div_ceil(rank_step)));
         let responses = self
             .run_phase(data, Operation::ReadFields { duration, skew: READ_SKEW, bytes_per_second }, rank_step)
@@ -282,11 +301,12 @@ impl Driver<'_> {
         operation: Operation,
         rank_step: u32,
     ) -> Result<Vec<Response>> {
-        let shift = if operation == Operation::Write { 0 } else { checkpoint.rank_count / 2 };
+        let shift = if operation == Operation::Write { 0 } else { self.workers.get_client_count() / 2 };
+        let ranks_per_client = self.settings.ranks_per_client;
         let create_request = |clients: std::ops::Range<u32>| Request::Run {
             checkpoint,
             operation,
-            ranks: clients.start + shift..clients.end + shift,
+            ranks: (clients.start + shift) * ranks_per_client..(clients.end + shift) * ranks_per_client,
             rank_step,
         };
         let responses = self.workers.call_workers(create_request).await?;

@@ -1,7 +1,7 @@
 //! The benchmark of a forecast cycle, with a membership change or a failure in mid-checkpoint.
 //!
-//! The pool is first filled with long-lived data. In each interval, all clients write a checkpoint; other clients verify
-//! it; the checkpoint before the previous one is deleted; and skewed analysis reads run until the interval ends.
+//! The pool is first filled with long-lived data. In each interval, all ranks write a checkpoint while the one before
+//! the previous one is deleted; other clients verify it; and skewed analysis reads run until the interval ends.
 //! In each round, each [`Event`] follows a few quiet intervals, and lasts for as many intervals as it takes.
 //!
 //! The clients live in worker processes for the whole run, on any machines, and connect to the controller over TCP.
@@ -36,6 +36,8 @@ use crate::Pattern;
 pub struct CycleSettings {
     pub checkpoint_bytes: u64,
     pub pattern: Pattern,
+    pub ranks_per_client: u32,
+    pub record_bytes: u64,
     pub fill_count: usize,
     pub interval: Duration,
     pub min_interval: Duration,

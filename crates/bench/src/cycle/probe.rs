@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use epochfs_runtime::{Buffer, Task, spawn_owned};
+use epochfs_runtime::{Buffer, Task};
 
 use crate::FileSystem;
 use crate::data::fill_data;
@@ -25,7 +25,7 @@ pub(super) struct Probe {
 impl Probe {
     pub fn start(file_system: FileSystem) -> Self {
         let is_stopped = Arc::new(AtomicBool::new(false));
-        Self { task: spawn_owned(write_until_stopped(file_system, is_stopped.clone())), is_stopped }
+        Self { task: file_system.spawn_task(write_until_stopped(file_system.clone(), is_stopped.clone())), is_stopped }
     }
 
     /// Returns the longest time that one write and its sync took.

@@ -13,8 +13,14 @@ pub struct IntervalRecord {
     pub start_seconds: f64,
     /// Whether the event started in this interval, or had not ended at its start.
     pub is_during_event: bool,
-    /// Time from the first open to the last close. Clients that the event pauses are left out.
+    /// Time from the first open to the last close or rename. Clients that the event pauses are left out.
     pub checkpoint_seconds: Option<f64>,
+    /// For each of those ranks, the time from the first open to its own end: `p50` is the median rank, `max` the slowest.
+    pub rank_seconds: Option<Percentiles>,
+    /// The same for the last rank of each client.
+    pub client_seconds: Option<Percentiles>,
+    /// Time of the deletion of an older checkpoint, which starts with this checkpoint.
+    pub deletion_seconds: Option<f64>,
     /// Longest time that a small write and its sync took during the checkpoint.
     pub longest_stall_seconds: Option<f64>,
     /// Library clients that sent a request to the map service in this interval.
@@ -74,7 +80,7 @@ pub struct Summary {
 pub struct CycleReport {
     /// The workload.
     pub settings: CycleSettings,
-    /// Number of clients, each of which is one rank.
+    /// Number of mounts and library clients.
     pub client_count: u32,
     /// Time in which all clients, starting at once, got their sessions and maps.
     pub connect_seconds: f64,

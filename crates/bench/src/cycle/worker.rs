@@ -85,7 +85,7 @@ pub(super) enum Request {
     },
     /// Each library client connects to every server, as it would during its first full-size checkpoint.
     ContactServers,
-    /// Each client takes one of `ranks`, modulo the rank count. Only multiples of `rank_step` run.
+    /// Each client takes an equal, consecutive part of `ranks`, modulo the rank count. Only multiples of `rank_step` run.
     Run {
         checkpoint: Checkpoint,
         operation: Operation,
@@ -188,7 +188,10 @@ async fn handle_request(
         }
         Request::Run { checkpoint, operation, ref ranks, rank_step } => {
             let fields = FieldTable::create_for_operation(&checkpoint, operation)?;
-            let ranks = ranks.clone().map(|index| index % checkpoint.rank_count).zip(file_systems.iter().cloned());
+            let ranks_per_client = ranks.len() / file_systems.len().max(1);
+            let file_systems =
+                file_systems.iter().flat_map(|file_system| std::iter::repeat_n(file_system, ranks_per_client));
+            let ranks = ranks.clone().map(|index| index % checkpoint.rank_count).zip(file_systems.cloned());
             let tasks = ranks.filter(|(index, _)| index % rank_step == 0).map(|(index, file_system)| {
                 Rank { index, checkpoint, file_system, progress_bytes: Arc::default() }
                     .spawn_operation(operation, fields.clone())

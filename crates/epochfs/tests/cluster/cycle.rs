@@ -59,3 +59,24 @@ fn cycle_without_checkpoints_only_reads_and_ends_at_the_minimum_interval() {
     assert!(report["quiet"]["read_latency_seconds"]["count"].as_u64() > Some(0), "{report}");
     assert_eq!(report["wrong_bytes"], 0);
 }
+
+#[test]
+fn cycle_runs_many_ranks_per_client_and_deletes_an_older_checkpoint_meanwhile() {
+    let cluster = TestCluster::start(3, 2);
+    let mount_points = [0, 1].map(|index| cluster.get_directory().join(format!("mount-{index}")));
+    let mount_options = mount_points.iter().flat_map(|path| ["--mount", path.to_str().unwrap()]);
+    let options = "bench cycle --ranks-per-client 8 --size 4MiB --fill 0 --event none --interval 0 --rounds 1 --quiet-intervals 3";
+    for client_options in [vec!["--clients", "2"], mount_options.collect()] {
+        let report = cluster.run_json(&Vec::from_iter(options.split(' ').chain(client_options)));
+        // Each checkpoint is verified after it is written, and the last two again at the end.
+        assert_eq!((&report["wrong_bytes"], &report["verified_bytes"]), (&0.into(), &(5 * (4 << 20)).into()));
+        for index in 0..3 {
+            let interval = &report["intervals"][index];
+            assert_eq!(interval["rank_seconds"]["count"], 16, "{interval}");
+            assert_eq!(interval["client_seconds"]["count"], 2, "{interval}");
+            assert_eq!(interval["rank_seconds"]["max"], interval["checkpoint_seconds"], "{interval}");
+            assert_eq!(interval["deletion_seconds"].is_number(), index == 2, "{interval}");
+        }
+        assert_eq!(fs::read_dir(&mount_points[0]).unwrap().count(), 0);
+    }
+}

@@ -12,12 +12,11 @@ use epochfs_bench::{Checkpoint, Operation, Pattern, Percentiles, PhaseReport, Ru
 use epochfs_types::MAX_FILE_SIZE_BYTES;
 use serde::Serialize;
 
-use super::{PROGRESS_INTERVAL, select_target};
+use super::{PROGRESS_INTERVAL, select_record_bytes, select_target};
 use crate::arguments::{GlobalArguments, parse_duration};
 use crate::output::{format_bytes, print_message};
 use crate::progress::Progress;
 
-const MAX_RECORD_SIZE: ByteSize = ByteSize::gib(1);
 const MAX_MOUNT_PROCESS_COUNT: usize = 4096;
 const MAX_RANK_COUNT: u32 = 1 << 20;
 
@@ -38,7 +37,7 @@ pub struct WorkloadArguments {
     /// Arrangement of the data in files
     #[arg(long, value_enum, ignore_case = true, default_value = "file-per-process")]
     pattern: Pattern,
-    /// Bytes per write [default: 1MiB; for interleaved, 47008]
+    /// Bytes per write [default: 1MiB; for interleaved, 47008; for irregular, from 1 byte to 4MiB]
     #[arg(long, value_name = "SIZE")]
     record_size: Option<ByteSize>,
     /// Selects the directory and the data. Runs that share a checkpoint need the same seed [default: random]
@@ -175,11 +174,7 @@ impl WorkloadArguments {
         })?;
         let mut checkpoint = Checkpoint::generate(self.pattern, self.ranks, self.size.0);
         checkpoint.seed = self.seed.unwrap_or(checkpoint.seed);
-        checkpoint.record_bytes = self.record_size.map_or(checkpoint.record_bytes, |size| size.0);
-        ensure!(
-            (1..=MAX_RECORD_SIZE.0).contains(&checkpoint.record_bytes),
-            "--record-size must be from 1 byte to {MAX_RECORD_SIZE}"
-        );
+        checkpoint.record_bytes = select_record_bytes(self.record_size, self.pattern)?;
         let ranks = self.only_ranks.unwrap_or(0..self.ranks);
         ensure!(
             ranks.end <= self.ranks,

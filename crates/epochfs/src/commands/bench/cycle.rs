@@ -15,6 +15,7 @@ use epochfs_config::CLIENT_CONFIG_NAME;
 use epochfs_local::{ClusterSize, LocalCluster, LocalSettings};
 use epochfs_protocol::admin::SetMigration;
 
+use super::select_record_bytes;
 use crate::arguments::{EncryptionArguments, GlobalArguments, parse_duration};
 use crate::commands::temporary_cluster::run_on_temporary_cluster;
 use crate::output::{format_bytes, print_message};
@@ -23,6 +24,7 @@ use crate::output::{format_bytes, print_message};
 const MIN_WORKER_COUNT: u32 = 10;
 /// Each client has a connection to every server, and a process has a limit on its open files.
 const MAX_CLIENTS_PER_WORKER: u32 = 25;
+const MAX_RANKS_PER_CLIENT: i64 = 1024;
 
 #[derive(clap::Args)]
 #[command(after_help = "Without --config and --mount, it creates a temporary cluster on this machine.")]
@@ -31,8 +33,14 @@ pub struct CycleArguments {
     #[arg(long, default_value = "400MB")]
     size: ByteSize,
     /// Arrangement of a checkpoint in files
-    #[arg(long, value_enum, ignore_case = true, default_value = "file-per-process")]
+    #[arg(long, value_enum, ignore_case = true, default_value = "irregular")]
     pattern: Pattern,
+    /// Number of ranks of each mount or library client. Through a mount, each is a thread
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=MAX_RANKS_PER_CLIENT), value_name = "COUNT")]
+    ranks_per_client: u32,
+    /// Bytes per write [default: 1MiB; for interleaved, 47008; for irregular, from 1 byte to 4MiB]
+    #[arg(long, value_name = "SIZE")]
+    record_size: Option<ByteSize>,
     /// Checkpoints' worth of long-lived data that is written first
     #[arg(long, default_value_t = 8, value_name = "COUNT")]
     fill: usize,
@@ -101,9 +109,9 @@ struct ClusterArguments {
     /// Limit on each server's memory, apart from its index
     #[arg(long, default_value = "256MiB", value_name = "SIZE")]
     memory_limit: ByteSize,
-    /// Stripe size of files
-    #[arg(long, default_value = "64KiB", value_name = "SIZE")]
-    stripe_size: ByteSize,
+    /// Stripe size of files [default: that of any new cluster]
+    #[arg(long, value_name = "SIZE")]
+    stripe_size: Option<ByteSize>,
     /// Deadline of the migration
     #[arg(long, default_value = "480s", value_parser = parse_duration)]
     deadline: Duration,
@@ -160,7 +168,7 @@ pub async fn run_benchmark(global: &GlobalArguments, arguments: CycleArguments) 
             arguments.cluster;
         let settings = LocalSettings {
             memory_limit_bytes: Some(memory_limit.0),
-            stripe_size_bytes: Some(stripe_size.0),
+            stripe_size_bytes: stripe_size.map(|size| size.0),
             disk_bytes_per_second: Some(server_bandwidth.0).filter(|bandwidth| *bandwidth > 0),
             encrypt_file_data: arguments.cluster.encryption.get_choice(),
             ..LocalSettings::default()
@@ -207,6 +215,8 @@ impl CycleArguments {
         let settings = CycleSettings {
             checkpoint_bytes: self.size.0,
             pattern: self.pattern,
+            ranks_per_client: self.ranks_per_client,
+            record_bytes: select_record_bytes(self.record_size, self.pattern)?,
             fill_count: self.fill,
             interval: self.interval,
             min_interval: self.get_min_interval(),

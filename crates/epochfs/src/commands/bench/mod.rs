@@ -9,13 +9,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 pub use checkpoint::run_with_progress;
-use epochfs_bench::Target;
+use epochfs_bench::{Pattern, Target};
 use epochfs_config::CLIENT_CONFIG_NAME;
 
 use crate::arguments::GlobalArguments;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_RECORD_SIZE: ByteSize = ByteSize::gib(1);
 
 #[derive(clap::Subcommand)]
 pub enum BenchCommand {
@@ -45,6 +47,13 @@ impl BenchCommand {
             Self::Worker => epochfs_bench::run_worker().await,
         }
     }
+}
+
+/// Returns `record_size`, or the default of `pattern`.
+fn select_record_bytes(record_size: Option<ByteSize>, pattern: Pattern) -> Result<u64> {
+    let record_bytes = record_size.map_or(pattern.get_default_record_bytes(), |size| size.0);
+    ensure!((1..=MAX_RECORD_SIZE.0).contains(&record_bytes), "--record-size must be from 1 byte to {MAX_RECORD_SIZE}");
+    Ok(record_bytes)
 }
 
 /// Returns `mount_points`, or `client_count` library clients if there are none.
