@@ -50,7 +50,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} running servers are slow or cut off, and receive no new writes."
+          summary: "{{ $value }} running servers are slow, stalled, full or cut off, and receive no new writes."
           remedy: "`epochfs status` names them. Check their disks and networks."
       - alert: EpochfsServerNearlyFull
         expr: epochfs_storage_available_bytes / epochfs_storage_capacity_bytes < 0.1
@@ -58,7 +58,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its space left."
-          remedy: Delete files, add servers, or lower the server's weight.
+          remedy: Delete files, add servers, or remove other programs' files from its disks.
       - alert: EpochfsMigrationStalled
         expr: >-
           epochfs_map_migration_remaining_bytes > 0 and epochfs_map_migration_paused == 0

@@ -52,6 +52,7 @@ async fn start_server(service: ServiceClient, index: u64) -> Result<Box<dyn List
         address: listener.get_local_address()?,
         failure_domain: Some(format!("rack-{}", index % RACK_COUNT)),
         capacity_bytes: 1 << 40,
+        mount_points: Default::default(),
     };
     let registration = service.call_leader(&request, TIMEOUT).await?;
     let heartbeat = Heartbeat {
@@ -62,6 +63,7 @@ async fn start_server(service: ServiceClient, index: u64) -> Result<Box<dyn List
         unreachable_peers: Vec::new(),
         written_bytes: 0,
         peer_latencies: Vec::new(),
+        stall: None,
     };
     spawn(async move {
         while service.call_leader(&heartbeat, TIMEOUT).await.is_ok() {

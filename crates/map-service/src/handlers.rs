@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use crate::detector::SILENT_TIME;
 use crate::replica::View;
 use crate::service::Service;
-use crate::state::{MapState, Operation, Outcome, validate_labels};
+use crate::state::{MapState, Operation, Outcome, PoolSpace, validate_labels};
 use crate::status;
 
 pub const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -102,11 +102,14 @@ impl Service {
     pub async fn record_heartbeat(self: Arc<Self>, heartbeat: Heartbeat) -> LeaderResponse<HeartbeatResponse> {
         let view = self.get_view();
         let has_refusal = heartbeat.unreachable_peers.iter().any(|failure| failure.is_refused);
-        self.access_observations(|observations| observations.record_heartbeat(&view.state, heartbeat))?;
+        let space_policy = self.access_observations(|observations| {
+            observations.record_heartbeat(&view.state, heartbeat);
+            observations.space_policy
+        })?;
         if has_refusal {
             self.failure_suspected.notify_one();
         }
-        Ok(HeartbeatResponse { revision: view.state.map.revision })
+        Ok(HeartbeatResponse { revision: view.state.map.revision, space_policy })
     }
 
     async fn report_corrupt_tail(self: Arc<Self>, report: ReportCorruptTail) -> LeaderResponse<()> {
@@ -159,7 +162,7 @@ impl Service {
     }
 
     async fn get_capacity(self: Arc<Self>, _: GetCapacity) -> LeaderResponse<Capacity> {
-        Ok(status::compute_capacity(&self.copy_current_state()?))
+        Ok(PoolSpace::new(&self.get_view().state, &self.list_new_reports()?).compute_capacity())
     }
 
     async fn get_status(self: Arc<Self>, _: GetStatus) -> LeaderResponse<Status> {
@@ -172,6 +175,8 @@ impl Service {
         let live_figures = self.access_observations(|observations| status::LiveFigures {
             migration_rate: observations.traffic.get_migration_rate(),
             unreachable_pairs: observations.detector.list_unreachable_pairs(),
+            stalls: observations.detector.list_stalls(),
+            space_policy: observations.space_policy,
             client_request_count: self.metrics.client_map_requests.get(),
         })?;
         Ok(status::create_status(&state, &live_figures))

@@ -1,4 +1,4 @@
-//! The leader's periodic work: it probes silent servers, and commits verdicts and heartbeats.
+//! The leader's periodic work: it probes silent servers, commits verdicts and heartbeats, and balances space.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochfs_map::Member;
 use epochfs_protocol::LeaderResponse;
-use epochfs_protocol::map::Heartbeat;
+use epochfs_protocol::map::{HEARTBEAT_INTERVAL, Heartbeat, SpacePolicy};
 use epochfs_protocol::peer::Ping;
 use epochfs_runtime::{Task, get_wall_time, spawn_owned};
 use epochfs_transport::TransportError;
@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::detector::{Detector, ProbeResult};
 use crate::service::Service;
+use crate::space_monitor::SpaceMonitor;
 use crate::state::{MapState, Operation};
 use crate::traffic::Traffic;
 
@@ -30,6 +31,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 pub struct Observations {
     pub detector: Detector,
     pub traffic: Traffic,
+    pub space_policy: SpacePolicy,
 }
 
 impl Observations {
@@ -63,6 +65,7 @@ impl Service {
         *self.observations.lock() = Some(Observations::default());
         tokio::select! {
             biased;
+            result = self.monitor_space() => result,
             result = self.detect_failures() => result,
             result = self.commit_reports() => result,
             result = self.sample_traffic() => result,
@@ -90,6 +93,21 @@ impl Service {
             if !actions.verdicts.is_empty() {
                 self.commit_command(self.create_informed_command(Operation::SetLiveness(actions.verdicts))?).await?;
             }
+        }
+    }
+
+    async fn monitor_space(&self) -> LeaderResponse<Infallible> {
+        let mut monitor = SpaceMonitor::default();
+        loop {
+            let decisions = monitor.evaluate(&self.get_view().state, &self.list_new_reports()?);
+            self.access_observations(|observations| {
+                observations.detector.set_full_servers(decisions.full_ids);
+                observations.space_policy = decisions.policy;
+            })?;
+            if decisions.needs_balancing {
+                self.commit_command(self.create_informed_command(Operation::BalanceSpace)?).await?;
+            }
+            sleep(HEARTBEAT_INTERVAL).await;
         }
     }
 

@@ -3,7 +3,8 @@
 //! | Module | Job | I/O and clocks |
 //! |---|---|---|
 //! | `state` | The state, the commands with every safety rule, and the updates that the log carries | No |
-//! | `detector` | The leader's verdicts about which servers are down, partitioned or slow | No |
+//! | `detector` | The leader's verdicts about which servers are down, partitioned, stalled or slow | No |
+//! | `space_monitor` | The leader's decisions to replace full servers and to change weights | No |
 //! | `traffic` | The leader's bandwidth samples and migration rate | No |
 //! | `status` | Health, diagnoses and `ok-to-stop` | No |
 //! | `replica` | The state's tables, and its published views | Disk |
@@ -19,6 +20,7 @@ mod metrics;
 mod progress;
 mod replica;
 mod service;
+mod space_monitor;
 mod state;
 mod status;
 mod text;

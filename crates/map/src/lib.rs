@@ -13,5 +13,7 @@ pub use cluster_map::{ClusterMap, Exclusion, MapDelta, MigrationSettings, Server
 pub use credentials::{Credential, CredentialKind, CredentialTable, Revocation};
 pub use group::{Configuration, DataLoss, ExistingFiles, FormerMember, Group, Member, Proposal};
 pub use placement::Layout;
-pub use planner::{Candidate, GroupPlacement, compute_replica_quotas, plan_placement};
+pub use planner::{
+    Candidate, GroupPlacement, compute_pool_bytes, compute_replica_quotas, limit_weights, plan_placement,
+};
 pub use routing::{Route, RoutingDelta, RoutingMap, RoutingServer};

@@ -87,7 +87,7 @@ pub struct ServerStatus {
     pub server: Server,
     /// Its last reported gauges, and the counters of its current incarnation.
     pub statistics: ServerStatistics,
-    /// Why the server, which is running, receives no new writes: it is slow, flapping or cut off from other servers.
+    /// Why the server, which is running, receives no new writes: `slow`, `unstable`, `partitioned`, `stalled` or `full`.
     pub exclusion_reason: Option<String>,
     /// Groups of which it is a member.
     pub member_group_count: u32,
@@ -199,6 +199,12 @@ pub enum DiagnosisKind {
     LinkFailed,
     /// Calls wait for a client that does not answer. `epochfs status` adds this kind.
     ClientAwaited,
+    /// A disk operation of a server does not complete.
+    ServerStalled,
+    /// A server has no space for writes, which go to other servers or wait for its groups to move.
+    ServerOutOfSpace,
+    /// Writes fail for lack of space.
+    PoolFull,
 }
 
 impl DiagnosisKind {
@@ -210,6 +216,7 @@ impl DiagnosisKind {
             Self::MemberFull => Health::Degraded,
             Self::MemberAwaited | Self::MapUnavailable => Health::Unavailable,
             Self::LinkFailed | Self::ClientAwaited => Health::Degraded,
+            Self::ServerStalled | Self::ServerOutOfSpace | Self::PoolFull => Health::Degraded,
             Self::ServerDown
             | Self::OldDisk
             | Self::DrainBlocked

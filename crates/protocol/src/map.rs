@@ -1,5 +1,6 @@
 //! Requests of storage servers, the metadata service and clients to the map service.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,9 @@ crate::define_methods! {
 /// Time between two heartbeats of a storage server.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A shorter [`StoreStall`] is no failure.
+pub const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(1600);
+
 /// Starts a new incarnation of a storage server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RegisterServer {
@@ -51,6 +55,9 @@ pub struct RegisterServer {
     pub failure_domain: Option<String>,
     /// Bytes of file data that the server can store.
     pub capacity_bytes: u64,
+    /// For each data directory, the mount point of its file system.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub mount_points: BTreeMap<String, String>,
 }
 
 /// The reason why a [`RegisterServer`] had no effect.
@@ -89,12 +96,24 @@ pub struct Heartbeat {
     pub log_position: u64,
     /// Counters and gauges.
     pub statistics: ServerStatistics,
-    /// Servers that currently fail to answer the sender's requests.
+    /// Servers that currently fail to answer the sender's requests, or keep refusing its records.
     pub unreachable_peers: Vec<PeerFailure>,
     /// Bytes of client writes that the sender has finished storing, in any role, since the start of its incarnation.
     pub written_bytes: u64,
     /// The servers that have synced records of the sender since the last heartbeat, or are overdue with one.
     pub peer_latencies: Vec<PeerLatency>,
+    /// Work of the sender's store that has made no progress since the last heartbeat.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub stall: Option<StoreStall>,
+}
+
+/// A period in which a store cannot complete a disk operation or a commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreStall {
+    /// Its length so far.
+    pub duration: Duration,
+    /// Names the operation and the directory, for operators.
+    pub cause: String,
 }
 
 /// The time that another storage server takes to sync the sender's records.
@@ -122,7 +141,7 @@ pub struct PeerFailure {
 pub struct ServerStatistics {
     /// Bytes of file data in the store.
     pub stored_bytes: u64,
-    /// Bytes of new file data that the store can accept.
+    /// Bytes of new file data that the store can accept, if necessary after compaction. It is 0 while a write does not fit.
     pub available_bytes: u64,
     /// Bytes that the server has yet to receive by backfill.
     pub backfill_remaining_bytes: u64,
@@ -145,6 +164,27 @@ pub struct ServerStatistics {
 pub struct HeartbeatResponse {
     /// The leader's revision.
     pub revision: Revision,
+    /// How the sender must use its remaining space.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub space_policy: SpacePolicy,
+}
+
+/// The leader's conclusions from the space of all servers. Safety does not depend on them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpacePolicy {
+    /// Whether the pool has space to which a full server's groups move. A write then waits for that, and does not fail.
+    pub is_shortage_temporary: bool,
+    /// Whether a full member needs the release of its former copies. Backfill then does not yield to clients.
+    pub is_migration_urgent: bool,
+    /// The thousandths of a server's usable space that repair leaves for writes, unless it copies the last copy.
+    pub write_reserve_permille: u64,
+}
+
+impl SpacePolicy {
+    /// Returns the bytes that repair leaves available on a server that can store `usable_bytes`.
+    pub fn get_write_reserve_bytes(&self, usable_bytes: u64) -> u64 {
+        (usable_bytes / 1000).saturating_mul(self.write_reserve_permille)
+    }
 }
 
 /// Reports that all proposed members have durably staged the tails. Proposals that are no longer current are ignored.

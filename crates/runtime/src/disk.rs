@@ -45,6 +45,10 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
     fn get_name(&self) -> String {
         format!("{self:?}")
     }
+    /// Returns the path at which the directory's file system is mounted.
+    fn get_mount_point(&self) -> Option<String> {
+        None
+    }
     /// Returns whether the files are in memory, so that no operation waits for a device.
     fn is_in_memory(&self) -> bool {
         false
@@ -127,12 +131,17 @@ impl DirectoryDisk {
     }
 }
 
-/// Opens the directories whose entries lead to `path` within its file system, `device_id`.
+/// Returns the directories whose entries lead to `path` within its file system, `device_id`, from its parent upward.
+fn iter_ancestors(path: &Path, device_id: u64) -> impl Iterator<Item = &Path> {
+    let is_on_device = move |ancestor: &&Path| ancestor.metadata().is_ok_and(|metadata| metadata.dev() == device_id);
+    path.ancestors().skip(1).take_while(is_on_device)
+}
+
+/// Opens the directories of [`iter_ancestors`].
 ///
 /// Any of these entries may be new and not yet durable. A directory that this user cannot read is skipped.
 fn open_ancestors(path: &Path, device_id: u64) -> impl Iterator<Item = io::Result<File>> {
-    let is_on_device = move |ancestor: &&Path| ancestor.metadata().is_ok_and(|metadata| metadata.dev() == device_id);
-    let directories = path.ancestors().skip(1).take_while(is_on_device).map(File::open);
+    let directories = iter_ancestors(path, device_id).map(File::open);
     directories.filter(|result| !matches!(result, Err(error) if error.kind() == io::ErrorKind::PermissionDenied))
 }
 
@@ -180,6 +189,10 @@ impl Disk for DirectoryDisk {
 
     fn get_name(&self) -> String {
         self.path.display().to_string()
+    }
+
+    fn get_mount_point(&self) -> Option<String> {
+        Some(iter_ancestors(&self.path, self.device_id).last().unwrap_or(&self.path).display().to_string())
     }
 
     fn get_file_system_id(&self) -> Option<u64> {

@@ -74,6 +74,8 @@ type Entries = BTreeMap<String, Arc<Mutex<Inode>>>;
 #[derive(Default)]
 struct DiskState {
     capacity_bytes: u64,
+    /// The initial capacity, which includes what other programs have filled since.
+    size_bytes: u64,
     faults: DiskFaults,
     /// Number of power losses. Files that were opened before the last one are unusable.
     boot_count: u64,
@@ -127,7 +129,8 @@ pub struct MemoryDisk {
 impl MemoryDisk {
     /// Returns an empty disk whose files can hold `capacity_bytes` in all.
     pub fn new(name: &str, capacity_bytes: u64) -> Self {
-        Self { name: name.into(), state: Arc::new(Mutex::new(DiskState { capacity_bytes, ..DiskState::default() })) }
+        let state = DiskState { capacity_bytes, size_bytes: capacity_bytes, ..DiskState::default() };
+        Self { name: name.into(), state: Arc::new(Mutex::new(state)) }
     }
 
     /// Loses or tears unsynced writes, and loses a suffix of the unsynced directory changes, as `seed` decides.
@@ -141,7 +144,8 @@ impl MemoryDisk {
     /// Returns an independent disk, without faults, with what [`Self::lose_power`] would leave.
     pub fn copy_after_power_loss(&self, seed: u64) -> Self {
         let state = self.state.lock();
-        let copy = Self::new(&self.name, state.capacity_bytes);
+        let copy = Self::new(&self.name, state.size_bytes);
+        copy.set_capacity(state.capacity_bytes);
         copy.state.lock().entries = state.copy_surviving_files(seed);
         copy
     }
@@ -228,7 +232,7 @@ impl Disk for MemoryDisk {
     fn get_space(&self) -> io::Result<DiskSpace> {
         let state = self.state.lock();
         let available_bytes = state.capacity_bytes.saturating_sub(state.get_used_bytes());
-        Ok(DiskSpace { total_bytes: state.capacity_bytes, available_bytes })
+        Ok(DiskSpace { total_bytes: state.size_bytes.max(state.capacity_bytes), available_bytes })
     }
 }
 

@@ -83,6 +83,10 @@ impl Disk for ThrottledDisk {
         self.disk.get_name()
     }
 
+    fn get_mount_point(&self) -> Option<String> {
+        self.disk.get_mount_point()
+    }
+
     fn get_file_system_id(&self) -> Option<u64> {
         self.disk.get_file_system_id()
     }

@@ -66,6 +66,8 @@ pub enum Fault {
     CorruptPayloads,
     /// Slows a node's disks.
     SlowDisk,
+    /// Makes the disk operations of a storage server hang.
+    HungDisk,
     /// Makes reads, writes or syncs fail, or fills the file system.
     DiskErrors,
     /// Writes a file until the pool is full, and deletes it.
@@ -90,7 +92,7 @@ impl Fault {
         [Self::AddServers, Self::DrainServers, Self::CancelDrain, Self::ChangeWeight, Self::PauseMigration];
 
     /// Everything but [`Fault::CHANGES`].
-    pub const FAILURES: [Self; 24] = [
+    pub const FAILURES: [Self; 25] = [
         Self::ReplaceMember,
         Self::OldMembers,
         Self::ApprovedStop,
@@ -107,6 +109,7 @@ impl Fault {
         Self::BrokenConnections,
         Self::CorruptPayloads,
         Self::SlowDisk,
+        Self::HungDisk,
         Self::DiskErrors,
         Self::FullPool,
         Self::BitFlips,
@@ -191,6 +194,7 @@ impl Injector {
             Fault::BrokenConnections => self.break_connections().await,
             Fault::CorruptPayloads => self.corrupt_payloads(),
             Fault::SlowDisk => self.slow_disks(&node).await,
+            Fault::HungDisk => self.hang_disks().await,
             Fault::DiskErrors => self.fail_disk(&node).await,
             Fault::FullPool => self.fill_pool().await,
             Fault::BitFlips => self.flip_bits(&self.cluster.draw_node(&[NodeKind::Storage])).await,

@@ -52,7 +52,7 @@ pub struct Node {
     pub has_failing_disk: AtomicBool,
     /// Set when stored bytes were changed. If the program then exits, the operator erases its disks.
     pub has_corrupt_disk: AtomicBool,
-    /// Set when the operator has given a storage server the capacity [`LARGE_CAPACITY_BYTES`].
+    /// Set when a storage server has the capacity [`LARGE_CAPACITY_BYTES`].
     pub is_enlarged: AtomicBool,
     is_retired: AtomicBool,
     /// Stops the current process of a storage server.
@@ -85,7 +85,7 @@ impl Node {
             machine: Machine::new(&cluster.world, &kind.get_name(index), disk_count),
             has_failing_disk: AtomicBool::new(false),
             has_corrupt_disk: AtomicBool::new(false),
-            is_enlarged: AtomicBool::new(false),
+            is_enlarged: AtomicBool::new(index < cluster.settings.enlarged_server_count),
             is_retired: AtomicBool::new(false),
             shutdown_request: Mutex::default(),
             hold_count: watch::Sender::new(0),

@@ -8,6 +8,7 @@ mod lost_writes;
 mod members;
 mod partitions;
 mod restarts;
+mod stores;
 mod trims;
 
 use std::sync::Arc;
@@ -33,6 +34,10 @@ use self::partitions::{
 use self::restarts::{
     old_directory_then_two_losses, one_missing_after_a_power_loss, two_disk_losses_in_a_restart,
     two_missing_after_a_clean_shutdown,
+};
+use self::stores::{
+    checkpoint_that_fills_the_pool, corrupting_link, externally_filled_server, failure_in_a_well_filled_pool,
+    hung_disk, unequal_servers, use_fillable_pool, use_large_pool,
 };
 use self::trims::{shrinks_of_a_shared_file, trims_after_a_client_crash};
 use crate::cluster::Cluster;
@@ -86,6 +91,20 @@ define_scenarios! {
     trims_after_a_client_crash: trims::adjust_settings,
     bounded_requests_after_a_crash: |settings| settings.server_count = 6,
     full_pool: |settings| (settings.server_count, settings.store.capacity_bytes) = (4, Some(SMALL_CAPACITY_BYTES)),
+    hung_disk: use_large_pool,
+    externally_filled_server: use_large_pool,
+    corrupting_link: use_large_pool,
+    checkpoint_that_fills_the_pool: use_fillable_pool,
+    unequal_servers: |settings| {
+        use_fillable_pool(settings);
+        settings.enlarged_server_count = 2;
+    },
+    failure_in_a_well_filled_pool: |settings| {
+        use_fillable_pool(settings);
+        (settings.server_count, settings.migration.repair_delay) = (4, Some(Duration::ZERO));
+        // The space that repair leaves must also hold what the workloads write.
+        settings.store.capacity_bytes = Some(64 << 20);
+    },
     corrupt_tail_on_the_coordinator: |settings| {
         (settings.server_count, settings.group_count, settings.store.capacity_bytes) = (3, 1, Some(LARGE_CAPACITY_BYTES));
     },

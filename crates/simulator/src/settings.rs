@@ -24,6 +24,8 @@ pub const MIN_MEMORY_LIMIT_BYTES: u64 = 128 << 20;
 pub struct Settings {
     pub service_member_count: usize,
     pub server_count: usize,
+    /// This many servers have [`LARGE_CAPACITY_BYTES`] from the start, whatever the others have.
+    pub enlarged_server_count: usize,
     pub client_count: usize,
     pub disk_count: usize,
     pub group_count: u32,
@@ -48,9 +50,10 @@ impl Settings {
     /// Draws the settings of one simulation.
     pub fn draw(world: &World) -> Self {
         let draw_seconds = |options: [u64; 3]| Duration::from_secs(world.draw_option(options));
-        Self {
+        let mut settings = Self {
             service_member_count: world.draw_option([1, 1, 3, 3, 3, 5]),
             server_count: world.draw_value(3..=7),
+            enlarged_server_count: 0,
             client_count: world.draw_value(2..=4),
             disk_count: world.draw_option([1, 2, 3]),
             group_count: world.draw_option([1, 2, 4, 7, 16]),
@@ -79,7 +82,12 @@ impl Settings {
                 ..SetMigration::default()
             },
             actor_counts: ActorCounts::draw(world),
+        };
+        if settings.has_small_pool() {
+            // With three large servers, the pool would not be small.
+            settings.enlarged_server_count = world.draw_option([0, 0, 1, 2]);
         }
+        settings
     }
 
     /// Returns whether the workloads or a fault can fill the pool.

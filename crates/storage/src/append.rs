@@ -25,6 +25,8 @@ use crate::window::Window;
 
 /// Time for which durable versions are collected for one message to a member.
 const DURABLE_NOTICE_DELAY: Duration = Duration::from_millis(20);
+/// A record that a member finds corrupt or invalid this often was not just damaged in transit.
+const MAX_REJECTION_COUNT: u32 = 3;
 
 /// A version on its way to the other members. It must be passed to [`Server::finish_replication`].
 #[must_use]
@@ -54,7 +56,7 @@ impl Delivery {
     ///
     /// The caller abandons this when the configuration is sealed, which is how a failed member ends it.
     async fn receive_reply(&mut self, write_window: &Window) {
-        let mut backoff = create_backoff();
+        let (mut backoff, mut rejection_count, mut complaint) = (create_backoff(), 0, None);
         loop {
             let now = Instant::now();
             let check_time = Some(self.lag_time).filter(|time| *time > now).unwrap_or(now + OVERDUE_INTERVAL);
@@ -68,8 +70,15 @@ impl Delivery {
                 }
                 Ok(failure) => {
                     record_coverage("append: sent again");
-                    if matches!(failure, Err(_) | Ok(Err(PeerRefusal::WrongServer))) {
-                        self.peer.suspect_failure();
+                    let refusal = failure.ok().and_then(Result::err);
+                    self.peer.log_refusal("replicate a record", self.request.fence.group, refusal);
+                    match refusal {
+                        None | Some(PeerRefusal::WrongServer) => self.peer.suspect_failure(),
+                        Some(PeerRefusal::Corrupt | PeerRefusal::Invalid) => rejection_count += 1,
+                        Some(_) => {}
+                    }
+                    if rejection_count >= MAX_REJECTION_COUNT {
+                        complaint.get_or_insert_with(|| self.peer.start_complaint());
                     }
                     backoff.wait_for_retry().await;
                     let channel = self.peer.get_replication_channel(self.request.fence.group);
@@ -234,20 +243,19 @@ impl Server {
                 self.sessions.update_session(session_id, |session| session.raise_bound(lowest_unsaved_request_id));
             }
         }
-        let accept =
-            pin!(self.groups.wait_for_predecessor(
-                fence.group,
-                sequence,
-                |mut locked| match locked.check_append(version) {
-                    Ok(Acceptance::Present) => Some(Ok(locked.extents.get_last_position())),
-                    Ok(Acceptance::Next) => record.take().map(|(record, fragments)| {
-                        commit_record(&mut locked, record, &fragments, payload.clone())
-                            .map_err(|_| PeerRefusal::StoreUnavailable)
-                    }),
-                    Err(PeerRefusal::OutOfSequence) => None,
-                    Err(refusal) => Some(Err(refusal)),
-                }
-            ));
+        // A request without a record waits for the record itself, which is the predecessor of the next one.
+        let awaited_sequence = sequence.saturating_add(u64::from(record.is_none()));
+        let accept = pin!(self.groups.wait_for_predecessor(fence.group, awaited_sequence, |mut locked| {
+            match locked.check_append(version) {
+                Ok(Acceptance::Present) => Some(Ok(locked.extents.get_last_position())),
+                Ok(Acceptance::Next) => record.take().map(|(record, fragments)| {
+                    commit_record(&mut locked, record, &fragments, payload.clone())
+                        .map_err(|_| PeerRefusal::StoreUnavailable)
+                }),
+                Err(PeerRefusal::OutOfSequence) => None,
+                Err(refusal) => Some(Err(refusal)),
+            }
+        }));
         timeout(HOLD_TIMEOUT, accept).await.unwrap_or(Err(PeerRefusal::OutOfSequence))
     }
 }

@@ -6,11 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_map::{Group, ServerState};
+use epochfs_map::{Group, MigrationSettings, ServerState};
 use epochfs_protocol::map::ReportComplete;
 use epochfs_protocol::peer::FetchPurpose;
 use epochfs_replication::{Phase, Update};
 use epochfs_runtime::{get_wall_time, record_coverage, spawn_owned};
+use epochfs_store::Usage;
 use epochfs_types::{Epoch, Extent, GroupIndex, REPLICA_COUNT, VersionRange};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
@@ -37,6 +38,8 @@ struct Job {
     phase: Phase,
     /// `None` while the repair delay lasts.
     priority: Option<Priority>,
+    /// Whether the copy must leave the write reserve of the space policy available.
+    keeps_write_reserve: bool,
     sources: Vec<Source>,
     extents: Vec<Extent>,
     /// The versions that are covered once `extents` are copied.
@@ -65,6 +68,16 @@ fn get_priority(row: &Group, view: &View) -> Option<Priority> {
         CompleteCopy::Excluded { is_reachable: exclusion.is_reachable, may_return }
     });
     select_priority(&copies.collect::<Vec<_>>())
+}
+
+/// A copy that replaces a failed server's has passed no check of the pool's capacity, as that of a drain has.
+fn keeps_write_reserve(row: &Group, view: &View, priority: Option<Priority>) -> bool {
+    let is_excluded = |(server_id, _)| view.servers.get(&server_id).is_some_and(|server| server.exclusion.is_some());
+    match priority {
+        Some(Priority::LastCopy) => false,
+        Some(Priority::Repair) | None => true,
+        Some(Priority::Migration) => row.iter_holders().any(is_excluded),
+    }
 }
 
 /// The condition of a server that has all of a group's older data.
@@ -140,21 +153,24 @@ impl Server {
     }
 
     async fn create_job(self: &Arc<Self>, group: GroupIndex) -> Option<Job> {
-        let (phase, gaps, priority) = {
+        let (phase, gaps, priority, keeps_write_reserve) = {
             let locked = self.groups.lock(group);
             locked.get_serving_configuration()?;
             if locked.get_gaps().is_empty() {
                 self.report_complete(group, locked.get_phase().epoch);
                 return None;
             }
-            (locked.get_phase(), locked.get_gaps().clone(), get_priority(locked.get_row(), &self.follower.get_view()))
+            let (row, view) = (locked.get_row(), self.follower.get_view());
+            let priority = get_priority(row, &view);
+            (locked.get_phase(), locked.get_gaps().clone(), priority, keeps_write_reserve(row, &view, priority))
         };
         let mut sources = self.list_sources(group, phase);
         let mut list = self.list_from_sources(&mut sources, &gaps, None).await?;
         self.retain_missing_extents(group, &mut list.extents);
         let known_bytes = self.groups.lock(group).extents.get_stored_bytes() + sum_payload_bytes(&list.extents);
         let unlisted_bytes = list.stored_bytes.unwrap_or(0).saturating_sub(known_bytes);
-        Some(Job { group, phase, priority, sources, extents: list.extents, versions: list.versions, unlisted_bytes })
+        let (extents, versions) = (list.extents, list.versions);
+        Some(Job { group, phase, priority, keeps_write_reserve, sources, extents, versions, unlisted_bytes })
     }
 
     /// Returns whether a gap has shrunk.
@@ -171,13 +187,13 @@ impl Server {
 
     /// Copies the job's extents, and then counts their versions as covered. Returns whether it did.
     async fn run_job(self: Arc<Self>, job: Job, round: Round) -> bool {
-        let Job { group, phase, priority, sources, extents, versions, .. } = job;
+        let Job { group, phase, priority, keeps_write_reserve, sources, extents, versions, .. } = job;
         let copy = async {
             for mut extents in split_into_fetches(extents) {
                 let listed_bytes = sum_payload_bytes(&extents);
                 self.retain_missing_extents(group, &mut extents);
                 if !extents.is_empty() {
-                    self.copy_paced(&sources, phase, priority?, extents, round).await?;
+                    self.copy_paced(&sources, phase, (priority?, keeps_write_reserve), extents, round).await?;
                 }
                 self.metrics.backfill_remaining_bytes.dec_by(listed_bytes as i64);
             }
@@ -196,7 +212,7 @@ impl Server {
         &self,
         sources: &[Source],
         phase: Phase,
-        priority: Priority,
+        (priority, keeps_write_reserve): (Priority, bool),
         extents: Vec<Extent>,
         round: Round,
     ) -> Option<()> {
@@ -204,8 +220,9 @@ impl Server {
         let observe_state = || {
             let view = self.follower.get_view();
             let remaining_bytes = self.metrics.backfill_remaining_bytes.get().max(0) as u64;
-            (!round.is_over(&view, priority))
-                .then(|| (Fetch { priority, bytes, remaining_bytes }, view.migration.clone()))
+            let ignores_clients = view.migration.ignores_clients || self.space_policy.lock().is_migration_urgent;
+            let settings = MigrationSettings { ignores_clients, ..view.migration.clone() };
+            (!round.is_over(&view, priority)).then_some((Fetch { priority, bytes, remaining_bytes }, settings))
         };
         let (_buffer, is_urgent) = loop {
             let (fetch, settings) = observe_state()?;
@@ -213,10 +230,8 @@ impl Server {
                 break (buffer, self.pacer.is_urgent(&fetch, &settings));
             }
         };
-        // The reserve is for tails, compaction and writes in flight.
-        let has_space = || bytes <= self.get_available_bytes();
+        let has_space = || self.has_backfill_space(bytes, keeps_write_reserve);
         if !has_space() {
-            record_coverage("backfill: no space");
             return None;
         }
         let purpose = if is_urgent { FetchPurpose::UrgentBackfill } else { FetchPurpose::PacedBackfill };
@@ -232,6 +247,24 @@ impl Server {
         disk_permit.finish();
         self.pacer.record_fetched_bytes(bytes);
         Some(())
+    }
+
+    /// No backfill uses the store's own reserve, which is for tails, compaction and writes in flight.
+    fn has_backfill_space(&self, bytes: u64, keeps_write_reserve: bool) -> bool {
+        let Usage { stored_bytes, attainable_bytes, .. } = self.groups.store.get_usage();
+        let policy = Some(*self.space_policy.lock()).filter(|_| keeps_write_reserve && bytes > 0).unwrap_or_default();
+        let reserve_bytes = policy.get_write_reserve_bytes(stored_bytes + attainable_bytes);
+        if bytes.saturating_add(reserve_bytes) > attainable_bytes {
+            record_coverage("backfill: no space");
+            let cause = format_args!("{attainable_bytes} bytes are available, of which writes keep {reserve_bytes}");
+            self.groups.failure_log.log_failure("copy missing data", cause);
+            return false;
+        }
+        let has_space = bytes <= self.get_available_bytes();
+        if !has_space {
+            self.groups.store.request_space();
+        }
+        has_space
     }
 
     /// Tells the map service that `group` has no gap in the configuration of `epoch`, once that is durable.

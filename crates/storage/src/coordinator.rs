@@ -14,7 +14,7 @@ use epochfs_types::{Epoch, GroupIndex, REPLICA_COUNT, Revision, Version};
 use futures::StreamExt;
 use futures::future::{join_all, select};
 use futures::stream::FuturesUnordered;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::server::{CALL_TIMEOUT, DISK_CALL_TIMEOUT, Server, create_backoff};
 
@@ -23,6 +23,9 @@ const MAX_BATCH_TABLE_ENTRIES: usize = 65_536;
 
 /// Another coordinator may drop records that are not saved, so a read error has to last for this long first.
 const TAIL_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Time after which a member that fails to stage is reported. A corrupt tail has another coordinator before that.
+const STAGING_TIMEOUT: Duration = TAIL_CHECK_INTERVAL.saturating_mul(3);
 
 /// A group with the revision of its proposal.
 type ProposalKey = (GroupIndex, Revision);
@@ -139,6 +142,7 @@ impl Server {
             .into_iter()
             .map(|(member, tails)| self.send_tails(member, tails, None))
             .collect();
+        let (start_time, mut complaints) = (Instant::now(), BTreeMap::new());
         while let Some((member, results, backoff)) = requests.next().await {
             let mut failed_tails = Vec::new();
             for (group, copy) in results {
@@ -157,6 +161,12 @@ impl Server {
                 } else if copy.is_none() && self.is_proposal_current((group, transfer.tail.proposal_revision)) {
                     failed_tails.push((group, transfer.tail.clone()));
                 }
+            }
+            complaints.remove(&member);
+            if let (Some((group, _)), Some(peer)) = (failed_tails.first(), self.get_peer(member.server_id)) {
+                let duration = start_time.elapsed();
+                peer.log_failure("stage a tail", *group, format_args!("no success after {duration:.1?}; see its log"));
+                complaints.extend((duration > STAGING_TIMEOUT).then(|| (member, peer.start_complaint())));
             }
             if !failed_tails.is_empty() {
                 record_coverage("coordinator: tail sent again");

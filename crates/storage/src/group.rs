@@ -11,6 +11,8 @@ use futures::future::select;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+use crate::failure_log::FailureLog;
+
 /// Number of signals that the records of all groups share while they wait for their predecessors.
 const SEQUENCE_SIGNAL_COUNT: usize = 4096;
 
@@ -40,6 +42,8 @@ struct Signals {
 /// The group table of one server.
 pub struct Groups {
     pub store: Store<StoredReplica>,
+    /// For the failures of `store`.
+    pub failure_log: FailureLog,
     signals: Vec<Signals>,
     /// See [`Groups::get_sequence_signal`].
     sequence_signals: Vec<Notify>,
@@ -56,7 +60,8 @@ pub struct LockedGroup<'a> {
 impl Groups {
     pub fn new(store: Store<StoredReplica>, group_count: u32) -> Self {
         let signals = (0..group_count).map(|_| Signals::default()).collect();
-        Self { store, signals, sequence_signals: (0..SEQUENCE_SIGNAL_COUNT).map(|_| Notify::new()).collect() }
+        let sequence_signals = (0..SEQUENCE_SIGNAL_COUNT).map(|_| Notify::new()).collect();
+        Self { store, failure_log: FailureLog::default(), signals, sequence_signals }
     }
 
     pub fn get_group_count(&self) -> u32 {
@@ -164,7 +169,9 @@ impl LockedGroup<'_> {
                 Operation::SetDurableVersion(self.get_durable_version().min(last_version)),
             ]),
         }
-        self.extents.commit(operations, Some(update))
+        self.extents.commit(operations, Some(update)).inspect_err(|error| {
+            self.groups.failure_log.log_failure("store a record", format_args!("group {}: {error}", self.group));
+        })
     }
 
     /// Returns whether the store has an extent above the durable version.

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use epochfs_protocol::map::{HEARTBEAT_INTERVAL, Heartbeat, ServerStatistics};
+use epochfs_protocol::map::{HEARTBEAT_INTERVAL, Heartbeat, MIN_STALL_TIMEOUT, ServerStatistics, StoreStall};
+use epochfs_store::Stall;
 use epochfs_transport::ServiceClient;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -12,11 +13,21 @@ impl Server {
     /// Runs on its own thread and connection, and takes no lock that is held across bulk work.
     pub async fn send_heartbeats(self: Arc<Self>) {
         let map_service = ServiceClient::new(self.endpoint.new_isolated(), self.map_service.get_addresses());
+        let mut stall_detector = self.groups.store.create_stall_detector();
         loop {
             let next_time = Instant::now() + HEARTBEAT_INTERVAL;
-            let heartbeat = self.create_heartbeat();
+            let stall = stall_detector.poll_stall().map(|Stall { duration, cause }| StoreStall { duration, cause });
+            if let Some(StoreStall { duration, cause }) =
+                stall.as_ref().filter(|stall| stall.duration >= MIN_STALL_TIMEOUT)
+            {
+                self.groups.failure_log.log_failure("use a disk", format_args!("for {duration:.1?}, {cause}"));
+            }
+            let heartbeat = self.create_heartbeat(stall);
             // A heartbeat that found no leader is outdated, so a new one replaces it.
-            let _ = timeout(8 * HEARTBEAT_INTERVAL, map_service.call_leader(&heartbeat, 2 * HEARTBEAT_INTERVAL)).await;
+            let call = map_service.call_leader(&heartbeat, 2 * HEARTBEAT_INTERVAL);
+            if let Ok(Ok(response)) = timeout(8 * HEARTBEAT_INTERVAL, call).await {
+                *self.space_policy.lock() = response.space_policy;
+            }
             tokio::select! {
                 () = sleep_until(next_time) => {}
                 () = self.peer_refused.notified() => {}
@@ -24,11 +35,12 @@ impl Server {
         }
     }
 
-    fn create_heartbeat(&self) -> Heartbeat {
+    fn create_heartbeat(&self, stall: Option<StoreStall>) -> Heartbeat {
         let (usage, metrics) = (self.groups.store.get_usage(), &self.metrics);
         metrics.capacity_bytes.set(usage.capacity_bytes as i64);
         metrics.stored_bytes.set(usage.stored_bytes as i64);
-        metrics.available_bytes.set(usage.available_bytes as i64);
+        let available_bytes = if self.shortage.is_current(&usage) { 0 } else { usage.attainable_bytes };
+        metrics.available_bytes.set(available_bytes as i64);
         let (mut unreachable_peers, mut peer_latencies) = (Vec::new(), Vec::new());
         let view = self.follower.get_view().clone();
         for peer in self.peers.read().values() {
@@ -46,7 +58,7 @@ impl Server {
             log_position: self.groups.store.get_synced_position(),
             statistics: ServerStatistics {
                 stored_bytes: usage.stored_bytes,
-                available_bytes: usage.available_bytes,
+                available_bytes,
                 backfill_remaining_bytes: metrics.backfill_remaining_bytes.get().max(0) as u64,
                 backfill_moved_bytes: metrics.backfill_moved_bytes.get(),
                 client_written_bytes: metrics.client_written_bytes.get(),
@@ -58,6 +70,7 @@ impl Server {
             unreachable_peers,
             written_bytes: self.pacer.get_written_bytes(),
             peer_latencies,
+            stall,
         }
     }
 }

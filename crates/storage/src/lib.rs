@@ -2,7 +2,7 @@
 //!
 //! | Concern | Modules |
 //! |---|---|
-//! | Process | `startup`, `server`, `group`, `heartbeat`, `metrics` |
+//! | Process | `startup`, `server`, `group`, `heartbeat`, `metrics`, `failure_log` |
 //! | Map | `map_follower`, `fence` |
 //! | Writes | `write`, `retention`, `admission`, `window`, `append`, `peer`, `space` |
 //! | Reads | `read`, `confirmation`, `end_offset`, `stored_files` |
@@ -18,6 +18,7 @@ mod confirmation;
 mod coordinator;
 mod deletion;
 mod end_offset;
+mod failure_log;
 mod fence;
 mod group;
 mod heartbeat;

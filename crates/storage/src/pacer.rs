@@ -72,8 +72,8 @@ struct State {
     credit_bytes: i64,
     /// When the current backfill started, and the bytes that it has fetched since.
     progress: Option<(Instant, u64)>,
-    /// Time at which the maximum rate allows the next fetch.
-    next_fetch_time: Option<Instant>,
+    /// The time and bytes of the last fetch under a maximum rate. The delay after it follows the current rate.
+    last_fetch: Option<(Instant, u64)>,
 }
 
 impl State {
@@ -124,12 +124,14 @@ impl State {
             return Some(now + 10 * POLL_INTERVAL);
         }
         let rate = settings.max_bytes_per_second?;
+        let get_duration = |bytes: u64| Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64);
+        let next_fetch_time = self.last_fetch.map(|(time, bytes)| time + get_duration(bytes));
         // A timer fires late, so a fetch may make up for a short delay.
-        let start_time = self.next_fetch_time.filter(|time| *time + POLL_INTERVAL > now).unwrap_or(now);
+        let start_time = next_fetch_time.filter(|time| *time + POLL_INTERVAL > now).unwrap_or(now);
         if start_time > now {
             return Some(start_time.min(now + 10 * POLL_INTERVAL));
         }
-        self.next_fetch_time = Some(start_time + Duration::from_secs_f64(fetch.bytes as f64 / rate.max(1) as f64));
+        self.last_fetch = Some((start_time, fetch.bytes));
         None
     }
 }
@@ -317,5 +319,15 @@ mod tests {
         let settings = MigrationSettings { max_bytes_per_second: Some(800), ..MigrationSettings::default() };
         assert_eq!(state.delay_fetch(&MIGRATION, &settings, now), None);
         assert_eq!(state.delay_fetch(&MIGRATION, &settings, now), Some(now + Duration::from_millis(125)));
+    }
+
+    #[test]
+    fn raised_rate_shortens_the_current_delay() {
+        let (mut state, now) = (State::default(), Instant::now());
+        let [low, high] = [1, 1000]
+            .map(|rate| MigrationSettings { max_bytes_per_second: Some(rate), ..MigrationSettings::default() });
+        assert_eq!(state.delay_fetch(&MIGRATION, &low, now), None);
+        assert!(state.delay_fetch(&MIGRATION, &low, now + Duration::from_secs(1)).is_some());
+        assert_eq!(state.delay_fetch(&MIGRATION, &high, now + Duration::from_secs(1)), None);
     }
 }

@@ -1,6 +1,7 @@
 //! What this server knows about another storage server: its connections, its space and its health.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::admission::PeerLag;
+use crate::failure_log::FailureLog;
 use crate::server::Server;
 use crate::space::PeerSpace;
 
@@ -34,6 +36,7 @@ const REPLICATION_CONNECTION_COUNT: usize = 32;
 /// One incarnation of another storage server.
 pub struct Peer {
     pub server_id: ServerId,
+    name: String,
     incarnation: Incarnation,
     /// For small messages, which must not wait behind file data.
     pub control: Channel,
@@ -48,6 +51,7 @@ pub struct Peer {
     pub space_releases: Batcher<u64, ()>,
     pings: Batcher<(), ()>,
     health: Mutex<Health>,
+    failure_log: FailureLog,
     /// The server's `peer_refused`.
     refused: Arc<Notify>,
 }
@@ -59,9 +63,42 @@ struct Health {
     latency: Option<Duration>,
     /// Whether the peer has synced a record since the last heartbeat.
     has_replied: bool,
+    /// The number of [`Complaint`]s.
+    complaint_count: usize,
+}
+
+/// While it exists, heartbeats report the peer as unreachable, although it answers pings.
+///
+/// The map service then excludes one of the two servers, which ends the request that the peer keeps refusing.
+pub struct Complaint(Arc<Peer>);
+
+impl Drop for Complaint {
+    fn drop(&mut self) {
+        self.0.health.lock().complaint_count -= 1;
+    }
 }
 
 impl Peer {
+    pub fn start_complaint(self: &Arc<Self>) -> Complaint {
+        epochfs_runtime::record_coverage("peer: reported for repeated refusals");
+        self.health.lock().complaint_count += 1;
+        Complaint(self.clone())
+    }
+
+    /// Logs that `operation` has failed on this peer.
+    pub fn log_failure(&self, operation: &'static str, group: GroupIndex, cause: impl Display) {
+        self.failure_log.log_failure(operation, format_args!("{}, group {group}: {cause}", self.name));
+    }
+
+    /// Logs `refusal`, or the lack of a reply, unless it is normal under load or during a configuration change.
+    pub fn log_refusal(&self, operation: &'static str, group: GroupIndex, refusal: Option<PeerRefusal>) {
+        match refusal {
+            None => self.log_failure(operation, group, "no reply"),
+            Some(PeerRefusal::WrongConfiguration | PeerRefusal::NotCovered | PeerRefusal::Busy) => {}
+            Some(refusal) => self.log_failure(operation, group, refusal),
+        }
+    }
+
     /// Returns the channel for the records of `group`, which therefore arrive in sequence.
     pub fn get_replication_channel(&self, group: GroupIndex) -> &Channel {
         // The groups of one primary can have indexes at regular intervals, so the index is hashed.
@@ -152,10 +189,12 @@ impl Peer {
     pub fn take_report(&self) -> (Option<PeerFailure>, Option<PeerLatency>) {
         let mut health = self.health.lock();
         let failure = health.failure.filter(|(time, _)| time.elapsed() < FAILURE_LIFETIME);
+        let complaint =
+            (health.complaint_count > 0).then_some(PeerFailure { server_id: self.server_id, is_refused: false });
         let has_replied = std::mem::take(&mut health.has_replied);
         let latency =
             health.latency.take().map(|latency| PeerLatency { server_id: self.server_id, latency, has_replied });
-        (failure.map(|(_, failure)| failure), latency)
+        (failure.map(|(_, failure)| failure).or(complaint), latency)
     }
 }
 
@@ -171,6 +210,7 @@ impl Server {
                 let replication_count = (REPLICATION_CONNECTION_COUNT / (servers.len() - 1).max(1)).max(1);
                 Arc::new(Peer {
                     server_id: *server_id,
+                    name: row.name.clone(),
                     incarnation: row.incarnation,
                     control,
                     replication_channels: (2..).take(replication_count).map(get_channel).collect(),
@@ -182,6 +222,7 @@ impl Server {
                     space_releases: Batcher::default(),
                     pings: Batcher::default(),
                     health: Mutex::default(),
+                    failure_log: FailureLog::default(),
                     refused: self.peer_refused.clone(),
                 })
             });

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_map::Member;
-use epochfs_protocol::map::Activation;
+use epochfs_protocol::map::{Activation, SpacePolicy};
 use epochfs_replication::SessionState;
 use epochfs_runtime::{Backoff, Batcher};
 use epochfs_transport::{Endpoint, ServiceClient};
@@ -23,7 +23,7 @@ use crate::pacer::Pacer;
 use crate::peer::Peer;
 use crate::repair::CorruptExtents;
 use crate::retention::RetainedPayloads;
-use crate::space::SpaceHolds;
+use crate::space::{ShortageTracker, SpaceHolds};
 use crate::unrepairable::FailedRepairs;
 use crate::window::Window;
 
@@ -71,6 +71,9 @@ pub struct Server {
     pub retained_payloads: RetainedPayloads,
     pub shared_files: SharedFiles,
     pub space_holds: SpaceHolds,
+    /// From the last reply to a heartbeat.
+    pub space_policy: Mutex<SpacePolicy>,
+    pub shortage: ShortageTracker,
     pub pacer: Pacer,
     /// The client writes that this server has ordered as a primary, and that are not saved yet.
     pub write_window: Window,

@@ -3,6 +3,9 @@
 //! A member cannot refuse a record that has a version, so it must never be sent more than it can store. In every reply
 //! it gives the primary a credit: the bytes that the primary may have in flight. All credits together fit in its
 //! reserve, however old they are. For a write above the credit, the primary first asks the member to hold the space.
+//!
+//! A write that does not fit fails only if the pool is full. Otherwise it waits for compaction, or for the map service
+//! to move groups off the full server.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -12,6 +15,7 @@ use std::time::Duration;
 
 use epochfs_protocol::peer::{HoldResponse, HoldSpace, PeerRefusal, ReleaseSpace, Shortage};
 use epochfs_runtime::{get_random_u64, record_coverage, record_measurement};
+use epochfs_store::Usage;
 use epochfs_types::{Epoch, MAX_EXTENT_BYTES};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -24,6 +28,45 @@ use crate::server::{CALL_TIMEOUT, Server, create_backoff};
 const HOLD_LIFETIME: Duration = Duration::from_secs(30);
 /// Time after which a [`Shortage::Temporary`] refuses a write. It exceeds [`HOLD_LIFETIME`].
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Time without a write that does not fit, after which a server's shortage has ended. It exceeds the retry delay.
+const SHORTAGE_LIFETIME: Duration = Duration::from_secs(2);
+
+/// A period in which writes do not fit even after compaction, and in which the server gains no space.
+#[derive(Clone, Copy)]
+struct ShortagePeriod {
+    start_time: Instant,
+    /// The time and size of the last write that did not fit, and the stored bytes at that time.
+    last_time: Instant,
+    write_bytes: u64,
+    stored_bytes: u64,
+}
+
+impl ShortagePeriod {
+    fn is_current(&self, usage: &Usage) -> bool {
+        self.last_time.elapsed() < SHORTAGE_LIFETIME
+            && self.write_bytes > usage.attainable_bytes
+            && self.stored_bytes <= usage.stored_bytes
+    }
+}
+
+/// Makes all writes share one [`SHORTAGE_TIMEOUT`]. They wait in a queue, so timeouts of their own would add up.
+#[derive(Default)]
+pub struct ShortageTracker(Mutex<Option<ShortagePeriod>>);
+
+impl ShortageTracker {
+    /// Records that a write of `write_bytes` does not fit, and returns the duration of the shortage.
+    fn record_write(&self, write_bytes: u64, usage: &Usage) -> Duration {
+        let (mut period, now) = (self.0.lock(), Instant::now());
+        let start_time = period.filter(|period| period.is_current(usage)).map_or(now, |period| period.start_time);
+        *period = Some(ShortagePeriod { start_time, last_time: now, write_bytes, stored_bytes: usage.stored_bytes });
+        now - start_time
+    }
+
+    /// Returns whether a recent write still does not fit.
+    pub fn is_current(&self, usage: &Usage) -> bool {
+        self.0.lock().is_some_and(|period| period.is_current(usage))
+    }
+}
 
 /// The space that this server holds for writes that primaries are about to send.
 #[derive(Default)]
@@ -89,12 +132,21 @@ impl Server {
     /// Classifies the shortage for a write of `bytes` that does not fit now, and starts compaction if that can end it.
     fn handle_shortage(&self, bytes: u64) -> Shortage {
         let usage = self.groups.store.get_usage();
-        if bytes > usage.attainable_bytes {
-            record_measurement("required bytes of a full server", usage.stored_bytes + bytes);
-            return Shortage::Full;
+        if bytes <= usage.attainable_bytes {
+            self.groups.store.request_space();
+            return Shortage::Temporary;
         }
-        self.groups.store.request_space();
-        Shortage::Temporary
+        let Usage { stored_bytes, attainable_bytes, .. } = usage;
+        let cause =
+            format_args!("it has {bytes} bytes, and {attainable_bytes} are available beside {stored_bytes} stored");
+        self.groups.failure_log.log_failure("accept a write", cause);
+        let is_recent = self.shortage.record_write(bytes, &usage) < SHORTAGE_TIMEOUT;
+        if is_recent && self.space_policy.lock().is_shortage_temporary {
+            record_coverage("write: waited for groups to leave a full server");
+            return Shortage::Temporary;
+        }
+        record_measurement("required bytes of a full server", stored_bytes + bytes);
+        Shortage::Full
     }
 
     /// Reserves `bytes` on `peers`, and checks that they fit here. Returns `None` if a server is full.
@@ -244,6 +296,16 @@ mod tests {
         let mut account = Account { credit_bytes: 100, used_bytes: 0 };
         let decisions = [101, 60, 40, 1].map(|bytes| account.try_use_credit(bytes));
         assert_eq!(decisions, [Decision::AskForHold, Decision::UseCredit, Decision::UseCredit, Decision::WaitForReply]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn shortage_lasts_until_the_server_gains_space_or_the_writes_end() {
+        let (tracker, mut seconds) = (ShortageTracker::default(), Vec::new());
+        for (delay_seconds, stored_bytes) in [(0, 100), (1, 100), (1, 101), (1, 90), (1, 90), (2, 90)] {
+            tokio::time::advance(Duration::from_secs(delay_seconds)).await;
+            seconds.push(tracker.record_write(20, &Usage { stored_bytes, ..Usage::default() }).as_secs());
+        }
+        assert_eq!(seconds, [0, 1, 2, 0, 1, 0]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,5 +1,6 @@
 //! Opens the store, registers a new incarnation, and runs the server's tasks.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -80,10 +81,12 @@ async fn run_server(
     registered_store: &mut Option<Store<StoredReplica>>,
 ) -> Result<Infallible, Error> {
     let NodeResources { endpoint, listener, disks, registry } = resources;
+    let mount_points = disks.iter().filter_map(|disk| Some((disk.get_name(), disk.get_mount_point()?))).collect();
     let store = Store::open(disks, options.store.clone()).await?;
     let (mut record, has_stopped_cleanly) = ServerRecord::load(&store, endpoint.get_credentials().get_cluster_id())?;
     let map_service = ServiceClient::new(endpoint.clone(), options.map_addresses.clone());
-    let registration = register_server(&options, &store, &map_service, record.incarnation, has_stopped_cleanly).await?;
+    let registration =
+        register_server(&options, &store, &map_service, record.incarnation, has_stopped_cleanly, mount_points).await?;
     record.incarnation = registration.member.incarnation;
     // A server that joins in mid-checkpoint sees no other sync without a queue.
     let sync_start_time = Instant::now();
@@ -118,6 +121,8 @@ async fn run_server(
         retained_payloads: RetainedPayloads::new(budget_bytes),
         shared_files: Default::default(),
         space_holds: Default::default(),
+        space_policy: Default::default(),
+        shortage: Default::default(),
         pacer: Pacer::new(budget_bytes / 2),
         write_window: Window::new(MIN_CONCURRENT_WRITES, sync_latency),
         metrics: Metrics::register(&mut registry.lock()),
@@ -147,6 +152,7 @@ async fn register_server(
     map_service: &ServiceClient,
     stored_incarnation: Incarnation,
     has_stopped_cleanly: bool,
+    mount_points: BTreeMap<String, String>,
 ) -> Result<Registration, Error> {
     let mut request = RegisterServer {
         store_id: store.get_store_id(),
@@ -159,6 +165,7 @@ async fn register_server(
         address: options.address.clone(),
         failure_domain: options.failure_domain.clone(),
         capacity_bytes: store.get_usage().capacity_bytes,
+        mount_points,
     };
     tracing::info!(map_addresses = ?options.map_addresses, "registering with the map service");
     loop {

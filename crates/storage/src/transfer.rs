@@ -8,7 +8,7 @@ use epochfs_replication::{Phase, VersionSet};
 use epochfs_runtime::{attach_permit, get_random_u64, record_coverage};
 use epochfs_store::{LogPosition, NewExtent, Operation};
 use epochfs_transport::{Payload, Reply};
-use epochfs_types::{DataId, Epoch, Extent, GroupIndex, MAX_EXTENT_BYTES, compute_checksums};
+use epochfs_types::{DataId, Epoch, Extent, GroupIndex, MAX_EXTENT_BYTES, ServerId, compute_checksums};
 
 use crate::group::LockedGroup;
 use crate::peer::Peer;
@@ -37,7 +37,18 @@ impl Source {
         file_range: Option<(DataId, Range<u64>)>,
     ) -> Option<ExtentList> {
         let request = ListExtents { fence: self.get_fence(), versions: versions.iter().collect(), file_range };
-        self.peer.call_watched(&request, DISK_CALL_TIMEOUT).await?.ok().filter(|list| !list.versions.is_empty())
+        let reply = self.peer.call_watched(&request, DISK_CALL_TIMEOUT).await;
+        self.check_reply("list extents", reply).ok().filter(|list| !list.versions.is_empty())
+    }
+
+    /// Logs a refusal of `operation`, or the lack of a reply.
+    fn check_reply<T>(&self, operation: &'static str, reply: Option<Result<T, PeerRefusal>>) -> Result<T, PeerRefusal> {
+        let refusal = match reply {
+            Some(Ok(value)) => return Ok(value),
+            failure => failure.and_then(Result::err),
+        };
+        self.peer.log_refusal(operation, self.group, refusal);
+        Err(refusal.unwrap_or(PeerRefusal::WrongServer))
     }
 }
 
@@ -66,11 +77,16 @@ impl Server {
         Some(self.groups.lock(group)).filter(|locked| locked.get_phase() == phase)
     }
 
-    /// Returns the other copies of `group` that are up: complete ones first, and otherwise in random order.
+    /// Returns the other copies of `group` that are up: reachable and complete ones first, and otherwise in random order.
     pub fn list_sources(&self, group: GroupIndex, phase: Phase) -> Vec<Source> {
         let mut holders: Vec<_> = self.groups.lock(group).get_row().iter_holders().collect();
         holders.retain(|(server_id, _)| self.follower.get_view().is_server_up(*server_id));
-        holders.sort_by_cached_key(|(_, is_complete)| (!is_complete, get_random_u64()));
+        let is_unreachable = |server_id: &ServerId| {
+            let exclusion = self.follower.get_view().servers.get(server_id).and_then(|server| server.exclusion);
+            exclusion.is_some_and(|exclusion| !exclusion.is_reachable)
+        };
+        holders
+            .sort_by_cached_key(|(server_id, is_complete)| (is_unreachable(server_id), !is_complete, get_random_u64()));
         let peers = holders.into_iter().filter_map(|(server_id, _)| self.get_peer(server_id));
         peers.map(|peer| Source { peer, group, epoch: phase.epoch }).collect()
     }
@@ -87,8 +103,8 @@ impl Server {
             self.fetch_budget.clone().acquire_many_owned(expected_bytes as u32).await.expect("the budget stays open");
         let request = FetchExtents { fence: source.get_fence(), extents, purpose };
         let call = source.peer.transfer.start_call(&request, Payload::default());
-        let reply = source.peer.receive_watched(call, DISK_CALL_TIMEOUT).await.ok_or(PeerRefusal::WrongServer)?;
-        let Reply { response, payload } = reply;
+        let reply = source.peer.receive_watched(call, DISK_CALL_TIMEOUT).await;
+        let Reply { response, payload } = source.check_reply("fetch extents", reply.map(Ok))?;
         let mut payloads = attach_permit(payload, permit);
         let verify_fragment = |(extent, checksums): (Extent, _)| {
             let length = Some(extent.get_payload_bytes() as usize).filter(|length| *length <= payloads.len());
@@ -96,7 +112,8 @@ impl Server {
             let is_valid = checksums == compute_checksums(extent.offset, &payload);
             is_valid.then_some(NewExtent { extent, checksums, payload }).ok_or(PeerRefusal::Corrupt)
         };
-        response?.into_iter().map(verify_fragment).collect()
+        let verified = response.and_then(|fragments| fragments.into_iter().map(verify_fragment).collect());
+        source.check_reply("fetch extents", Some(verified))
     }
 
     /// Fetches one batch of [`split_into_fetches`] from the first of `sources` that has it.

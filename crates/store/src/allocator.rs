@@ -22,7 +22,7 @@ const LANE_KINDS: [(bool, IoMode); 4] =
 /// Space of a store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// The configured capacity, or else the size of the file systems.
+    /// The size of the file systems, or the configured capacity if that is lower.
     pub capacity_bytes: u64,
     /// Payload bytes that are not reclaimed.
     pub stored_bytes: u64,
@@ -113,6 +113,8 @@ pub(crate) struct Allocator {
     pub stalled_write_count: usize,
     /// Whether a write has waited for compaction since that last selected segments.
     pub is_space_requested: bool,
+    /// The payload bytes of the last commit that did not fit, until they do. Compaction does not count.
+    refused_bytes: u64,
 }
 
 impl Allocator {
@@ -136,6 +138,7 @@ impl Allocator {
             allocation_count: 0,
             stalled_write_count: 0,
             is_space_requested: false,
+            refused_bytes: 0,
         }
     }
 
@@ -143,7 +146,7 @@ impl Allocator {
         let free_bytes = self.get_free_bytes();
         let reclaimable_bytes = self.get_garbage_bytes().saturating_sub(self.used_bytes / MIN_GARBAGE_DIVISOR);
         Usage {
-            capacity_bytes: self.geometry.capacity_bytes,
+            capacity_bytes: self.geometry.capacity_bytes.min(self.geometry.total_bytes),
             stored_bytes: self.files.get_live_bytes(),
             available_bytes: free_bytes.saturating_sub(self.geometry.reserve_bytes),
             attainable_bytes: (free_bytes + reclaimable_bytes).saturating_sub(self.geometry.reserve_bytes),
@@ -163,6 +166,23 @@ impl Allocator {
         let index_bytes = 2 * self.geometry.journal_bytes + self.files.get_payload_count() * INDEX_BYTES_PER_PAYLOAD;
         let file_system_bytes: u64 = self.directories.iter().map(Directory::get_free_bytes).sum();
         capacity_bytes.saturating_sub(self.used_bytes).min(file_system_bytes).saturating_sub(index_bytes)
+    }
+
+    /// Like [`Self::has_space`], but remembers a refusal for [`Self::is_reserve_exhausted`].
+    pub fn admit_commit(&mut self, payload_bytes: u64, class: PayloadClass) -> bool {
+        let has_space = self.has_space(payload_bytes, class);
+        if !has_space && class != PayloadClass::Compacted {
+            self.refused_bytes = payload_bytes;
+        }
+        has_space
+    }
+
+    /// Returns whether the last refused commit has not fitted at any call since.
+    pub fn is_reserve_exhausted(&mut self) -> bool {
+        if self.has_space(self.refused_bytes, PayloadClass::New) {
+            self.refused_bytes = 0;
+        }
+        self.refused_bytes > 0
     }
 
     pub fn has_space(&self, payload_bytes: u64, class: PayloadClass) -> bool {

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use crate::StoreError;
 use crate::record::{ExtentRecord, LocationRecord};
 use crate::segment::{IoMode, Segment, SegmentId};
+use crate::stall::OperationKind;
 
 /// An extent to store. A tombstone has no checksums and an empty payload.
 #[derive(Clone, Debug)]
@@ -230,9 +231,11 @@ impl StoredExtent {
         let result = match (mode == IoMode::Buffered).then(read_cached).flatten() {
             Some(bytes) => location.verify_bytes(bytes, range),
             None => {
-                let permit = location.segment.files.acquire_read_permit(location.segment.id).await;
+                let Segment { id, files, .. } = &*location.segment;
+                let permit = files.acquire_read_permit(*id).await;
+                let operation = files.activity.start_operation(id.directory_index.into(), OperationKind::Read);
                 run_blocking(move || {
-                    let _permit = permit;
+                    let _guards = (permit, operation);
                     let bytes = location.read_unverified(mode).map_err(|error| error.to_string())?;
                     location.verify_bytes(bytes, range)
                 })

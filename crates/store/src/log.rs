@@ -114,7 +114,7 @@ impl Log {
         let mut lane_indexes = Vec::new();
         let mut state = self.state.lock();
         state.check_health()?;
-        if !state.allocator.has_space(payload_bytes, class) {
+        if !state.allocator.admit_commit(payload_bytes, class) {
             return Err(StoreError::Full);
         }
         let position = state.last_position + 1;

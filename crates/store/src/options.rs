@@ -75,6 +75,8 @@ impl StoreOptions {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Geometry {
     pub capacity_bytes: u64,
+    /// The size of the file systems.
+    pub total_bytes: u64,
     pub segment_bytes: u64,
     pub journal_bytes: u64,
     /// Limit of the bytes in free segments. Without one, they are kept while the store is idle too.
@@ -102,6 +104,7 @@ impl Geometry {
         let compaction_reserve_bytes = (2 * segment_bytes + MAX_EXTENT_BYTES).min(usable_bytes / 8);
         Self {
             capacity_bytes,
+            total_bytes,
             segment_bytes,
             journal_bytes: options.journal_bytes.unwrap_or((usable_bytes / 256).clamp(64 * KIB, 128 * MIB)),
             pool_bytes: (!options.keep_free_segments).then_some((usable_bytes / 32).min(GIB)),

@@ -23,6 +23,7 @@ use crate::frame::TARGET_BODY_BYTES;
 use crate::journal::{Journal, encode_frame};
 use crate::log::Log;
 use crate::snapshot::SnapshotTrigger;
+use crate::stall::OperationKind;
 use crate::store::Shared;
 
 /// Stays below Linux's limit of 1024 buffers in one `pwritev`.
@@ -50,6 +51,15 @@ async fn run_disk_operation<T: Send + 'static>(
     run_blocking(operation).await
 }
 
+async fn run_sync(
+    log: &Log,
+    directory_index: usize,
+    sync: impl FnOnce() -> Result<(), StoreError> + Send + 'static,
+) -> Result<(), StoreError> {
+    let _operation = log.files.activity.start_operation(directory_index, OperationKind::Sync);
+    run_disk_operation(log, 0, sync).await
+}
+
 /// Like [`run_disk_operation`], but repeats `operation` for as long as it finds the file system full.
 async fn retry_while_full<T: Send + 'static>(
     log: &Log,
@@ -71,6 +81,7 @@ async fn retry_while_full<T: Send + 'static>(
 }
 
 pub(crate) async fn write_payloads(log: Arc<Log>, lane_index: usize) -> Result<Infallible, StoreError> {
+    let directory_index = lane_index / (log.lane_signals.len() / log.files.disks.len());
     loop {
         let queued_bytes = log.state.lock().allocator.lanes[lane_index].queued_bytes;
         if queued_bytes == 0 {
@@ -78,9 +89,12 @@ pub(crate) async fn write_payloads(log: Arc<Log>, lane_index: usize) -> Result<I
             continue;
         }
         let writer_log = log.clone();
+        let operation = Arc::new(log.files.activity.start_operation(directory_index, OperationKind::Write));
         let write_batches = move || {
             // A thread that was woken for a long write keeps going until the lane is empty.
-            while write_batch(&writer_log, lane_index)? && queued_bytes > MAX_INLINE_BYTES {}
+            while write_batch(&writer_log, lane_index)? && queued_bytes > MAX_INLINE_BYTES {
+                operation.record_progress();
+            }
             Ok(())
         };
         retry_while_full(&log, queued_bytes, write_batches).await?;
@@ -142,11 +156,11 @@ pub(crate) async fn sync_payloads(
         let directory_indexes: BTreeSet<_> = created_segments.map(|(id, _)| usize::from(id.directory_index)).collect();
         let directory_syncs = directory_indexes.into_iter().map(|index| {
             let disk = log.files.disks[index].clone();
-            Either::Left(run_disk_operation(&log, 0, move || sync_directory(&*disk)))
+            Either::Left(run_sync(&log, index, move || sync_directory(&*disk)))
         });
         let segment_syncs = dirty_segments.into_iter().map(|(segment_id, (file, _))| {
-            let files = log.files.clone();
-            Either::Right(run_disk_operation(&log, 0, move || files.check_io("sync", segment_id, file.sync_data())))
+            let (files, index) = (log.files.clone(), segment_id.directory_index.into());
+            Either::Right(run_sync(&log, index, move || files.check_io("sync", segment_id, file.sync_data())))
         });
         let syncs: Vec<_> = segment_syncs.chain(directory_syncs).collect();
         join_all(syncs).await.into_iter().collect::<Result<(), _>>()?;
@@ -176,6 +190,7 @@ pub(crate) async fn write_journal(
             writer_log.set_synced_position(synced_position + record_count);
             writer_log.refresh_free_space().map(|()| frame_bytes)
         };
+        let _operation = log.files.activity.start_operation(0, OperationKind::JournalWrite);
         snapshot_trigger.add_replay_cost(retry_while_full(&log, body_bytes, append_frame).await?);
     }
 }

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::StoreError;
 use crate::error::remove_file;
+use crate::stall::DiskActivity;
 
 const NAME_PREFIX: &str = "segment-";
 const MAX_OPEN_FILE_COUNT: usize = 768;
@@ -78,6 +79,7 @@ fn is_aligned(value: usize) -> bool {
 /// What all segments of a store share: the directories, the open files and the totals.
 pub(crate) struct SegmentFiles {
     pub disks: Vec<Arc<dyn Disk>>,
+    pub activity: DiskActivity,
     /// For each directory, one permit per blocking read.
     read_permits: Vec<Arc<Semaphore>>,
     /// Sum of the live bytes of all segments.
@@ -94,6 +96,7 @@ impl SegmentFiles {
     pub fn new(disks: Vec<Arc<dyn Disk>>) -> Arc<Self> {
         Arc::new(Self {
             read_permits: disks.iter().map(|_| Arc::new(Semaphore::new(MAX_CONCURRENT_READS))).collect(),
+            activity: DiskActivity::new(disks.len()),
             disks,
             live_bytes: AtomicU64::new(0),
             payload_count: AtomicU64::new(0),

@@ -18,6 +18,7 @@ use crate::log::Log;
 use crate::recovery::{RecoveredStore, recover_store};
 use crate::segment::IoMode;
 use crate::snapshot::{SnapshotTrigger, take_snapshots};
+use crate::stall::StallDetector;
 use crate::watermark::WatermarkWriter;
 use crate::{GroupGuard, GroupMetadata, LogPosition, StoreError, StoreOptions, StoredExtent, Usage, pipeline};
 
@@ -178,6 +179,11 @@ impl<M: GroupMetadata> Store<M> {
     /// Returns the capacity and its use, in constant time.
     pub fn get_usage(&self) -> Usage {
         self.shared.log.state.lock().allocator.get_usage()
+    }
+
+    /// Returns a detector of disk operations that hang, and of commits that do not fit.
+    pub fn create_stall_detector(&self) -> StallDetector {
+        StallDetector::new(self.shared.log.clone())
     }
 
     /// Starts compaction without delay, for a write that needs more than [`Usage::available_bytes`].

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use epochfs_admin::{LeaderlessStatus, MigrationView, ServerView, StatusView};
-use epochfs_protocol::admin::{Diagnosis, Health};
+use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, Health};
 
 use crate::arguments::GlobalArguments;
 use crate::output::{
@@ -90,6 +90,9 @@ fn describe_health(status: &StatusView) -> String {
     let groups = status.groups;
     match status.health {
         Health::Ok => "ok (all data has three copies)".to_owned(),
+        Health::Degraded if status.diagnoses.iter().any(|diagnosis| diagnosis.kind == DiagnosisKind::PoolFull) => {
+            "degraded (the pool is full, and writes fail)".to_owned()
+        }
         Health::Degraded if groups.degraded == 0 => {
             "degraded (all data has three copies, and a node needs attention)".to_owned()
         }

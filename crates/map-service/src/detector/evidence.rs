@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use epochfs_map::Member;
-use epochfs_protocol::map::HEARTBEAT_INTERVAL;
+use epochfs_protocol::map::{HEARTBEAT_INTERVAL, StoreStall};
 use epochfs_types::ServerId;
 
 use super::ProbeResult;
@@ -48,6 +48,9 @@ pub struct Evidence {
     pub continuous_since: Duration,
     /// The lateness of its heartbeats.
     pub jitter: Jitter,
+    /// From its last heartbeat.
+    pub stall: Option<StoreStall>,
+    pub recent_stalls: Jitter,
     /// The last time at which a peer reported that this server had synced one of its records.
     pub peer_reply_time: Duration,
     pub complaints: BTreeMap<ServerId, Complaint>,
@@ -70,6 +73,8 @@ impl Evidence {
             heartbeat_time: now,
             continuous_since: now,
             jitter: Jitter::default(),
+            stall: None,
+            recent_stalls: Jitter::default(),
             peer_reply_time: Duration::ZERO,
             complaints: BTreeMap::new(),
             withdrawn_complaints: BTreeMap::new(),
@@ -92,14 +97,19 @@ impl Evidence {
         (self.last_report, self.heartbeat_time, self.probe_result) = (Some(report), now, None);
     }
 
+    pub fn record_stall(&mut self, stall: Option<StoreStall>, now: Duration) {
+        stall.iter().for_each(|stall| self.recent_stalls.record_lateness(stall.duration, now));
+        self.stall = stall;
+    }
+
     pub fn observe_liveness(&mut self, liveness: Liveness, now: Duration) {
         let was_healthy = self.liveness == Liveness::Healthy;
         if was_healthy && now - self.liveness_time > FAULT_MEMORY {
             self.fault_count = 0;
         }
         if liveness != self.liveness {
-            // A server that is still starting has not failed.
-            self.fault_count += u32::from(was_healthy && self.last_report.is_some());
+            // A server that is still starting, or full, has not failed.
+            self.fault_count += u32::from(was_healthy && self.last_report.is_some() && liveness != Liveness::Full);
             (self.liveness, self.liveness_time) = (liveness, now);
         }
     }
@@ -116,7 +126,7 @@ impl Evidence {
         self.fault_count > 1
     }
 
-    /// Returns the liveness to which an excluded server may improve now.
+    /// Returns the liveness to which an excluded server may improve now, unless its store is stalled or full.
     pub fn get_improved_liveness(&self, now: Duration) -> Option<Liveness> {
         let get_factor =
             |first_count| BACKOFF_FACTOR.pow(self.fault_count.saturating_sub(first_count).min(MAX_BACKOFF_STEPS));
@@ -124,7 +134,8 @@ impl Evidence {
         let since = self.liveness_time;
         let (liveness, end_time) = match self.liveness {
             Liveness::Healthy => return None,
-            Liveness::Down => (running, since),
+            Liveness::Down | Liveness::Stalled => (running, since),
+            Liveness::Full => (Liveness::Healthy, since),
             Liveness::Partitioned => (running, since + MIN_PARTITIONED_TIME),
             Liveness::Unstable => (Liveness::Healthy, since.max(self.continuous_since) + UNSTABLE_TIME * get_factor(2)),
             Liveness::Slow => (Liveness::Healthy, since + SLOW_TIME * get_factor(1)),

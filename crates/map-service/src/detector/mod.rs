@@ -1,4 +1,4 @@
-//! Decides which servers are down, partitioned, slow or unstable. A wrong verdict costs time, and never data.
+//! Decides which servers are unfit to be members. A wrong verdict costs time, and never data.
 //!
 //! | Evidence | Verdict | After |
 //! |---|---|---|
@@ -7,16 +7,19 @@
 //! | No heartbeat, but it answers, or most servers are silent and no peer complains | Down | 10 s |
 //! | Heartbeats, but servers cannot reach each other | Partitioned | See `partition` |
 //! | Its peers wait much longer for it than for others, and it moves much less | Slow | See `latency` |
+//! | Its store reports work that does not complete | Stalled | See `stores` |
+//! | It has no space, and the others have | Full | See `space_monitor` |
 //! | It runs again after a repeated failure | Unstable | See `evidence` |
 
 mod evidence;
 mod jitter;
 mod latency;
 mod partition;
+mod stores;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochfs_map::{Member, ServerState};
@@ -27,6 +30,7 @@ use crate::state::{Liveness, MapState, ServerReport};
 use evidence::{Evidence, OVERDUE_TIME};
 use jitter::Jitter;
 use latency::Latencies;
+pub use stores::MAX_STALL_TIMEOUT;
 
 /// Longest step of the detector's clock, so that a pause of the leader does not count as the servers' silence.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(100);
@@ -64,6 +68,7 @@ pub struct Detector {
     latencies: Latencies,
     /// The lateness of the evaluations. An overloaded leader also receives heartbeats late.
     own_jitter: Jitter,
+    full_ids: BTreeSet<ServerId>,
 }
 
 impl Detector {
@@ -71,6 +76,7 @@ impl Detector {
         let Heartbeat { member, log_position, statistics, .. } = heartbeat;
         let now = self.now;
         self.get_evidence(member).record_report(ServerReport { member, log_position, statistics }, now);
+        self.get_evidence(member).record_stall(heartbeat.stall.take(), now);
         self.record_complaints(member.server_id, &heartbeat.unreachable_peers);
         heartbeat.peer_latencies.retain(|peer| self.servers.contains_key(&peer.server_id));
         for peer in heartbeat.peer_latencies.iter().filter(|peer| peer.has_replied) {
@@ -101,6 +107,7 @@ impl Detector {
         verdicts.retain(|server_id, _| state.map.servers[server_id].state != ServerState::Lost);
         verdicts.extend(self.latencies.find_slow_servers(state, now).into_iter().map(|id| (id, Liveness::Slow)));
         limit_avoided_servers(state, &mut verdicts);
+        self.add_store_verdicts(state, &mut verdicts);
         let partitioned_ids = self.find_partitioned_servers(state, &verdicts);
         verdicts.extend(partitioned_ids.into_iter().map(|id| (id, Liveness::Partitioned)));
         let complaints = self.collect_complaints();

@@ -1,7 +1,7 @@
 //! Tests of the detector, on a simulated clock.
 
-use epochfs_protocol::map::{HEARTBEAT_INTERVAL, PeerFailure, PeerLatency, ServerStatistics};
-use epochfs_types::Revision;
+use epochfs_protocol::map::{HEARTBEAT_INTERVAL, PeerFailure, PeerLatency, ServerStatistics, StoreStall};
+use epochfs_types::{FeatureVersion, Revision};
 
 use super::*;
 use crate::state::Operation;
@@ -21,6 +21,8 @@ struct Faults {
     broken_links: Vec<[u32; 2]>,
     /// Servers that only the leader cannot reach.
     cut_from_leader: Vec<u32>,
+    /// Servers with a disk operation that does not complete.
+    stalled: Vec<u32>,
     /// Servers with a long queue.
     slow: Vec<u32>,
     /// The rates of the slow servers and of the others, in percent of the normal one.
@@ -31,6 +33,7 @@ struct Leader {
     cluster: Cluster,
     detector: Detector,
     written_bytes: BTreeMap<u32, u64>,
+    stall_durations: BTreeMap<u32, Duration>,
 }
 
 impl Leader {
@@ -40,13 +43,21 @@ impl Leader {
 
     fn with_servers(server_count: u32) -> Self {
         let cluster = Cluster::new(server_count, 8);
-        let mut leader = Self { cluster, detector: Detector::default(), written_bytes: BTreeMap::new() };
+        let mut leader = Self {
+            cluster,
+            detector: Detector::default(),
+            written_bytes: BTreeMap::new(),
+            stall_durations: BTreeMap::new(),
+        };
         assert_eq!(leader.run(1000, &Faults::default()), []);
         leader
     }
 
     fn send_heartbeat(&mut self, index: u32, faults: &Faults) {
         let server_count = self.get_server_count();
+        let duration = self.stall_durations.entry(index).or_default();
+        *duration = if faults.stalled.contains(&index) { *duration + HEARTBEAT_INTERVAL } else { Duration::ZERO };
+        let stall = (!duration.is_zero()).then(|| StoreStall { duration: *duration, cause: String::new() });
         let written_bytes = self.written_bytes.entry(index).or_default();
         *written_bytes += faults.rate_percentages.unwrap_or([100; 2])[usize::from(!faults.slow.contains(&index))] << 20;
         let peers = || (0..server_count).filter(move |peer| *peer != index);
@@ -62,6 +73,7 @@ impl Leader {
                 .map(|id| PeerFailure { server_id: ServerId(id), is_refused: false })
                 .collect(),
             written_bytes: *written_bytes,
+            stall,
             peer_latencies: peers()
                 .map(|peer| PeerLatency {
                     server_id: ServerId(peer),
@@ -238,4 +250,32 @@ fn server_with_a_long_queue_is_slow_only_if_its_rate_is_low() {
 fn at_most_a_fifth_of_the_servers_is_slow() {
     let faults = Faults { slow: (0..6).collect(), rate_percentages: Some([10, 100]), ..Faults::default() };
     assert_eq!(Leader::with_servers(20).run(20_000, &faults).len(), 4);
+}
+
+#[test]
+fn stalled_server_returns_only_when_its_disk_does() {
+    for (version, expected) in [(FeatureVersion::V1, Liveness::Partitioned), (FeatureVersion::V2, Liveness::Stalled)] {
+        let mut leader = Leader::new();
+        leader.cluster.state.map.feature_version = version;
+        assert_eq!(leader.run(200_000, &Faults { stalled: vec![2], ..Faults::default() }), [(2, expected, 1800)]);
+        assert_eq!(leader.run(1000, &Faults::default()), [(2, Liveness::Healthy, 300)]);
+    }
+}
+
+#[test]
+fn stall_excludes_nobody_if_too_few_servers_would_remain() {
+    for (server_count, stalled) in [(3, vec![0]), (7, vec![0, 1, 2, 3])] {
+        let (mut leader, stalled_count) = (Leader::with_servers(server_count), stalled.len());
+        assert_eq!(leader.run(30_000, &Faults { stalled, ..Faults::default() }), []);
+        assert_eq!(leader.detector.list_stalls().len(), stalled_count);
+    }
+}
+
+#[test]
+fn recent_stalls_of_other_servers_lengthen_the_timeout() {
+    let mut leader = Leader::new();
+    assert_eq!(leader.run(1000, &Faults { stalled: vec![0, 1], ..Faults::default() }), []);
+    let faults = Faults { stalled: vec![2], ..Faults::default() };
+    assert_eq!(leader.run(4000, &faults), []);
+    assert_eq!(leader.run(2000, &faults).len(), 1);
 }

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochfs_map::{Candidate, Server, ServerState, compute_replica_quotas, plan_placement};
+use epochfs_map::{Server, ServerState, compute_replica_quotas, plan_placement};
 use epochfs_protocol::admin::{AdminRefusal, ChangeReport, ServerChange, ServerForecast};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{REPLICA_COUNT, ServerId};
 
-use super::{Change, MapState};
+use super::{Change, MapState, PoolSpace};
 use crate::text::{format_bytes, join_names, validate_label};
 
 const MAX_WEIGHT: u32 = 1_000_000;
@@ -106,7 +106,8 @@ impl MapState {
 
     /// Returns the reason and the remedy if the active servers that are up cannot hold three copies of everything.
     pub(crate) fn check_capacity(&self, servers: &ServerTable) -> Result<(), String> {
-        let candidates = list_candidates(servers, |server| server.down_since.is_none());
+        let space = PoolSpace::new(self, &[]);
+        let candidates = space.list_candidates(servers, |server| server.down_since.is_none());
         let Some(quotas) = compute_replica_quotas(&candidates, self.map.groups.len() as u32) else {
             let domains: BTreeSet<_> = candidates.iter().map(|candidate| candidate.failure_domain).collect();
             return Err(format!(
@@ -117,30 +118,25 @@ impl MapState {
                 REPLICA_COUNT - domains.len()
             ));
         };
-        let group_bytes = self.estimate_group_bytes();
         for (candidate, quota) in candidates.iter().zip(quotas) {
-            let (server, required_bytes) = (&servers[&candidate.server_id], group_bytes.saturating_mul(quota as u64));
-            if required_bytes > server.capacity_bytes / 100 * MAX_FILL_PERCENT {
+            let required_bytes = space.group_bytes.saturating_mul(quota as u64);
+            let usable_bytes = space.servers[&candidate.server_id].get_usable_bytes();
+            if required_bytes > usable_bytes / 100 * MAX_FILL_PERCENT {
                 return Err(format!(
-                    "server {} would store {}, which is more than {MAX_FILL_PERCENT}% of its capacity of {}. Add \
-                     servers, delete files or lower its weight.",
-                    server.name,
+                    "server {} would store {}, which is more than {MAX_FILL_PERCENT}% of its usable capacity of {}. \
+                     Add servers, or delete files.",
+                    servers[&candidate.server_id].name,
                     format_bytes(required_bytes),
-                    format_bytes(server.capacity_bytes)
+                    format_bytes(usable_bytes)
                 ));
             }
         }
         Ok(())
     }
 
-    /// Returns the mean size of one copy of a group. Partial copies make it an overestimate during a migration.
+    /// Returns the mean size of one copy of a group.
     pub(crate) fn estimate_group_bytes(&self) -> u64 {
-        let holders = self.map.groups.iter().flat_map(|group| group.iter_holders());
-        let copy_count =
-            holders.filter(|(id, is_complete)| *is_complete && self.get_live_member(*id).is_some()).count();
-        let live_servers = self.iter_servers().filter(|(_, server, _)| server.down_since.is_none());
-        let stored_bytes: u128 = live_servers.map(|(.., record)| u128::from(record.statistics.stored_bytes)).sum();
-        stored_bytes.checked_div(copy_count as u128).unwrap_or(0) as u64
+        PoolSpace::new(self, &[]).group_bytes
     }
 
     fn replace_servers(&mut self, servers: ServerTable, change: &mut Change) {
@@ -186,7 +182,7 @@ impl MapState {
     /// Plans the groups on the active servers, up or down. With too few of them, the previous targets stay.
     pub(super) fn plan_targets(&mut self) {
         let current: Vec<_> = self.group_records.iter().filter_map(|record| record.target).collect();
-        let candidates = list_candidates(&self.map.servers, |_| true);
+        let candidates = PoolSpace::new(self, &[]).list_candidates(&self.map.servers, |_| true);
         let targets = plan_placement(&current, &candidates, self.map.groups.len() as u32).unwrap_or(current);
         self.group_records.iter_mut().zip(targets).for_each(|(record, target)| record.target = Some(target));
     }
@@ -258,12 +254,4 @@ fn configure_server(server: &mut Server, weight: Option<u32>, failure_domain: Op
         server.failure_domain = failure_domain.to_owned();
     }
     Ok(())
-}
-
-fn list_candidates(servers: &ServerTable, is_included: impl Fn(&Server) -> bool) -> Vec<Candidate<'_>> {
-    let active_servers =
-        servers.iter().filter(|(_, server)| server.state == ServerState::Active && is_included(server));
-    active_servers
-        .map(|(id, server)| Candidate { server_id: *id, weight: server.weight, failure_domain: &server.failure_domain })
-        .collect()
 }

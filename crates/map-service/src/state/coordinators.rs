@@ -52,7 +52,7 @@ impl MapState {
     fn select_among_members(&self, members: &[Member]) -> Option<Candidates> {
         // A corrupt record that no other member has would delay the transfer of the tail.
         let is_impaired = |member: &Member| {
-            self.get_liveness(*member) == Liveness::Partitioned
+            matches!(self.get_liveness(*member), Liveness::Partitioned | Liveness::Stalled)
                 || has_unrepaired_extents(&self.server_records[&member.server_id].statistics)
         };
         let running_members = members.iter().copied().filter(|member| self.is_running(*member));

@@ -7,7 +7,7 @@ use epochfs_runtime::record_coverage;
 use epochfs_types::{REPLICA_COUNT, ServerId};
 use rustc_hash::FxHashMap;
 
-use super::{MapState, is_full};
+use super::{MapState, PoolSpace, is_full};
 
 /// A server that can be a member.
 struct UsableServer {
@@ -48,6 +48,8 @@ impl ServerPool {
     pub fn new(state: &MapState) -> Self {
         let mut domain_indexes = BTreeMap::new();
         let mut pool = Self { servers: Vec::new(), indexes: FxHashMap::default() };
+        let candidates = PoolSpace::new(state, &[]).list_candidates(&state.map.servers, |_| true);
+        let weights = FxHashMap::from_iter(candidates.iter().map(|candidate| (candidate.server_id, candidate.weight)));
         for (server_id, server, record) in state.iter_servers() {
             if server.is_in_service() && record.liveness.is_usable() {
                 let domain_count = domain_indexes.len();
@@ -55,7 +57,7 @@ impl ServerPool {
                 pool.servers.push(UsableServer {
                     member: Member { server_id, incarnation: server.incarnation },
                     domain_index: *domain_indexes.entry(&server.failure_domain).or_insert(domain_count),
-                    weight: server.weight.into(),
+                    weight: weights.get(&server_id).copied().unwrap_or(server.weight).into(),
                     is_avoided: record.liveness.is_avoided(),
                     is_draining: server.state == ServerState::Draining,
                     is_full: is_full(server, &record.statistics),

@@ -14,7 +14,9 @@ mod members;
 mod reconciliation;
 mod redundancy;
 mod registration;
+mod replacement;
 mod restore;
+mod space;
 #[cfg(test)]
 pub(crate) mod tests;
 mod update;
@@ -40,20 +42,14 @@ pub use credentials::CredentialOperation;
 use redundancy::CopyHistory;
 pub use registration::validate_labels;
 pub use restore::Restoration;
+pub use space::{FULL_DIVISOR, PoolSpace, ServerSpace, is_full};
 pub use update::StateUpdate;
 
 /// Number of epochs whose causes are kept.
 const MAX_EPOCH_RECORDS: usize = 256;
 
-/// A server is full when less than this part of its capacity is available.
-pub const FULL_DIVISOR: u64 = 20;
-
 pub fn has_unrepaired_extents(statistics: &ServerStatistics) -> bool {
     statistics.corrupt_extent_count > statistics.repaired_extent_count
-}
-
-pub fn is_full(server: &Server, statistics: &ServerStatistics) -> bool {
-    statistics.stored_bytes > 0 && statistics.available_bytes < server.capacity_bytes / FULL_DIVISOR
 }
 
 /// A request to change the state. Only the leader applies it; see [`StateUpdate`].
@@ -88,6 +84,8 @@ pub enum Operation {
     },
     /// Does nothing but record the command's reports.
     RecordReports,
+    /// Plans the groups again, if the plan does not suit the servers' space.
+    BalanceSpace,
     Restore(Box<Restoration>),
     ReportUnrepairableData(ReportUnrepairableData),
     ReportCorruptTail(ReportCorruptTail),
@@ -128,6 +126,11 @@ pub enum Liveness {
     /// Sends heartbeats, but cannot exchange records with other servers. It is never proposed as a member.
     Partitioned,
     Down,
+    /// Sends heartbeats, but its store does not complete its work. It is never proposed as a member.
+    Stalled,
+    /// Has no space while the others have, and is treated like a slow server. Its row has no exclusion, so that the
+    /// copying of its groups, which frees its space, starts without the repair delay.
+    Full,
 }
 
 impl Liveness {
@@ -138,7 +141,7 @@ impl Liveness {
 
     /// Returns whether the server is a member only where no healthy server can be.
     pub fn is_avoided(self) -> bool {
-        matches!(self, Self::Slow | Self::Unstable)
+        matches!(self, Self::Slow | Self::Unstable | Self::Full)
     }
 }
 
@@ -165,6 +168,9 @@ pub struct ServerRecord {
     /// The last report of any incarnation.
     #[serde(with = "epochfs_types::since_v2")]
     pub unrepairable_report: Option<ReportUnrepairableData>,
+    /// See [`RegisterServer::mount_points`].
+    #[serde(with = "epochfs_types::since_v2")]
+    pub mount_points: BTreeMap<String, String>,
 }
 
 /// What the map service knows about a group, beyond its row of the map.
@@ -259,6 +265,7 @@ impl MapState {
                 return Outcome::Continued(self.continue_without_servers(&request, change));
             }
             Operation::RecordReports => {}
+            Operation::BalanceSpace => self.balance_space(&mut change),
             Operation::ReportCorruptTail(report) => self.record_corrupt_tail(report, &mut change),
             Operation::ReportUnrepairableData(report) => self.record_unrepairable_data(report),
             Operation::Restore(restoration) => return Outcome::Restored(self.restore_backup(*restoration, change)),

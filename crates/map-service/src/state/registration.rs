@@ -79,7 +79,9 @@ impl MapState {
                  this server its own name and data directories.",
                 existing_server.name, existing_server.address
             )),
-            None => Ok(()),
+            None => {
+                same_name_id.filter(|_| known_id.is_none()).map_or(Ok(()), |id| self.check_replacement(request, id))
+            }
         }
     }
 
@@ -129,7 +131,7 @@ impl MapState {
             record.configured_failure_domain = request.failure_domain;
         }
         (server.name, server.address) = (request.name, request.address);
-        server.capacity_bytes = request.capacity_bytes;
+        (server.capacity_bytes, record.mount_points) = (request.capacity_bytes, request.mount_points);
         (record.stored_incarnation, record.log_position) = (request.stored_incarnation, request.log_position);
         (record.start_id, record.is_superseded) = (request.start_id, false);
         // A server that is down stays so until its first heartbeat. Its groups would otherwise be sealed while it starts.
@@ -187,8 +189,8 @@ impl MapState {
         record.liveness = liveness;
         server.down_since = (liveness == Liveness::Down).then_some(change.time);
         let start_time = server.exclusion.map_or(change.time, |exclusion| exclusion.start_time);
-        server.exclusion =
-            (liveness != Liveness::Healthy).then_some(Exclusion { start_time, is_reachable: liveness.is_usable() });
+        let is_excluded = !matches!(liveness, Liveness::Healthy | Liveness::Full);
+        server.exclusion = is_excluded.then_some(Exclusion { start_time, is_reachable: liveness.is_usable() });
         if server.is_in_service() {
             change.start_epoch(format!("{} is {}", server.name, format!("{liveness:?}").to_lowercase()));
         }

@@ -10,7 +10,7 @@ use epochfs_types::REPLICA_COUNT;
 
 use super::awaited_servers::diagnose_awaited_servers;
 use super::{LiveFigures, list_corrupt_data, list_damaged_groups};
-use crate::state::{FULL_DIVISOR, MapState, has_unrepaired_extents, is_full};
+use crate::state::{Liveness, MapState, has_unrepaired_extents};
 use crate::text::{format_bytes, join_arguments, join_names};
 
 const STALL_TIME: Duration = Duration::from_secs(180);
@@ -77,16 +77,13 @@ fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
         },
     );
     check(
-        DiagnosisKind::ServerFull,
-        &format!("Less than {}% of capacity is available", 100 / FULL_DIVISOR),
-        "Delete files, add servers, or lower these servers' weights.",
-        &|entry| entry.server.is_in_service() && is_full(&entry.server, &entry.statistics),
-    );
-    check(
         DiagnosisKind::ServerExcluded,
         "Slow, unstable or cut off from other servers, and replaced for new writes",
         "Check their disks and networks. They are tried again automatically, or at once after a restart.",
-        &|entry| entry.exclusion_reason.is_some(),
+        &|entry| {
+            let liveness = state.server_records[&entry.server_id].liveness;
+            matches!(liveness, Liveness::Slow | Liveness::Unstable | Liveness::Partitioned)
+        },
     );
     check(
         DiagnosisKind::CorruptExtents,

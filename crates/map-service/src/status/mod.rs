@@ -4,15 +4,16 @@ mod availability;
 mod awaited_servers;
 mod diagnoses;
 mod stop;
+mod stores;
 
 use std::collections::BTreeMap;
 
-use epochfs_map::{Group, ServerState};
+use epochfs_map::Group;
 use epochfs_protocol::admin::{Health, MigrationStatus, ServerStatus, Status, rank_diagnoses};
-use epochfs_protocol::map::Capacity;
-use epochfs_types::{REPLICA_COUNT, ServerId};
+use epochfs_protocol::map::{SpacePolicy, StoreStall};
+use epochfs_types::ServerId;
 
-use crate::state::{Liveness, MapState};
+use crate::state::{Liveness, MapState, PoolSpace};
 use crate::traffic::MigrationRate;
 use availability::{GroupSummary, summarize_groups};
 pub use availability::{list_corrupt_data, list_damaged_groups};
@@ -23,6 +24,8 @@ pub use stop::check_stop;
 pub struct LiveFigures {
     pub migration_rate: MigrationRate,
     pub unreachable_pairs: Vec<(ServerId, ServerId)>,
+    pub stalls: Vec<(ServerId, StoreStall)>,
+    pub space_policy: SpacePolicy,
     pub client_request_count: u64,
 }
 
@@ -36,11 +39,12 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
     let is_moving =
         bytes_per_second > 0 && !state.map.migration.is_paused && groups.unwritable + groups.unreadable == 0;
     let eta_seconds = if is_complete { Some(0) } else { is_moving.then(|| remaining_bytes.div_ceil(bytes_per_second)) };
+    let space = PoolSpace::new(state, &[]);
     let mut status = Status {
         epoch: state.map.epoch,
         revision: state.map.revision,
         health: Health::Ok,
-        capacity: compute_capacity(state),
+        capacity: space.compute_capacity(),
         servers: list_servers(state),
         groups,
         migration: MigrationStatus {
@@ -57,6 +61,7 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
     };
     status.diagnoses = diagnoses::list_diagnoses(state, &status, live_figures);
     status.diagnoses.extend(diagnoses::diagnose_shared_domains(&status, shared_domain_count));
+    status.diagnoses.extend(stores::diagnose_stores(&space, &status, live_figures));
     status.health = rank_diagnoses(&mut status.diagnoses);
     status
 }
@@ -87,6 +92,8 @@ fn list_servers(state: &MapState) -> Vec<ServerStatus> {
             Liveness::Slow => Some("slow".to_owned()),
             Liveness::Unstable => Some("unstable".to_owned()),
             Liveness::Partitioned => Some("partitioned".to_owned()),
+            Liveness::Stalled => Some("stalled".to_owned()),
+            Liveness::Full => Some("full".to_owned()),
             Liveness::Healthy | Liveness::Down => None,
         },
         member_group_count: 0,
@@ -110,20 +117,4 @@ fn list_servers(state: &MapState) -> Vec<ServerStatus> {
         }
     }
     statuses.into_values().collect()
-}
-
-/// Files are striped over all groups, so the server that fills first limits the available bytes.
-pub fn compute_capacity(state: &MapState) -> Capacity {
-    let target_counts = state.count_targets();
-    let active_servers = || state.iter_servers().filter(|(_, server, _)| server.state == ServerState::Active);
-    let total_bytes = active_servers()
-        .map(|(_, server, _)| server.capacity_bytes / REPLICA_COUNT as u64)
-        .fold(0, u64::saturating_add);
-    let limits = active_servers().filter(|(_, server, _)| server.down_since.is_none()).filter_map(|(id, _, record)| {
-        Some(
-            u128::from(record.statistics.available_bytes) * state.map.groups.len() as u128
-                / u128::from(*target_counts.get(&id)?),
-        )
-    });
-    Capacity { total_bytes, available_bytes: limits.min().unwrap_or(0).min(total_bytes.into()) as u64 }
 }

@@ -4,6 +4,7 @@
 //! replicas and primaries to within one, moves the fewest replicas, and gives consecutive groups different servers.
 
 mod assignment;
+mod capacity;
 mod primaries;
 mod quotas;
 mod replicas;
@@ -12,6 +13,7 @@ use std::collections::BTreeMap;
 
 use epochfs_types::{REPLICA_COUNT, ServerId};
 
+pub use capacity::{compute_pool_bytes, limit_weights};
 pub use quotas::compute_replica_quotas;
 
 /// The servers of one group, primary first.

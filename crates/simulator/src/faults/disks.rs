@@ -1,4 +1,4 @@
-//! Slow, failing, full, corrupt, empty and old disks.
+//! Slow, hung, failing, full, corrupt, empty and old disks.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -40,6 +40,13 @@ impl Injector {
         node.machine.set_extra_disk_delay(Duration::from_millis(self.cluster.world.draw_option([30, 200, 1000])));
         sleep(self.draw_outage()).await;
         node.machine.set_extra_disk_delay(Duration::ZERO);
+    }
+
+    pub(super) async fn hang_disks(&self) {
+        self.cluster.world.record_coverage("fault: hung disk");
+        let duration = self.draw_outage();
+        self.cluster.draw_node(&[NodeKind::Storage]).machine.hang_disks(duration);
+        sleep(duration).await;
     }
 
     pub(super) async fn fail_disk(&self, node: &Arc<Node>) {

@@ -68,6 +68,10 @@ impl Disk for ProcessDisk {
     fn get_space(&self) -> io::Result<DiskSpace> {
         self.disk.get_space()
     }
+
+    fn get_name(&self) -> String {
+        self.disk.get_name()
+    }
 }
 
 #[derive(Debug)]

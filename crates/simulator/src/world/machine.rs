@@ -31,6 +31,8 @@ pub struct Machine {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Conditions {
     pub extra_disk_delay: Duration,
+    /// No disk operation completes before this time of the simulation.
+    pub disk_hang_end_time: Duration,
     pub wall_clock_offset: Duration,
     pub boot_clock_offset: Duration,
     has_old_disks: bool,
@@ -121,6 +123,11 @@ impl Machine {
     /// Makes every disk operation take up to `delay` longer.
     pub fn set_extra_disk_delay(&self, delay: Duration) {
         self.conditions.lock().extra_disk_delay = delay;
+    }
+
+    /// Makes the disk operations that start within `duration` hang until its end.
+    pub fn hang_disks(&self, duration: Duration) {
+        self.conditions.lock().disk_hang_end_time = self.world.get_time() + duration;
     }
 
     /// Sets the wall clock to a random time, and advances the boot clock by `boot_clock_step`.

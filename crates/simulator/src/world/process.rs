@@ -195,9 +195,10 @@ impl Host for Process {
 
     fn get_blocking_delay(&self) -> Duration {
         let world = &self.machine.world;
-        let extra_delay = self.machine.conditions.lock().extra_disk_delay;
+        let conditions = *self.machine.conditions.lock();
+        let hang_delay = conditions.disk_hang_end_time.saturating_sub(world.get_time());
         let delay = if world.draw_bool(0.01) { world.draw_duration(100) } else { world.draw_duration(4) };
-        delay + world.draw_value(Duration::ZERO..=extra_delay)
+        hang_delay + delay + world.draw_value(Duration::ZERO..=conditions.extra_disk_delay)
     }
 
     fn get_random_u64(&self) -> u64 {

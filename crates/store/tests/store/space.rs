@@ -189,6 +189,26 @@ fn full_file_system_delays_commits_without_failing_the_store() {
 }
 
 #[test]
+fn stall_names_its_directory_and_ends_with_the_operation() {
+    run_simulation(0, async {
+        let (disk, mut appender) = create_appender(16 * MIB).await;
+        let mut detector = appender.store.create_stall_detector();
+        disk.set_capacity(disk.get_used_bytes());
+        appender.append_extent(1).await.unwrap();
+        let mut stalls = Vec::new();
+        for _ in 0..3 {
+            sleep(Duration::from_millis(250)).await;
+            stalls.push(detector.poll_stall().map(|stall| (stall.duration.as_millis(), stall.cause)));
+        }
+        let cause = "the file system of disk is full".to_owned();
+        assert_eq!(stalls, [None, Some((250, cause.clone())), Some((500, cause))]);
+        disk.set_capacity(16 * MIB);
+        appender.store.sync_all().await.unwrap();
+        assert_eq!(detector.poll_stall(), None);
+    });
+}
+
+#[test]
 fn store_restarts_and_deletes_on_a_full_file_system() {
     run_simulation(0, async {
         let (disk, mut appender) = create_appender(16 * MIB).await;

@@ -7,6 +7,7 @@ mod health;
 mod random;
 mod recovery;
 mod restarts;
+mod space;
 
 use std::time::SystemTime;
 
@@ -79,6 +80,7 @@ impl Cluster {
             address: format!("{}:7000", get_name(index)),
             failure_domain: None,
             capacity_bytes: CAPACITY_BYTES,
+            mount_points: Default::default(),
         }
     }
 

@@ -1,0 +1,68 @@
+//! Finds the servers that run, but whose stores cannot take writes.
+//!
+//! No timer readmits such a server. It returns when its heartbeats show that the stalled work has completed, or that it
+//! has space again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use epochfs_protocol::map::{MIN_STALL_TIMEOUT, StoreStall};
+use epochfs_types::{FeatureVersion, REPLICA_COUNT, ServerId};
+
+use super::evidence::Evidence;
+use super::{Detector, JITTER_FACTOR, Verdicts, compute_upper_decile};
+use crate::state::{Liveness, MapState};
+
+/// Up to this limit, the timeout is [`JITTER_FACTOR`] times the recent stalls of the pool's upper decile.
+pub const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Evidence {
+    fn get_stall_duration(&self) -> Duration {
+        self.stall.as_ref().map_or(Duration::ZERO, |stall| stall.duration)
+    }
+}
+
+impl Detector {
+    /// Sets the servers that others must replace because they are full.
+    pub fn set_full_servers(&mut self, server_ids: BTreeSet<ServerId>) {
+        self.full_ids = server_ids;
+    }
+
+    /// Returns the stalls that count as failures, whether or not their servers are excluded.
+    pub fn list_stalls(&self) -> Vec<(ServerId, StoreStall)> {
+        let servers = self.servers.iter().filter(|(_, evidence)| {
+            evidence.liveness != Liveness::Down && evidence.get_stall_duration() >= MIN_STALL_TIMEOUT
+        });
+        servers.filter_map(|(server_id, evidence)| Some((*server_id, evidence.stall.clone()?))).collect()
+    }
+
+    /// Adds the servers that become full or stalled to `verdicts`, and those that must stay so despite them.
+    pub(super) fn add_store_verdicts(&self, state: &MapState, verdicts: &mut Verdicts) {
+        // Members at `V1` cannot decode these verdicts, so the log gets the closest ones.
+        let (full, stalled) = match state.map.feature_version {
+            FeatureVersion::V1 => (Liveness::Slow, Liveness::Partitioned),
+            _ => (Liveness::Full, Liveness::Stalled),
+        };
+        let usable_ids: BTreeSet<_> = (self.servers.iter())
+            .filter(|(server_id, evidence)| verdicts.get(server_id).unwrap_or(&evidence.liveness).is_usable())
+            .map(|(server_id, _)| *server_id)
+            .collect();
+        verdicts.extend(self.full_ids.intersection(&usable_ids).map(|server_id| (*server_id, full)));
+
+        let is_suspect = |server_id: &ServerId| self.servers[server_id].get_stall_duration() >= MIN_STALL_TIMEOUT;
+        let (excluded_ids, mut member_ids): (Vec<_>, Vec<_>) =
+            usable_ids.into_iter().partition(|id| is_suspect(id) && !self.servers[id].liveness.is_usable());
+        verdicts.extend(excluded_ids.into_iter().map(|server_id| (server_id, stalled)));
+        member_ids.retain(|server_id| state.map.servers[server_id].is_in_service());
+        // If most stores stall, they share the cause, and the others could not take their load.
+        if 2 * member_ids.iter().filter(|server_id| is_suspect(server_id)).count() > member_ids.len() {
+            return;
+        }
+        let recent_stalls =
+            member_ids.iter().map(|server_id| self.servers[server_id].recent_stalls.get_lateness(self.now));
+        let timeout =
+            (compute_upper_decile(recent_stalls.collect()) * JITTER_FACTOR).clamp(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
+        let stalled_ids = member_ids.iter().filter(|server_id| self.servers[server_id].get_stall_duration() >= timeout);
+        verdicts.extend(stalled_ids.take(member_ids.len().saturating_sub(REPLICA_COUNT)).map(|id| (*id, stalled)));
+    }
+}

@@ -1,0 +1,129 @@
+//! Unequal and full servers, and servers that start without their disks.
+
+use epochfs_protocol::admin::{DiagnosisKind, Health};
+
+use super::*;
+use crate::space_monitor::{SpaceDecisions, SpaceMonitor};
+
+const MIB: u64 = 1 << 20;
+const GROUP_COUNT: u32 = 600;
+
+/// A cluster whose migrations finish at once.
+struct Pool {
+    cluster: Cluster,
+    monitor: SpaceMonitor,
+    usable_mib: Vec<u64>,
+    plan_count: u32,
+}
+
+impl Pool {
+    fn new(capacities_mib: &[u64]) -> Self {
+        let mut cluster = Cluster::default();
+        cluster.apply(Operation::Format { group_count: GROUP_COUNT });
+        for (index, capacity_mib) in (0..).zip(capacities_mib) {
+            let request = cluster.create_registration(index);
+            cluster.register(RegisterServer { capacity_bytes: capacity_mib * MIB, ..request }).unwrap();
+        }
+        let changes = (0..capacities_mib.len() as u32).map(|index| (get_name(index), ServerChange::Add));
+        cluster.change_servers(changes.collect()).unwrap();
+        cluster.finish_migration();
+        Self { cluster, monitor: SpaceMonitor::default(), usable_mib: capacities_mib.to_vec(), plan_count: 0 }
+    }
+
+    /// Reports that the pool holds `data_mib`, which must fit, and returns the decisions of one second later.
+    fn store_data(&mut self, data_mib: u64) -> SpaceDecisions {
+        let counts = self.cluster.state.count_targets();
+        for (index, usable_mib) in (0..).zip(&self.usable_mib) {
+            let group_count = counts.get(&ServerId(index)).copied().unwrap_or(0);
+            let stored_bytes = data_mib * MIB * u64::from(group_count) / u64::from(GROUP_COUNT);
+            assert!(stored_bytes <= usable_mib * MIB, "server {index} overflows at {data_mib} MiB");
+            let statistics = ServerStatistics {
+                stored_bytes,
+                available_bytes: usable_mib * MIB - stored_bytes,
+                ..Default::default()
+            };
+            let report = ServerReport { member: self.cluster.get_member(index), log_position: 1, statistics };
+            self.cluster.state.record_reports(&[report]);
+        }
+        let decisions = [(); 4].map(|()| self.monitor.evaluate(&self.cluster.state, &[]));
+        if decisions.iter().any(|decisions| decisions.needs_balancing) {
+            self.cluster.apply(Operation::BalanceSpace);
+            self.cluster.finish_migration();
+            self.plan_count += 1;
+        }
+        let [.., last_decisions] = decisions;
+        last_decisions
+    }
+
+    fn list_group_counts(&self) -> Vec<u32> {
+        self.cluster.state.count_targets().into_values().collect()
+    }
+}
+
+#[test]
+fn unequal_servers_start_with_equal_shares_and_fill_together() {
+    let mut pool = Pool::new(&[300, 1000, 1000, 1000, 1350, 1350]);
+    assert_eq!(pool.list_group_counts(), [300; 6]);
+    for data_mib in (0..=1840).step_by(20) {
+        assert!(pool.store_data(data_mib).full_ids.is_empty());
+        pool.store_data(data_mib);
+        let capacity = pool.cluster.get_status().capacity;
+        assert_eq!([capacity.total_bytes, capacity.available_bytes].map(|bytes| bytes / MIB), [2000, 2000 - data_mib]);
+    }
+    assert!(pool.plan_count <= 12, "the groups were planned {} times", pool.plan_count);
+    pool.store_data(0);
+    assert_eq!(pool.list_group_counts(), [300; 6]);
+}
+
+#[test]
+fn checkpoints_that_come_and_go_move_no_data() {
+    for data_mib in [400, 800, 1200, 1600] {
+        let mut pool = Pool::new(&[300, 1000, 1000, 1000, 1350, 1350]);
+        (0..=data_mib).step_by(50).for_each(|data_mib| _ = pool.store_data(data_mib));
+        let plan_count = pool.plan_count;
+        [data_mib / 8 * 7, data_mib].repeat(3).into_iter().for_each(|data_mib| _ = pool.store_data(data_mib));
+        assert_eq!(pool.plan_count, plan_count, "at {data_mib} MiB");
+    }
+}
+
+#[test]
+fn full_server_is_replaced_only_while_the_others_have_space() {
+    let mut pool = Pool::new(&[1000; 6]);
+    pool.usable_mib[0] = 50;
+    let decisions = pool.store_data(100);
+    assert_eq!((decisions.full_ids, decisions.policy.is_shortage_temporary), ([ServerId(0)].into(), true));
+    assert_eq!(pool.store_data(100).full_ids, [ServerId(0)].into());
+    pool.usable_mib[0] = 1000;
+    assert!(pool.store_data(100).full_ids.is_empty());
+
+    let (plan_count, decisions) = (pool.plan_count, pool.store_data(2000));
+    assert!(decisions.full_ids.is_empty() && !decisions.policy.is_shortage_temporary);
+    let status = pool.cluster.get_status();
+    assert_eq!((pool.plan_count, status.health, status.capacity.available_bytes), (plan_count, Health::Degraded, 0));
+    assert!(status.diagnoses.iter().any(|diagnosis| diagnosis.kind == DiagnosisKind::PoolFull));
+}
+
+#[test]
+fn empty_store_replaces_a_server_only_on_its_disks() {
+    let mut cluster = Cluster::new(4, 8);
+    let register_store = |cluster: &mut Cluster, store_id, mount_point: &str, capacity_bytes| {
+        let mount_points = [("/disks/1/data".to_owned(), mount_point.to_owned())].into();
+        let mut request = RegisterServer { store_id, mount_points, capacity_bytes, ..cluster.create_registration(0) };
+        if store_id != 0 {
+            (request.stored_incarnation, request.log_position) = (Incarnation(0), 0);
+        }
+        cluster.register(request)
+    };
+    register_store(&mut cluster, 0, "/disks/1", CAPACITY_BYTES).unwrap();
+    cluster.report_usage(0, 100 * MIB);
+    let state = cluster.state.clone();
+    for (mount_point, capacity_bytes) in [("/", CAPACITY_BYTES), ("/disks/1", 99 * MIB)] {
+        let message = register_store(&mut cluster, 99, mount_point, capacity_bytes).unwrap_err();
+        assert!(message.contains("seem not to be mounted") && cluster.state == state, "{message}");
+    }
+    register_store(&mut cluster, 99, "/disks/1", CAPACITY_BYTES / 2).unwrap();
+
+    cluster.set_liveness(&[4], Liveness::Down);
+    cluster.change_server(0, ServerChange::RemoveLost).unwrap();
+    register_store(&mut cluster, 100, "/", CAPACITY_BYTES).unwrap();
+}
