@@ -44,7 +44,7 @@ before any FUSE code could send a request. The mount can neither answer nor fail
 | Make each extending write wait until all other mounts have raised their sizes | Not built. It adds a fan-out to every write of a shared checkpoint, and a paused reader would stop the writers |
 | A fanotify permission event on each read | Not built. It precedes the size check of `sendfile`, but follows that of `copy_file_range`, needs root, and adds a round trip to every `read` |
 | Poll the size once a second, except for writable descriptors that have made no such call | The first version. It spared the ranks of a shared checkpoint, but left their wrong answer unbounded |
-| Poll those every 10 s, at the same wall clock instant on all mounts | Chosen. See below |
+| Poll those every 10 s, at the same wall clock instant on all mounts | The second version, described below. [Invalidations](save-invalidation.md) have replaced it |
 
 On 7.3, `sendfile`, `splice` and `copy_file_range` at the old size all returned 0 at once while the mount was stopped with
 `SIGSTOP`. Upstream has since made `fuse_splice_read` bypass the page cache for direct I/O, as 6.12.124 does.

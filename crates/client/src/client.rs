@@ -12,7 +12,7 @@ use tokio::sync::broadcast;
 
 use crate::resources::Resources;
 use crate::session::{Session, SessionHandle, run_to_completion};
-use crate::{ClientOptions, Error};
+use crate::{ClientOptions, Error, ExternalCache};
 
 /// A connection to a cluster. Clones share one session, its caches and its write buffer.
 ///
@@ -71,6 +71,12 @@ impl Client {
     /// A receiver that lags must assume that all of them have.
     pub fn subscribe_lease_losses(&self) -> broadcast::Receiver<InodeId> {
         self.shared.resources.lease_losses.subscribe()
+    }
+
+    /// Makes other clients' saves update `cache`, for the files that are opened afterwards. It fails if one is set.
+    pub fn set_external_cache(&self, cache: Arc<dyn ExternalCache>) -> Result<(), Error> {
+        let result = self.shared.resources.external_cache.set(cache);
+        result.map_err(|_| Error::InvalidArgument("the client already has an external cache".to_owned()))
     }
 
     pub(crate) fn get_resources(&self) -> &Arc<Resources> {

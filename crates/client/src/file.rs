@@ -14,7 +14,7 @@ use crate::inode::Inode;
 use crate::read_ahead::ReadAhead;
 use crate::session::{SessionHandle, run_to_completion};
 use crate::write_pattern::WritePattern;
-use crate::{Error, LeaseHold, OpenOptions};
+use crate::{Error, LeaseHold, OpenOptions, get_total_length};
 
 /// An open regular file. It survives unlink and rename.
 ///
@@ -66,6 +66,7 @@ impl File {
             file.inode.trim_lost_writes().await?;
             if opened.needs_truncation {
                 file.inode.resize(0, false, initial_error_count).await?;
+                file.inode.announce_save().await?;
                 opened.attributes = file.inode.merge_attributes(opened.attributes);
             }
             Ok((file, opened.attributes))
@@ -86,6 +87,22 @@ impl File {
     /// Returns the size that this client last learned, without a request. Other clients may have changed it since.
     pub fn get_known_size(&self) -> u64 {
         self.inode.get_latest_size()
+    }
+
+    /// Like [`Self::get_known_size`], but it may omit unsaved writes. It falls only when the file is cut.
+    pub fn get_stable_size(&self) -> u64 {
+        self.inode.get_stable_size()
+    }
+
+    /// Returns false once the file's session has ended.
+    pub fn is_active(&self) -> bool {
+        self.session_handle.session.check_active().is_ok()
+    }
+
+    /// Call it before each read into the [`crate::ExternalCache`]. Only the first call after an invalidation sends a
+    /// request.
+    pub async fn watch_data(&self) -> Result<(), Error> {
+        self.inode.watch_data().await
     }
 
     /// Returns whether no other client can change the file before [`crate::Client::subscribe_lease_losses`] reports it.
@@ -145,7 +162,11 @@ impl File {
     /// Like [`Self::write`] with the concatenation of `chunks`.
     pub async fn write_chunks(&self, offset: u64, chunks: Vec<Bytes>) -> Result<(), Error> {
         self.check_writable().await?;
-        self.inode.write(offset, &chunks, &self.write_pattern, self.initial_error_count).await
+        let length = get_total_length(&chunks);
+        let old_end = self.inode.get_end_before_write().filter(|_| length > 0);
+        self.inode.write(offset, &chunks, &self.write_pattern, self.initial_error_count).await?;
+        self.inode.announce_growth(old_end, offset + length).await;
+        Ok(())
     }
 
     /// Writes `data` at the end of the file, atomically among all clients, and returns its offset.
@@ -156,7 +177,10 @@ impl File {
     /// Like [`Self::append`] with the concatenation of `chunks`.
     pub async fn append_chunks(&self, chunks: Vec<Bytes>) -> Result<u64, Error> {
         self.check_writable().await?;
-        self.inode.append(chunks).await
+        let (length, old_end) = (get_total_length(&chunks), self.inode.get_end_before_write());
+        let offset = self.inode.append(chunks).await?;
+        self.inode.announce_growth(old_end, offset + length).await;
+        Ok(offset)
     }
 
     /// Returns when all of this client's writes to the file are saved on three servers. It is free if they already are.
@@ -209,7 +233,11 @@ impl File {
     pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<(), Error> {
         self.check_writable().await?;
         let (inode, range) = (self.inode.clone(), check_range(offset, length)?);
-        run_to_completion(async move { inode.punch_hole(range).await }).await
+        run_to_completion(async move {
+            inode.punch_hole(range).await?;
+            inode.announce_save().await
+        })
+        .await
     }
 
     /// Acquires, converts or releases a lock, among all clients.
@@ -247,7 +275,11 @@ impl File {
             return Err(Error::NotWritable);
         }
         let (inode, known_error_count) = (self.inode.clone(), self.initial_error_count);
-        run_to_completion(async move { inode.resize(size, is_grow_only, known_error_count).await }).await
+        run_to_completion(async move {
+            inode.resize(size, is_grow_only, known_error_count).await?;
+            inode.announce_save().await
+        })
+        .await
     }
 
     async fn check_writable(&self) -> Result<(), Error> {

@@ -3,6 +3,8 @@
 mod attributes;
 mod buffer;
 mod extension;
+mod growth;
+mod invalidation;
 mod lease;
 mod locks;
 mod losses;
@@ -28,6 +30,8 @@ use parking_lot::Mutex;
 use tokio::sync::{RwLock, watch};
 
 use self::buffer::WriteBuffer;
+pub use self::invalidation::ExternalCache;
+use self::invalidation::InvalidationState;
 use self::lease::Handle;
 pub use self::lease::LeaseHold;
 use self::locks::LockState;
@@ -59,6 +63,7 @@ struct State {
     lease: Lease,
     claims: Claims,
     size: SizeState,
+    invalidation: InvalidationState,
     buffer: WriteBuffer,
     /// The result of the latest truncation that the service has announced.
     write_fence: Option<Contents>,
@@ -77,6 +82,7 @@ impl Inode {
             lease: Lease::Uncached,
             claims: Claims::default(),
             size: SizeState::new(contents),
+            invalidation: InvalidationState::default(),
             buffer: WriteBuffer::default(),
             write_fence: None,
             has_flush_timer: false,
@@ -140,6 +146,11 @@ impl Inode {
     fn get_known_size(&self) -> (Contents, u64) {
         let bounds = &self.state.lock().size.bounds;
         (bounds.contents, bounds.get_size())
+    }
+
+    /// Returns a lower bound of the size that includes every announced save, and no write that can be lost unnoticed.
+    pub fn get_stable_size(&self) -> u64 {
+        self.state.lock().size.bounds.get_stable_size()
     }
 
     /// Returns the size that this client last learned.

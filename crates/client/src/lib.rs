@@ -44,6 +44,6 @@ pub use epochfs_protocol::metadata;
 pub use error::Error;
 pub use extent_map::get_total_length;
 pub use file::File;
-pub use inode::LeaseHold;
+pub use inode::{ExternalCache, LeaseHold};
 pub use options::{ClientOptions, OpenOptions};
 pub use reserved_inode::ReservedInode;

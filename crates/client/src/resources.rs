@@ -1,6 +1,6 @@
 //! The connections and memory that the successive sessions of a client share.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use epochfs_data_client::StorageClient;
 use epochfs_protocol::Method;
@@ -11,7 +11,7 @@ use epochfs_types::BLOCK_SIZE_BYTES;
 use tokio::sync::{Semaphore, broadcast};
 
 use crate::read_cache::ReadCache;
-use crate::{ClientOptions, Error};
+use crate::{ClientOptions, Error, ExternalCache};
 
 const LEASE_LOSS_QUEUE_LENGTH: usize = 256;
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
@@ -25,6 +25,7 @@ pub(crate) struct Resources {
     pub write_budget: Arc<Semaphore>,
     pub read_cache: ReadCache,
     pub lease_losses: broadcast::Sender<InodeId>,
+    pub external_cache: OnceLock<Arc<dyn ExternalCache>>,
 }
 
 impl Resources {
@@ -39,6 +40,7 @@ impl Resources {
             write_budget: Arc::new(Semaphore::new((options.write_buffer_bytes as usize).min(Semaphore::MAX_PERMITS))),
             read_cache: ReadCache::new(options.read_cache_bytes),
             lease_losses: broadcast::Sender::new(LEASE_LOSS_QUEUE_LENGTH),
+            external_cache: OnceLock::new(),
             options,
         }
     }

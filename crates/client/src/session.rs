@@ -76,7 +76,7 @@ pub(crate) async fn run_to_completion<T: Send + 'static>(
 impl Session {
     /// Starts a session and its background task.
     pub async fn open(resources: Arc<Resources>) -> Result<SessionHandle, Error> {
-        let (sent_at, SessionGrant { session_id, timeout, service_time, feature_version }) = loop {
+        let (sent_at, SessionGrant { session_id, timeout, service_time, feature_version, cursor }) = loop {
             let request = OpenSession { nonce: get_random_u64(), client_name: resources.options.name.clone() };
             let sent_at = get_boot_time();
             match resources.call_metadata(&request).await {
@@ -99,7 +99,7 @@ impl Session {
             inodes: Mutex::default(),
         };
         session.record_renewal(sent_at, Duration::ZERO, service_time);
-        Ok(SessionHandle::start(Arc::new(session)))
+        Ok(SessionHandle::start(Arc::new(session), cursor))
     }
 
     /// Saves the writes of all open files, and ends the session.
@@ -111,6 +111,11 @@ impl Session {
         let has_unsaved_writes = self.list_inodes().iter().any(|inode| !inode.is_clean());
         self.resources.call_metadata(&CloseSession { session_id: self.id, has_unsaved_writes }).await?;
         sync_result
+    }
+
+    /// Returns whether all nodes and clients know the messages that invalidate external caches.
+    pub fn has_invalidations(&self) -> bool {
+        *self.feature_version.lock() >= FeatureVersion::V2
     }
 
     pub fn check_active(&self) -> Result<(), Error> {

@@ -47,11 +47,6 @@ impl SystemCall {
         self.number == libc::SYS_fcntl && matches!(self.arguments[1] as i32, libc::F_OFD_SETLK | libc::F_OFD_SETLKW)
     }
 
-    /// Returns whether the thread runs an operation of AIO or io_uring.
-    pub fn is_asynchronous_io(self) -> bool {
-        matches!(self.number, libc::SYS_io_submit | libc::SYS_io_uring_enter)
-    }
-
     /// Returns whether the call is `ftruncate`, or `ftruncate` or `ftruncate64` of i386.
     pub fn is_ftruncate(self) -> bool {
         self.number == libc::SYS_ftruncate || (cfg!(target_arch = "x86_64") && matches!(self.number, 93 | 194))

@@ -57,7 +57,7 @@ impl Filesystem for FileSystem {
         let operation = async move |state: Arc<MountState>, EntryName { parent_id, name }| {
             state.lookup(parent_id, &name, caller).await
         };
-        self.reply_with_entry(request, (parent, name), reply, operation);
+        self.reply_with_entry(request, (parent, name), reply, true, operation);
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
@@ -95,7 +95,10 @@ impl Filesystem for FileSystem {
                 || crate::attributes::is_empty_owner_change(&state.client, InodeId(inode.0), &changes, user_id).await;
             state.set_attributes(InodeId(inode.0), handle, changes, should_clear_set_id_bits, thread_id).await
         };
-        self.run(request, reply, operation, send_attributes);
+        let state = self.state.clone();
+        self.run(request, reply, operation, move |reply, attributes| {
+            state.send_forced_reply(thread_id, attributes, |attributes| send_attributes(reply, attributes));
+        });
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
@@ -152,7 +155,7 @@ impl Filesystem for FileSystem {
         let operation = async move |state: Arc<MountState>, EntryName { parent_id, name }| {
             state.add_entry(parent_id, &name, state.client.link(InodeId(inode.0), parent_id, &name)).await
         };
-        self.reply_with_entry(request, (parent, name), reply, operation);
+        self.reply_with_entry(request, (parent, name), reply, false, operation);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -206,10 +209,12 @@ impl Filesystem for FileSystem {
         };
         self.run(request, reply, operation, move |reply, (file, state)| {
             let file = state.register_file(file, open_flags);
-            if flags.0 & libc::O_TRUNC != 0 {
-                file.get_inode().truncation_notices.ignore_next_notice();
+            let send = || reply.opened(file.get_handle(), open_flags);
+            if flags.0 & libc::O_TRUNC == 0 {
+                return send();
             }
-            reply.opened(file.get_handle(), open_flags)
+            file.get_inode().truncation_notices.ignore_next_notice();
+            state.send_truncating_reply(thread_id, InodeId(inode.0), send);
         });
     }
 
@@ -485,7 +490,6 @@ impl Filesystem for FileSystem {
         let operation = async move |file: Arc<OpenFile>| {
             let source = state.files.get_file(source_handle)?;
             source.get_inode().retained_writes.wait_for_tails_with_timeout(&(source_offset..u64::MAX)).await;
-            source.record_size_dependency();
             // The kernel has limited `length` to its size of the source, and does the same with the next call.
             if source_offset + length >= source.get_inode().kernel_size.get_lower_bound() {
                 state.refresh_kernel_size(&source).await?;

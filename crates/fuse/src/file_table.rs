@@ -32,6 +32,9 @@ impl FileTable {
     pub fn insert_file(&self, handle: FileHandle, file: File, is_writable: bool, kernel_size: u64) -> Arc<OpenFile> {
         let mut entries = self.0.write();
         let (inode, handles) = entries.inodes.entry(file.get_inode()).or_default();
+        if handles.is_empty() && !file.is_cacheable() {
+            inode.kernel_size.record_unknown_initial_size();
+        }
         handles.insert(handle);
         inode.kernel_size.record_growth(kernel_size);
         let open_file = Arc::new(OpenFile::new(handle, file, inode.clone(), is_writable));
@@ -74,6 +77,11 @@ impl FileTable {
             .map(|handle| &entries.files[handle])
             .find(|file| is_suitable(file))
             .cloned()
+    }
+
+    /// Returns an open file of `inode_id` whose session has not ended.
+    pub fn find_active_file(&self, inode_id: InodeId) -> Option<Arc<OpenFile>> {
+        self.find_file(inode_id, |file| file.get_file().is_active())
     }
 
     pub fn list_inodes(&self) -> Vec<InodeId> {

@@ -8,7 +8,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_client::metadata::{Attributes, InodeId};
@@ -18,13 +18,7 @@ use fuser::Errno;
 use crate::convert_error;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
-use crate::open_inode::OpenInode;
 
-/// A call that starts at the kernel's size sends no request, so only polling shows it that the file has grown.
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Number of `POLL_INTERVAL`s between the polls of a shared file that this mount has only written. Each one asks all of
-/// its writers.
-const WRITER_POLL_PERIOD: u64 = 10;
 pub const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What the mount knows about the kernel's copy of one inode.
@@ -33,9 +27,12 @@ pub struct KernelSize {
     lower_bound: AtomicU64,
     /// The highest size that the kernel was given since the open, or since its size was last lowered.
     upper_bound: AtomicU64,
+    /// Whether a reply before the open may have exceeded `upper_bound`.
+    is_initial_size_unknown: AtomicBool,
     /// The highest end offset of a read into the page cache.
     page_read_end_offset: AtomicU64,
-    is_poll_running: AtomicBool,
+    /// Held shared from the choice of a size until the kernel has it.
+    raise_lock: tokio::sync::RwLock<()>,
 }
 
 impl KernelSize {
@@ -47,8 +44,22 @@ impl KernelSize {
         self.upper_bound.load(Ordering::SeqCst)
     }
 
+    /// Returns whether the kernel's size can be above `size`.
+    pub fn may_exceed(&self, size: u64) -> bool {
+        self.get_upper_bound() > size || self.is_initial_size_unknown.load(Ordering::SeqCst)
+    }
+
+    pub fn record_unknown_initial_size(&self) {
+        self.is_initial_size_unknown.store(true, Ordering::SeqCst);
+    }
+
     pub fn has_cached_pages(&self) -> bool {
         self.page_read_end_offset.load(Ordering::SeqCst) > 0
+    }
+
+    /// Waits for the running calls of [`MountState::send_size`], whose sizes may predate a truncation.
+    pub async fn wait_for_raises(&self) {
+        drop(self.raise_lock.write().await);
     }
 
     /// Records that the kernel raises its size to at least `size`.
@@ -65,6 +76,7 @@ impl KernelSize {
 
     /// Records that the kernel's size was at most `size`, unless the upper bound has risen since it was `old_bound`.
     pub fn record_reduction(&self, old_bound: u64, size: u64) {
+        self.is_initial_size_unknown.store(false, Ordering::SeqCst);
         self.upper_bound.compare_exchange(old_bound, size, Ordering::SeqCst, Ordering::SeqCst).ok();
     }
 }
@@ -77,10 +89,16 @@ impl MountState {
         if size == 0 || (!has_grown && file.is_cacheable()) {
             return;
         }
-        let (page_cache, inode_id) = (self.page_cache.clone(), file.get_inode());
         if has_grown && kernel_size.has_cached_pages() {
-            page_cache.invalidate_inodes(vec![inode_id]).await;
+            self.page_cache.invalidate_inodes(vec![file.get_inode()]).await;
         }
+        self.send_size(file, kernel_size, size).await;
+    }
+
+    /// Like [`Self::raise_kernel_size`], for a caller that has dropped the pages since the file has had `size`.
+    pub async fn send_size(&self, file: &File, kernel_size: &KernelSize, size: u64) {
+        let (page_cache, inode_id) = (self.page_cache.clone(), file.get_inode());
+        let _raise_guard = kernel_size.raise_lock.read().await;
         // A truncation may have finished meanwhile.
         let size = size.min(file.get_known_size());
         epochfs_runtime::run_blocking(move || page_cache.raise_size(inode_id, size)).await;
@@ -105,42 +123,9 @@ impl MountState {
         Ok(())
     }
 
-    /// Refreshes the sizes of all open files. One that waits for a paused client does not delay the others.
-    pub async fn poll_sizes(self: Arc<Self>) {
-        loop {
-            let includes_writers = wait_for_next_interval().await.is_multiple_of(WRITER_POLL_PERIOD);
-            let needs_poll = |file: &OpenFile| {
-                let (size, kernel_size) = (file.get_file().get_known_size(), &file.get_inode().kernel_size);
-                let is_current = size <= kernel_size.get_lower_bound() && size >= kernel_size.get_upper_bound();
-                (includes_writers || file.may_depend_on_size()) && !(is_current && file.get_file().is_cacheable())
-            };
-            for inode_id in self.files.list_inodes() {
-                if let Some(file) = self.files.find_file(inode_id, needs_poll)
-                    && !file.get_inode().kernel_size.is_poll_running.swap(true, Ordering::SeqCst)
-                {
-                    epochfs_runtime::spawn(self.clone().poll_size(inode_id, file.get_inode().clone()));
-                }
-            }
-        }
-    }
-
-    /// It asks like `stat`, because `File::get_size` would delay a recall while it waits for another client.
-    async fn poll_size(self: Arc<Self>, inode_id: InodeId, inode: Arc<OpenInode>) {
-        match self.client.get_attributes(inode_id).await {
-            Ok(attributes) => self.raise_size_of_open_file(inode_id, attributes.size).await,
-            Err(error) => tracing::debug!(%inode_id, %error, "cannot refresh the kernel's file size"),
-        }
-        let has_shrunk = |file: &OpenFile| file.get_file().get_known_size() < inode.kernel_size.get_upper_bound();
-        if let Some(file) = self.files.find_file(inode_id, has_shrunk) {
-            // It logs its error, and the next poll tries again.
-            self.lower_kernel_size(&file, 0).await.ok();
-        }
-        inode.kernel_size.is_poll_running.store(false, Ordering::SeqCst);
-    }
-
     /// Makes the kernel's size of `inode_id` at least `size`, if the file is open.
     pub async fn raise_size_of_open_file(&self, inode_id: InodeId, size: u64) {
-        if let Some(file) = self.files.find_file(inode_id, |_| true) {
+        if let Some(file) = self.files.find_active_file(inode_id) {
             self.raise_kernel_size(file.get_file(), &file.get_inode().kernel_size, size).await;
         }
     }
@@ -155,6 +140,17 @@ impl MountState {
     /// Reads pages for a mapping or for `sendfile`. A read of the last page extends the file to its current size.
     pub async fn read_pages(
         self: &Arc<Self>,
+        file: &OpenFile,
+        offset: u64,
+        length: u64,
+        thread_id: u32,
+    ) -> Result<Vec<Bytes>, Errno> {
+        let read = || self.read_pages_once(file, offset, length, thread_id);
+        file.get_inode().page_reads.run_read(offset + length, read).await
+    }
+
+    async fn read_pages_once(
+        self: &Arc<Self>,
         open_file: &OpenFile,
         offset: u64,
         length: u64,
@@ -162,8 +158,8 @@ impl MountState {
     ) -> Result<Vec<Bytes>, Errno> {
         let (file, kernel_size) = (open_file.get_file(), &open_file.get_inode().kernel_size);
         let (end_offset, was_cacheable) = (offset + length, file.is_cacheable());
-        open_file.record_size_dependency();
         kernel_size.page_read_end_offset.fetch_max(end_offset, Ordering::SeqCst);
+        file.watch_data().await.map_err(convert_error)?;
         if end_offset >= kernel_size.get_lower_bound() {
             let size = file.get_size().await.map_err(convert_error)?;
             let is_last_page = kernel_size.page_read_end_offset.load(Ordering::SeqCst) == end_offset;
@@ -197,13 +193,4 @@ impl MountState {
             tokio::time::sleep(BLOCKED_CHECK_INTERVAL).await;
         }
     }
-}
-
-/// Waits for the next multiple of `POLL_INTERVAL` on the wall clock, and returns its index.
-///
-/// The polls of all mounts thereby arrive together, and the metadata service answers them with a few shared queries.
-async fn wait_for_next_interval() -> u64 {
-    let (time, interval) = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos(), POLL_INTERVAL.as_nanos());
-    tokio::time::sleep(Duration::from_nanos((interval - time % interval) as u64)).await;
-    (time / interval + 1) as u64
 }

@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use crate::file_system::FileSystem;
 use crate::kernel_settings::is_supported_release;
 use crate::mount_state::MountState;
+use crate::remote_saves::KernelCache;
 use crate::watchdog::Watchdog;
 
 const MAX_THREAD_COUNT: usize = 8;
@@ -85,7 +86,7 @@ pub struct Mount {
     state: Arc<MountState>,
     unmounter: SessionUnmounter,
     session_result: oneshot::Receiver<io::Result<()>>,
-    _tasks: [Task; 3],
+    _tasks: [Task; 2],
 }
 
 impl Mount {
@@ -105,13 +106,14 @@ impl Mount {
         let clone_device =
             || session.as_fd().try_clone_to_owned().map_err(|error| MountError::Failed(mount_point.clone(), error));
         state.page_cache.set_connection(session.notifier(), clone_device()?);
+        (state.client.set_external_cache(Arc::new(KernelCache(Arc::downgrade(&state)))))
+            .map_err(|error| MountError::Failed(mount_point.clone(), error.into()))?;
         if options.busy_poll {
             state.poller.enable_polling(clone_device()?);
         }
         let tasks = [
             spawn_owned(state.page_cache.clone().send_invalidations()),
             spawn_owned(state.clone().forward_invalidations()),
-            spawn_owned(state.clone().poll_sizes()),
         ];
         let watchdog = state.path_descriptors.identify_mount().and_then(Watchdog::start).inspect_err(|error| {
             tracing::warn!(%error, "cannot start the watchdog: if this process is killed, calls can hang until `umount -f`");

@@ -123,6 +123,7 @@ impl MountState {
         self.deferred_creates.take_result(inode_id).await?;
         let open_count = self.files.count_files(inode_id);
         if let Some(attributes) = self.attribute_cache.find_attributes(inode_id, open_count, thread_id, &self.inspector)
+            && self.files.find_file(inode_id, |file| file.get_file().get_stable_size() > attributes.size).is_none()
         {
             return Ok(KernelAttributes::without_lifetime(&attributes));
         }

@@ -24,8 +24,6 @@ pub struct OpenFile {
     inode: Arc<OpenInode>,
     is_writable: bool,
     is_released: AtomicBool,
-    /// Whether a call that ends at the kernel's size has read from it.
-    depends_on_size: AtomicBool,
     pub split_reads: SplitReads,
     pub split_writes: SplitWrites,
     /// Whether the kernel may run write calls on it under a shared inode lock.
@@ -45,7 +43,6 @@ impl OpenFile {
             inode,
             is_writable,
             is_released: AtomicBool::new(false),
-            depends_on_size: AtomicBool::new(false),
             split_reads: SplitReads::default(),
             split_writes: SplitWrites::default(),
             has_parallel_writes: AtomicBool::new(true),
@@ -85,15 +82,6 @@ impl OpenFile {
     /// Returns false if the file has no setuid or setgid bit that a write must clear. Only writers learn of new ones.
     pub fn may_have_set_id_bits(&self) -> bool {
         !self.is_writable || self.inode.may_have_set_id_bits(&self.file)
-    }
-
-    pub fn record_size_dependency(&self) {
-        self.depends_on_size.store(true, Ordering::Relaxed);
-    }
-
-    /// Returns whether a call that ends at the kernel's size is likely to read from this descriptor.
-    pub fn may_depend_on_size(&self) -> bool {
-        !self.is_writable || self.depends_on_size.load(Ordering::Relaxed)
     }
 
     pub fn defer_error(&self, errno: Errno) {

@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::call_barrier::CallBarrier;
+use crate::forced_replies::ForcedReplies;
 use crate::kernel_size::KernelSize;
+use crate::remote_saves::PageReads;
 use crate::retained_writes::RetainedWrites;
 use crate::write_rollback::TruncationNotices;
 
@@ -19,6 +21,8 @@ pub struct OpenInode {
     /// The result of `File::get_attribute_change_count` that `has_no_set_id_bits` reflects.
     attribute_change_count: AtomicU64,
     pub kernel_size: KernelSize,
+    pub forced_replies: ForcedReplies,
+    pub page_reads: PageReads,
     /// The owners that may hold `fcntl` locks, each with the descriptor of its last request.
     pub range_lock_owners: Mutex<FxHashMap<u64, FileHandle>>,
     /// Held during the flush of an owner, and the release of a descriptor, that is in `range_lock_owners`.

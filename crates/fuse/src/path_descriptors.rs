@@ -35,14 +35,21 @@ impl PathDescriptors {
     ///
     /// It can wait for a request to the mount.
     pub fn open_inode(&self, inode_id: InodeId, inspector: &CallInspector, thread_id: u32) -> Option<OwnedFd> {
-        let is_inode = |descriptor: &OwnedFd| {
-            query_attributes(descriptor, AtFlags::STATX_DONT_SYNC).is_ok_and(|found| {
-                found.stx_ino == inode_id.0 && self.device.get() == Some(&(found.stx_dev_major, found.stx_dev_minor))
-            })
-        };
+        let is_inode = |descriptor: &OwnedFd| self.is_inode(descriptor, inode_id);
         open_caller_descriptor(inspector, thread_id)
             .filter(is_inode)
             .or_else(|| self.open_handle(inode_id).filter(is_inode))
+    }
+
+    /// Opens `path`, which must refer to `inode_id`.
+    pub fn open_inode_by_path(&self, inode_id: InodeId, path: &Path) -> Option<OwnedFd> {
+        open_path(path).ok().filter(|descriptor| self.is_inode(descriptor, inode_id))
+    }
+
+    fn is_inode(&self, descriptor: &OwnedFd, inode_id: InodeId) -> bool {
+        query_attributes(descriptor, AtFlags::STATX_DONT_SYNC).is_ok_and(|found| {
+            found.stx_ino == inode_id.0 && self.device.get() == Some(&(found.stx_dev_major, found.stx_dev_minor))
+        })
     }
 
     #[allow(unsafe_code)]

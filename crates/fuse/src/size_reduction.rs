@@ -6,9 +6,11 @@
 
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_client::get_total_length;
+use epochfs_client::metadata::InodeId;
 use fuser::Errno;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -20,6 +22,8 @@ use crate::open_file::OpenFile;
 use crate::path_descriptors::query_attributes;
 
 const MAX_ATTEMPT_COUNT: usize = 1000;
+/// The lookup of an alias needs the root directory's lock, whose holder can wait for the page read that started it.
+const ALIAS_OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The mount's own threads that are calling `statx`. Their requests must not wait for a page read.
 #[derive(Default)]
@@ -53,22 +57,29 @@ impl MountState {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let chunks = open_file.read_with_retained_bytes(offset, length).await?;
             let end_offset = offset + get_total_length(&chunks);
-            let min_end_offset = open_file.get_inode().kernel_size.get_upper_bound().min(offset + length);
-            if end_offset >= min_end_offset || !self.lower_kernel_size(open_file, thread_id).await? {
+            if end_offset == offset + length || !open_file.get_inode().kernel_size.may_exceed(end_offset) {
                 return Ok(chunks);
             }
+            self.lower_kernel_size(open_file, thread_id).await?;
         }
         Err(Errno::EIO)
     }
 
-    /// Makes the kernel's size of `open_file` at most its known size. Returns false if the mount cannot open the inode.
+    /// Makes the kernel's size of `open_file` at most its known size.
     ///
     /// `thread_id` is the caller of the request, or 0. A page read may wait for this function.
-    pub async fn lower_kernel_size(self: &Arc<Self>, open_file: &OpenFile, thread_id: u32) -> Result<bool, Errno> {
+    pub async fn lower_kernel_size(self: &Arc<Self>, open_file: &OpenFile, thread_id: u32) -> Result<(), Errno> {
         let (file, kernel_size) = (open_file.get_file(), &open_file.get_inode().kernel_size);
         let (state, inode_id, upper_bound) = (self.clone(), file.get_inode(), kernel_size.get_upper_bound());
         let open_inode = move || state.path_descriptors.open_inode(inode_id, &state.inspector, thread_id);
-        let Some(inode) = epochfs_runtime::run_blocking(open_inode).await.map(Arc::new) else { return Ok(false) };
+        let inode = Arc::new(match epochfs_runtime::run_blocking(open_inode).await {
+            Some(inode) => inode,
+            None if !kernel_size.may_exceed(file.get_known_size()) => return Ok(()),
+            None => self.open_alias(inode_id).await.ok_or_else(|| {
+                tracing::warn!(%inode_id, "cannot lower the kernel's size: the mount cannot search its mount point");
+                Errno::EIO
+            })?,
+        });
         let is_lowered = || has_size_at_most(&inode, file.get_known_size());
         if !is_lowered() {
             let (state, inode) = (self.clone(), inode.clone());
@@ -86,7 +97,13 @@ impl MountState {
             }
         }
         kernel_size.record_reduction(upper_bound, file.get_known_size());
-        Ok(true)
+        Ok(())
+    }
+
+    async fn open_alias(self: &Arc<Self>, inode_id: InodeId) -> Option<OwnedFd> {
+        let state = self.clone();
+        let open = move || state.path_descriptors.open_inode_by_path(inode_id, &state.inode_aliases.get_path(inode_id));
+        tokio::time::timeout(ALIAS_OPEN_TIMEOUT, epochfs_runtime::run_blocking(open)).await.ok()?
     }
 }
 

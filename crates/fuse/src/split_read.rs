@@ -73,9 +73,6 @@ impl ReadRequest {
         let unfinished_read = file.split_reads.calls_by_thread_id.lock().remove(&self.thread_id);
         let needs_inspection = unfinished_read.is_some() || limit.may_split_any_call(self.length);
         let system_call = needs_inspection.then(|| state.inspector.find_system_call(self.thread_id)).flatten();
-        if system_call.is_some_and(SystemCall::is_asynchronous_io) {
-            file.record_size_dependency();
-        }
         let read = match unfinished_read {
             Some(read) if Some(read.system_call) == system_call && read.offset == self.offset => Some(read),
             _ if let Some(system_call) = system_call => self.start_call(state, system_call).await,

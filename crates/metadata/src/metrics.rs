@@ -19,6 +19,8 @@ pub struct Metrics {
     pub timed_out_sessions: Counter,
     pub size_queries: Counter,
     pub truncations: Counter,
+    pub invalidations: Counter,
+    pub invalidation_timeouts: Counter,
 }
 
 impl Metrics {
@@ -29,6 +31,8 @@ impl Metrics {
             timed_out_sessions: Counter::default(),
             size_queries: Counter::default(),
             truncations: Counter::default(),
+            invalidations: Counter::default(),
+            invalidation_timeouts: Counter::default(),
         };
         let registry = registry.sub_registry_with_prefix("metadata");
         registry.register("request_duration_seconds", "Time to answer a request", metrics.request_durations.clone());
@@ -36,6 +40,12 @@ impl Metrics {
         registry.register("timed_out_sessions", "Sessions evicted after a timeout", metrics.timed_out_sessions.clone());
         registry.register("size_queries", "Queries to a lease holder or the servers", metrics.size_queries.clone());
         registry.register("truncations", "Truncations sent to the storage servers", metrics.truncations.clone());
+        registry.register("invalidations", "Notifications of another client's save", metrics.invalidations.clone());
+        registry.register(
+            "invalidation_timeouts",
+            "Saves that a client did not confirm in time",
+            metrics.invalidation_timeouts.clone(),
+        );
         metrics
     }
 

@@ -68,6 +68,13 @@ impl Routes<'_> {
             |leader, _: GetConnectivity| async move { leader.get_connectivity().await },
         );
         self.add_method("report_size", |leader, request: ReportSize| async move { leader.report_size(request) });
+        self.add_method("announce_changes", |leader, request: AnnounceChanges| async move {
+            leader.announce_changes(request).await
+        });
+        self.add_method("watch_file", |leader, request: WatchFile| async move { leader.watch_file(request).await });
+        self.add_method("confirm_invalidation", |leader, request: ConfirmInvalidation| async move {
+            leader.confirm_invalidation(request)
+        });
         self.add_leader_method("poll_session", |leader, request: PollSession| async move {
             separate_refusal(leader.poll_session(request).await)
         });

@@ -65,6 +65,7 @@
 mod administration;
 mod attributes;
 mod error;
+mod invalidation;
 mod links;
 mod locks;
 mod mutation;
@@ -78,6 +79,7 @@ use std::time::Duration;
 pub use administration::*;
 pub use attributes::*;
 pub use error::MetadataError;
+pub use invalidation::*;
 pub use links::*;
 pub use locks::*;
 pub use mutation::*;
@@ -121,6 +123,9 @@ crate::define_methods! {
     556, Administrator: AdjustRestoredFiles => MetadataResponse<Name>;
     557, Administrator: PrepareDataLoss => MetadataResponse<epochfs_map::ExistingFiles>;
     575, Administrator: RaiseMetadataVersion => MetadataResponse<()>;
+    560, Client: AnnounceChanges => MetadataResponse<()>;
+    561, Client: WatchFile => MetadataResponse<StableSize>;
+    562, Client: ConfirmInvalidation => MetadataResponse<()>;
 }
 
 /// Longest time for which the leader holds a request that waits for an event.

@@ -53,6 +53,10 @@ pub enum Safeguard {
     MemberWait,
     /// The shutdown record of a member of a service is invalid if another member has seen a later incarnation.
     MemberIncarnation,
+    /// A save of a shared file waits until the other clients have updated their external caches.
+    SaveAnnouncement,
+    /// After an invalidation, a client watches the file again before it fills its external cache.
+    WatchRenewal,
 }
 
 /// Returns `true`, except in a simulation that disables `safeguard`.

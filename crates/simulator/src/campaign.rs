@@ -32,6 +32,8 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::TruncateGeneration,
     Safeguard::WriteFence,
     Safeguard::RangeRevocation,
+    Safeguard::SaveAnnouncement,
+    Safeguard::WatchRenewal,
     Safeguard::PredecessorCheck,
     Safeguard::StripeEndSave,
     Safeguard::MemberWait,

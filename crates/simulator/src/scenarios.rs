@@ -2,6 +2,7 @@
 
 mod administration;
 mod fetches;
+mod invalidations;
 mod leases;
 mod lost_data;
 mod lost_writes;
@@ -23,6 +24,7 @@ use tokio::time::sleep;
 
 use self::administration::{approved_stops_and_removals, forecast_of_a_change, make_groups_idle, unrepairable_block};
 use self::fetches::{repair_of_a_corrupt_block, stalled_backfill_replies};
+use self::invalidations::saves_beside_external_caches;
 use self::leases::{eviction_of_a_waiting_open, size_during_a_lease_handover};
 use self::lost_data::discard_after_three_losses;
 use self::lost_writes::{growth_during_power_losses, size_of_a_lost_write};
@@ -131,6 +133,10 @@ define_scenarios! {
     },
     eviction_of_a_waiting_open: |settings| {
         (settings.client_count, settings.session_timeout) = (3, Duration::from_secs(10));
+        settings.store.capacity_bytes = Some(LARGE_CAPACITY_BYTES);
+    },
+    saves_beside_external_caches: |settings| {
+        (settings.client_count, settings.session_timeout) = (3, Duration::from_secs(60));
         settings.store.capacity_bytes = Some(LARGE_CAPACITY_BYTES);
     },
     interrupted_opens: |settings| {

@@ -123,6 +123,16 @@ fn missing_range_revocation_is_detected() {
 }
 
 #[test]
+fn missing_save_announcement_is_detected() {
+    require_detection(Safeguard::SaveAnnouncement, "saves_beside_external_caches");
+}
+
+#[test]
+fn missing_watch_renewal_is_detected() {
+    require_detection(Safeguard::WatchRenewal, "saves_beside_external_caches");
+}
+
+#[test]
 fn missing_predecessor_check_is_detected() {
     require_detection(Safeguard::PredecessorCheck, "growth_during_power_losses");
 }

@@ -124,6 +124,7 @@ impl Inode {
     /// The reply also means that no lease of another client conflicts with the handle. Its mutex must be held.
     async fn request_upgrade(self: &Arc<Self>, handle_id: RequestId) -> Result<(), Error> {
         let _permit = self.session.open_permits.acquire().await.expect("the semaphore is never closed");
+        self.state.lock().invalidation.was_shared = true;
         let operation = Operation::UpgradeLease { inode_id: self.id, handle_id };
         let (outcome, request_guard) = self.session.send_mutation(operation).await?;
         let Outcome::Opened(opened) = outcome else { return Err(Error::from_unexpected_reply(outcome)) };
@@ -136,6 +137,11 @@ impl Inode {
 
     /// Saves and commits the file's writes and closes a handle. It fails like [`Self::sync`].
     pub async fn release_handle(self: &Arc<Self>, handle_id: RequestId, known_error_count: u64) -> Result<(), Error> {
+        let result = self.close_handle(handle_id, known_error_count).await;
+        result.and(self.announce_commits().await)
+    }
+
+    async fn close_handle(self: &Arc<Self>, handle_id: RequestId, known_error_count: u64) -> Result<(), Error> {
         let Some((_handle_guard, _)) = self.lock_handle(handle_id).await else { return Ok(()) };
         let build_close = |commit| Operation::Close { inode_id: self.id, handle_id, commit };
         let is_writable = self.state.lock().handles[&handle_id].is_writable;
@@ -178,6 +184,10 @@ impl Inode {
         let mut state = self.state.lock();
         let new_lease = state.compute_lease(None);
         let old_lease = std::mem::replace(&mut state.lease, new_lease);
+        if old_lease == Lease::Exclusive {
+            // The open of another client waits for the commit of these changes.
+            state.invalidation.announced = state.size.get_cursor();
+        }
         if old_lease != new_lease {
             state.claims.drop_all();
         }

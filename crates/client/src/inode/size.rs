@@ -7,7 +7,7 @@ use super::attributes::apply_changes;
 use super::size_bounds::{Durability, SizeBounds};
 
 /// A point in the sequence of a client's changes to a file.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ChangeCursor {
     change_count: u64,
     written_bytes: u64,
@@ -101,6 +101,10 @@ impl SizeState {
 
     pub fn get_cursor(&self) -> ChangeCursor {
         self.changed
+    }
+
+    pub fn get_committed_cursor(&self) -> ChangeCursor {
+        self.committed
     }
 
     pub fn is_committed(&self, cursor: ChangeCursor) -> bool {

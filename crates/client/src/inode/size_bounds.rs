@@ -3,7 +3,7 @@
 //! Within one [`Contents`], the size falls only if all members of a group lose a shared write that is not saved. That
 //! takes a new configuration, and so a new epoch. A size that can include such a write is therefore valid for one epoch.
 
-use epochfs_protocol::metadata::Contents;
+use epochfs_protocol::metadata::{Contents, StableSize};
 use epochfs_types::Epoch;
 
 /// Whether a write can be lost without a change of the file's [`Contents`].
@@ -20,6 +20,8 @@ pub(super) enum Durability {
 pub(super) struct SizeBounds {
     pub contents: Contents,
     committed_size: u64,
+    /// The highest size of an invalidation.
+    announced_size: u64,
     /// The highest size that a query has returned, among the queries that were sent at the highest epoch.
     queried_size: (Epoch, u64),
     /// Highest end offset of this client's [`Durability::Stable`] changes.
@@ -37,6 +39,7 @@ impl SizeBounds {
         Self {
             contents,
             committed_size: 0,
+            announced_size: 0,
             queried_size: (Epoch(0), 0),
             stable_end_offset: 0,
             volatile_end_offset: 0,
@@ -52,7 +55,7 @@ impl SizeBounds {
 
     /// Returns the latest size that the client has learned in any way. It can include a lost write.
     pub fn get_latest_size(&self) -> u64 {
-        self.get_size().max(self.queried_size.1)
+        self.get_size().max(self.queried_size.1).max(self.announced_size)
     }
 
     /// Returns a lower bound of the size that holds in every map up to `epoch`.
@@ -70,6 +73,10 @@ impl SizeBounds {
         self.committed_size
     }
 
+    pub fn get_stable_size(&self) -> u64 {
+        self.committed_size.max(self.announced_size)
+    }
+
     pub fn get_volatile_end_offset(&self) -> u64 {
         self.volatile_end_offset
     }
@@ -84,11 +91,24 @@ impl SizeBounds {
         }
     }
 
-    /// Returns the `size` of a recorded reply with this client's changes.
+    /// Learns from an invalidation, which may be older than earlier replies.
+    pub fn record_announcement(&mut self, StableSize { contents, size }: StableSize) {
+        self.record_reply(contents, 0);
+        if contents == self.contents {
+            self.announced_size = self.announced_size.max(size);
+        }
+    }
+
+    /// Returns the `size` of a recorded reply with this client's changes, and with the announced size, which the
+    /// service does not repeat.
     ///
     /// It is not raised to that of an earlier reply, which can have included writes that have been lost since.
     pub fn correct_size(&self, contents: Contents, size: u64) -> u64 {
-        if contents == self.contents { size.max(self.get_end_offset()) } else { self.get_latest_size() }
+        if contents == self.contents {
+            size.max(self.get_end_offset()).max(self.announced_size)
+        } else {
+            self.get_latest_size()
+        }
     }
 
     /// Records the reply to a size query that the client has sent while its map had `epoch`.
@@ -168,6 +188,16 @@ pub(super) mod tests {
         bounds.record_query(contents, 100, Epoch(6));
         bounds.record_query(contents, 300, Epoch(5));
         assert_eq!((bounds.get_confirmed_size(Epoch(6)), bounds.get_latest_size()), (100, 100));
+    }
+
+    #[test]
+    fn reply_includes_the_announced_size_until_the_contents_change() {
+        let mut bounds = SizeBounds::new(build_contents(0));
+        bounds.record_announcement(StableSize { contents: build_contents(0), size: 300 });
+        for (generation, expected_size) in [(0, 300), (1, 100)] {
+            bounds.record_reply(build_contents(generation), 100);
+            assert_eq!(bounds.correct_size(build_contents(generation), 100), expected_size);
+        }
     }
 
     #[test]

@@ -11,10 +11,11 @@ use crate::Error;
 use crate::session::run_to_completion;
 
 impl Inode {
-    /// Saves and commits all writes that have returned. It fails if more than `known_error_count` writes have failed.
+    /// Saves, commits and announces all returned writes. It fails if more than `known_error_count` writes have failed.
     pub async fn sync(self: &Arc<Self>, known_error_count: u64) -> Result<(), Error> {
         let result = self.sync_without_trim(known_error_count).await;
-        self.trim_lost_writes().await.and(result)
+        self.trim_lost_writes().await?;
+        result.and(self.announce_commits().await)
     }
 
     /// Like [`Self::sync`], but it waits for no `Range` lease to end, and the size may still cover a lost write.

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::metadata::{CloseSession, Notification, NotificationCursor, PollSession, ReportSize};
+use epochfs_protocol::metadata::{
+    CloseSession, ConfirmInvalidation, Notification, NotificationCursor, PollSession, ReportSize,
+};
 use epochfs_runtime::{get_boot_time, record_coverage, spawn};
 use epochfs_types::{FeatureVersion, RequestId};
 use futures::StreamExt;
@@ -16,6 +18,7 @@ use crate::inode::Inode;
 
 /// Keeps a file that is opened and closed in quick succession elsewhere from changing its lease each time.
 const UPGRADE_DELAY: Duration = Duration::from_secs(1);
+const SIZE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Keeps a session alive. When the last clone is dropped, the session closes in the background.
@@ -27,9 +30,9 @@ pub(crate) struct SessionHandle {
 }
 
 impl SessionHandle {
-    pub(super) fn start(session: Arc<Session>) -> Self {
+    pub(super) fn start(session: Arc<Session>, cursor: NotificationCursor) -> Self {
         let (dropped_handles, receiver) = mpsc::unbounded_channel();
-        spawn(session.clone().run_background(receiver));
+        spawn(session.clone().run_background(cursor, receiver));
         Self { session, dropped_handles }
     }
 
@@ -41,7 +44,11 @@ impl SessionHandle {
 }
 
 impl Session {
-    async fn run_background(self: Arc<Self>, dropped_handles: mpsc::UnboundedReceiver<(Arc<Inode>, RequestId)>) {
+    async fn run_background(
+        self: Arc<Self>,
+        cursor: NotificationCursor,
+        dropped_handles: mpsc::UnboundedReceiver<(Arc<Inode>, RequestId)>,
+    ) {
         let close_when_unused = async {
             release_dropped_handles(dropped_handles).await;
             if self.check_active().is_ok()
@@ -50,12 +57,22 @@ impl Session {
                 tracing::warn!(session_id = %self.id, %error, "the session did not close cleanly");
             }
         };
-        futures::join!(close_when_unused, self.run_renewals(), self.report_link_failures());
+        futures::join!(close_when_unused, self.run_renewals(cursor), self.report_link_failures(), self.poll_sizes());
+    }
+
+    async fn poll_sizes(&self) {
+        while !self.has_invalidations() && self.check_active().is_ok() {
+            tokio::time::sleep(SIZE_POLL_INTERVAL).await;
+            for inode in self.list_inodes() {
+                // The next poll tries again.
+                inode.poll_size().await.ok();
+            }
+        }
     }
 
     /// Polls until the session has ended, and then invalidates what it has cached.
-    async fn run_renewals(self: &Arc<Self>) {
-        let (mut cursor, mut is_refused) = (NotificationCursor::default(), false);
+    async fn run_renewals(self: &Arc<Self>, mut cursor: NotificationCursor) {
+        let mut is_refused = false;
         while self.check_active().is_ok() {
             let sent_at = get_boot_time();
             let request = PollSession {
@@ -68,6 +85,9 @@ impl Session {
             match self.observe_result(result) {
                 Ok(renewal) => {
                     self.record_renewal(sent_at, renewal.wait_time, renewal.service_time);
+                    if cursor.leader_id != renewal.cursor.leader_id {
+                        self.repeat_invalidations();
+                    }
                     cursor = renewal.cursor;
                     *self.feature_version.lock() = renewal.feature_version;
                     for notification in renewal.notifications {
@@ -90,6 +110,16 @@ impl Session {
         if is_refused {
             // Without this confirmation, an operator's eviction waits until the leases have run out.
             let _ = self.resources.call_metadata(&CloseSession { session_id: self.id, has_unsaved_writes: true }).await;
+        }
+    }
+
+    /// A former leader may have let saves return while this client did not answer.
+    fn repeat_invalidations(&self) {
+        if self.resources.external_cache.get().is_some() && self.has_invalidations() {
+            for inode in self.list_inodes().into_iter().filter(|inode| inode.may_have_remote_changes()) {
+                // It fails only if the file was closed or the session has ended.
+                spawn(async move { inode.repeat_invalidation().await });
+            }
         }
     }
 
@@ -135,6 +165,26 @@ impl Session {
                     inode.release_claims().await;
                 }
                 self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
+            }
+            Notification::Invalidate { inode_id, handle_id, size, growth, query_id } => {
+                let has_external_cache = self.resources.external_cache.get().is_some();
+                if has_external_cache {
+                    self.wait_for_request(handle_id).await;
+                }
+                let mut written_size = None;
+                if let Some(inode) = self.find_inode(inode_id) {
+                    inode.invalidate_external_cache(size, growth).await;
+                    written_size = Some(inode.get_written_size());
+                }
+                let session_id = self.id;
+                self.call_metadata(&ConfirmInvalidation {
+                    session_id,
+                    inode_id,
+                    query_id,
+                    has_external_cache,
+                    written_size,
+                })
+                .await
             }
             Notification::LeaseAvailable { inode_id, handle_id } => {
                 tokio::time::sleep(UPGRADE_DELAY).await;

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod data;
+mod invalidations;
 mod locks;
 mod losses;
 mod metadata_space;

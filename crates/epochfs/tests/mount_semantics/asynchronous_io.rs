@@ -15,8 +15,15 @@ pub fn write_with_aio(file: &File, address: *const u8, length: usize, offset: u6
     const IOCB_CMD_PWRITE: u64 = 1;
     let opcode_and_descriptor = IOCB_CMD_PWRITE | (file.as_raw_fd() as u64) << 32;
     let control_block = [0, 0, opcode_and_descriptor, address as u64, length as u64, offset, 0, 0];
+    // SAFETY: the kernel only reads the buffer, and reports an invalid one as an error.
+    unsafe { run_aio_operation(control_block) }
+}
+
+/// # Safety
+/// The buffer of `control_block`, which has the layout of `iocb`, must be valid for its operation.
+pub unsafe fn run_aio_operation(control_block: [u64; 8]) -> i64 {
     let (mut context, mut event) = (0u64, [0i64; 4]);
-    // SAFETY: the arrays have the layouts of `iocb` and `io_event`, and the write ends before this function does.
+    // SAFETY: `event` has the layout of `io_event`, and the operation ends before this function does.
     unsafe {
         assert_eq!(libc::syscall(libc::SYS_io_setup, 1, &raw mut context), 0);
         assert_eq!(libc::syscall(libc::SYS_io_submit, context, 1i64, [control_block.as_ptr()].as_ptr()), 1);

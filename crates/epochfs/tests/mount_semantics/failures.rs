@@ -65,17 +65,30 @@ fn mount_that_is_killed_while_a_notification_waits_for_a_page_ends_its_calls() {
     writer.write_all_at(b"old", 0).unwrap();
     let reader = directory.open_file(0, "file");
     let mapping = crate::file_operations::map_file(&reader);
+    // The mount then learns of the save only after the page fault has locked the page.
+    cluster.send_signal("mount-0", Signal::STOP);
     writer.write_all_at(b" and new", 3).unwrap();
     drop(writer);
     list_node_names(&cluster, "storage").iter().for_each(|name| cluster.send_signal(name, Signal::STOP));
     // The kernel reports a failed page fault in a system call as an error, and not as a signal.
     let (_pipe_reader, mut pipe_writer) = std::io::pipe().unwrap();
-    let reading_thread = std::thread::spawn(move || pipe_writer.write(&mapping).map_err(|error| error.raw_os_error()));
+    let (path_sender, path_receiver) = std::sync::mpsc::channel();
+    let reading_thread = std::thread::spawn(move || {
+        path_sender.send(std::fs::canonicalize("/proc/thread-self/wchan").unwrap()).unwrap();
+        pipe_writer.write(&mapping).map_err(|error| error.raw_os_error())
+    });
+    let wait_channel_path = path_receiver.recv().unwrap();
+    wait_until("the page fault is blocked", || std::fs::read_to_string(&wait_channel_path).unwrap() != "0");
+    cluster.send_signal("mount-0", Signal::CONT);
 
     let task_directory = format!("/proc/{}/task", cluster.get_node("mount-0").pid.unwrap());
     wait_until("a thread of the mount waits for the page", || {
         let tasks = std::fs::read_dir(&task_directory).unwrap().flatten();
         tasks.flat_map(|task| std::fs::read_to_string(task.path().join("wchan"))).any(|name| name.contains("_wait_bit"))
+    });
+    wait_until("the kernel has the saved size although the page is locked", || {
+        let flags = rustix::fs::AtFlags::EMPTY_PATH | rustix::fs::AtFlags::STATX_DONT_SYNC;
+        rustix::fs::statx(&reader, "", flags, rustix::fs::StatxFlags::SIZE).unwrap().stx_size == 11
     });
     cluster.kill_node("mount-0");
     assert_eq!(reading_thread.join().unwrap(), Err(Some(libc::EFAULT)));

@@ -11,7 +11,7 @@ use crate::file_operations::{map_file, read_with_sendfile};
 use crate::support::wait_until;
 
 /// Runs `check` while another thread repeats `disturb`.
-fn run_beside(disturb: impl Fn(), check: impl FnOnce() + Send) {
+pub fn run_beside(disturb: impl Fn(), check: impl FnOnce() + Send) {
     std::thread::scope(|scope| {
         let checking_thread = scope.spawn(check);
         while !checking_thread.is_finished() {
@@ -114,9 +114,8 @@ fn writable_descriptor_learns_the_size_without_a_stat() {
     let [writer, reader, target] =
         [(0, "file"), (1, "file"), (1, "target")].map(|(index, name)| directory.open_file(index, name));
     writer.write_all_at(b"new", 0).unwrap();
-    wait_until("copy_file_range copies the data", || {
-        rustix::fs::copy_file_range(&reader, None, &target, None, 10) == Ok(3)
-    });
+    writer.sync_all().unwrap();
+    assert_eq!(rustix::fs::copy_file_range(&reader, None, &target, None, 10), Ok(3));
 }
 
 #[test]
@@ -168,16 +167,13 @@ fn sendfile_ends_at_a_truncation_beside_a_local_writer() {
 }
 
 #[test]
-#[ignore = "needs root"]
 fn offset_of_an_append_follows_a_truncation_without_a_stat() {
     let directory = SharedDirectory::create();
     let (writer, _reader) = open_writer_and_reader(&directory, &[1; 1_000_000]);
     let mut appender = OpenOptions::new().append(true).open(directory.get_path(1, "file")).unwrap();
     writer.set_len(0).unwrap();
-    wait_until("the offset is the file's size", || {
-        appender.write_all(b"x").unwrap();
-        appender.stream_position().unwrap() == writer.metadata().unwrap().len()
-    });
+    appender.write_all(b"x").unwrap();
+    assert_eq!(appender.stream_position().unwrap(), 1);
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod file_operations;
 mod kernel_size;
 mod locks;
 mod permissions;
+mod saved_reads;
 mod short_writes;
 #[path = "../support/mod.rs"]
 mod support;

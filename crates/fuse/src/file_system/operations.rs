@@ -93,18 +93,23 @@ impl FileSystem {
         request: &Request,
         (parent, name): (INodeNo, &OsStr),
         reply: ReplyEntry,
+        is_lookup: bool,
         start_operation: impl FnOnce(Arc<MountState>, EntryName) -> F,
     ) {
         let (state, entry) =
             (self.state.clone(), EntryName { parent_id: InodeId(parent.0), name: name.as_bytes().to_vec() });
-        let operation = start_operation(state.clone(), entry.clone());
+        let (thread_id, operation) = (request.pid(), start_operation(state.clone(), entry.clone()));
         self.run(
             request,
             reply,
             |_| operation,
             move |reply, result| {
                 state.kernel_inodes.record_entry(entry, result.attributes);
-                send_entry(reply, result);
+                if is_lookup {
+                    send_entry(reply, result)
+                } else {
+                    state.send_forced_reply(thread_id, result, |result| send_entry(reply, result))
+                }
             },
         );
     }
@@ -120,7 +125,7 @@ impl FileSystem {
         let operation = async move |state: Arc<MountState>, EntryName { parent_id, name }| {
             state.add_entry(parent_id, &name, state.client.create_node(parent_id, &name, node, permissions)).await
         };
-        self.reply_with_entry(request, entry, reply, operation);
+        self.reply_with_entry(request, entry, reply, false, operation);
     }
 
     pub(super) fn create_file(&self, request: &Request, create: CreateRequest, reply: ReplyCreate) {
@@ -136,7 +141,8 @@ impl FileSystem {
         let operation = async move |state: Arc<MountState>| state.create_file(create).await;
         self.run(request, reply, operation, move |reply, (file, attributes)| {
             let handle = state.register_file(file, reply_flags).get_handle();
-            send_created(reply, handle, reply_flags, state.record_creation(&attributes, thread_id));
+            let send = |attributes| send_created(reply, handle, reply_flags, attributes);
+            state.send_forced_reply(thread_id, state.record_creation(&attributes, thread_id), send);
         });
     }
 

@@ -6,6 +6,7 @@
 mod awaited_reports;
 mod backup;
 mod data_loss;
+mod invalidations;
 mod links;
 mod notifier;
 mod proposer;

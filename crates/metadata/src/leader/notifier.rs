@@ -9,6 +9,7 @@ use epochfs_types::SessionId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::invalidations::Invalidations;
 use super::topics::Topics;
 use crate::state::{Event, SessionPhase, State, Topic};
 
@@ -39,7 +40,8 @@ impl SessionLink {
 /// Turns the state machine's events into notifications and wake-ups.
 pub struct Notifier {
     pub topics: Topics,
-    leader_id: u64,
+    pub invalidations: Invalidations,
+    pub leader_id: u64,
     /// The sessions that can still be renewed.
     links: Mutex<BTreeMap<SessionId, SessionLink>>,
 }
@@ -50,8 +52,12 @@ impl Notifier {
         let links = state
             .list_sessions(SessionPhase::Active)
             .map(|(session_id, timeout)| (session_id, SessionLink::new(timeout)));
-        let notifier =
-            Self { topics: Topics::default(), leader_id: get_random_u64(), links: Mutex::new(links.collect()) };
+        let notifier = Self {
+            topics: Topics::default(),
+            invalidations: Invalidations::default(),
+            leader_id: get_random_u64(),
+            links: Mutex::new(links.collect()),
+        };
         notifier.handle_events(
             state.list_recalls().into_iter().map(|(session_id, recall)| Event::Notify(session_id, recall)),
         );
@@ -60,8 +66,12 @@ impl Notifier {
 
     pub fn handle_events(&self, events: impl IntoIterator<Item = Event>) {
         let mut links = self.links.lock();
-        self.topics.publish(events.into_iter().map(|event| match event {
-            Event::Changed(topic) => topic,
+        self.topics.publish(events.into_iter().filter_map(|event| match event {
+            Event::Changed(topic) => Some(topic),
+            Event::FileClosed(inode_id, session_id) => {
+                self.invalidations.remove_session(inode_id, session_id);
+                None
+            }
             Event::Notify(session_id, notification) => {
                 let is_hint = matches!(notification, Notification::LeaseAvailable { .. });
                 if let Some(link) =
@@ -69,15 +79,15 @@ impl Notifier {
                 {
                     link.queue.push_back(notification);
                 }
-                Topic::Notifications(session_id)
+                Some(Topic::Notifications(session_id))
             }
             Event::SessionOpened(session_id, timeout) => {
                 links.insert(session_id, SessionLink::new(timeout));
-                Topic::Notifications(session_id)
+                Some(Topic::Notifications(session_id))
             }
             Event::SessionEnded(session_id) => {
                 links.remove(&session_id);
-                Topic::Notifications(session_id)
+                Some(Topic::Notifications(session_id))
             }
         }));
     }

@@ -40,6 +40,7 @@ impl Leader {
             timeout,
             service_time: get_wall_time().into(),
             feature_version: self.get_feature_version(),
+            cursor: NotificationCursor { leader_id: self.notifier.leader_id, sequence: 0 },
         })
     }
 

@@ -133,4 +133,6 @@ pub enum Event {
     Notify(SessionId, Notification),
     SessionOpened(SessionId, Duration),
     SessionEnded(SessionId),
+    /// The session has no handle of the file any more.
+    FileClosed(InodeId, SessionId),
 }

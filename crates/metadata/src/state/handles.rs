@@ -71,6 +71,13 @@ impl State {
         holders.filter_map(|holder| Some((holder.session_id, find_writer(holder)?))).collect()
     }
 
+    /// Returns each session that has the file open, with its oldest handle, and whether it has a read-only one.
+    pub fn iter_holders(&self, inode_id: InodeId) -> impl Iterator<Item = (SessionId, RequestId, bool)> {
+        let holders = self.open_files.get(&inode_id).into_iter().flat_map(|file| &file.holders);
+        let is_reader = |holder: &Holder| holder.handles.iter().any(|handle| !handle.is_writer);
+        holders.filter_map(move |holder| Some((holder.session_id, holder.handles.first()?.id, is_reader(holder))))
+    }
+
     /// Returns whether any session has a `Range` handle of the file.
     pub fn has_range_lease(&self, inode_id: InodeId) -> bool {
         self.open_files.get(&inode_id).is_some_and(|file| file.summary.has_range_lease)
@@ -315,6 +322,7 @@ impl State {
             let holder = file.holders.remove(index);
             has_released_locks = !holder.locks.is_empty() || !holder.queued_locks.is_empty();
             session_files.remove(&inode_id);
+            self.events.push(Event::FileClosed(inode_id, session_id));
             self.rows.remove(key);
         } else if search_result.is_ok() {
             self.rows.put(key, &file.holders[index]);

@@ -44,7 +44,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sessions::Session;
 pub use sessions::SessionPhase;
-pub use size::{SizeReport, SizeSource};
+pub use size::{SavedSize, SizeReport, SizeSource};
 
 use crate::rows::Rows;
 

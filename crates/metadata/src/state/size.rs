@@ -1,6 +1,6 @@
 //! The size and modification time of an open file: commits, reports and truncation.
 
-use epochfs_protocol::metadata::{Attributes, InodeId, MetadataError, SizeCommit, Timestamp};
+use epochfs_protocol::metadata::{Attributes, InodeId, MetadataError, SizeCommit, StableSize, Timestamp};
 use epochfs_types::{FeatureVersion, MAX_FILE_SIZE_BYTES, SessionId};
 
 use super::attributes::apply_changes;
@@ -31,6 +31,15 @@ pub enum SizeSource {
 pub enum SizeReport {
     Holder(Option<SizeCommit>),
     Shared(EndOffset),
+}
+
+/// The size of a file that includes all saves.
+#[derive(Clone, Copy, Debug)]
+pub struct SavedSize {
+    pub inode_id: InodeId,
+    pub committed: StableSize,
+    /// Whether a truncation or trim is due, so that clients can see a lower size before the contents change.
+    pub may_shrink: bool,
 }
 
 /// Applies the stamp of a write to `inode`, unless a later write or call has set the modification time.
@@ -80,6 +89,12 @@ impl State {
     /// Returns the stamp from which a write sets the modification time of the open file `inode_id`.
     pub fn get_minimum_write_stamp(&self, inode_id: InodeId) -> Timestamp {
         self.get_status(inode_id).minimum_write_stamp
+    }
+
+    pub fn get_saved_size(&self, inode_id: InodeId) -> StateResult<SavedSize> {
+        let (inode, status) = (self.get_inode(inode_id)?, self.get_status(inode_id));
+        let committed = StableSize { contents: inode.get_data()?.contents, size: inode.size };
+        Ok(SavedSize { inode_id, committed, may_shrink: status.needs_repair() || status.has_deferred_trim })
     }
 
     /// Returns whom to ask for the size of `inode_id` on behalf of `session_id`.

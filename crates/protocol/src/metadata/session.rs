@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochfs_types::{Epoch, FeatureVersion, RequestId, SessionId};
 use serde::{Deserialize, Serialize};
 
-use super::{InodeId, SizeCommit, Timestamp};
+use super::{Growth, InodeId, SizeCommit, StableSize, Timestamp};
 
 /// Starts a session. The reply counts as its first renewal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,9 @@ pub struct SessionGrant {
     /// The cluster's feature version.
     #[serde(with = "epochfs_types::since_v2")]
     pub feature_version: FeatureVersion,
+    /// The cursor for the first poll.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub cursor: NotificationCursor,
 }
 
 /// Renews a session. It returns when there are notifications after `cursor`, or after `MAX_WAIT`; never `Pending`.
@@ -127,6 +130,19 @@ pub enum Notification {
         /// Its contents after the truncation.
         contents: super::Contents,
         /// Identifies the query.
+        query_id: u64,
+    },
+    /// The client must update its external cache of the file, and then send [`super::ConfirmInvalidation`].
+    Invalidate {
+        /// The file.
+        inode_id: InodeId,
+        /// An open of the file. If it is still in flight, the client first processes its reply.
+        handle_id: RequestId,
+        /// It includes the committed size.
+        size: StableSize,
+        /// The latest growth that was announced.
+        growth: Option<Growth>,
+        /// Identifies the notification.
         query_id: u64,
     },
 }

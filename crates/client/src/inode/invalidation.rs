@@ -1,0 +1,108 @@
+//! Announces this client's saves, and applies those of other clients to its [`ExternalCache`].
+
+use epochfs_protocol::metadata::{AnnounceChanges, Growth, InodeId, Lease, StableSize, WatchFile};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
+use futures::future::BoxFuture;
+
+use super::Inode;
+use super::size::ChangeCursor;
+use crate::Error;
+
+/// A cache of open files' data and sizes that is used without a lease, such as a kernel's.
+pub trait ExternalCache: Send + Sync {
+    /// Drops the file's data, including that of running reads, and makes its size at least `size`.
+    ///
+    /// The file may also have shrunk. Another client's save waits for the result, for at most
+    /// [`crate::metadata::INVALIDATION_TIMEOUT`]. The call can precede the return of the file's open.
+    fn invalidate_file(&self, inode_id: InodeId, size: u64) -> BoxFuture<'_, ()>;
+}
+
+#[derive(Default)]
+pub(super) struct InvalidationState {
+    /// No other client's cache lacks the changes up to this point.
+    pub announced: ChangeCursor,
+    /// Whether another client can have changed the file before this one got its current lease.
+    pub was_shared: bool,
+    invalidation_count: u64,
+    /// The `invalidation_count` at the start of the last successful [`WatchFile`].
+    watched_count: u64,
+    /// The growth that waits for the next announcement.
+    pub growth: Option<Growth>,
+    pub is_announcing_growth: bool,
+}
+
+impl Inode {
+    /// Like [`Self::announce_save`], unless all committed changes are announced.
+    pub(super) async fn announce_commits(&self) -> Result<(), Error> {
+        let is_announced = {
+            let state = self.state.lock();
+            state.invalidation.announced >= state.size.get_committed_cursor()
+        };
+        if is_announced { Ok(()) } else { self.announce_save().await }
+    }
+
+    /// Waits until the other clients' external caches include the committed changes.
+    ///
+    /// The gate must not be held: they wait for their reads, which can wait for this client's lease.
+    pub async fn announce_save(&self) -> Result<(), Error> {
+        let cursor = self.state.lock().size.get_committed_cursor();
+        if self.get_lease() != Lease::Exclusive
+            && self.session.has_invalidations()
+            && is_safeguard_enabled(Safeguard::SaveAnnouncement)
+        {
+            let request = AnnounceChanges { session_id: self.session.id, inode_id: self.id, growth: None };
+            // The changes are saved, so the end of the session is no error.
+            self.session.resources.call_metadata(&request).await?;
+        }
+        let announced = &mut self.state.lock().invalidation.announced;
+        *announced = cursor.max(*announced);
+        Ok(())
+    }
+
+    /// Makes another client's next save invalidate the external cache.
+    pub async fn watch_data(&self) -> Result<(), Error> {
+        let InvalidationState { invalidation_count, watched_count, .. } = self.state.lock().invalidation;
+        if watched_count < invalidation_count && is_safeguard_enabled(Safeguard::WatchRenewal) {
+            self.send_watch().await?;
+            let watched_count = &mut self.state.lock().invalidation.watched_count;
+            *watched_count = invalidation_count.max(*watched_count);
+        }
+        Ok(())
+    }
+
+    async fn send_watch(&self) -> Result<StableSize, Error> {
+        self.session.call_metadata(&WatchFile { session_id: self.session.id, inode_id: self.id }).await
+    }
+
+    /// Applies another client's changes, after which the file has at least `size`.
+    pub async fn invalidate_external_cache(&self, size: StableSize, growth: Option<Growth>) {
+        let Some(cache) = self.session.resources.external_cache.get() else { return };
+        {
+            let mut state = self.state.lock();
+            state.invalidation.invalidation_count += 1;
+            state.size.bounds.record_announcement(size);
+            if let Some(Growth { contents, epoch, end_offset }) = growth {
+                state.size.bounds.record_query(contents, end_offset, epoch);
+            }
+        }
+        cache.invalidate_file(self.id, self.get_latest_size()).await;
+    }
+
+    /// Returns whether another client can have changed the file since this one opened it.
+    pub fn may_have_remote_changes(&self) -> bool {
+        let state = self.state.lock();
+        !state.handles.is_empty() && (state.lease < Lease::Read || state.invalidation.was_shared)
+    }
+
+    /// Replaces a notification that a former leader may have failed to deliver.
+    pub async fn repeat_invalidation(&self) -> Result<(), Error> {
+        self.invalidate_external_cache(self.send_watch().await?, None).await;
+        Ok(())
+    }
+
+    /// Returns the end of this client's changes, without those that can be lost within the same contents.
+    pub fn get_written_size(&self) -> StableSize {
+        let bounds = &self.state.lock().size.bounds;
+        StableSize { contents: bounds.contents, size: bounds.get_commit_limit() }
+    }
+}

@@ -1,0 +1,191 @@
+//! Tells the sessions that have a file open of another session's save. See `journal/save-invalidation.md`.
+//!
+//! A session has at most one unconfirmed notification for each file. The saves during it share the next one.
+
+use std::collections::BTreeSet;
+
+use epochfs_protocol::metadata::{
+    AnnounceChanges, ConfirmInvalidation, Growth, INVALIDATION_TIMEOUT, InodeId, Notification, StableSize, WatchFile,
+};
+use epochfs_runtime::{get_random_u64, record_coverage};
+use epochfs_types::{RequestId, SessionId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+
+use super::{Leader, RequestResult};
+use crate::state::{Event, SavedSize};
+
+/// Has an entry for each open file whose save has concerned another session. Its lock follows that of the state.
+#[derive(Default)]
+pub struct Invalidations(Mutex<FxHashMap<InodeId, FileCaches>>);
+
+#[derive(Default)]
+struct FileCaches {
+    sessions: FxHashMap<SessionId, SessionCache>,
+    /// The highest `written_size` of any confirmation.
+    written_size: Option<StableSize>,
+    growth: Option<Growth>,
+    save_count: u64,
+    /// The notifications that are due or unconfirmed, each with the index of the first save that needs it.
+    unfinished: BTreeSet<(u64, SessionId)>,
+    /// The saves with a lower index are in all caches.
+    finished_save_count: watch::Sender<u64>,
+}
+
+struct SessionCache {
+    /// One of the session's opens of the file.
+    handle_id: RequestId,
+    has_external_cache: bool,
+    is_watching: bool,
+    notified_size: Option<StableSize>,
+    /// Whether the session has a read-only handle, and has not been told the latest growth.
+    lacks_growth: bool,
+    /// The query ID and the save index of the notification that was sent.
+    unconfirmed: Option<(u64, u64)>,
+    /// The save index of the notification that follows it.
+    due_save_index: Option<u64>,
+}
+
+impl SessionCache {
+    fn new(handle_id: RequestId) -> Self {
+        let (notified_size, lacks_growth, unconfirmed, due_save_index) = Default::default();
+        Self {
+            handle_id,
+            has_external_cache: true,
+            is_watching: true,
+            notified_size,
+            lacks_growth,
+            unconfirmed,
+            due_save_index,
+        }
+    }
+
+    /// Returns whether the cache can be outdated even after the notifications that were sent.
+    fn needs_notification(&self, saved: SavedSize) -> bool {
+        let has_size = self.notified_size == Some(saved.committed.merge(self.notified_size)) && !saved.may_shrink;
+        self.has_external_cache && (self.is_watching || self.lacks_growth || !has_size)
+    }
+}
+
+impl FileCaches {
+    /// Returns the notification that the save `save_index` needs, if `session_id` can get it now.
+    fn notify_session(&mut self, session_id: SessionId, save_index: u64, saved: SavedSize) -> Option<Event> {
+        let cache = self.sessions.get_mut(&session_id)?;
+        if cache.due_save_index.is_some() || !cache.needs_notification(saved) {
+            return None;
+        }
+        self.unfinished.insert((save_index, session_id));
+        if cache.unconfirmed.is_some() {
+            cache.due_save_index = Some(save_index);
+            return None;
+        }
+        let (query_id, size) = (get_random_u64(), saved.committed.merge(self.written_size));
+        (cache.is_watching, cache.lacks_growth) = (false, false);
+        cache.notified_size = Some(size);
+        cache.unconfirmed = Some((query_id, save_index));
+        let (inode_id, handle_id, growth) = (saved.inode_id, cache.handle_id, self.growth);
+        Some(Event::Notify(session_id, Notification::Invalidate { inode_id, handle_id, size, growth, query_id }))
+    }
+
+    /// Returns the session's next notification, if one is due.
+    fn record_confirmation(&mut self, request: &ConfirmInvalidation, saved: SavedSize) -> Option<Event> {
+        let session_id = request.session_id;
+        let cache = self.sessions.get_mut(&session_id)?;
+        let (_, save_index) = cache.unconfirmed.take_if(|(query_id, _)| *query_id == request.query_id)?;
+        cache.has_external_cache = request.has_external_cache;
+        self.written_size = Some(saved.committed.merge(self.written_size).merge(request.written_size));
+        self.unfinished.remove(&(save_index, session_id));
+        let due_save_index = cache.due_save_index.take()?;
+        self.unfinished.remove(&(due_save_index, session_id));
+        self.notify_session(session_id, due_save_index, saved)
+    }
+
+    /// Returns whether `growth` supersedes the earlier ones.
+    fn record_growth(&mut self, growth: Growth) -> bool {
+        let latest_growth = growth.merge(self.growth);
+        self.growth.replace(latest_growth) != Some(latest_growth)
+    }
+
+    fn publish_progress(&self) {
+        let count = self.unfinished.first().map_or(self.save_count, |(save_index, _)| *save_index);
+        self.finished_save_count.send_if_modified(|old_count| std::mem::replace(old_count, count) != count);
+    }
+}
+
+impl Invalidations {
+    /// Forgets a session that has closed its last handle of the file.
+    pub fn remove_session(&self, inode_id: InodeId, session_id: SessionId) {
+        let mut files = self.0.lock();
+        let Some(file) = files.get_mut(&inode_id) else { return };
+        let Some(cache) = file.sessions.remove(&session_id) else { return };
+        for save_index in cache.unconfirmed.map(|(_, index)| index).into_iter().chain(cache.due_save_index) {
+            file.unfinished.remove(&(save_index, session_id));
+        }
+        file.publish_progress();
+        if file.sessions.is_empty() {
+            files.remove(&inode_id);
+        }
+    }
+}
+
+impl Leader {
+    pub async fn announce_changes(&self, request: AnnounceChanges) -> RequestResult<()> {
+        let AnnounceChanges { session_id, inode_id, growth } = request;
+        let deadline = Instant::now() + INVALIDATION_TIMEOUT;
+        let announcement = self.query_state(|state| {
+            let mut holders = state.iter_holders(inode_id).filter(|(id, ..)| *id != session_id).peekable();
+            if holders.peek().is_none() {
+                return Ok(None);
+            }
+            let (saved, mut files) = (state.get_saved_size(inode_id)?, self.notifier.invalidations.0.lock());
+            let file = files.entry(inode_id).or_default();
+            let save_index = file.save_count;
+            file.save_count += 1;
+            let has_grown = growth.is_some_and(|growth| file.record_growth(growth));
+            let events = Vec::from_iter(holders.filter_map(|(holder_id, handle_id, is_reader)| {
+                let cache = file.sessions.entry(holder_id).or_insert_with(|| SessionCache::new(handle_id));
+                cache.lacks_growth |= is_reader && has_grown;
+                cache.needs_notification(saved).then(|| file.notify_session(holder_id, save_index, saved))?
+            }));
+            file.publish_progress();
+            Ok(Some((events, save_index, file.finished_save_count.subscribe())))
+        });
+        let Some((events, save_index, mut finished_save_count)) = announcement.await? else { return Ok(()) };
+        self.send_invalidations(events);
+        if timeout_at(deadline, finished_save_count.wait_for(|count| *count > save_index)).await.is_err() {
+            record_coverage("metadata_invalidation_timed_out");
+            self.service.metrics.invalidation_timeouts.inc();
+        }
+        Ok(())
+    }
+
+    pub fn confirm_invalidation(&self, request: ConfirmInvalidation) -> RequestResult<()> {
+        let event = self.read_state(|state| {
+            let mut files = self.notifier.invalidations.0.lock();
+            let Some(file) = files.get_mut(&request.inode_id) else { return Ok(None) };
+            let event = file.record_confirmation(&request, state.get_saved_size(request.inode_id)?);
+            file.publish_progress();
+            Ok(event)
+        })?;
+        self.send_invalidations(Vec::from_iter(event));
+        Ok(())
+    }
+
+    pub async fn watch_file(&self, WatchFile { session_id, inode_id }: WatchFile) -> RequestResult<StableSize> {
+        self.query_state(|state| {
+            let mut files = self.notifier.invalidations.0.lock();
+            if let Some(cache) = files.get_mut(&inode_id).and_then(|file| file.sessions.get_mut(&session_id)) {
+                cache.is_watching = true;
+            }
+            Ok(state.get_saved_size(inode_id)?.committed)
+        })
+        .await
+    }
+
+    fn send_invalidations(&self, events: Vec<Event>) {
+        self.service.metrics.invalidations.inc_by(events.len() as u64);
+        self.notifier.handle_events(events);
+    }
+}

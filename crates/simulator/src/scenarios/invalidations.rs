@@ -1,0 +1,166 @@
+//! Clients read a file through a cache without a lease, as a kernel does, while another client changes and saves it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_client::metadata::InodeId;
+use epochfs_client::{Error, ExternalCache, File, OpenOptions};
+use epochfs_runtime::spawn_owned;
+use futures::future::{BoxFuture, join};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::run_without_error;
+use crate::faults::Injector;
+use crate::node::{Node, NodeKind};
+use crate::world::World;
+
+const PATH: &str = "/cached";
+const SAVE_COUNT: u8 = 30;
+const PAUSE_TIME: Duration = Duration::from_secs(25);
+/// A silent client may add 2 s to a save, which takes up to 3 s by itself.
+const MAX_SAVE_TIME: Duration = Duration::from_secs(5);
+const RECONNECTION_TIME: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Default)]
+struct CachedFile {
+    /// No read extends beyond it.
+    size: u64,
+    data: Option<Vec<u8>>,
+    invalidation_count: u64,
+}
+
+#[derive(Default)]
+struct Cache(Mutex<BTreeMap<InodeId, CachedFile>>);
+
+impl Cache {
+    fn update_file<T>(&self, inode_id: InodeId, update: impl FnOnce(&mut CachedFile) -> T) -> T {
+        update(self.0.lock().entry(inode_id).or_default())
+    }
+}
+
+impl ExternalCache for Cache {
+    fn invalidate_file(&self, inode_id: InodeId, size: u64) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            sleep(Duration::from_millis(epochfs_runtime::get_random_u64() % 50)).await;
+            self.update_file(inode_id, |file| {
+                (file.size, file.data) = (file.size.max(size), None);
+                file.invalidation_count += 1;
+            });
+        })
+    }
+}
+
+#[derive(Clone)]
+struct OpenFile {
+    node: Arc<Node>,
+    file: Arc<File>,
+    cache: Arc<Cache>,
+}
+
+impl OpenFile {
+    async fn open(node: Arc<Node>, options: OpenOptions) -> Self {
+        run_without_error(&node.clone(), |client| async move {
+            let cache = Arc::new(Cache::default());
+            client.set_external_cache(cache.clone())?;
+            Ok(Self { node, file: Arc::new(client.open_path(PATH, options).await?), cache })
+        })
+        .await
+    }
+
+    async fn read_through_cache(&self) -> Vec<u8> {
+        let Self { file, cache, .. } = self.clone();
+        run_without_error(&self.node, |_| async move {
+            let cached = cache.update_file(file.get_inode(), |cached| cached.clone());
+            if let Some(data) = cached.data {
+                return Ok(data);
+            }
+            file.watch_data().await?;
+            let data = file.read(0, cached.size).await?.concat();
+            cache.update_file(file.get_inode(), |current| {
+                if current.invalidation_count == cached.invalidation_count {
+                    current.data = Some(data.clone());
+                }
+            });
+            Ok(data)
+        })
+        .await
+    }
+
+    async fn save_change<F: Future<Output = Result<(), Error>> + Send + 'static>(
+        &self,
+        start_change: impl FnOnce(Arc<File>) -> F,
+    ) {
+        let (file, change) = (self.file.clone(), start_change(self.file.clone()));
+        run_without_error(&self.node, |_| async move { change.await.and(file.sync().await) }).await;
+    }
+
+    async fn save_write(&self, expected: &mut Vec<u8>, offset: usize, data: Vec<u8>) {
+        expected.splice(offset..expected.len().min(offset + data.len()), data.clone());
+        self.save_change(|file| async move { file.write(offset as u64, data.into()).await }).await;
+    }
+
+    async fn save_random_change(&self, world: &World, expected: &mut Vec<u8>, value: u8) {
+        let (offset, size) = (world.draw_value(0..=expected.len()), expected.len());
+        match world.draw_value(0..6) {
+            0 => {
+                expected.truncate(offset);
+                self.save_change(|file| async move { file.set_size(offset as u64).await }).await;
+            }
+            1 => {
+                expected[offset..].fill(0);
+                self.save_change(|file| async move { file.punch_hole(offset as u64, size as u64 + 1).await }).await;
+            }
+            2 => self.save_write(expected, size, vec![value; 1000]).await,
+            _ => self.save_write(expected, offset, vec![value; 100]).await,
+        }
+    }
+}
+
+async fn check_caches(files: &[OpenFile], expected: &[u8]) {
+    for file in files {
+        assert!(file.read_through_cache().await == expected, "{} has a stale cache of {PATH}", file.node.machine.name);
+    }
+}
+
+/// Every cache is current when a save returns. That of a paused client is current soon after it resumes, also if the
+/// leader that had its notifications has restarted.
+pub(super) async fn saves_beside_external_caches(injector: Arc<Injector>) {
+    let (cluster, world) = (&injector.cluster, &injector.cluster.world);
+    let [first_node, second_node, third_node] = world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let files = [
+        OpenFile::open(first_node, OpenOptions::CREATE).await,
+        OpenFile::open(second_node, OpenOptions::WRITE).await,
+        OpenFile::open(third_node, world.draw_option([OpenOptions::READ, OpenOptions::WRITE])).await,
+    ];
+    let (reader, reader_world, mut expected) = (files[2].clone(), world.clone(), Vec::new());
+    let _concurrent_reads = spawn_owned(async move {
+        loop {
+            sleep(reader_world.draw_duration(100)).await;
+            reader.read_through_cache().await;
+        }
+    });
+    for value in 1..=SAVE_COUNT {
+        files[world.draw_value(0..2)].save_random_change(world, &mut expected, value).await;
+        // A save does not invalidate the cache of its own client.
+        if world.draw_bool(0.7) {
+            check_caches(&files[2..], &expected).await;
+        }
+    }
+
+    let save_during_pause = async {
+        for value in 1..=2 {
+            let (start_time, size) = (Instant::now(), expected.len());
+            files[0].save_write(&mut expected, size, vec![value; 100]).await;
+            assert!(start_time.elapsed() < MAX_SAVE_TIME, "a paused client has delayed a save of {PATH}");
+            check_caches(&files[1..2], &expected).await;
+        }
+        if world.draw_bool(0.5) {
+            injector.power_off_nodes(&cluster.list_nodes(&[NodeKind::Metadata]), Duration::from_secs(1)).await;
+        }
+    };
+    join(injector.pause_node(&files[2].node, PAUSE_TIME), save_during_pause).await;
+    sleep(RECONNECTION_TIME).await;
+    check_caches(&files[1..], &expected).await;
+}
