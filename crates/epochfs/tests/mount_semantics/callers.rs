@@ -101,7 +101,6 @@ impl WrappedMounts {
             process
         };
         let processes = mount_points.iter().map(start_mount).collect();
-        fs::set_permissions(&mount_points[0], Permissions::from_mode(0o777)).unwrap();
         Self { processes, mount_points, _cluster: cluster }
     }
 
