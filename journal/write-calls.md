@@ -105,7 +105,7 @@ once; if not, it must not be. No local rule satisfies both.
 | Find the call's end by taking the inode lock | Not built. The next call can take the lock first, and the answer comes after the call has returned |
 | Hold a claim on the block until the call has ended | Not built. It is the only exact method for readers too. But unleased clients ask only the storage servers, so those would need locks, and a paused writer would block readers |
 | A `sysctl.d` file in the package | Rejected. It changes all FUSE file systems of the machine, and only moves the limit to 16 MiB |
-| **Write each request at once, and repeat the partial block with the next request of the same call** | Chosen. Completed calls leave no mixed block; before, three io_uring writers left one in most of 30 rounds. A concurrent read can still see the first part |
+| **Write each request at once, and repeat the partial block with the next request of the same call** | Chosen at first, and replaced by the next section. Completed calls leave no mixed block; before, three io_uring writers left one in most of 30 rounds. A concurrent read can still see the first part |
 
 The last option was rejected at first because a wrong guess restores old data. It needs no guess: `fuse_direct_write_iter`
 adds the whole call's length to the thread's `write_bytes` before the first request, also in an io_uring worker. An equal
@@ -116,10 +116,63 @@ not use it. The repeated bytes overlap the previous write, so the stride detecto
 With 8 fio jobs of 47,008-byte io_uring writes, in the setup above, the rate was 389, 675 and 682 MiB/s before, and 681,
 629 and 644 after. The mount's CPU was 4.05, 2.41 and 2.23 s/GiB before, and 2.74 to 2.87 after.
 
+## Keeping the promises without inspection
+
+The repetition left two wrong answers. A concurrent reader saw the first part of a block. And without the counter (Linux
+6.1, another PID namespace, no `CAP_SYS_PTRACE`) blocks stayed mixed. An ignored `prlimit` error also mixed a quarter of the
+rounds of plain 1 MiB writes. I had ranked visibility at the return of `write` above atomicity, but only atomicity is a
+promise. So the unfinished block, the tail, is retained again. What the first version lacked is an exact end of the call.
+
+| Option | Outcome |
+|---|---|
+| `max_write` of 255 pages plus one byte, whose length marks a continuation | Rejected. Vectors and exact multiples stay ambiguous, and aligned 1 MiB writes to a null server were 7 to 44% slower |
+| Write the tail after a timeout | Rejected as the rule, because a descheduled caller mixes the block |
+| Take the inode lock with `FUSE_NOTIFY_INVAL_ENTRY`, naming the file as the parent | Not built. It relies on the order of a lock and a type check, and nothing would show that a kernel has changed it |
+| Open the file by its handle, and take the lock with a system call | Not built. It needs `CAP_DAC_READ_SEARCH` |
+| **`removexattr` by the mount, on an unlisted alias of the inode** | Chosen. The VFS sends the request under the exclusive inode lock, so its arrival proves that no write call is running. It needs no privilege and no `/proc` |
+
+The lock was rejected earlier because the next call can take it first. That is harmless: joining a tail with the next call
+only delays it. `fsync`, `setattr` and `fallocate` hold the same lock, and need no barrier.
+
+- Not every request may wait for a barrier. A lookup can hold the directory lock that the alias needs, `SEEK_END` holds
+  the inode lock, and a page read holds a page that the write invalidates. They add the tail to their result instead.
+- An overlapping write under the shared lock blocks the barrier too. It waits with a timeout, after which the other call
+  gets a short count.
+- A recall of the exclusive lease waits for the tail, so a mount that opens the file later reads it.
+- The counter's increase is an upper bound of the call's length. If a request uses it up, nothing is retained.
+- A synchronous write cannot retain anything. Under the exclusive lease, others wait for its block. Otherwise a full
+  request gets a short count at the block boundary. That leaves synchronous vectors of many segments on a shared file, which
+  keep the repetition. Any request of 256 bytes could belong to one, so refusing them would refuse nearly all synchronous
+  writes of these callers.
+
+Two wrong guesses were found by tests. I expected a failed second request to end the call with a short count, but io_uring
+repeats the rest at once, which gave the mixed block with a full count. The refusal is therefore given twice. And a first
+version took a request beyond the kernel's size as proof of the exclusive lock, and waited only 200 ms after a full request.
+It mixed one block in five runs at a load average of 160; I changed both, and do not know which was the cause.
+
+## Telling `ftruncate` from a rollback
+
+After a failed asynchronous write, `fuse_do_truncate` sends a `SETATTR` that equals that of `ftruncate` in every field.
+
+| Option | Outcome |
+|---|---|
+| Refuse it if the caller is in `io_submit` or io_uring (the first version) | A failed inspection truncated a saved 1 MiB to 0 bytes |
+| Refuse the truncation that follows a failed write request | Not enough: a write that fails with `EFAULT` sends no request |
+| Refuse a truncation to the kernel's size | Not enough: the mount can raise that size while the request is under way |
+| Require the query of `security.capability` that precedes `ftruncate` | Not enough: `O_TRUNC`, `chown` and `fallocate` send it too |
+| **All three, unless inspection shows `ftruncate`** | Chosen. An application's call at the outdated size gets `EINTR`, and succeeds when it is repeated; a rollback is never repeated |
+
+## RHEL 8
+
+Before Linux 5.7, `/proc/TID/syscall` takes `cred_guard_mutex`, which `execve` holds while it resolves its path. RHEL 8 passes
+the check of FUSE features. I had no such kernel to test the retention on, so the mount refuses every release before 5.11, the
+documented minimum, instead of only turning inspection off.
+
 ## Split reads
 
 A read that the kernel splits inside a block could return two versions of it. The first request now reads up to the
-block's end, and the next request of the same call starts with those bytes.
+block's end, and the next request of the same call starts with those bytes. Without inspection the next request may be a new
+call, which needs current bytes. It reads the block again, and fails with `EINTR` only if both parts have changed.
 
 ## The offset after an append
 
