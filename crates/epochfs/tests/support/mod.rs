@@ -36,10 +36,12 @@ impl TestCluster {
     }
 
     /// `options` are more arguments of `epochfs local up`, such as `["--session-timeout", "5s"]`.
+    /// `$EPOCHFS_TEST_CLUSTER_OPTIONS` adds to them.
     pub fn start_with_options(server_count: usize, mount_count: usize, options: &[&str]) -> Self {
         let directory = tempfile::Builder::new().prefix("epochfs-test-").tempdir().unwrap();
         let mut command = create_command(&["local", "up"]);
         command.arg(directory.path()).args(options);
+        command.args(std::env::var("EPOCHFS_TEST_CLUSTER_OPTIONS").unwrap_or_default().split_whitespace());
         command.args(["--servers", &server_count.to_string(), "--mounts", &mount_count.to_string()]);
         let output = expect_success(&mut command);
         let cluster = LocalCluster::open(directory.path(), Path::new(EXECUTABLE)).unwrap();
