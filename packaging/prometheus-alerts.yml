@@ -74,6 +74,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has read data that failed its checksums."
           remedy: Check the server's disks, drain it if they are failing, and run `epochfs verify`.
+      - alert: EpochfsLinkFailed
+        expr: increase(epochfs_storage_relayed_requests_total[30m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has relayed requests for a node that cannot reach another server."
+          remedy: "`epochfs status` names the link while it is down."
       - alert: EpochfsClientEvicted
         expr: increase(epochfs_metadata_timed_out_sessions_total[15m]) > 0
         labels: { severity: info }

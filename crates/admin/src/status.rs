@@ -138,7 +138,7 @@ fn diagnose_clients(clients: &[ClientStatus]) -> Option<Diagnosis> {
     let example = silent_clients.iter().max_by_key(|client| (client.recalled_lease_count, client.idle_time))?;
     let message = format!(
         "{} of {} clients are paused, dead or cut off; {} (session {}) has been silent for {} s, and other clients wait \
-         for {} of its files.",
+         for {} of its leases.",
         silent_clients.len(),
         clients.len(),
         example.client_name,

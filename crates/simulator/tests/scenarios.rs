@@ -109,7 +109,7 @@ fn missing_release_rule_is_detected() {
 
 #[test]
 fn missing_truncate_generation_is_detected() {
-    require_detection(Safeguard::TruncateGeneration, "duplicated_requests");
+    require_detection(Safeguard::TruncateGeneration, "shrinks_of_a_shared_file");
 }
 
 #[test]

@@ -15,7 +15,6 @@ use super::{Leader, RequestResult};
 use crate::state::{Change, EndOffset, Repair, Topic};
 
 const MAX_CONCURRENT_REPAIR_COUNT: usize = 64;
-const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
 /// If a writer has not answered a `FenceWrites` within this time, all groups are truncated.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -45,13 +44,12 @@ impl Leader {
 
     /// Runs each [`Repair::TruncateStoredGroups`]. The files of a batch share one search of the storage servers.
     pub(super) async fn run_batched_truncations(&self) -> RequestResult<()> {
-        let batch_length = FindStoredFiles::MAX_FILE_COUNT;
         loop {
             let files = self.wait_for_state(&[Topic::Repairs], |state| {
-                let files = state.list_batched_truncations().take(MAX_CONCURRENT_BATCH_COUNT * batch_length);
+                let files = state.list_batched_truncations().take(FindStoredFiles::MAX_FILE_COUNT);
                 Ok(Some(Vec::from_iter(files)).filter(|files| !files.is_empty()))
             });
-            try_join_all(files.await?.chunks(batch_length).map(|batch| self.truncate_batch(batch))).await?;
+            self.truncate_batch(&files.await?).await?;
         }
     }
 
