@@ -5,8 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use epochfs_data_client::{WriteData, split_into_requests};
 use epochfs_map::Layout;
-use epochfs_protocol::MAX_FRAGMENT_COUNT;
 use epochfs_runtime::{Buffer, record_coverage};
+use epochfs_types::MAX_RANGE_COUNT;
 
 use crate::extent_map::{ExtentMap, get_total_length, slice_chunks};
 
@@ -24,7 +24,7 @@ pub(crate) fn build_requests(layout: Layout, dirty: ExtentMap) -> Vec<WriteData>
             let piece_chunks = slice_chunks(run.start, &run_chunks, &piece);
             match batches.last_mut().filter(|(ranges, _)| can_join(layout, ranges, &piece)) {
                 Some((ranges, chunks)) => {
-                    record_coverage("write: fragment added to a request");
+                    record_coverage("write: range added to a request");
                     ranges.push(piece);
                     chunks.extend(piece_chunks);
                 }
@@ -40,7 +40,7 @@ pub(crate) fn build_requests(layout: Layout, dirty: ExtentMap) -> Vec<WriteData>
 
 fn can_join(layout: Layout, ranges: &[Range<u64>], piece: &Range<u64>) -> bool {
     let is_short = |range: &Range<u64>| range.end - range.start < MIN_SEPARATE_BYTES;
-    ranges.len() < MAX_FRAGMENT_COUNT
+    ranges.len() < MAX_RANGE_COUNT
         && is_short(&ranges[0])
         && is_short(piece)
         && split_into_requests(layout, ranges[0].start..piece.end).nth(1).is_none()
@@ -69,7 +69,7 @@ mod tests {
 
     const STRIPE_BYTES: u64 = 1 << 20;
 
-    /// Returns the start offsets of the fragments of each request for `writes`, which are offsets and lengths.
+    /// Returns the start offsets of the ranges of each request for `writes`, which are offsets and lengths.
     fn list_requests(writes: impl IntoIterator<Item = (u64, u64)>) -> Vec<Vec<u64>> {
         let mut dirty = ExtentMap::default();
         writes.into_iter().for_each(|(offset, length)| dirty.insert_extent(offset, vec![1; length as usize].into()));
@@ -87,8 +87,8 @@ mod tests {
     }
 
     #[test]
-    fn request_has_a_bounded_number_of_fragments() {
-        let requests = list_requests((0..=MAX_FRAGMENT_COUNT as u64).map(|index| (2 * index, 1)));
-        assert_eq!(Vec::from_iter(requests.iter().map(Vec::len)), [MAX_FRAGMENT_COUNT, 1]);
+    fn request_has_a_bounded_number_of_ranges() {
+        let requests = list_requests((0..=MAX_RANGE_COUNT as u64).map(|index| (2 * index, 1)));
+        assert_eq!(Vec::from_iter(requests.iter().map(Vec::len)), [MAX_RANGE_COUNT, 1]);
     }
 }

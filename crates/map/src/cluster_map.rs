@@ -7,7 +7,7 @@ use epochfs_types::{Epoch, FeatureVersion, GroupIndex, Incarnation, Revision, Se
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{CredentialTable, Group, Route, RoutingDelta, RoutingServer};
+use crate::{CodingSettings, CredentialTable, Group, Route, RoutingDelta, RoutingServer};
 
 /// The administrative state of a storage server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +120,9 @@ pub struct ClusterMap {
     pub credentials: CredentialTable,
     /// The pace of backfill.
     pub migration: MigrationSettings,
+    /// Whether writes are coded, and when they are converted.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub coding: CodingSettings,
     /// The messages, records and leases that the cluster may use. It never decreases.
     #[serde(with = "epochfs_types::since_v2")]
     pub feature_version: FeatureVersion,
@@ -147,6 +150,9 @@ pub struct MapDelta {
     pub credentials: CredentialTable,
     /// The pace of backfill.
     pub migration: MigrationSettings,
+    /// Whether writes are coded, and when they are converted.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub coding: CodingSettings,
     /// The messages, records and leases that the cluster may use. It never decreases.
     #[serde(with = "epochfs_types::since_v2")]
     pub feature_version: FeatureVersion,
@@ -177,6 +183,7 @@ impl ClusterMap {
                 .then(|| (self.ended_sessions_revision, self.ended_sessions.clone())),
             credentials: self.credentials.compute_changes(base_revision),
             migration: self.migration.clone(),
+            coding: self.coding,
             feature_version: self.feature_version,
         }
     }
@@ -187,7 +194,7 @@ impl ClusterMap {
             return false;
         }
         (self.revision, self.epoch, self.migration) = (delta.revision, delta.epoch, delta.migration);
-        self.feature_version = delta.feature_version;
+        (self.feature_version, self.coding) = (delta.feature_version, delta.coding);
         self.groups.resize(delta.group_count as usize, Group::default());
         for (index, group) in delta.groups {
             self.groups[index.to_usize()] = group;
@@ -221,6 +228,7 @@ impl ClusterMap {
             routes: routes.collect(),
             revoked_node_ids: self.credentials.list_revoked_node_ids(base_epoch),
             servers: servers.collect(),
+            placement: self.compute_holder_placement().0,
             feature_version: self.feature_version,
         }
     }

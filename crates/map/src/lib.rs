@@ -3,6 +3,7 @@
 //! Invariant: this crate uses no clock, random source or I/O.
 
 mod cluster_map;
+mod coding;
 mod credentials;
 mod group;
 mod placement;
@@ -10,6 +11,7 @@ mod planner;
 mod routing;
 
 pub use cluster_map::{ClusterMap, Exclusion, MapDelta, MigrationSettings, Server, ServerState};
+pub use coding::{CodingSettings, HolderPlacement, WidthLimit};
 pub use credentials::{Credential, CredentialKind, CredentialTable, Revocation};
 pub use group::{Configuration, DataLoss, ExistingFiles, FormerMember, Group, Member, Proposal};
 pub use placement::Layout;

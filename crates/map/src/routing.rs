@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use epochfs_types::{CredentialId, Epoch, FeatureVersion, GroupIndex, REPLICA_COUNT, ServerId};
 use serde::{Deserialize, Serialize};
 
+use crate::HolderPlacement;
+
 /// A group's active configuration, as clients see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
@@ -34,6 +36,8 @@ pub struct RoutingMap {
     pub servers: BTreeMap<ServerId, RoutingServer>,
     /// By group index. `None` until the group's first configuration activates.
     pub routes: Vec<Option<Route>>,
+    /// Selects the holders of new coded writes.
+    pub placement: HolderPlacement,
     /// The messages, records and leases that the cluster may use. It never decreases.
     pub feature_version: FeatureVersion,
 }
@@ -49,6 +53,9 @@ pub struct RoutingDelta {
     pub group_count: u32,
     /// The changed routes.
     pub routes: Vec<(GroupIndex, Route)>,
+    /// Selects the holders of new coded writes.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub placement: HolderPlacement,
     /// The nodes' credentials that were revoked after `base_epoch`.
     #[serde(with = "epochfs_types::since_v2")]
     pub revoked_node_ids: Vec<CredentialId>,
@@ -67,6 +74,7 @@ impl RoutingMap {
         }
         (self.epoch, self.feature_version) = (delta.epoch, delta.feature_version);
         self.servers.clone_from(&delta.servers);
+        self.placement.clone_from(&delta.placement);
         self.routes.resize(delta.group_count as usize, None);
         for (index, route) in &delta.routes {
             self.routes[index.to_usize()] = Some(*route);

@@ -157,6 +157,20 @@ pub struct ServerStatistics {
     pub corrupt_extent_count: u64,
     /// Corrupt extents that were replaced with a valid copy, or are no longer stored.
     pub repaired_extent_count: u64,
+    /// The server's part in coded writes.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub coding: CodingStatistics,
+}
+
+/// A storage server's gauges and counters of coded writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CodingStatistics {
+    /// Bytes of the fragments that it holds. They are not part of [`ServerStatistics::stored_bytes`].
+    pub fragment_bytes: u64,
+    /// The part of [`ServerStatistics::stored_bytes`] that is only reserved, for the conversion of coded extents.
+    pub reserved_bytes: u64,
+    /// Number of corrupt fragments that it holds now.
+    pub corrupt_fragment_count: u64,
 }
 
 /// The reply to a [`Heartbeat`].

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use epochfs_map::{MapDelta, Member};
 use epochfs_types::{
-    Checksums, DataId, Epoch, Extent, Generation, GroupIndex, RequestId, Revision, ServerId, SessionId, Version,
-    VersionRange,
+    Checksums, DataId, Descriptor, Epoch, Extent, Generation, GroupIndex, PayloadRanges, RequestId, Revision, ServerId,
+    SessionId, Version, VersionRange,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Fragments;
 use crate::metadata::Timestamp;
 use crate::storage::WriteSummary;
 
@@ -21,7 +21,7 @@ crate::define_methods! {
     203, Server: GetLogEnds => Result<Vec<Option<Version>>, PeerRefusal>;
     204, Server: StageTails => Result<Vec<Option<StagedCopy>>, PeerRefusal>;
     205, Server: ListExtents => Result<ExtentList, PeerRefusal>;
-    206, Server: FetchExtents => Result<Vec<(Extent, Checksums)>, PeerRefusal>;
+    206, Server: FetchExtents => Result<FetchedExtents, PeerRefusal>;
     207, Server: Ping => Result<(), PeerRefusal>;
     208, Server: GetMapDelta => MapDelta;
     209, Server: HoldSpace => Result<HoldResponse, PeerRefusal>;
@@ -74,7 +74,7 @@ pub struct GroupFence {
 /// One entry of a group's history. The payload of a data extent travels beside it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
-    /// The byte range and its version. For data, it is the span of the [`Fragments`] that are stored.
+    /// The byte range and its version. For data, it is the span of the [`PayloadRanges`] that are stored.
     pub extent: Extent,
     /// The request that caused the record.
     pub origin: RecordOrigin,
@@ -99,6 +99,8 @@ pub enum RecordOrigin {
         /// The file's new generation.
         generation: Generation,
     },
+    /// The conversion of a coded extent to three copies. It changes no size, time or generation.
+    Conversion,
 }
 
 /// Sends a record from the primary to another member, which replies once it has received it and once it has synced it.
@@ -109,7 +111,10 @@ pub struct Append {
     /// The record's sequence number. 0 stands for the tail that the configuration started with.
     pub sequence: u64,
     /// `None` if the record has been sent before, and the sender only waits for the replies.
-    pub record: Option<(Record, Fragments)>,
+    pub record: Option<(Record, PayloadRanges)>,
+    /// The descriptor of a coded `record`, whose own ranges and payload are then empty.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub descriptor: Option<Arc<Descriptor>>,
 }
 
 /// A reply to an [`Append`]. It covers all earlier records of the group too.
@@ -211,6 +216,9 @@ pub struct ListExtents {
     pub versions: Vec<VersionRange>,
     /// Restricts the list to the extents that overlap these offsets of one file.
     pub file_range: Option<(DataId, Range<u64>)>,
+    /// Restricts the list to coded extents. `file_range` is then ignored.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub is_coded_only: bool,
 }
 
 /// The reply to [`ListExtents`].
@@ -224,9 +232,9 @@ pub struct ExtentList {
     pub stored_bytes: Option<u64>,
 }
 
-/// Returns the fragments of `extents` that the receiver still holds. Their payloads are concatenated in the reply's.
+/// Returns the parts of `extents` that the receiver still holds. Their payloads are concatenated in the reply's.
 ///
-/// A missing fragment belongs to a deleted file, or is superseded by a durable record.
+/// A missing part belongs to a deleted file, or is superseded by a durable record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchExtents {
     /// The group's active configuration.
@@ -235,6 +243,16 @@ pub struct FetchExtents {
     pub extents: Vec<Extent>,
     /// It decides what the request waits for.
     pub purpose: FetchPurpose,
+}
+
+/// The reply to [`FetchExtents`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FetchedExtents {
+    /// Each extent, with the checksums of its payload.
+    pub extents: Vec<(Extent, Checksums)>,
+    /// The descriptors of the coded ones.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub descriptors: BTreeMap<Version, Arc<Descriptor>>,
 }
 
 /// The reason for a [`FetchExtents`].

@@ -3,6 +3,7 @@
 use epochfs_types::ServerId;
 use serde::{Deserialize, Serialize};
 
+use crate::coding::{CheckFragments, PutFragment};
 use crate::storage::{Fence, FindStoredFiles, GetEndOffset, GetEndOffsets, Read, Refusal, Truncate, Write, WriteStage};
 use crate::{Method, Role};
 
@@ -78,4 +79,4 @@ macro_rules! implement_relayable {
     )*};
 }
 
-implement_relayable!(Truncate, GetEndOffset, GetEndOffsets, FindStoredFiles);
+implement_relayable!(Truncate, GetEndOffset, GetEndOffsets, FindStoredFiles, PutFragment, CheckFragments);

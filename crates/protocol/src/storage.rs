@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use epochfs_map::{Layout, RoutingDelta};
 use epochfs_types::{
-    Checksums, DataId, Epoch, Generation, GroupIndex, RequestId, ServerId, SessionId, Version, VersionRange,
+    Checksums, DataId, Descriptor, Epoch, Generation, GroupIndex, PayloadRanges, RequestId, ServerId, SessionId,
+    Version, VersionRange,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Fragments;
+use crate::coding::CodedExtent;
 use crate::metadata::Timestamp;
 
 crate::define_methods! {
@@ -86,6 +87,19 @@ pub enum Refusal {
     /// The member lacks the data, and cannot copy it now. The servers that have it may be restarting.
     #[error("no reachable server has the data")]
     DataUnreachable,
+    /// A receipt of a coded write is older than the group's configuration or its holder's incarnation, or its holder is
+    /// not active, not up or in another holder's failure domain. Renew the receipts. This attempt had no effect.
+    #[error("a receipt is not valid in the current map")]
+    StaleReceipt,
+    /// The fragments of a coded write may have been released. Send the payload, with the same request ID.
+    #[error("the request's fragments may have been released")]
+    Fenced,
+    /// The holder does not store the fragment. For a renewal, a corrupt fragment counts as missing.
+    #[error("the server does not store the fragment")]
+    FragmentMissing,
+    /// The holder is too full for fragments. A replicated write may still fit.
+    #[error("the server is too full to accept fragments")]
+    HolderFull,
 }
 
 /// Writes byte ranges, atomically. It is sent to the primary of the group that stores `offset`.
@@ -115,8 +129,8 @@ pub struct Write {
 /// What a [`Write`] stores.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WriteContent {
-    /// The payload. Its fragments lie within one stripe, and span at most `MAX_EXTENT_BYTES`.
-    Data(Fragments),
+    /// The payload. Its ranges lie within one stripe, and span at most `MAX_EXTENT_BYTES`.
+    Data(PayloadRanges),
     /// A tombstone. It may span stripes, and applies to all those that this group stores.
     Zeros {
         /// Number of bytes.
@@ -127,6 +141,9 @@ pub enum WriteContent {
     /// The payload of an earlier attempt that was never acknowledged. The group may have applied it, or the primary may
     /// have retained it when it refused that attempt.
     Resent,
+    /// The *commit* of a coded write, which has no payload. The descriptor must match the write's group, file, session,
+    /// request ID and offset, and the write must not be shared.
+    Coded(Arc<Descriptor>),
 }
 
 /// A primary retains refused payloads of at least this size. For smaller ones, a further round trip would cost more.
@@ -141,7 +158,8 @@ pub enum WriteStage {
     Saved,
 }
 
-/// Reads a byte range within one stripe, from any member. The reply's payload has `length` bytes; holes are zeros.
+/// Reads a byte range within one stripe, from any member. The reply's payload has
+/// the bytes that are not coded; holes are zeros.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
     /// The sender's map.
@@ -175,6 +193,12 @@ pub struct ReadResponse {
     /// Number of bytes of the range that lie outside holes.
     #[serde(with = "epochfs_types::since_v2")]
     pub stored_bytes: u64,
+    /// The parts of the range that the reader must fetch from holders. It is empty with [`Read::omit_payload`].
+    ///
+    /// The payload omits their ranges: it is the concatenation of all other bytes, and `checksums` treats it as
+    /// contiguous from the read's offset.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub coded_extents: Vec<CodedExtent>,
 }
 
 /// Returns the routing changes after `known_epoch`. Storage servers and the map service answer it.

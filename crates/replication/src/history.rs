@@ -3,7 +3,7 @@
 //! Both are part of the store's format: fields and variants may only be appended under a new format version.
 
 use epochfs_protocol::peer::{FileState, GroupTables, Record, RecordOrigin, Tail};
-use epochfs_types::{Epoch, ExtentKind, RequestId, Revision, Version, VersionRange};
+use epochfs_types::{Epoch, RequestId, Revision, Version, VersionRange};
 use serde::{Deserialize, Serialize};
 
 use crate::VersionSet;
@@ -108,11 +108,12 @@ impl History {
                 if shared_write_time.is_some() {
                     let FileState { shared_writes, version, .. } = self.tables.files.entry(extent.data_id).or_default();
                     shared_writes.last_write_time = shared_writes.last_write_time.max(shared_write_time);
-                    if extent.kind == ExtentKind::Data && extent.get_range().end > shared_writes.end_offset {
+                    if extent.kind.has_data() && extent.get_range().end > shared_writes.end_offset {
                         (shared_writes.end_offset, *version) = (extent.get_range().end, extent.version);
                     }
                 }
             }
+            RecordOrigin::Conversion => {}
             RecordOrigin::Truncate { generation } => {
                 let file = self.tables.files.entry(extent.data_id).or_default();
                 file.generation = generation;

@@ -6,6 +6,7 @@
 //!
 //! Invariant: this crate uses no clock, random source or I/O.
 
+mod coded_commit;
 mod history;
 mod ordering;
 mod reconfiguration;

@@ -1,10 +1,14 @@
 //! The assignment of versions by the primary, their acceptance by the other members, and the two watermarks.
 
+use std::collections::BTreeMap;
+
+use epochfs_map::Server;
 use epochfs_protocol::peer::{PeerRefusal, Record, RecordOrigin};
 use epochfs_protocol::storage::{Refusal, Truncate, Write, WriteContent};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::{Epoch, Extent, ExtentKind, MAX_FILE_SIZE_BYTES, SessionId, Version};
+use epochfs_types::{Epoch, Extent, ExtentKind, MAX_FILE_SIZE_BYTES, ServerId, SessionId, Version};
 
+use crate::coded_commit::check_coded_commit;
 use crate::{Replica, SessionState, Update};
 
 /// The primary's decision about a request.
@@ -28,11 +32,12 @@ pub enum Acceptance {
 impl Replica {
     /// Orders `write`, which is valid, and whose fence the caller has checked while holding this replica's lock.
     ///
-    /// `has_space` says whether all members can store its payload.
+    /// `has_space` says whether all members can store its data. The caller has read `servers` under the same lock.
     pub fn assign_write(
         &self,
         write: &Write,
         (session_id, session): (SessionId, &mut SessionState),
+        servers: &BTreeMap<ServerId, Server>,
         has_space: bool,
     ) -> Result<Assignment, Refusal> {
         self.check_primary(write.fence.epoch)?;
@@ -51,8 +56,10 @@ impl Replica {
             }
         }
         let (kind, length) = match &write.content {
-            WriteContent::Data(fragments) => {
-                (ExtentKind::Data, fragments.get_span().map_or(0, |span| span.end - span.start))
+            WriteContent::Data(ranges) => (ExtentKind::Data, ranges.get_span().map_or(0, |span| span.end - span.start)),
+            WriteContent::Coded(descriptor) => {
+                check_coded_commit(descriptor, self.get_phase().epoch, session, servers)?;
+                (ExtentKind::Coded, descriptor.ranges.get_span().map_or(0, |span| span.end - span.start))
             }
             WriteContent::Zeros { length } => (ExtentKind::Tombstone, *length),
             WriteContent::Resent => return Err(Refusal::WriteLost),

@@ -15,6 +15,8 @@ pub struct SessionState {
     pub(crate) no_space_request_ids: BTreeSet<RequestId>,
     /// Highest epoch whose delta the server has sent to the session.
     notified_epoch: Epoch,
+    /// Highest request ID of which this server has released a fragment.
+    fenced_request_id: Option<RequestId>,
 }
 
 impl SessionState {
@@ -27,6 +29,15 @@ impl SessionState {
     /// Returns whether `request_id` can only belong to a delayed duplicate.
     pub fn is_finished(&self, request_id: RequestId) -> bool {
         request_id < self.lowest_unsaved_request_id
+    }
+
+    /// Refuses the coded commits up to `request_id`. Call it under the lock of the group whose fragment is released.
+    pub fn fence_coded_commits(&mut self, request_id: RequestId) {
+        self.fenced_request_id = self.fenced_request_id.max(Some(request_id));
+    }
+
+    pub(crate) fn is_fenced(&self, request_id: RequestId) -> bool {
+        Some(request_id) <= self.fenced_request_id
     }
 
     /// Returns `true` once for each epoch, so that a burst of refusals carries the delta only once.

@@ -1,10 +1,10 @@
 //! Scripted histories of one group. The simulator checks the same code under random faults.
 
 use epochfs_map::{Configuration, FormerMember, Group, Layout, Member, Proposal};
-use epochfs_protocol::Fragments;
 use epochfs_protocol::metadata::Timestamp;
 use epochfs_protocol::peer::{PeerRefusal, Tail};
 use epochfs_protocol::storage::{Fence, Refusal, Truncate, Write, WriteContent, WriteSummary};
+use epochfs_types::PayloadRanges;
 use epochfs_types::*;
 
 use crate::*;
@@ -100,12 +100,12 @@ impl TestGroup {
             generation: Generation(0),
             shared_write_time: Some(Timestamp(request_id as i64)),
             offset: request_id * 100,
-            content: WriteContent::Data(Fragments::from_contiguous(request_id * 100, &[1; 100])),
+            content: WriteContent::Data(PayloadRanges::from_contiguous(request_id * 100, &[1; 100])),
         }
     }
 
     fn assign_write(&mut self, primary: usize, write: &Write, has_space: bool) -> Result<Assignment, Refusal> {
-        self.replicas[primary].assign_write(write, (SESSION_ID, &mut self.session), has_space)
+        self.replicas[primary].assign_write(write, (SESSION_ID, &mut self.session), &Default::default(), has_space)
     }
 
     fn append_assignment(&mut self, assignment: Assignment, receivers: &[usize]) {

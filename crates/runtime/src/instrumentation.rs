@@ -21,6 +21,12 @@ pub enum Safeguard {
     DirectoryWatermark,
     /// A group applies each request ID at most once.
     Deduplication,
+    /// A primary commits a coded write only if its holders are active, up, not restarted and in distinct domains.
+    HolderCheck,
+    /// A primary refuses a receipt that is older than its configuration.
+    ReceiptEpoch,
+    /// A primary refuses the commit of a request whose fragments it may have released.
+    CommitFence,
     /// A former member is released only when three members are complete.
     ReleaseRule,
     /// The status counts the copies of data that was written before a group's last release.

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_map::{ClusterMap, Group, Layout, Member, ServerState};
-use epochfs_protocol::Fragments;
 use epochfs_protocol::storage::{Fence, Read, Write, WriteContent};
 use epochfs_runtime::spawn;
 use epochfs_types::{
-    BLOCK_SIZE_BYTES, DataId, Epoch, Generation, GroupIndex, REPLICA_COUNT, RequestId, ServerId, SessionId,
+    BLOCK_SIZE_BYTES, DataId, Epoch, Generation, GroupIndex, PayloadRanges, REPLICA_COUNT, RequestId, ServerId,
+    SessionId,
 };
 use tokio::time::{sleep, timeout};
 
@@ -167,7 +167,7 @@ fn create_write(fence: Fence, offset: u64, request_id: RequestId) -> (Write, Byt
         generation: Generation(0),
         shared_write_time: None,
         offset,
-        content: WriteContent::Data(Fragments::from_contiguous(offset, &payload)),
+        content: WriteContent::Data(PayloadRanges::from_contiguous(offset, &payload)),
     };
     (request, payload)
 }

@@ -7,18 +7,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochfs_protocol::peer::{AdvanceDurable, Append, AppendResponse, GroupFence, PeerRefusal, Record, RecordOrigin};
 use epochfs_protocol::storage::Refusal;
-use epochfs_protocol::{Fragment, Fragments};
 use epochfs_replication::{Acceptance, Assignment, Phase, Update};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_store::{LogPosition, NewExtent, Operation, StoreError};
+use epochfs_store::{LogPosition, StoreError};
 use epochfs_transport::{Call, Request, Responder};
-use epochfs_types::{Checksums, Extent, ExtentKind, GroupIndex, Version};
+use epochfs_types::{GroupIndex, Version};
 use futures::future::{join, join3};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::admission::MAX_QUEUE_DELAY;
 use crate::group::LockedGroup;
 use crate::peer::{OVERDUE_INTERVAL, Peer};
+use crate::record_content::RecordContent;
 use crate::server::{CALL_TIMEOUT, HOLD_TIMEOUT, Server, create_backoff};
 use crate::space::Reservation;
 use crate::window::Window;
@@ -114,7 +114,7 @@ impl Server {
         group: GroupIndex,
         locked: &mut LockedGroup,
         assignment: Assignment,
-        (fragments, payload): (Fragments, Bytes),
+        content: RecordContent,
         mut reservations: [Option<Reservation>; 2],
     ) -> Result<Option<Replication>, StoreError> {
         let Some(peers) = locked.get_primary_configuration().and_then(|active| self.get_other_members(active)) else {
@@ -122,9 +122,9 @@ impl Server {
         };
         let (version, record, payload) = match assignment {
             Assignment::New(record) => {
-                commit_record(locked, record.clone(), &fragments, payload.clone())?;
-                self.metrics.client_written_bytes.inc_by(payload.len() as u64);
-                (record.extent.version, Some((record, fragments)), payload)
+                commit_record(locked, record.clone(), &content)?;
+                self.metrics.client_written_bytes.inc_by(content.get_data_bytes());
+                (record.extent.version, Some(record), content.get_payload())
             }
             Assignment::Existing(version) => (version, None, Bytes::new()),
         };
@@ -133,7 +133,10 @@ impl Server {
         let deliveries = std::array::from_fn(|index| {
             let (peer, reservation) = (peers[index].clone(), reservations[index].take());
             let fence = GroupFence { server_id: peer.server_id, group, epoch: version.epoch };
-            let request = Append { fence, sequence: version.sequence, record: record.clone() };
+            let request = match &record {
+                Some(record) => content.create_append(fence, record.clone()),
+                None => Append { fence, sequence: version.sequence, record: None, descriptor: None },
+            };
             let call = peer.get_replication_channel(group).start_call(&request, payload.clone().into());
             Delivery {
                 peer,
@@ -223,34 +226,27 @@ impl Server {
 
     /// Stores the record once its predecessor is stored, and returns the log position that makes it durable.
     async fn accept_record(&self, append: Append, payload: Bytes) -> Result<LogPosition, PeerRefusal> {
-        let Append { fence, sequence, mut record } = append;
+        let Append { fence, sequence, record, descriptor } = append;
         let version = Version { epoch: fence.epoch, sequence };
         self.admit_group_request(&fence).await?;
-        if let Some((Record { extent, origin }, fragments)) = &record {
-            let has_valid_fragments = match extent.kind {
-                ExtentKind::Data => fragments
-                    .get_span()
-                    .is_some_and(|span| (span.start, span.end - span.start) == (extent.offset, extent.length)),
-                ExtentKind::Tombstone => fragments.0.is_empty(),
-            };
-            if extent.version != version || !has_valid_fragments || fragments.get_payload_bytes() != payload.len() {
+        let validate_record = |(record, ranges): (Record, _)| {
+            if record.extent.version != version {
                 return Err(PeerRefusal::Invalid);
             }
-            if !fragments.verify_payload(&payload) {
-                return Err(PeerRefusal::Corrupt);
-            }
-            if let RecordOrigin::Write { session_id, lowest_unsaved_request_id, .. } = *origin {
+            let content = RecordContent::from_append(&record.extent, ranges, descriptor, payload)?;
+            if let RecordOrigin::Write { session_id, lowest_unsaved_request_id, .. } = record.origin {
                 self.sessions.update_session(session_id, |session| session.raise_bound(lowest_unsaved_request_id));
             }
-        }
+            Ok((record, content))
+        };
+        let mut record = record.map(validate_record).transpose()?;
         // A request without a record waits for the record itself, which is the predecessor of the next one.
         let awaited_sequence = sequence.saturating_add(u64::from(record.is_none()));
         let accept = pin!(self.groups.wait_for_predecessor(fence.group, awaited_sequence, |mut locked| {
             match locked.check_append(version) {
                 Ok(Acceptance::Present) => Some(Ok(locked.extents.get_last_position())),
-                Ok(Acceptance::Next) => record.take().map(|(record, fragments)| {
-                    commit_record(&mut locked, record, &fragments, payload.clone())
-                        .map_err(|_| PeerRefusal::StoreUnavailable)
+                Ok(Acceptance::Next) => record.take().map(|(record, content)| {
+                    commit_record(&mut locked, record, &content).map_err(|_| PeerRefusal::StoreUnavailable)
                 }),
                 Err(PeerRefusal::OutOfSequence) => None,
                 Err(refusal) => Some(Err(refusal)),
@@ -260,23 +256,8 @@ impl Server {
     }
 }
 
-fn commit_record(
-    locked: &mut LockedGroup,
-    record: Record,
-    fragments: &Fragments,
-    payload: Bytes,
-) -> Result<LogPosition, StoreError> {
-    let build_extent = |(Fragment { range, checksums }, indexes): (&Fragment, _)| NewExtent {
-        extent: Extent { offset: range.start, length: range.end - range.start, ..record.extent },
-        checksums: checksums.clone(),
-        payload: payload.slice(indexes),
-    };
-    let operations = match record.extent.kind {
-        ExtentKind::Data => fragments.iter_payload_ranges().map(build_extent).map(Operation::Put).collect(),
-        ExtentKind::Tombstone => {
-            vec![Operation::Put(NewExtent { extent: record.extent, checksums: Checksums::new(), payload })]
-        }
-    };
+fn commit_record(locked: &mut LockedGroup, record: Record, content: &RecordContent) -> Result<LogPosition, StoreError> {
+    let operations = content.list_operations(record.extent);
     locked.commit_update(Update::Append(record), operations)
 }
 

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::map_follower::View;
 use crate::pacer::{Fetch, Priority};
 use crate::server::{CALL_TIMEOUT, Server};
-use crate::transfer::{Source, split_into_fetches};
+use crate::transfer::{ExtentFilter, Source, split_into_fetches};
 
 /// Limit on the groups that are listed at the same time.
 const MAX_CONCURRENT_LISTS: usize = 64;
@@ -165,7 +165,7 @@ impl Server {
             (locked.get_phase(), locked.get_gaps().clone(), priority, keeps_write_reserve(row, &view, priority))
         };
         let mut sources = self.list_sources(group, phase);
-        let mut list = self.list_from_sources(&mut sources, &gaps, None).await?;
+        let mut list = self.list_from_sources(&mut sources, &gaps, &ExtentFilter::All).await?;
         self.retain_missing_extents(group, &mut list.extents);
         let known_bytes = self.groups.lock(group).extents.get_stored_bytes() + sum_payload_bytes(&list.extents);
         let unlisted_bytes = list.stored_bytes.unwrap_or(0).saturating_sub(known_bytes);
@@ -230,7 +230,8 @@ impl Server {
                 break (buffer, self.pacer.is_urgent(&fetch, &settings));
             }
         };
-        let has_space = || self.has_backfill_space(bytes, keeps_write_reserve);
+        let data_bytes = extents.iter().map(Extent::get_data_bytes).sum();
+        let has_space = || self.has_backfill_space(data_bytes, keeps_write_reserve);
         if !has_space() {
             return None;
         }

@@ -87,7 +87,9 @@ impl Server {
             return Err(Refusal::Invalid(text));
         }
         let max_length = match kind {
-            ExtentKind::Data => MAX_EXTENT_BYTES.min(stripe_size_bytes - offset % stripe_size_bytes),
+            ExtentKind::Data | ExtentKind::Coded => {
+                MAX_EXTENT_BYTES.min(stripe_size_bytes - offset % stripe_size_bytes)
+            }
             ExtentKind::Tombstone => MAX_FILE_SIZE_BYTES,
         };
         let max_length = max_length.min(MAX_FILE_SIZE_BYTES.saturating_sub(offset));

@@ -185,7 +185,7 @@ impl LockedGroup<'_> {
     }
 
     /// Returns the stored extents that have the version of `extent` and overlap it. Its sequence number is not 0.
-    pub fn list_fragments(&self, extent: &Extent) -> Vec<StoredExtent> {
+    pub fn list_parts(&self, extent: &Extent) -> Vec<StoredExtent> {
         let after = Version { sequence: extent.version.sequence - 1, ..extent.version };
         let file_range = (extent.data_id, extent.get_range());
         self.extents.list_extents(VersionRange { after, until: extent.version }, Some(file_range), usize::MAX)

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use epochfs_protocol::map::{HEARTBEAT_INTERVAL, Heartbeat, MIN_STALL_TIMEOUT, ServerStatistics, StoreStall};
+use epochfs_protocol::map::{
+    CodingStatistics, HEARTBEAT_INTERVAL, Heartbeat, MIN_STALL_TIMEOUT, ServerStatistics, StoreStall,
+};
 use epochfs_store::Stall;
 use epochfs_transport::ServiceClient;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -58,6 +60,11 @@ impl Server {
             log_position: self.groups.store.get_synced_position(),
             statistics: ServerStatistics {
                 stored_bytes: usage.stored_bytes,
+                coding: CodingStatistics {
+                    fragment_bytes: usage.fragment_bytes,
+                    reserved_bytes: usage.reserved_bytes,
+                    corrupt_fragment_count: usage.corrupt_fragment_count,
+                },
                 available_bytes,
                 backfill_remaining_bytes: metrics.backfill_remaining_bytes.get().max(0) as u64,
                 backfill_moved_bytes: metrics.backfill_moved_bytes.get(),

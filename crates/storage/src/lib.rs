@@ -4,7 +4,8 @@
 //! |---|---|
 //! | Process | `startup`, `server`, `group`, `heartbeat`, `metrics`, `failure_log` |
 //! | Map | `map_follower`, `fence` |
-//! | Writes | `write`, `retention`, `admission`, `window`, `append`, `peer`, `space` |
+//! | Writes | `write`, `record_content`, `retention`, `admission`, `window`, `append`, `peer`, `space` |
+//! | Fragments of coded writes | `holder` |
 //! | Reads | `read`, `confirmation`, `end_offset`, `stored_files` |
 //! | Requests for other servers | `relay` |
 //! | Configuration changes | `coordinator`, `staging` |
@@ -22,11 +23,13 @@ mod failure_log;
 mod fence;
 mod group;
 mod heartbeat;
+mod holder;
 mod map_follower;
 mod metrics;
 mod pacer;
 mod peer;
 mod read;
+mod record_content;
 mod relay;
 mod repair;
 mod retention;

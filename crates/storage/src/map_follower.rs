@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_map::{ClusterMap, Group, MapDelta, MigrationSettings, RoutingDelta};
+use epochfs_map::{ClusterMap, CodingSettings, Group, MapDelta, MigrationSettings, RoutingDelta};
 use epochfs_protocol::map::WatchMap;
 use epochfs_protocol::peer::GetMapDelta;
 use epochfs_runtime::{get_random_u64, record_coverage};
@@ -29,6 +29,7 @@ pub struct View {
     pub revision: Revision,
     pub servers: Arc<BTreeMap<ServerId, epochfs_map::Server>>,
     pub migration: MigrationSettings,
+    pub coding: CodingSettings,
     pub feature_version: FeatureVersion,
     ended_sessions: Arc<RangeSet<u64>>,
 }
@@ -183,7 +184,7 @@ impl Server {
         }
         self.endpoint.require_feature_version(map.feature_version);
         let mut view = self.follower.get_view().clone();
-        view.feature_version = map.feature_version;
+        (view.feature_version, view.coding) = (map.feature_version, map.coding);
         if map.servers_revision > previous_revision {
             view.servers = Arc::new(map.servers.clone());
             self.update_peers(&map.servers);

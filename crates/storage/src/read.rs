@@ -1,17 +1,19 @@
 //! Reads: the selection of extents, its confirmation, and the assembly of the reply.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use epochfs_protocol::coding::CodedExtent;
 use epochfs_protocol::storage::{Read, ReadResponse, Refusal};
 use epochfs_replication::Phase;
 use epochfs_runtime::{Backoff, Safeguard, attach_permit, is_safeguard_enabled, record_coverage};
-use epochfs_store::StoredExtent;
+use epochfs_store::{PayloadLocation, StoredExtent};
 use epochfs_transport::{Payload, Request, Responder};
 use epochfs_types::{
     BLOCK_SIZE_BYTES, Checksums, DataId, ExtentKind, Generation, GroupIndex, Version, compute_checksum,
-    split_into_blocks,
+    compute_checksums, split_into_blocks,
 };
 use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -19,6 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::group::LockedGroup;
 use crate::peer::Peer;
 use crate::server::{Server, create_backoff};
+use crate::transfer::ExtentFilter;
 
 /// Limit on the extents of one read that are read from the store at the same time.
 const MAX_CONCURRENT_PIECES: usize = 16;
@@ -61,7 +64,19 @@ impl Selection {
     }
 
     fn iter_data(&self) -> impl Iterator<Item = &(Range<u64>, StoredExtent)> {
-        self.pieces.iter().filter(|(_, stored)| stored.get_extent().kind == ExtentKind::Data)
+        self.pieces.iter().filter(|(_, stored)| stored.get_extent().kind.has_data())
+    }
+
+    fn list_coded_extents(&self) -> Vec<CodedExtent> {
+        let mut extents = BTreeMap::new();
+        for (piece, stored) in &self.pieces {
+            if let Some(descriptor) = stored.get_descriptor() {
+                let version = stored.get_extent().version;
+                let create_extent = || CodedExtent { version, descriptor: descriptor.clone(), ranges: Vec::new() };
+                extents.entry(version).or_insert_with(create_extent).ranges.push(piece.clone());
+            }
+        }
+        extents.into_values().collect()
     }
 
     /// Returns the checksums of the selected `data` at `offset`. It computes only those that are not stored.
@@ -115,8 +130,13 @@ impl Server {
         }
         let (selection, data) = result.ok_or(Refusal::Unavailable)??;
         self.metrics.client_read_bytes.inc_by(data.len() as u64);
+        let coded_extents = if read.omit_payload { Vec::new() } else { selection.list_coded_extents() };
         let response = ReadResponse {
-            checksums: selection.collect_checksums(read.offset, &data),
+            checksums: match coded_extents.is_empty() {
+                true => selection.collect_checksums(read.offset, &data),
+                false => compute_checksums(read.offset, &data),
+            },
+            coded_extents,
             data_end_offset: selection.iter_data().last().map_or(read.offset, |(piece, _)| piece.end),
             stored_bytes: selection.iter_data().map(|(piece, _)| piece.end - piece.start).sum(),
             generation: selection.generation,
@@ -190,8 +210,8 @@ impl Server {
             return Err(Refusal::Redirect { server_id });
         }
         record_coverage("read: pulled missing extents");
-        let file_range = (query.data_id, query.range.clone());
-        let is_pulled = self.pull_file_range(query.group, query.phase, gaps.into_iter().collect(), file_range).await;
+        let filter = ExtentFilter::FileRange(query.data_id, query.range.clone());
+        let is_pulled = self.pull_extents(query.group, query.phase, gaps.into_iter().collect(), filter).await;
         if is_pulled { Ok(()) } else { Err(Refusal::DataUnreachable) }
     }
 
@@ -244,13 +264,17 @@ impl Server {
         Err(Refusal::Unavailable)
     }
 
-    /// Returns the bytes of the query's range, with zeros for holes and tombstones.
+    /// Returns the bytes of the query's range that are not coded, with zeros for holes and tombstones.
     async fn assemble_data(self: &Arc<Self>, query: &Query, selection: &Selection) -> Result<Bytes, Refusal> {
         if query.omit_payload {
             return Ok(Bytes::new());
         }
         let read_piece = |(piece, stored): (Range<u64>, StoredExtent)| async move {
-            let data = self.read_or_repair(query.group, &stored, piece.clone()).await;
+            let data = match stored.get_payload_location() {
+                PayloadLocation::Local => self.read_or_repair(query.group, &stored, piece.clone()).await,
+                PayloadLocation::Coded(_) => Some(Bytes::new()),
+                PayloadLocation::Zeros => unreachable!("iter_data skips tombstones"),
+            };
             data.map(|data| (piece, data)).ok_or(Refusal::DataUnreadable)
         };
         let pieces: Vec<_> = selection.iter_data().cloned().collect();
@@ -259,13 +283,17 @@ impl Server {
         {
             return Ok(read_piece(pieces[0].clone()).await?.1);
         }
-        let mut buffer = Vec::with_capacity((query.range.end - query.range.start) as usize);
+        let coded_pieces = pieces.iter().filter(|(_, stored)| stored.get_descriptor().is_some());
+        let coded_bytes: u64 = coded_pieces.map(|(piece, _)| piece.end - piece.start).sum();
+        let mut buffer = Vec::with_capacity((query.range.end - query.range.start - coded_bytes) as usize);
+        let mut next_offset = query.range.start;
         let mut results = stream::iter(pieces).map(read_piece).buffered(MAX_CONCURRENT_PIECES);
         while let Some((piece, data)) = results.try_next().await? {
-            buffer.resize((piece.start - query.range.start) as usize, 0);
+            buffer.resize(buffer.len() + (piece.start - next_offset) as usize, 0);
+            next_offset = piece.end;
             buffer.extend_from_slice(&data);
         }
-        buffer.resize((query.range.end - query.range.start) as usize, 0);
+        buffer.resize(buffer.len() + (query.range.end - next_offset) as usize, 0);
         Ok(buffer.into())
     }
 }

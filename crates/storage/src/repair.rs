@@ -9,7 +9,7 @@ use bytes::Bytes;
 use epochfs_protocol::peer::FetchPurpose;
 use epochfs_runtime::record_coverage;
 use epochfs_store::{NewExtent, Operation, StoreError, StoredExtent};
-use epochfs_types::{Extent, ExtentKind, GroupIndex, compute_checksums, split_into_blocks};
+use epochfs_types::{Extent, ExtentKind, GroupIndex, split_into_blocks};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -85,8 +85,8 @@ impl Server {
         loop {
             let pending_extents = extents.lock().clone();
             for (group, extent) in pending_extents {
-                let fragments = self.groups.lock(group).list_fragments(&extent);
-                if self.check_extents(group, fragments).await {
+                let parts = self.groups.lock(group).list_parts(&extent);
+                if self.check_extents(group, parts).await {
                     extents.lock().remove(&(group, extent));
                     self.metrics.repaired_extents.inc();
                 }
@@ -123,9 +123,9 @@ impl Server {
         for part in split_into_blocks(range) {
             data.extend_from_slice(
                 &match replacements.iter().find(|new| new.extent.get_range().contains(&part.start)) {
-                    Some(NewExtent { extent, payload, .. }) => {
-                        payload.slice((part.start - extent.offset) as usize..(part.end - extent.offset) as usize)
-                    }
+                    Some(new @ NewExtent { extent, .. }) => new
+                        .get_payload()
+                        .slice((part.start - extent.offset) as usize..(part.end - extent.offset) as usize),
                     None => self.groups.store.read_extent(stored, part).await.ok()?,
                 },
             );
@@ -142,10 +142,10 @@ impl Server {
         // other copies have reclaimed a superseded one.
         for block in split_into_blocks(extent.get_range()) {
             if self.groups.store.read_extent(stored, block.clone()).await.is_err() {
-                let fragment = Extent { offset: block.start, length: block.end - block.start, ..extent };
-                match self.fetch_block(&sources, fragment).await {
+                let part = Extent { offset: block.start, length: block.end - block.start, ..extent };
+                match self.fetch_block(&sources, part).await {
                     Some(replacement) => replacements.push(replacement),
-                    None => self.failed_repairs.insert(group, fragment),
+                    None => self.failed_repairs.insert(group, part),
                 }
             }
         }
@@ -162,15 +162,13 @@ impl Server {
         replacements
     }
 
-    /// Returns `fragment`, which lies within one block, from the first of `sources` that has all of it.
-    async fn fetch_block(&self, sources: &[Source], fragment: Extent) -> Option<NewExtent> {
+    /// Returns `part`, which lies within one block, from the first of `sources` that has all of it.
+    async fn fetch_block(&self, sources: &[Source], part: Extent) -> Option<NewExtent> {
         for source in sources {
-            let fetched =
-                self.fetch_extents(source, vec![fragment], FetchPurpose::Foreground).await.unwrap_or_default();
-            let payload = Bytes::from(Vec::from_iter(fetched.into_iter().map(|new| new.payload)).concat());
-            if payload.len() as u64 == fragment.length {
-                let checksums = compute_checksums(fragment.offset, &payload);
-                return Some(NewExtent { extent: fragment, checksums, payload });
+            let fetched = self.fetch_extents(source, vec![part], FetchPurpose::Foreground).await.unwrap_or_default();
+            let payload = Bytes::from(Vec::from_iter(fetched.iter().map(|new| &new.get_payload()[..])).concat());
+            if payload.len() as u64 == part.length {
+                return Some(NewExtent::from_payload(part, payload));
             }
         }
         None

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_protocol::Fragments;
 use epochfs_protocol::storage::{MIN_RETAINED_BYTES, Write, WriteContent};
 use epochfs_runtime::{Buffer, attach_permit, record_coverage, spawn_owned};
-use epochfs_types::{GroupIndex, RequestId, SessionId};
+use epochfs_types::{GroupIndex, PayloadRanges, RequestId, SessionId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
@@ -20,7 +19,7 @@ use crate::server::Server;
 const RETENTION_TIME: Duration = Duration::from_secs(5);
 
 struct Entry {
-    fragments: Fragments,
+    ranges: PayloadRanges,
     payload: Bytes,
     _expiry: epochfs_runtime::Task,
 }
@@ -39,15 +38,15 @@ impl RetainedPayloads {
     /// Turns a [`WriteContent::Resent`] into the write that it repeats, and returns the payload, if it is retained.
     pub fn restore_write(&self, write: &mut Write) -> Option<Bytes> {
         let key = (write.fence.session_id.filter(|_| matches!(write.content, WriteContent::Resent))?, write.request_id);
-        let Entry { fragments, payload, .. } = self.entries.lock().remove(&key)?;
+        let Entry { ranges, payload, .. } = self.entries.lock().remove(&key)?;
         record_coverage("write: retained payload used");
-        write.content = WriteContent::Data(fragments);
+        write.content = WriteContent::Data(ranges);
         Some(payload)
     }
 
     /// Retains a copy of `payload` if the budget has room for it.
     fn insert_write(&self, write: &Write, payload: &[u8]) {
-        let (WriteContent::Data(fragments), Some(session_id)) = (&write.content, write.fence.session_id) else {
+        let (WriteContent::Data(ranges), Some(session_id)) = (&write.content, write.fence.session_id) else {
             return;
         };
         let Ok(permit) = self.budget.clone().try_acquire_many_owned(payload.len() as u32) else { return };
@@ -60,7 +59,7 @@ impl RetainedPayloads {
             entries.lock().remove(&key);
         });
         let entry =
-            Entry { fragments: fragments.clone(), payload: attach_permit(copy.into_bytes(), permit), _expiry: expiry };
+            Entry { ranges: ranges.clone(), payload: attach_permit(copy.into_bytes(), permit), _expiry: expiry };
         self.entries.lock().insert(key, entry);
     }
 }

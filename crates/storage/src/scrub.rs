@@ -6,7 +6,8 @@ use std::time::Duration;
 use crc_fast::{CrcAlgorithm, Digest};
 use epochfs_protocol::storage::{FileDigest, GroupDigest, Refusal, VerifyGroups};
 use epochfs_runtime::{get_random_u64, spawn_owned};
-use epochfs_types::{DataId, Extent, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, Version};
+use epochfs_store::PayloadLocation;
+use epochfs_types::{DataId, Extent, GroupIndex, MAX_FILE_SIZE_BYTES, Version};
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
@@ -69,7 +70,7 @@ impl Server {
         digest
     }
 
-    /// Adds one file to `group_digest`. The result does not depend on how the store has fragmented the extents.
+    /// Adds one file to `group_digest`. The result does not depend on how the store has split the extents.
     async fn verify_file(&self, data_id: DataId, mode: VerifyMode, group_digest: &mut GroupDigest) {
         let group = group_digest.group;
         let pieces = {
@@ -89,10 +90,15 @@ impl Server {
                 hasher.update(fields.map(u64::to_le_bytes).as_flattened());
             }
             (previous_piece, file.last_version) = ((version, range.end), file.last_version.max(version));
-            if kind == ExtentKind::Tombstone {
-                continue;
+            file.data_bytes += if kind.has_data() { range.end - range.start } else { 0 };
+            match stored.get_payload_location() {
+                PayloadLocation::Zeros => continue,
+                PayloadLocation::Local => {}
+                PayloadLocation::Coded(descriptor) => {
+                    hasher.update(&postcard::to_vec(descriptor).expect("a descriptor has an encoding"));
+                    continue;
+                }
             }
-            file.data_bytes += range.end - range.start;
             if mode == VerifyMode::Background {
                 // Scrub yields to client writes, but still advances slowly if they never pause.
                 let _ = timeout(HOLD_TIMEOUT, self.pacer.wait_until_idle()).await;

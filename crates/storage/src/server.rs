@@ -77,6 +77,8 @@ pub struct Server {
     pub pacer: Pacer,
     /// The client writes that this server has ordered as a primary, and that are not saved yet.
     pub write_window: Window,
+    /// The fragments whose payloads are not synced yet.
+    pub put_window: Window,
     pub metrics: Metrics,
 }
 

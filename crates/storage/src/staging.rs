@@ -10,7 +10,7 @@ use epochfs_types::{GroupIndex, ServerId};
 use futures::{StreamExt, stream};
 
 use crate::server::Server;
-use crate::transfer::{Source, split_into_fetches};
+use crate::transfer::{ExtentFilter, Source, split_into_fetches};
 
 /// Limit on the tails of one request that are fetched at the same time.
 const MAX_CONCURRENT_TAILS: usize = 64;
@@ -47,10 +47,10 @@ impl Server {
         while !remaining_versions.is_empty() {
             record_coverage("staging: fetched records");
             let source = Source { peer: self.get_peer(coordinator)?, group, epoch: phase.epoch };
-            let list = source.list_extents(&remaining_versions, None).await?;
+            let list = source.list_extents(&remaining_versions, &ExtentFilter::All).await?;
             for extents in split_into_fetches(list.extents) {
                 let fetched = self.fetch_extents(&source, extents, FetchPurpose::Foreground).await.ok()?;
-                self.metrics.tail_bytes.inc_by(fetched.iter().map(|new| new.payload.len() as u64).sum());
+                self.metrics.tail_bytes.inc_by(fetched.iter().map(|new| new.extent.get_payload_bytes()).sum());
                 let mut locked = self.lock_in_phase(group, phase)?;
                 let operations = self.remove_deleted_extents(fetched).into_iter().map(Operation::Stage).collect();
                 locked.commit_update(Update::StageExtents(tail.proposal_revision), operations).ok()?;

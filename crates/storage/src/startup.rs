@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use epochfs_map::MapDelta;
 use epochfs_protocol::Method;
+use epochfs_protocol::coding::{CheckFragments, PutFragment, ReadFragment};
 use epochfs_protocol::map::{RegisterServer, Registration, RegistrationRefusal, WatchMap};
 use epochfs_protocol::storage::{FindStoredFiles, GetEndOffset, GetEndOffsets, Read, Truncate, Write};
 use epochfs_runtime::{get_random_u64, get_read_executor, limit_spare_buffers, spawn_isolated, spawn_owned};
@@ -124,6 +125,7 @@ async fn run_server(
         space_policy: Default::default(),
         shortage: Default::default(),
         pacer: Pacer::new(budget_bytes / 2),
+        put_window: Window::new(MIN_CONCURRENT_WRITES, sync_latency),
         write_window: Window::new(MIN_CONCURRENT_WRITES, sync_latency),
         metrics: Metrics::register(&mut registry.lock()),
     });
@@ -193,6 +195,8 @@ fn create_router(server: &Arc<Server>) -> Router {
     let mut routes = Routes { router: Router::default(), server };
     routes.add_handler(Server::handle_write);
     routes.add_handler(Server::handle_read);
+    routes.add_handler(Server::handle_put_fragment);
+    routes.add_handler(Server::handle_read_fragment);
     routes.add_handler(Server::handle_append);
     routes.add_handler(Server::handle_fetch_extents);
     routes.add_handler(Server::handle_relayed::<Write>);
@@ -201,6 +205,10 @@ fn create_router(server: &Arc<Server>) -> Router {
     routes.add_handler(Server::handle_relayed::<GetEndOffset>);
     routes.add_handler(Server::handle_relayed::<GetEndOffsets>);
     routes.add_handler(Server::handle_relayed::<FindStoredFiles>);
+    routes.add_handler(Server::handle_relayed::<PutFragment>);
+    routes.add_handler(Server::handle_relayed::<ReadFragment>);
+    routes.add_handler(Server::handle_relayed::<CheckFragments>);
+    routes.add_method(Server::handle_check_fragments);
     routes.add_method(Server::handle_probe_server);
     routes.add_method(Server::handle_get_routing);
     routes.add_method(Server::handle_truncate);
@@ -218,10 +226,8 @@ fn create_router(server: &Arc<Server>) -> Router {
     routes.add_method(Server::handle_release_space);
     routes.add_method(Server::handle_ping);
     routes.add_method(Server::handle_get_map_delta);
-    let connection_count = AtomicUsize::new(0);
-    routes
-        .router
-        .set_executor::<Read>(move |_| Some(get_read_executor(connection_count.fetch_add(1, Ordering::Relaxed))));
+    routes.use_read_threads::<Read>();
+    routes.use_read_threads::<ReadFragment>();
     routes.router
 }
 
@@ -232,6 +238,13 @@ struct Routes<'a> {
 }
 
 impl Routes<'_> {
+    /// Moves the connections that call `M` to the read threads, in turn.
+    fn use_read_threads<M: Method>(&mut self) {
+        let connection_count = AtomicUsize::new(0);
+        self.router
+            .set_executor::<M>(move |_| Some(get_read_executor(connection_count.fetch_add(1, Ordering::Relaxed))));
+    }
+
     fn add_handler<M: Method, F>(&mut self, handler: fn(Arc<Server>, Request<M>, Responder<M>) -> F)
     where
         F: Future<Output = ()> + Send + 'static,

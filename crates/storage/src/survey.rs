@@ -39,7 +39,7 @@ impl Server {
         for (range, stored) in &pieces {
             let extent = stored.get_extent();
             match extent.kind {
-                ExtentKind::Data => file.data_end_offset = range.end,
+                ExtentKind::Data | ExtentKind::Coded => file.data_end_offset = range.end,
                 ExtentKind::Tombstone if extent.version > after_version => file.discarded_ranges.push(range.clone()),
                 ExtentKind::Tombstone => {}
             }

@@ -3,12 +3,15 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochfs_protocol::peer::{ExtentList, FetchExtents, FetchPurpose, GroupFence, ListExtents, PeerRefusal};
+use bytes::Bytes;
+use epochfs_protocol::peer::{
+    ExtentList, FetchExtents, FetchPurpose, FetchedExtents, GroupFence, ListExtents, PeerRefusal,
+};
 use epochfs_replication::{Phase, VersionSet};
 use epochfs_runtime::{attach_permit, get_random_u64, record_coverage};
-use epochfs_store::{LogPosition, NewExtent, Operation};
+use epochfs_store::{ExtentContent, LogPosition, NewExtent, Operation};
 use epochfs_transport::{Payload, Reply};
-use epochfs_types::{DataId, Epoch, Extent, GroupIndex, MAX_EXTENT_BYTES, ServerId, compute_checksums};
+use epochfs_types::{DataId, Epoch, Extent, ExtentKind, GroupIndex, MAX_EXTENT_BYTES, ServerId, compute_checksums};
 
 use crate::group::LockedGroup;
 use crate::peer::Peer;
@@ -17,6 +20,15 @@ use crate::transfer_source::MAX_LISTED_EXTENTS;
 
 /// Payload size from which a fetch takes no further extent. It bounds the delay that a fetch can cause a client.
 const FETCH_TARGET_BYTES: u64 = 64 * 1024;
+
+/// Restricts a list of extents.
+pub enum ExtentFilter {
+    All,
+    /// The extents that overlap these offsets of one file.
+    FileRange(DataId, Range<u64>),
+    #[expect(dead_code, reason = "a primary uses it to become ready")]
+    Coded,
+}
 
 /// Another server's copy of a group, in the configuration of `epoch`.
 pub struct Source {
@@ -31,12 +43,14 @@ impl Source {
     }
 
     /// Lists the lowest extents within `versions`. Returns `None` if the source fails or covers none of them.
-    pub async fn list_extents(
-        &self,
-        versions: &VersionSet,
-        file_range: Option<(DataId, Range<u64>)>,
-    ) -> Option<ExtentList> {
-        let request = ListExtents { fence: self.get_fence(), versions: versions.iter().collect(), file_range };
+    pub async fn list_extents(&self, versions: &VersionSet, filter: &ExtentFilter) -> Option<ExtentList> {
+        let (file_range, is_coded_only) = match filter {
+            ExtentFilter::All => (None, false),
+            ExtentFilter::FileRange(data_id, range) => (Some((*data_id, range.clone())), false),
+            ExtentFilter::Coded => (None, true),
+        };
+        let request =
+            ListExtents { fence: self.get_fence(), versions: versions.iter().collect(), file_range, is_coded_only };
         let reply = self.peer.call_watched(&request, DISK_CALL_TIMEOUT).await;
         self.check_reply("list extents", reply).ok().filter(|list| !list.versions.is_empty())
     }
@@ -69,6 +83,28 @@ pub fn split_into_fetches(extents: Vec<Extent>) -> Vec<Vec<Extent>> {
         }
     }
     batches
+}
+
+/// Joins the fetched extents to their descriptors, or to their parts of `payloads`, which it verifies.
+fn verify_fetched_extents(
+    FetchedExtents { extents, descriptors }: FetchedExtents,
+    mut payloads: Bytes,
+) -> Result<Vec<NewExtent>, PeerRefusal> {
+    let verify_extent = |(extent, checksums): (Extent, _)| {
+        let content = match extent.kind {
+            ExtentKind::Tombstone => ExtentContent::Zeros,
+            ExtentKind::Coded => ExtentContent::Coded(descriptors.get(&extent.version)?.clone()),
+            ExtentKind::Data => {
+                let payload =
+                    payloads.split_to(Some(extent.length as usize).filter(|length| *length <= payloads.len())?);
+                (checksums == compute_checksums(extent.offset, &payload))
+                    .then_some(ExtentContent::Data { checksums, payload })?
+            }
+        };
+        Some(NewExtent { extent, content })
+    };
+    let verified: Option<_> = extents.into_iter().map(verify_extent).collect();
+    verified.filter(|_| descriptors.values().all(|descriptor| descriptor.is_well_formed())).ok_or(PeerRefusal::Corrupt)
 }
 
 impl Server {
@@ -105,14 +141,7 @@ impl Server {
         let call = source.peer.transfer.start_call(&request, Payload::default());
         let reply = source.peer.receive_watched(call, DISK_CALL_TIMEOUT).await;
         let Reply { response, payload } = source.check_reply("fetch extents", reply.map(Ok))?;
-        let mut payloads = attach_permit(payload, permit);
-        let verify_fragment = |(extent, checksums): (Extent, _)| {
-            let length = Some(extent.get_payload_bytes() as usize).filter(|length| *length <= payloads.len());
-            let payload = payloads.split_to(length.ok_or(PeerRefusal::Corrupt)?);
-            let is_valid = checksums == compute_checksums(extent.offset, &payload);
-            is_valid.then_some(NewExtent { extent, checksums, payload }).ok_or(PeerRefusal::Corrupt)
-        };
-        let verified = response.and_then(|fragments| fragments.into_iter().map(verify_fragment).collect());
+        let verified = response.and_then(|fetched| verify_fetched_extents(fetched, attach_permit(payload, permit)));
         source.check_reply("fetch extents", Some(verified))
     }
 
@@ -141,7 +170,7 @@ impl Server {
     ) -> Option<LogPosition> {
         let mut locked = self.lock_in_phase(group, phase)?;
         let fetched = self.remove_deleted_extents(fetched);
-        let payload_bytes = fetched.iter().map(|new| new.payload.len() as u64).sum();
+        let payload_bytes = fetched.iter().map(|new| new.extent.get_payload_bytes()).sum();
         let position = locked.extents.commit(fetched.into_iter().map(Operation::Put).collect(), None).ok()?;
         self.metrics.backfill_moved_bytes.inc_by(payload_bytes);
         Some(position)
@@ -152,10 +181,10 @@ impl Server {
         &self,
         sources: &mut [Source],
         versions: &VersionSet,
-        file_range: Option<(DataId, Range<u64>)>,
+        filter: &ExtentFilter,
     ) -> Option<ExtentList> {
         for index in 0..sources.len() {
-            if let Some(list) = sources[index].list_extents(versions, file_range.clone()).await {
+            if let Some(list) = sources[index].list_extents(versions, filter).await {
                 sources[..=index].rotate_right(1);
                 return Some(list);
             }
@@ -177,17 +206,17 @@ impl Server {
         });
     }
 
-    /// Copies every extent of `versions` that overlaps `file_range`. Returns whether it succeeded.
-    pub async fn pull_file_range(
+    /// Copies every extent of `versions` that `filter` selects. Returns whether it succeeded.
+    pub async fn pull_extents(
         &self,
         group: GroupIndex,
         phase: Phase,
         mut versions: VersionSet,
-        file_range: (DataId, Range<u64>),
+        filter: ExtentFilter,
     ) -> bool {
         let mut sources = self.list_sources(group, phase);
         while !versions.is_empty() {
-            let Some(mut list) = self.list_from_sources(&mut sources, &versions, Some(file_range.clone())).await else {
+            let Some(mut list) = self.list_from_sources(&mut sources, &versions, &filter).await else {
                 return false;
             };
             self.retain_missing_extents(group, &mut list.extents);

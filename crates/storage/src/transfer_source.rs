@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochfs_protocol::peer::{ExtentList, FetchExtents, FetchPurpose, GroupFence, ListExtents, PeerRefusal};
+use epochfs_protocol::peer::{
+    ExtentList, FetchExtents, FetchPurpose, FetchedExtents, GroupFence, ListExtents, PeerRefusal,
+};
 use epochfs_runtime::attach_permit;
 use epochfs_store::StoredExtent;
 use epochfs_transport::{Request, Responder};
-use epochfs_types::{Checksums, Extent, ExtentKind, MAX_EXTENT_BYTES, compute_checksums};
+use epochfs_types::{Extent, ExtentKind, MAX_EXTENT_BYTES, compute_checksums};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
@@ -25,7 +27,10 @@ impl Server {
         let mut list = ExtentList::default();
         for mut range in locked.intersect_coverage(request.versions).iter() {
             let limit = MAX_LISTED_EXTENTS - list.extents.len();
-            let stored = locked.extents.list_extents(range, request.file_range.clone(), limit);
+            let stored = match request.is_coded_only {
+                true => locked.extents.list_coded_extents(range, limit),
+                false => locked.extents.list_extents(range, request.file_range.clone(), limit),
+            };
             list.extents.extend(stored.iter().map(StoredExtent::get_extent));
             if let Some(last) = list.extents.last().filter(|_| stored.len() >= limit) {
                 range.until = last.version;
@@ -50,16 +55,13 @@ impl Server {
         request: Request<FetchExtents>,
         responder: Responder<FetchExtents>,
     ) {
-        match self.read_fragments(request.message).await {
-            Ok((fragments, payloads)) => responder.send_with_payload(&Ok(fragments), payloads.into_iter().collect()),
+        match self.read_parts(request.message).await {
+            Ok((parts, payloads)) => responder.send_with_payload(&Ok(parts), payloads.into_iter().collect()),
             Err(refusal) => responder.send(&Err(refusal)),
         }
     }
 
-    async fn read_fragments(
-        self: &Arc<Self>,
-        request: FetchExtents,
-    ) -> Result<(Vec<(Extent, Checksums)>, Vec<Bytes>), PeerRefusal> {
+    async fn read_parts(self: &Arc<Self>, request: FetchExtents) -> Result<(FetchedExtents, Vec<Bytes>), PeerRefusal> {
         let FetchExtents { fence, extents, purpose } = request;
         let payload_bytes = extents.iter().try_fold(0u64, |sum, extent| {
             extent.offset.checked_add(extent.length).filter(|_| extent.version.sequence > 0)?;
@@ -69,11 +71,11 @@ impl Server {
         self.admit_group_request(&fence).await?;
         let permits = timeout(HOLD_TIMEOUT, self.acquire_fetch_permits(purpose, payload_bytes)).await;
         let (mut memory_permit, disk_permit) = permits.map_err(|_| PeerRefusal::Busy)?;
-        let (mut fragments, mut payloads) = (Vec::new(), Vec::new());
-        for (fragment, stored) in self.find_fragments(&fence, &extents)? {
+        let (mut parts, mut payloads) = (FetchedExtents::default(), Vec::new());
+        for (part, stored) in self.find_parts(&fence, &extents)? {
             let mut payload = Bytes::new();
-            if fragment.kind == ExtentKind::Data {
-                let result = self.groups.store.read_extent_once(&stored, fragment.get_range()).await;
+            if part.kind == ExtentKind::Data {
+                let result = self.groups.store.read_extent_once(&stored, part.get_range()).await;
                 // The reply does not wait for the repair, which could otherwise wait for this server in turn.
                 payload = result.map_err(|error| {
                     self.report_corrupt_extent(fence.group, &stored, &error);
@@ -83,11 +85,12 @@ impl Server {
             if let Some(share) = memory_permit.as_mut().and_then(|permit| permit.split(payload.len())) {
                 payload = attach_permit(payload, share);
             }
-            fragments.push((fragment, compute_checksums(fragment.offset, &payload)));
+            parts.descriptors.extend(stored.get_descriptor().map(|descriptor| (part.version, descriptor.clone())));
+            parts.extents.push((part, compute_checksums(part.offset, &payload)));
             payloads.push(payload);
         }
         disk_permit.into_iter().for_each(DiskPermit::finish);
-        Ok((fragments, payloads))
+        Ok((parts, payloads))
     }
 
     /// Returns the shares of `backfill_reply_budget` and of the disk that a fetch of `bytes` needs.
@@ -108,28 +111,24 @@ impl Server {
     }
 
     /// Returns the disjoint parts of `extents` that the store holds.
-    fn find_fragments(
-        &self,
-        fence: &GroupFence,
-        extents: &[Extent],
-    ) -> Result<Vec<(Extent, StoredExtent)>, PeerRefusal> {
+    fn find_parts(&self, fence: &GroupFence, extents: &[Extent]) -> Result<Vec<(Extent, StoredExtent)>, PeerRefusal> {
         let locked = self.lock_source(fence)?;
-        let mut fragments = Vec::new();
+        let mut parts = Vec::new();
         for extent in extents {
             if !locked.covers(extent.version) {
                 return Err(PeerRefusal::NotCovered);
             }
-            let (mut stored, mut remaining) = (locked.list_fragments(extent), extent.get_range());
+            let (mut stored, mut remaining) = (locked.list_parts(extent), extent.get_range());
             stored.sort_by_key(|stored| stored.get_extent().offset);
             for stored in stored {
                 let range = stored.get_extent().get_range();
                 let (offset, end) = (range.start.max(remaining.start), range.end.min(remaining.end));
                 if offset < end {
                     remaining.start = end;
-                    fragments.push((Extent { offset, length: end - offset, ..stored.get_extent() }, stored));
+                    parts.push((Extent { offset, length: end - offset, ..stored.get_extent() }, stored));
                 }
             }
         }
-        Ok(fragments)
+        Ok(parts)
     }
 }

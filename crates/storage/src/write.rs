@@ -4,14 +4,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochfs_protocol::storage::{Fence, Refusal, Truncate, Write, WriteContent, WriteStage};
-use epochfs_protocol::{Fragments, MAX_FRAGMENT_COUNT};
 use epochfs_replication::Replica;
+use epochfs_runtime::get_wall_time;
 use epochfs_store::StoreError;
 use epochfs_transport::{Request, Responder};
-use epochfs_types::{ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES};
+use epochfs_types::{
+    Descriptor, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, MAX_RANGE_COUNT, MAX_WIDTH, MIN_WIDTH, PayloadRanges,
+};
 
 use crate::admission::MAX_QUEUE_DELAY;
 use crate::append::Replication;
+use crate::record_content::RecordContent;
 use crate::server::Server;
 use crate::space::Reservation;
 use crate::window::WindowPermit;
@@ -21,9 +24,9 @@ impl Server {
         let Request { message: mut write, payload, .. } = request;
         let payload = self.retained_payloads.restore_write(&mut write).unwrap_or(payload);
         let result = async {
-            let (group, fragments) = self.validate_write(&write, &payload)?;
+            let (group, content) = self.validate_write(&write, &payload)?;
             let _client_write = self.pacer.start_client_write(payload.len() as u64);
-            let result = self.admit_write(&write, group, (fragments, payload.clone())).await;
+            let result = self.admit_write(&write, group, content).await;
             if matches!(result, Err(Refusal::StaleEpoch { .. } | Refusal::Unavailable)) {
                 self.retain_payload(group, &write, &payload);
             }
@@ -51,14 +54,14 @@ impl Server {
         &self,
         write: &Write,
         group: GroupIndex,
-        (fragments, payload): (Fragments, Bytes),
+        content: RecordContent,
     ) -> Result<(Replication, Option<WindowPermit>), Refusal> {
         self.admit_request(&write.fence).await?;
-        if !fragments.verify_payload(&payload) {
+        if !content.verify_payload() {
             return Err(Refusal::ChecksumMismatch);
         }
-        let permit = self.acquire_write_permit(group, payload.len() as u64, write.fence.epoch).await;
-        Ok((self.order_write(write, group, (fragments, payload)).await?, permit))
+        let permit = self.acquire_write_permit(group, content.get_payload().len() as u64, write.fence.epoch).await;
+        Ok((self.order_write(write, group, content).await?, permit))
     }
 
     /// Gives `write` its version, stores it, and starts sending it to the other members.
@@ -66,16 +69,16 @@ impl Server {
         &self,
         write: &Write,
         group: GroupIndex,
-        (fragments, payload): (Fragments, Bytes),
+        content: RecordContent,
     ) -> Result<Replication, Refusal> {
         let session_id = write.fence.session_id.ok_or_else(|| Refusal::Invalid("a write needs a session".into()))?;
-        let payload_bytes = payload.len() as u64;
-        let reservations = self.reserve_member_space(group, payload_bytes).await?;
+        let reservations = self.reserve_member_space(group, content.get_data_bytes()).await?;
 
         let mut locked = self.groups.lock(group);
         self.check_admitted_fence(&write.fence, locked.get_phase().epoch)?;
+        let servers = self.follower.get_view().servers.clone();
         let assign_write = |replica: &Replica, has_space| {
-            let assign = |session: &mut _| replica.assign_write(write, (session_id, session), has_space);
+            let assign = |session: &mut _| replica.assign_write(write, (session_id, session), &servers, has_space);
             self.sessions.update_session(session_id, assign)
         };
         let assignment = assign_write(&locked, reservations.is_some())?;
@@ -85,34 +88,46 @@ impl Server {
             self.shared_files.add_group([write.layout.data_id], group);
         }
         let reservations = reservations.unwrap_or_default();
-        match self.start_replication(group, &mut locked, assignment, (fragments, payload), reservations) {
+        match self.start_replication(group, &mut locked, assignment, content, reservations) {
             Ok(Some(replication)) => Ok(replication),
             Err(StoreError::Full) => Err(assign_write(&locked, false).err().unwrap_or(Refusal::NoSpace)),
             Ok(None) | Err(_) => Err(Refusal::Unavailable),
         }
     }
 
-    /// Returns the group of `write`, and the fragments of its payload.
-    fn validate_write(&self, write: &Write, payload: &Bytes) -> Result<(GroupIndex, Fragments), Refusal> {
-        let (length, kind, fragments) = match &write.content {
-            WriteContent::Data(fragments) => {
-                let span = fragments.get_span().filter(|span| span.start == write.offset).ok_or_else(|| {
-                    Refusal::Invalid(format!(
-                        "expected 1 to {MAX_FRAGMENT_COUNT} ascending fragments from offset {}",
-                        write.offset
-                    ))
-                })?;
-                (span.end - span.start, ExtentKind::Data, fragments.clone())
-            }
-            WriteContent::Zeros { length } => (*length, ExtentKind::Tombstone, Fragments::default()),
-            WriteContent::Acknowledged | WriteContent::Resent => (1, ExtentKind::Tombstone, Fragments::default()),
+    /// Returns the group of `write`, and what it stores.
+    fn validate_write(&self, write: &Write, payload: &Bytes) -> Result<(GroupIndex, RecordContent), Refusal> {
+        let get_length = |ranges: &PayloadRanges| {
+            let span = ranges.get_span().filter(|span| span.start == write.offset);
+            span.map(|span| span.end - span.start).ok_or_else(|| {
+                Refusal::Invalid(format!(
+                    "expected 1 to {MAX_RANGE_COUNT} ascending ranges from offset {}",
+                    write.offset
+                ))
+            })
         };
-        let group = self.locate_range(&write.layout, write.offset, length, kind)?;
-        let (expected_bytes, actual_bytes) = (fragments.get_payload_bytes(), payload.len());
+        let (length, kind, expected_bytes) = match &write.content {
+            WriteContent::Data(ranges) => (get_length(ranges)?, ExtentKind::Data, ranges.get_payload_bytes()),
+            WriteContent::Coded(descriptor) => (get_length(&descriptor.ranges)?, ExtentKind::Coded, 0),
+            WriteContent::Zeros { length } => (*length, ExtentKind::Tombstone, 0),
+            WriteContent::Acknowledged | WriteContent::Resent => (1, ExtentKind::Tombstone, 0),
+        };
+        let (group, actual_bytes) = (self.locate_range(&write.layout, write.offset, length, kind)?, payload.len());
         if expected_bytes != actual_bytes {
             return Err(Refusal::Invalid(format!("the payload has {actual_bytes} bytes; expected {expected_bytes}")));
         }
-        Ok((group, fragments))
+        let content = match &write.content {
+            WriteContent::Data(ranges) => RecordContent::Data(ranges.clone(), payload.clone()),
+            WriteContent::Coded(descriptor) => {
+                validate_descriptor(descriptor, write, group)?;
+                RecordContent::Coded(Arc::new(Descriptor {
+                    commit_time: get_wall_time(),
+                    ..Descriptor::clone(descriptor)
+                }))
+            }
+            WriteContent::Zeros { .. } | WriteContent::Acknowledged | WriteContent::Resent => RecordContent::Zeros,
+        };
+        Ok((group, content))
     }
 
     /// Reserves `bytes` on the other members, in their order. Returns `None` if any member is full.
@@ -159,4 +174,19 @@ impl Server {
         let replication = self.start_replication(group, &mut locked, assignment, Default::default(), [None, None]);
         replication.ok().flatten().ok_or(Refusal::Unavailable)
     }
+}
+
+fn validate_descriptor(descriptor: &Descriptor, write: &Write, group: GroupIndex) -> Result<(), Refusal> {
+    let actual = (descriptor.group, descriptor.data_id, Some(descriptor.session_id), descriptor.request_id);
+    let expected = (group, write.layout.data_id, write.fence.session_id, write.request_id);
+    let text = if actual != expected {
+        format!("the descriptor names {actual:?}; expected {expected:?}")
+    } else if !descriptor.is_well_formed() {
+        format!("a descriptor needs {MIN_WIDTH} to {MAX_WIDTH} receipts, and one checksum for each block")
+    } else if write.shared_write_time.is_some() {
+        "a write with a shared_write_time cannot be coded".to_owned()
+    } else {
+        return Ok(());
+    };
+    Err(Refusal::Invalid(text))
 }

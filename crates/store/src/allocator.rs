@@ -1,10 +1,12 @@
 //! Space accounting, and the assignment of payloads to directories, lanes and segments. It performs no I/O.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 
+use crate::log::Stream;
 use crate::options::Geometry;
 use crate::segment::{IoMode, Segment, SegmentFiles, SegmentId};
 
@@ -15,17 +17,29 @@ pub(crate) const MIN_GARBAGE_DIVISOR: u64 = 32;
 /// A payload goes to the first lane whose backlog is below this, so that light load keeps few files dirty.
 const LANE_BACKLOG_BYTES: u64 = 1 << 20;
 
-/// Whether a lane takes new payloads or older ones, and how it writes them.
-const LANE_KINDS: [(bool, IoMode); 4] =
-    [(true, IoMode::Buffered), (true, IoMode::Direct), (false, IoMode::Buffered), (false, IoMode::Direct)];
+/// The class of payloads that a lane takes, and how it writes them. Compacted payloads share the lanes of copied ones.
+const LANE_KINDS: [(PayloadClass, IoMode); 6] = [
+    (PayloadClass::New, IoMode::Buffered),
+    (PayloadClass::New, IoMode::Direct),
+    (PayloadClass::Copied, IoMode::Buffered),
+    (PayloadClass::Copied, IoMode::Direct),
+    (PayloadClass::Fragment, IoMode::Buffered),
+    (PayloadClass::Fragment, IoMode::Direct),
+];
 
 /// Space of a store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     /// The size of the file systems, or the configured capacity if that is lower.
     pub capacity_bytes: u64,
-    /// Payload bytes that are not reclaimed.
+    /// Bytes of the extents that are not reclaimed, including `reserved_bytes`.
     pub stored_bytes: u64,
+    /// Bytes of the coded extents. They are free on the disk, but only their conversions may use them.
+    pub reserved_bytes: u64,
+    /// Bytes of the fragments.
+    pub fragment_bytes: u64,
+    /// Number of fragments of which a read has failed.
+    pub corrupt_fragment_count: u64,
     /// Payload bytes that fit now, without the reserve.
     pub available_bytes: u64,
     /// Payload bytes that fit once compaction has finished, without the reserve.
@@ -43,6 +57,8 @@ pub(crate) enum PayloadClass {
     Copied,
     /// Moved by compaction.
     Compacted,
+    /// Put by a client just now.
+    Fragment,
 }
 
 /// How much of the space that is not live is garbage, which only compaction makes available.
@@ -58,8 +74,9 @@ pub(crate) enum Pressure {
 /// A queue of payloads that one writer appends to one segment after another.
 pub(crate) struct Lane {
     pub mode: IoMode,
+    pub stream: Stream,
     open_segment: Option<Arc<Segment>>,
-    /// For each unwritten payload, its record's position and its segment.
+    /// For each unwritten payload, its position in `stream` and its segment.
     pub queue: VecDeque<(u64, Arc<Segment>)>,
     pub queued_bytes: u64,
 }
@@ -124,13 +141,17 @@ impl Allocator {
             (segment.id, SegmentState { segment: Arc::downgrade(segment), used_bytes: *length, reused_bytes: 0 })
         };
         let lane_kinds = files.disks.iter().flat_map(|_| LANE_KINDS);
-        let lane_modes = lane_kinds.flat_map(|(_, mode)| std::iter::repeat_n(mode, geometry.writer_count));
+        let create_lane = |(class, mode)| {
+            let stream = if class == PayloadClass::Fragment { Stream::Fragments } else { Stream::Records };
+            Lane { mode, stream, open_segment: None, queue: VecDeque::new(), queued_bytes: 0 }
+        };
         Self {
             geometry,
             files: files.clone(),
             directories: files.disks.iter().map(|_| Directory::default()).collect(),
-            lanes: lane_modes
-                .map(|mode| Lane { mode, open_segment: None, queue: VecDeque::new(), queued_bytes: 0 })
+            lanes: lane_kinds
+                .flat_map(|kind| std::iter::repeat_n(kind, geometry.writer_count))
+                .map(create_lane)
                 .collect(),
             segments: segments.iter().map(create_state).collect(),
             used_bytes: segments.iter().map(|(_, length)| length).sum(),
@@ -145,11 +166,18 @@ impl Allocator {
     pub fn get_usage(&self) -> Usage {
         let free_bytes = self.get_free_bytes();
         let reclaimable_bytes = self.get_garbage_bytes().saturating_sub(self.used_bytes / MIN_GARBAGE_DIVISOR);
+        let [reserved_bytes, fragment_bytes, corrupt_fragment_count] =
+            [&self.files.reserved_bytes, &self.files.fragment_bytes, &self.files.corrupt_fragment_count]
+                .map(|counter| counter.load(Ordering::Relaxed));
+        let unavailable_bytes = self.geometry.reserve_bytes + reserved_bytes;
         Usage {
             capacity_bytes: self.geometry.capacity_bytes.min(self.geometry.total_bytes),
-            stored_bytes: self.files.get_live_bytes(),
-            available_bytes: free_bytes.saturating_sub(self.geometry.reserve_bytes),
-            attainable_bytes: (free_bytes + reclaimable_bytes).saturating_sub(self.geometry.reserve_bytes),
+            stored_bytes: self.files.get_live_bytes().saturating_sub(fragment_bytes) + reserved_bytes,
+            reserved_bytes,
+            fragment_bytes,
+            corrupt_fragment_count,
+            available_bytes: free_bytes.saturating_sub(unavailable_bytes),
+            attainable_bytes: (free_bytes + reclaimable_bytes).saturating_sub(unavailable_bytes),
             overrun_bytes: self.geometry.reserve_bytes - self.geometry.compaction_reserve_bytes,
         }
     }
@@ -217,12 +245,16 @@ impl Allocator {
         }
     }
 
-    /// Queues `payload`, which belongs to the record at `position`, for writing.
+    /// Queues `payload`, which has `position` in its stream, for writing.
     pub fn allocate_payload(&mut self, position: u64, payload: Bytes, class: PayloadClass) -> Allocation {
-        let mode = self.geometry.select_io_mode(payload.len() as u64);
+        let mode = match class {
+            PayloadClass::Fragment => self.geometry.get_fragment_io_mode(),
+            _ => self.geometry.select_io_mode(payload.len() as u64),
+        };
+        let class = if class == PayloadClass::Compacted { PayloadClass::Copied } else { class };
         let length = mode.get_padded_length(payload.len()) as u64;
         let directory_index = self.select_directory(length);
-        let lane_index = self.select_lane(directory_index, (class == PayloadClass::New, mode));
+        let lane_index = self.select_lane(directory_index, (class, mode));
         // A segment with several payloads never exceeds its size, or its compaction might not fit in the reserve.
         let open_segment = self.lanes[lane_index].open_segment.take();
         let segment = (open_segment
@@ -264,7 +296,7 @@ impl Allocator {
         directory_index
     }
 
-    fn select_lane(&self, directory_index: usize, kind: (bool, IoMode)) -> usize {
+    fn select_lane(&self, directory_index: usize, kind: (PayloadClass, IoMode)) -> usize {
         let lane_count = self.geometry.writer_count;
         let kind_index = LANE_KINDS.iter().position(|other| *other == kind).expect("every kind is listed");
         let first_index = (directory_index * LANE_KINDS.len() + kind_index) * lane_count;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_runtime::{record_coverage, run_blocking};
-use epochfs_types::{GroupIndex, MAX_EXTENT_BYTES, compute_checksums};
+use epochfs_types::{FragmentKey, GroupIndex, MAX_EXTENT_BYTES, compute_checksums};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::allocator::{Allocator, MIN_GARBAGE_DIVISOR, PayloadClass, Pressure};
@@ -17,7 +17,7 @@ use crate::extent::UnwrittenExtent;
 use crate::log::Log;
 use crate::segment::SegmentId;
 use crate::store::Shared;
-use crate::{GroupMetadata, NewExtent, Operation, StoreError, StoredExtent};
+use crate::{ExtentContent, GroupMetadata, NewExtent, Operation, StoreError, StoredExtent};
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 /// Limits the rate at which the segment table is scanned.
@@ -35,7 +35,12 @@ const MAX_BATCH_TIME: Duration = Duration::from_millis(10);
 const YIELD_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_YIELD_COUNT: usize = 25;
 
-/// An extent whose payload is in a segment that is being compacted.
+/// A payload in a segment that is being compacted.
+enum LivePayload {
+    Extent(LiveExtent),
+    Fragment { key: FragmentKey, length: u64 },
+}
+
 struct LiveExtent {
     group: GroupIndex,
     extent: StoredExtent,
@@ -118,10 +123,10 @@ pub(crate) async fn compact_segments<M: GroupMetadata>(shared: Arc<Shared<M>>) -
             timeout(IDLE_INTERVAL, shared.log.compaction_signal.notified()).await.ok();
         } else {
             let (scanned_shared, scanned_ids) = (shared.clone(), segment_ids.clone());
-            let mut live_extents = run_blocking(move || find_live_extents(&scanned_shared, &scanned_ids)).await;
+            let mut live_payloads = run_blocking(move || find_live_payloads(&scanned_shared, &scanned_ids)).await;
             for segment_id in segment_ids {
-                let live_extents = live_extents.remove(&segment_id).unwrap_or_default();
-                if !compact_segment(&shared, segment_id, live_extents).await? {
+                let live_payloads = live_payloads.remove(&segment_id).unwrap_or_default();
+                if !compact_segment(&shared, segment_id, live_payloads).await? {
                     planner.visited_at.insert(segment_id, Instant::now());
                 }
                 if planner.is_urgent && get_pressure(&shared.log) == Pressure::Plentiful {
@@ -133,39 +138,44 @@ pub(crate) async fn compact_segments<M: GroupMetadata>(shared: Arc<Shared<M>>) -
     }
 }
 
-fn find_live_extents<M: GroupMetadata>(
+fn find_live_payloads<M: GroupMetadata>(
     shared: &Shared<M>,
     segment_ids: &[SegmentId],
-) -> BTreeMap<SegmentId, Vec<LiveExtent>> {
-    let mut live_extents: BTreeMap<_, _> = segment_ids.iter().map(|&id| (id, Vec::new())).collect();
+) -> BTreeMap<SegmentId, Vec<LivePayload>> {
+    let mut live_payloads: BTreeMap<_, _> = segment_ids.iter().map(|&id| (id, Vec::new())).collect();
     for (group, _) in shared.groups.list_groups() {
         let guard = shared.lock_group(group);
+        for (key, fragment) in &guard.state.fragments.0 {
+            if let Some(list) = live_payloads.get_mut(&fragment.get_location().segment.id) {
+                list.push(LivePayload::Fragment { key: *key, length: fragment.get_location().length.into() });
+            }
+        }
         for (extents, is_staged) in
             [(guard.state.index.get_extents(), false), (guard.state.index.get_staged_extents(), true)]
         {
             for extent in extents {
-                if let Some(list) = extent.get_segment_id().and_then(|id| live_extents.get_mut(&id)) {
-                    list.push(LiveExtent { group, extent: extent.clone(), is_staged });
+                if let Some(list) = extent.get_segment_id().and_then(|id| live_payloads.get_mut(&id)) {
+                    list.push(LivePayload::Extent(LiveExtent { group, extent: extent.clone(), is_staged }));
                 }
             }
         }
     }
-    live_extents
+    live_payloads
 }
 
-/// Returns whether `live_extents` was not empty and none of them had to stay in the segment.
+/// Returns whether `live_payloads` was not empty and none of them had to stay in the segment.
 async fn compact_segment<M: GroupMetadata>(
     shared: &Arc<Shared<M>>,
     segment_id: SegmentId,
-    mut live_extents: Vec<LiveExtent>,
+    mut live_payloads: Vec<LivePayload>,
 ) -> Result<bool, StoreError> {
-    let mut is_complete = !live_extents.is_empty();
-    while !live_extents.is_empty() {
+    let mut is_complete = !live_payloads.is_empty();
+    while !live_payloads.is_empty() {
         let start_time = Instant::now();
         let batch_shared = shared.clone();
         let is_batch_complete;
-        (is_batch_complete, live_extents) =
-            run_blocking(move || (move_batch(&batch_shared, segment_id, &mut live_extents), live_extents)).await;
+        (is_batch_complete, live_payloads) =
+            run_blocking(move || (move_batch(&batch_shared, segment_id, &mut live_payloads), live_payloads)).await;
         is_complete &= is_batch_complete;
         shared.log.sync_all().await?;
         yield_to_commits(&shared.log, start_time.elapsed() * PAUSE_FACTOR).await;
@@ -188,18 +198,26 @@ async fn yield_to_commits(log: &Log, min_pause: Duration) {
     }
 }
 
-/// Removes some of `live_extents` and moves their payloads. Returns whether all of those were moved.
-fn move_batch<M: GroupMetadata>(shared: &Shared<M>, segment_id: SegmentId, live_extents: &mut Vec<LiveExtent>) -> bool {
+/// Removes some of `live_payloads` and moves their payloads. Returns whether all of those were moved.
+fn move_batch<M: GroupMetadata>(
+    shared: &Shared<M>,
+    segment_id: SegmentId,
+    live_payloads: &mut Vec<LivePayload>,
+) -> bool {
     let mut is_complete = true;
     let mut moved_bytes = 0;
     let end_time = (get_pressure(&shared.log) == Pressure::Plentiful).then(|| Instant::now() + MAX_BATCH_TIME);
-    for live_extent in std::iter::from_fn(|| live_extents.pop()).take(MAX_BATCH_EXTENT_COUNT) {
-        if let Err(error) = move_payload(shared, segment_id, &live_extent) {
+    for live_payload in std::iter::from_fn(|| live_payloads.pop()).take(MAX_BATCH_EXTENT_COUNT) {
+        let (result, length) = match &live_payload {
+            LivePayload::Extent(live) => (move_extent(shared, segment_id, live), live.extent.get_extent().length),
+            LivePayload::Fragment { key, length } => (shared.move_fragment(key, segment_id), *length),
+        };
+        if let Err(error) = result {
             record_coverage("store_compaction_skipped_extent");
-            tracing::debug!(%error, extent = ?live_extent.extent, "compaction cannot move a payload");
+            tracing::debug!(%error, ?segment_id, "compaction cannot move a payload");
             is_complete = false;
         }
-        moved_bytes += live_extent.extent.get_extent().length;
+        moved_bytes += length;
         if moved_bytes >= 4 * MAX_EXTENT_BYTES || end_time.is_some_and(|time| Instant::now() >= time) {
             break;
         }
@@ -207,7 +225,7 @@ fn move_batch<M: GroupMetadata>(shared: &Shared<M>, segment_id: SegmentId, live_
     is_complete
 }
 
-fn move_payload<M: GroupMetadata>(
+fn move_extent<M: GroupMetadata>(
     shared: &Shared<M>,
     segment_id: SegmentId,
     live_extent: &LiveExtent,
@@ -230,7 +248,7 @@ fn move_payload<M: GroupMetadata>(
     if extents.get(&live_extent.extent).and_then(StoredExtent::get_segment_id) != Some(segment_id) {
         return Ok(());
     }
-    let content = NewExtent { extent, checksums: location.checksums, payload };
+    let content = NewExtent { extent, content: ExtentContent::Data { checksums: location.checksums, payload } };
     let copy = UnwrittenExtent { content, head_bytes: location.head_bytes };
     let operation = if live_extent.is_staged { Operation::Stage(copy) } else { Operation::Put(copy) };
     guard.commit_unchecked(&[operation], None, PayloadClass::Compacted).map(drop)

@@ -9,24 +9,79 @@ use std::sync::atomic::{self, AtomicU64};
 use bytes::Bytes;
 use epochfs_runtime::{record_coverage, run_blocking};
 use epochfs_types::{
-    BLOCK_SIZE_BYTES, Checksums, Extent, ExtentKind, MAX_EXTENT_BYTES, MAX_FILE_SIZE_BYTES, Version, compute_checksums,
+    BLOCK_SIZE_BYTES, Checksums, Descriptor, Extent, ExtentKind, MAX_EXTENT_BYTES, MAX_FILE_SIZE_BYTES, Version,
+    compute_checksums,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::StoreError;
-use crate::record::{ExtentRecord, LocationRecord};
-use crate::segment::{IoMode, Segment, SegmentId};
+use crate::record::{ExtentRecord, LocationRecord, PayloadRecord};
+use crate::segment::{IoMode, Segment, SegmentFiles, SegmentId};
 use crate::stall::OperationKind;
 
-/// An extent to store. A tombstone has no checksums and an empty payload.
+/// An extent to store.
 #[derive(Clone, Debug)]
 pub struct NewExtent {
     /// The version and the byte range.
     pub extent: Extent,
-    /// The payload's block checksums, which the caller has verified.
-    pub checksums: Checksums,
-    /// The data.
-    pub payload: Bytes,
+    /// It must match the extent's kind.
+    pub content: ExtentContent,
+}
+
+/// What a member stores for an extent, beside its version and byte range.
+#[derive(Clone, Debug)]
+pub enum ExtentContent {
+    /// Nothing, for a tombstone.
+    Zeros,
+    /// The bytes themselves.
+    Data {
+        /// The payload's block checksums, which the caller has verified.
+        checksums: Checksums,
+        /// The data.
+        payload: Bytes,
+    },
+    /// The descriptor of the whole write. The store reserves the extent's length for its conversion.
+    Coded(Arc<Descriptor>),
+}
+
+impl NewExtent {
+    /// Returns a data extent with the checksums of `payload`.
+    pub fn from_payload(extent: Extent, payload: Bytes) -> Self {
+        Self { extent, content: ExtentContent::Data { checksums: compute_checksums(extent.offset, &payload), payload } }
+    }
+
+    /// Returns the bytes that go into a segment, which may be none.
+    pub fn get_payload(&self) -> &Bytes {
+        static EMPTY: Bytes = Bytes::new();
+        match &self.content {
+            ExtentContent::Data { payload, .. } => payload,
+            ExtentContent::Zeros | ExtentContent::Coded(_) => &EMPTY,
+        }
+    }
+
+    pub(crate) fn check_content(&self) -> Result<(), String> {
+        match &self.content {
+            ExtentContent::Zeros => check_extent(&self.extent, ExtentKind::Tombstone),
+            ExtentContent::Data { payload, .. } if payload.len() as u64 != self.extent.length => {
+                Err(format!("{:?} has a payload of {} bytes", self.extent, payload.len()))
+            }
+            ExtentContent::Data { checksums, .. } => {
+                check_data_extent(&self.extent, 0, self.extent.length, checksums.len())
+            }
+            ExtentContent::Coded(descriptor) => check_coded_extent(&self.extent, descriptor),
+        }
+    }
+}
+
+/// Where the bytes of a stored extent are.
+#[derive(Clone, Copy, Debug)]
+pub enum PayloadLocation<'a> {
+    /// Nowhere: the extent is a tombstone.
+    Zeros,
+    /// In this store. [`crate::Store::read_extent`] returns them.
+    Local,
+    /// In fragments on the descriptor's holders.
+    Coded(&'a Arc<Descriptor>),
 }
 
 /// An extent with the bytes to append to a segment, which may extend beyond it as in a [`Location`].
@@ -35,21 +90,32 @@ pub(crate) struct UnwrittenExtent {
     pub head_bytes: u16,
 }
 
-/// Returns an error unless `length` bytes that start `head_bytes` before `extent` can be its payload.
-pub(crate) fn check_extent(extent: &Extent, head_bytes: u16, length: u64, checksum_count: usize) -> Result<(), String> {
+fn check_extent(extent: &Extent, expected_kind: ExtentKind) -> Result<(), String> {
     let end_offset = extent.offset.saturating_add(extent.length);
     if extent.version == Version::ZERO || extent.length == 0 || end_offset > MAX_FILE_SIZE_BYTES {
         return Err(format!("{extent:?} has version 0.0, has length 0, or ends beyond {MAX_FILE_SIZE_BYTES}"));
     }
+    if extent.kind != expected_kind {
+        return Err(format!("{extent:?} has the content of kind {expected_kind:?}"));
+    }
+    Ok(())
+}
+
+fn check_coded_extent(extent: &Extent, descriptor: &Descriptor) -> Result<(), String> {
+    check_extent(extent, ExtentKind::Coded)?;
+    if descriptor.data_id != extent.data_id || descriptor.ranges.find_range(&extent.get_range()).is_none() {
+        return Err(format!("{extent:?} is not within a range of its descriptor"));
+    }
+    Ok(())
+}
+
+/// Returns an error unless `length` bytes that start `head_bytes` before `extent` can be its payload.
+fn check_data_extent(extent: &Extent, head_bytes: u16, length: u64, checksum_count: usize) -> Result<(), String> {
+    check_extent(extent, ExtentKind::Data)?;
     let head_bytes = u64::from(head_bytes);
-    let is_consistent = match extent.kind {
-        ExtentKind::Tombstone => length == 0 && checksum_count == 0,
-        ExtentKind::Data => {
-            head_bytes <= extent.offset % BLOCK_SIZE_BYTES
-                && (head_bytes + extent.length..=MAX_EXTENT_BYTES).contains(&length)
-                && checksum_count == get_block_indexes(&(extent.offset..extent.offset - head_bytes + length)).count()
-        }
-    };
+    let is_consistent = head_bytes <= extent.offset % BLOCK_SIZE_BYTES
+        && (head_bytes + extent.length..=MAX_EXTENT_BYTES).contains(&length)
+        && checksum_count == get_block_indexes(&(extent.offset..extent.offset - head_bytes + length)).count();
     if !is_consistent {
         return Err(format!(
             "{extent:?} does not match a payload of {length} bytes (at most {MAX_EXTENT_BYTES}) with {checksum_count} \
@@ -62,6 +128,13 @@ pub(crate) fn check_extent(extent: &Extent, head_bytes: u16, length: u64, checks
 /// Returns the indexes of the blocks that the file offsets `range` touch.
 pub(crate) fn get_block_indexes(range: &Range<u64>) -> Range<u64> {
     range.start / BLOCK_SIZE_BYTES..range.end.div_ceil(BLOCK_SIZE_BYTES)
+}
+
+/// Returns one bit for each block that `range` touches, by block index modulo 64.
+pub(crate) fn get_block_mask(range: &Range<u64>) -> u64 {
+    get_block_indexes(range)
+        .take(u64::BITS as usize)
+        .fold(0, |mask, block_index| mask | 1 << (block_index % u64::from(u64::BITS)))
 }
 
 pub(crate) fn intersect_ranges(first: &Range<u64>, second: &Range<u64>) -> Range<u64> {
@@ -83,7 +156,7 @@ pub(crate) struct Location {
 
 impl Location {
     /// Returns the location of the blocks that the file offsets `range` touch, given this location's extent offset.
-    fn select_blocks(&self, extent_offset: u64, range: &Range<u64>) -> Self {
+    pub fn select_blocks(&self, extent_offset: u64, range: &Range<u64>) -> Self {
         let stored_start = extent_offset - u64::from(self.head_bytes);
         let blocks = get_block_indexes(range);
         let selected_range = intersect_ranges(
@@ -106,6 +179,40 @@ impl Location {
         self.segment.read_bytes(self.segment_offset, self.length as usize, mode)
     }
 
+    pub fn from_record(
+        record: &LocationRecord,
+        get_segment: impl FnOnce(SegmentId) -> Result<Arc<Segment>, String>,
+    ) -> Result<Self, String> {
+        let LocationRecord { segment_id, segment_offset, length, head_bytes, ref checksums } = *record;
+        segment_offset.checked_add(length).ok_or_else(|| format!("segment_offset {segment_offset} is too large"))?;
+        let checksums = Checksums::from_slice(checksums);
+        Ok(Self { segment: get_segment(segment_id)?, segment_offset, length, head_bytes, checksums })
+    }
+
+    pub fn to_record(&self) -> LocationRecord {
+        let Self { ref segment, segment_offset, length, head_bytes, ref checksums } = *self;
+        LocationRecord { segment_id: segment.id, segment_offset, length, head_bytes, checksums: checksums.clone() }
+    }
+
+    /// Reads and verifies this location, which was selected for `range`, and returns the bytes within `range`.
+    pub async fn read_verified(self, range: Range<u64>, mode: IoMode) -> Result<Bytes, String> {
+        let read_cached = || self.segment.try_read_cached(self.segment_offset, self.length as usize);
+        match (mode == IoMode::Buffered).then(read_cached).flatten() {
+            Some(bytes) => self.verify_bytes(bytes, range),
+            None => {
+                let Segment { id, files, .. } = &*self.segment;
+                let permit = files.acquire_read_permit(*id).await;
+                let operation = files.activity.start_operation(id.directory_index.into(), OperationKind::Read);
+                run_blocking(move || {
+                    let _guards = (permit, operation);
+                    let bytes = self.read_unverified(mode).map_err(|error| error.to_string())?;
+                    self.verify_bytes(bytes, range)
+                })
+                .await
+            }
+        }
+    }
+
     /// Verifies the `bytes` of this location, which was selected for `range`, and returns those within `range`.
     fn verify_bytes(&self, bytes: Bytes, range: Range<u64>) -> Result<Bytes, String> {
         if compute_checksums(range.start - u64::from(self.head_bytes), &bytes) != self.checksums {
@@ -117,20 +224,34 @@ impl Location {
     }
 }
 
+enum StoredPayload {
+    Zeros,
+    /// Compaction and repair replace the location.
+    Local(Mutex<Location>),
+    /// The files count the reservation.
+    Coded(Arc<Descriptor>, Arc<SegmentFiles>),
+}
+
 struct Entry {
     extent: Extent,
     /// Bytes that no durable extent supersedes. Only the index uses it, under the group's lock.
     visible_bytes: AtomicU64,
     /// One bit for each block that was read, by block index modulo 64.
     read_blocks: AtomicU64,
-    /// `None` for a tombstone. Compaction and repair replace it.
-    location: Mutex<Option<Location>>,
+    payload: StoredPayload,
 }
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        if let Some(location) = self.location.get_mut() {
-            location.segment.remove_payload(location.length);
+        match &mut self.payload {
+            StoredPayload::Zeros => {}
+            StoredPayload::Local(location) => {
+                let Location { segment, length, .. } = location.get_mut();
+                segment.remove_payload(*length);
+            }
+            StoredPayload::Coded(_, files) => {
+                _ = files.reserved_bytes.fetch_sub(self.extent.length, atomic::Ordering::Relaxed)
+            }
         }
     }
 }
@@ -147,6 +268,23 @@ impl StoredExtent {
         self.0.extent
     }
 
+    /// Returns where the extent's bytes are.
+    pub fn get_payload_location(&self) -> PayloadLocation<'_> {
+        match &self.0.payload {
+            StoredPayload::Zeros => PayloadLocation::Zeros,
+            StoredPayload::Local(_) => PayloadLocation::Local,
+            StoredPayload::Coded(descriptor, _) => PayloadLocation::Coded(descriptor),
+        }
+    }
+
+    /// Returns the descriptor of a coded extent.
+    pub fn get_descriptor(&self) -> Option<&Arc<Descriptor>> {
+        match self.get_payload_location() {
+            PayloadLocation::Coded(descriptor) => Some(descriptor),
+            PayloadLocation::Zeros | PayloadLocation::Local => None,
+        }
+    }
+
     /// Returns the stored checksum that covers exactly the file offsets `range`, if there is one.
     pub fn find_checksum(&self, range: &Range<u64>) -> Option<u32> {
         let is_within_extent = !range.is_empty() && intersect_ranges(range, &self.0.extent.get_range()) == *range;
@@ -155,42 +293,68 @@ impl StoredExtent {
         is_exact.then(|| location.checksums[0])
     }
 
-    pub(crate) fn new(extent: Extent, location: Option<Location>) -> Self {
-        if let Some(location) = &location {
-            location.segment.add_payload(location.length);
-        }
-        Self(Arc::new(Entry {
-            extent,
-            visible_bytes: AtomicU64::new(0),
-            read_blocks: AtomicU64::new(0),
-            location: Mutex::new(location),
-        }))
+    fn new(extent: Extent, payload: StoredPayload) -> Self {
+        Self(Arc::new(Entry { extent, visible_bytes: AtomicU64::new(0), read_blocks: AtomicU64::new(0), payload }))
     }
 
+    pub(crate) fn new_tombstone(extent: Extent) -> Self {
+        Self::new(extent, StoredPayload::Zeros)
+    }
+
+    pub(crate) fn new_local(extent: Extent, location: Location) -> Self {
+        location.segment.add_payload(location.length);
+        Self::new(extent, StoredPayload::Local(Mutex::new(location)))
+    }
+
+    pub(crate) fn new_coded(extent: Extent, descriptor: &Arc<Descriptor>, files: &Arc<SegmentFiles>) -> Self {
+        files.reserved_bytes.fetch_add(extent.length, atomic::Ordering::Relaxed);
+        Self::new(extent, StoredPayload::Coded(descriptor.clone(), files.clone()))
+    }
+
+    /// `previous_descriptor` is the last one of the same commit or snapshot frame.
     pub(crate) fn from_record(
-        record: &ExtentRecord,
+        ExtentRecord { extent, payload }: &ExtentRecord,
+        previous_descriptor: &mut Option<Arc<Descriptor>>,
+        files: &Arc<SegmentFiles>,
         get_segment: impl FnOnce(SegmentId) -> Result<Arc<Segment>, String>,
     ) -> Result<Self, String> {
-        let Some(LocationRecord { segment_id, segment_offset, length, head_bytes, ref checksums }) = record.location
-        else {
-            return check_extent(&record.extent, 0, 0, 0).map(|()| Self::new(record.extent, None));
+        let descriptor = match payload {
+            PayloadRecord::Zeros => {
+                return check_extent(extent, ExtentKind::Tombstone).map(|()| Self::new_tombstone(*extent));
+            }
+            PayloadRecord::Local(location) => {
+                check_data_extent(extent, location.head_bytes, location.length.into(), location.checksums.len())?;
+                return Ok(Self::new_local(*extent, Location::from_record(location, get_segment)?));
+            }
+            PayloadRecord::Coded(descriptor) if !descriptor.is_well_formed() => {
+                return Err(format!("the descriptor of {extent:?} is malformed"));
+            }
+            PayloadRecord::Coded(descriptor) => previous_descriptor.insert(descriptor.clone()),
+            PayloadRecord::PreviousDescriptor => {
+                previous_descriptor.as_mut().ok_or("an extent precedes its descriptor")?
+            }
         };
-        check_extent(&record.extent, head_bytes, length.into(), checksums.len())?;
-        segment_offset.checked_add(length).ok_or_else(|| format!("segment_offset {segment_offset} is too large"))?;
-        let checksums = Checksums::from_slice(checksums);
-        let location = Location { segment: get_segment(segment_id)?, segment_offset, length, head_bytes, checksums };
-        Ok(Self::new(record.extent, Some(location)))
+        check_coded_extent(extent, descriptor).map(|()| Self::new_coded(*extent, descriptor, files))
     }
 
-    pub(crate) fn to_record(&self) -> ExtentRecord {
-        let location = self.get_location().map(|location| LocationRecord {
-            segment_id: location.segment.id,
-            segment_offset: location.segment_offset,
-            length: location.length,
-            head_bytes: location.head_bytes,
-            checksums: location.checksums,
-        });
-        ExtentRecord { extent: self.0.extent, location }
+    /// See [`Self::from_record`].
+    pub(crate) fn to_record(&self, previous_descriptor: &mut Option<Arc<Descriptor>>) -> ExtentRecord {
+        let payload = match &self.0.payload {
+            StoredPayload::Zeros => PayloadRecord::Zeros,
+            StoredPayload::Local(location) => PayloadRecord::Local(location.lock().to_record()),
+            StoredPayload::Coded(descriptor, _) => match previous_descriptor.replace(descriptor.clone()) {
+                Some(previous) if previous == *descriptor => PayloadRecord::PreviousDescriptor,
+                _ => PayloadRecord::Coded(descriptor.clone()),
+            },
+        };
+        ExtentRecord { extent: self.0.extent, payload }
+    }
+
+    fn lock_location(&self) -> Option<MutexGuard<'_, Location>> {
+        match &self.0.payload {
+            StoredPayload::Local(location) => Some(location.lock()),
+            StoredPayload::Zeros | StoredPayload::Coded(..) => None,
+        }
     }
 
     pub(crate) fn get_visible_bytes(&self) -> &AtomicU64 {
@@ -198,26 +362,34 @@ impl StoredExtent {
     }
 
     pub(crate) fn get_location(&self) -> Option<Location> {
-        self.0.location.lock().clone()
+        self.lock_location().map(|location| location.clone())
     }
 
     pub(crate) fn get_segment_id(&self) -> Option<SegmentId> {
-        self.0.location.lock().as_ref().map(|location| location.segment.id)
+        self.lock_location().map(|location| location.segment.id)
     }
 
     /// Exchanges the payloads of two copies of one extent.
     pub(crate) fn swap_location(&self, other: &Self) {
-        std::mem::swap(&mut *self.0.location.lock(), &mut *other.0.location.lock());
+        if let Some((mut location, mut other_location)) = self.lock_location().zip(other.lock_location()) {
+            std::mem::swap(&mut *location, &mut *other_location);
+        }
     }
 
-    /// Returns the fragment with the file offsets `range`, which shares this extent's payload.
-    pub(crate) fn create_fragment(&self, range: Range<u64>) -> Self {
+    /// Returns the part with the file offsets `range`, which shares this extent's payload.
+    pub(crate) fn create_part(&self, range: Range<u64>) -> Self {
         let extent = Extent { offset: range.start, length: range.end - range.start, ..self.0.extent };
-        Self::new(extent, self.select_blocks(&range))
+        match &self.0.payload {
+            StoredPayload::Zeros => Self::new_tombstone(extent),
+            StoredPayload::Local(location) => {
+                Self::new_local(extent, location.lock().select_blocks(self.0.extent.offset, &range))
+            }
+            StoredPayload::Coded(descriptor, files) => Self::new_coded(extent, descriptor, files),
+        }
     }
 
     fn select_blocks(&self, range: &Range<u64>) -> Option<Location> {
-        self.0.location.lock().as_ref().map(|location| location.select_blocks(self.0.extent.offset, range))
+        self.lock_location().map(|location| location.select_blocks(self.0.extent.offset, range))
     }
 
     /// Returns the bytes at the file offsets `range`, after verifying the blocks that they touch.
@@ -227,31 +399,16 @@ impl StoredExtent {
         let Some(location) = is_within_extent.then(|| self.select_blocks(&range)).flatten() else {
             return Err(StoreError::InvalidArgument(format!("offsets {range:?} are not in the payload of {extent:?}")));
         };
-        let read_cached = || location.segment.try_read_cached(location.segment_offset, location.length as usize);
-        let result = match (mode == IoMode::Buffered).then(read_cached).flatten() {
-            Some(bytes) => location.verify_bytes(bytes, range),
-            None => {
-                let Segment { id, files, .. } = &*location.segment;
-                let permit = files.acquire_read_permit(*id).await;
-                let operation = files.activity.start_operation(id.directory_index.into(), OperationKind::Read);
-                run_blocking(move || {
-                    let _guards = (permit, operation);
-                    let bytes = location.read_unverified(mode).map_err(|error| error.to_string())?;
-                    location.verify_bytes(bytes, range)
-                })
-                .await
-            }
-        };
-        result
+        location
+            .read_verified(range, mode)
+            .await
             .map_err(|reason| StoreError::Corrupt { extent, reason })
             .inspect_err(|_| record_coverage("store_corrupt_extent"))
     }
 
     /// Records a read of the file offsets `range`. Returns whether all of its blocks were read before.
     pub(crate) fn mark_read(&self, range: &Range<u64>) -> bool {
-        let mask = get_block_indexes(range)
-            .take(u64::BITS as usize)
-            .fold(0, |mask, block_index| mask | 1 << (block_index % u64::from(u64::BITS)));
+        let mask = get_block_mask(range);
         self.0.read_blocks.fetch_or(mask, atomic::Ordering::Relaxed) & mask == mask
     }
 }

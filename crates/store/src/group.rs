@@ -1,15 +1,16 @@
 //! The state of each placement group, and access to it.
 
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
-use epochfs_types::{DataId, GroupIndex, MAX_GROUP_COUNT, VersionRange};
+use epochfs_types::{DataId, Descriptor, GroupIndex, MAX_GROUP_COUNT, Version, VersionRange};
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::allocator::PayloadClass;
-use crate::extent::{UnwrittenExtent, check_extent};
+use crate::extent::UnwrittenExtent;
+use crate::fragment::FragmentIndex;
 use crate::index::ExtentIndex;
 use crate::log::Log;
 use crate::record::encode_value;
@@ -35,6 +36,8 @@ pub trait GroupMetadata: Default + Serialize + DeserializeOwned + Send + 'static
 pub(crate) struct Group<M> {
     pub metadata: M,
     pub index: ExtentIndex,
+    /// The fragments of the group's coded writes that this server holds, whether or not it is a member.
+    pub fragments: FragmentIndex,
     /// Position of the last record that was applied.
     pub position: u64,
 }
@@ -52,6 +55,7 @@ impl<M: GroupMetadata> Group<M> {
     pub fn apply_deletion(&mut self, position: u64, sorted_data_ids: &[DataId]) {
         if self.position < position {
             self.index.delete_data(sorted_data_ids);
+            self.fragments.delete_data(sorted_data_ids);
             self.metadata.remove_data(sorted_data_ids);
             self.position = position;
         }
@@ -142,9 +146,7 @@ impl<M: GroupMetadata> GroupGuard<'_, M> {
     pub fn commit(&mut self, operations: Vec<Operation>, update: Option<M::Update>) -> Result<LogPosition, StoreError> {
         let mut class = PayloadClass::New;
         for content in operations.iter().filter_map(Operation::get_extent) {
-            check_extent(&content.extent, 0, content.payload.len() as u64, content.checksums.len())
-                .and_then(|()| check_payload_length(content))
-                .map_err(StoreError::InvalidArgument)?;
+            content.check_content().map_err(StoreError::InvalidArgument)?;
             if content.extent.version <= self.state.index.get_durable_version().max(self.state.index.get_last_version())
             {
                 class = PayloadClass::Copied;
@@ -180,7 +182,7 @@ impl<M: GroupMetadata> GroupGuard<'_, M> {
 
     /// Returns the unreclaimed extents within `versions`, superseded ones too, lowest version first.
     ///
-    /// The list exceeds `limit` only to include all fragments of its last version. With a `file_range`, it has the
+    /// The list exceeds `limit` only to include all parts of its last version. With a `file_range`, it has the
     /// extents that overlap those offsets, except those that durable extents supersede throughout them.
     pub fn list_extents(
         &self,
@@ -189,6 +191,21 @@ impl<M: GroupMetadata> GroupGuard<'_, M> {
         limit: usize,
     ) -> Vec<StoredExtent> {
         self.state.index.list_extents(versions, file_range, limit)
+    }
+
+    /// Like [`Self::list_extents`], for the coded extents alone.
+    pub fn list_coded_extents(&self, versions: VersionRange, limit: usize) -> Vec<StoredExtent> {
+        self.state.index.list_coded_extents(versions, limit)
+    }
+
+    /// Returns each descriptor of which durable extents do not supersede every byte, lowest version first.
+    pub fn list_descriptors(&self) -> Vec<(Version, Arc<Descriptor>)> {
+        let mut extents = self.list_coded_extents(VersionRange::ALL, usize::MAX);
+        extents.dedup_by_key(|stored| stored.get_extent().version);
+        extents
+            .iter()
+            .filter_map(|stored| Some((stored.get_extent().version, stored.get_descriptor()?.clone())))
+            .collect()
     }
 
     /// Returns the files that have extents in this group, staged ones too, in ascending order.
@@ -205,11 +222,4 @@ impl<M: GroupMetadata> GroupGuard<'_, M> {
     pub fn get_stored_bytes(&self) -> u64 {
         self.state.index.get_stored_bytes()
     }
-}
-
-fn check_payload_length(content: &crate::NewExtent) -> Result<(), String> {
-    if content.payload.len() as u64 == content.extent.get_payload_bytes() {
-        return Ok(());
-    }
-    Err(format!("{:?} has a payload of {} bytes", content.extent, content.payload.len()))
 }

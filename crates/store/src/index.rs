@@ -1,9 +1,9 @@
 //! The extent index of one group. It performs no I/O.
 //!
 //! Invariants:
-//! - The fragments of one version are disjoint.
+//! - The parts of one version are disjoint.
 //! - Every extent at or below the durable version has a piece in `durable_view`.
-//! - More than half of such an extent is in `durable_view`, unless it is a tombstone or lies within one block.
+//! - More than half of such an extent is in `durable_view`, unless it has no payload or lies within one block.
 //!
 //! The views therefore depend only on the set of extents and the durable version, which is all that a snapshot stores.
 
@@ -21,6 +21,8 @@ use crate::{Operation, StoredExtent};
 pub(crate) struct ExtentIndex {
     /// All extents but the staged ones, ordered by version.
     extents: BTreeSet<StoredExtent>,
+    /// The coded ones of `extents`.
+    coded_extents: BTreeSet<StoredExtent>,
     staged_extents: BTreeSet<StoredExtent>,
     /// The extents at or below `durable_version`. What is superseded here is reclaimed.
     durable_view: View,
@@ -116,17 +118,12 @@ impl ExtentIndex {
         take_whole_versions(extents.into_iter(), limit)
     }
 
+    pub fn list_coded_extents(&self, versions: VersionRange, limit: usize) -> Vec<StoredExtent> {
+        take_whole_versions(select_versions(&self.coded_extents, versions), limit)
+    }
+
     fn find_versions(&self, versions: VersionRange) -> impl Iterator<Item = &StoredExtent> {
-        let highest_key = Extent {
-            version: versions.after,
-            data_id: DataId(u64::MAX),
-            offset: u64::MAX,
-            length: 0,
-            kind: ExtentKind::Data,
-        };
-        self.extents
-            .range::<Extent, _>((Bound::Excluded(highest_key), Bound::Unbounded))
-            .take_while(move |extent| extent.get_extent().version <= versions.until)
+        select_versions(&self.extents, versions)
     }
 
     fn find_tail(&self) -> impl Iterator<Item = &StoredExtent> {
@@ -144,7 +141,7 @@ impl ExtentIndex {
         let (data_id, range) = (new_extent.data_id, new_extent.get_range());
         let is_replaced =
             |old: &StoredExtent| old.get_extent().version == new_extent.version && is_overlapping(old, data_id, &range);
-        // The fragments of one version are disjoint, so the last one that starts before `range.end` decides.
+        // The parts of one version are disjoint, so the last one that starts before `range.end` decides.
         let end_key = Extent { offset: range.end, length: 0, ..new_extent };
         match self.extents.range::<Extent, _>(..end_key).next_back().filter(|old| is_replaced(old)) {
             None => self.insert_extent(extent),
@@ -156,7 +153,7 @@ impl ExtentIndex {
                     let old_range = old.get_extent().get_range();
                     let kept_ranges = [old_range.start..range.start, range.end..old_range.end];
                     extents.extend(
-                        kept_ranges.into_iter().filter(|kept| !kept.is_empty()).map(|kept| old.create_fragment(kept)),
+                        kept_ranges.into_iter().filter(|kept| !kept.is_empty()).map(|kept| old.create_part(kept)),
                     );
                 }
                 extents.push(extent);
@@ -197,6 +194,9 @@ impl ExtentIndex {
 
     fn forget_extent(&mut self, extent: &StoredExtent) {
         self.extents.remove(extent);
+        if extent.get_descriptor().is_some() {
+            self.coded_extents.remove(extent);
+        }
         self.stored_bytes -= extent.get_extent().get_payload_bytes();
     }
 
@@ -206,6 +206,9 @@ impl ExtentIndex {
 
     fn insert_extent(&mut self, extent: StoredExtent) {
         self.extents.insert(extent.clone());
+        if extent.get_descriptor().is_some() {
+            self.coded_extents.insert(extent.clone());
+        }
         self.stored_bytes += extent.get_extent().get_payload_bytes();
         if extent.get_extent().version <= self.durable_version {
             self.insert_durable_extent(extent);
@@ -238,30 +241,43 @@ impl ExtentIndex {
         } else if kind == ExtentKind::Data && visible_bytes <= length / 2 && get_block_indexes(&range).count() > 1 {
             let pieces = self.durable_view.remove_extent(extent);
             self.forget_extent(extent);
-            self.insert_extents(plan_fragments(&range, pieces).into_iter().map(|kept| extent.create_fragment(kept)));
+            self.insert_extents(plan_parts(&range, pieces).into_iter().map(|kept| extent.create_part(kept)));
         }
     }
 }
 
-/// Returns the fragments of `range` that keep `pieces`: runs of wholly visible blocks, and single partly visible ones.
-fn plan_fragments(range: &Range<u64>, pieces: Vec<Range<u64>>) -> Vec<Range<u64>> {
+/// Returns the parts of `range` that keep `pieces`: runs of wholly visible blocks, and single partly visible ones.
+fn plan_parts(range: &Range<u64>, pieces: Vec<Range<u64>>) -> Vec<Range<u64>> {
     let mut visible_bytes_by_block = BTreeMap::<u64, u64>::new();
     for part in pieces.into_iter().flat_map(split_into_blocks) {
         *visible_bytes_by_block.entry(get_block_indexes(&part).start).or_default() += part.end - part.start;
     }
-    let mut fragments = Vec::<Range<u64>>::new();
+    let mut parts = Vec::<Range<u64>>::new();
     let mut was_whole = false;
     for block in split_into_blocks(range.clone()) {
         let visible_bytes = visible_bytes_by_block.get(&get_block_indexes(&block).start).copied().unwrap_or(0);
         let is_whole = visible_bytes == block.end - block.start;
-        match fragments.last_mut() {
-            Some(fragment) if is_whole && was_whole => fragment.end = block.end,
-            _ if visible_bytes > 0 => fragments.push(block),
+        match parts.last_mut() {
+            Some(part) if is_whole && was_whole => part.end = block.end,
+            _ if visible_bytes > 0 => parts.push(block),
             _ => (),
         }
         was_whole = is_whole;
     }
-    fragments
+    parts
+}
+
+fn select_versions(extents: &BTreeSet<StoredExtent>, versions: VersionRange) -> impl Iterator<Item = &StoredExtent> {
+    let highest_key = Extent {
+        version: versions.after,
+        data_id: DataId(u64::MAX),
+        offset: u64::MAX,
+        length: 0,
+        kind: ExtentKind::Data,
+    };
+    extents
+        .range::<Extent, _>((Bound::Excluded(highest_key), Bound::Unbounded))
+        .take_while(move |extent| extent.get_extent().version <= versions.until)
 }
 
 fn is_overlapping(extent: &StoredExtent, data_id: DataId, range: &Range<u64>) -> bool {
@@ -272,7 +288,7 @@ fn clone_piece((piece, extent): (Range<u64>, &StoredExtent)) -> (Range<u64>, Sto
     (piece, extent.clone())
 }
 
-/// Returns the first `limit` of `sorted_extents`, and the remaining fragments of the last one's version.
+/// Returns the first `limit` of `sorted_extents`, and the remaining parts of the last one's version.
 fn take_whole_versions<'a>(
     mut sorted_extents: impl Iterator<Item = &'a StoredExtent>,
     limit: usize,

@@ -12,6 +12,8 @@ mod allocator;
 mod compaction;
 mod error;
 mod extent;
+mod fragment;
+mod fragment_access;
 mod frame;
 mod group;
 mod index;
@@ -32,7 +34,8 @@ mod watermark;
 
 pub use allocator::Usage;
 pub use error::StoreError;
-pub use extent::{NewExtent, StoredExtent};
+pub use extent::{ExtentContent, NewExtent, PayloadLocation, StoredExtent};
+pub use fragment_access::{FragmentError, FragmentInfo, InventoryMark, WrittenFragment};
 pub use group::{GroupGuard, GroupMetadata};
 pub use log::LogPosition;
 pub use options::StoreOptions;

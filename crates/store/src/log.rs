@@ -3,47 +3,87 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use epochfs_runtime::{Disk, DiskFile};
-use epochfs_types::{DataId, GroupIndex};
+use epochfs_types::{Checksums, DataId, GroupIndex};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use crate::allocator::{Allocator, PayloadClass, Pressure};
+use crate::allocator::{Allocation, Allocator, PayloadClass, Pressure};
 use crate::error::FilePath;
-use crate::extent::{Location, UnwrittenExtent};
+use crate::extent::{ExtentContent, Location, UnwrittenExtent};
 use crate::options::Geometry;
 use crate::record::{JournalRecord, encode_value};
-use crate::segment::{SegmentFiles, SegmentId};
+use crate::segment::{Segment, SegmentFiles, SegmentId};
 use crate::{Operation, StoreError, StoredExtent};
 
 /// The position of a commit among all commits of a store. The default precedes every commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LogPosition(pub u64);
 
+/// A sequence of payloads that are synced in order. Neither stream waits for the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stream {
+    /// Payloads that have their record's position. Each one delays all later records.
+    Records,
+    /// New fragments. Their records are appended only after they are synced, so they delay no other record.
+    Fragments,
+}
+
+/// A segment with unsynced writes.
+pub(crate) struct DirtySegment {
+    pub file: Arc<dyn DiskFile>,
+    /// Whether its directory needs a sync too.
+    pub is_created: bool,
+    /// Stops the other stream from reusing the segment before its name is durable.
+    pub segment: Arc<Segment>,
+}
+
 pub(crate) struct LogState {
     pub allocator: Allocator,
     pub last_position: u64,
     /// The encoded records that are not yet in the journal. The last one has `last_position`.
     pub records: VecDeque<Vec<u8>>,
-    /// The segments with unsynced writes, and whether each needs a directory sync too.
-    pub dirty_segments: BTreeMap<SegmentId, (Arc<dyn DiskFile>, bool)>,
+    /// The last position of [`Stream::Fragments`].
+    pub last_fragment_position: u64,
+    /// By [`Stream`].
+    pub dirty_segments: [BTreeMap<SegmentId, DirtySegment>; 2],
     pub server_record: Vec<u8>,
     failure: Option<StoreError>,
     is_closed: bool,
 }
 
 impl LogState {
-    /// Returns the highest position up to which all payloads are written.
-    pub fn get_written_position(&self) -> u64 {
-        let first_payloads = self.allocator.lanes.iter().filter_map(|lane| lane.queue.front());
-        first_payloads.map(|(position, _)| position - 1).min().unwrap_or(self.last_position)
+    /// Returns the highest position up to which all payloads of `stream` are written.
+    pub fn get_written_position(&self, stream: Stream) -> u64 {
+        let last_position = match stream {
+            Stream::Records => self.last_position,
+            Stream::Fragments => self.last_fragment_position,
+        };
+        let first_payloads =
+            self.allocator.lanes.iter().filter(|lane| lane.stream == stream).filter_map(|lane| lane.queue.front());
+        first_payloads.map(|(position, _)| position - 1).min().unwrap_or(last_position)
     }
 
-    fn check_health(&self) -> Result<(), StoreError> {
+    /// Queues `payload` at `position` of its stream. Returns its location, and the lane that the caller must signal.
+    pub fn allocate_location(
+        &mut self,
+        position: u64,
+        payload: Bytes,
+        checksums: Checksums,
+        class: PayloadClass,
+    ) -> (Location, usize) {
+        let length = payload.len() as u32;
+        let Allocation { lane_index, segment, segment_offset } =
+            self.allocator.allocate_payload(position, payload, class);
+        (Location { segment, segment_offset, length, head_bytes: 0, checksums }, lane_index)
+    }
+
+    pub fn check_health(&self) -> Result<(), StoreError> {
         self.failure.clone().or(self.is_closed.then_some(StoreError::Closed)).map_or(Ok(()), Err)
     }
 
-    fn push_record(&mut self, encoded_record: Vec<u8>) -> LogPosition {
+    pub fn push_record(&mut self, encoded_record: Vec<u8>) -> LogPosition {
         self.records.push_back(encoded_record);
         self.last_position += 1;
         LogPosition(self.last_position)
@@ -62,8 +102,10 @@ pub(crate) struct Log {
     pub state: Mutex<LogState>,
     /// One for each lane, notified when it has a payload to write.
     pub lane_signals: Vec<Notify>,
-    /// Notified when the written position may have advanced.
-    pub sync_signal: Notify,
+    /// By [`Stream`], notified when its written position may have advanced.
+    sync_signals: [Notify; 2],
+    /// The position up to which [`Stream::Fragments`] is synced.
+    pub synced_fragment_position: watch::Sender<u64>,
     /// Notified when compaction may have new work.
     pub compaction_signal: Notify,
     /// Notified when the pool may exceed its limit.
@@ -84,7 +126,8 @@ impl Log {
             allocator,
             last_position: synced_position,
             records: VecDeque::new(),
-            dirty_segments: BTreeMap::new(),
+            last_fragment_position: 0,
+            dirty_segments: Default::default(),
             server_record,
             failure: None,
             is_closed: false,
@@ -94,11 +137,16 @@ impl Log {
             files,
             state: Mutex::new(state),
             lane_signals,
-            sync_signal: Notify::new(),
+            sync_signals: Default::default(),
+            synced_fragment_position: watch::Sender::new(0),
             compaction_signal: Notify::new(),
             pool_signal: Notify::new(),
             progress: watch::Sender::new(Progress { synced_position, failure: None }),
         }
+    }
+
+    pub fn get_sync_signal(&self, stream: Stream) -> &Notify {
+        &self.sync_signals[stream as usize]
     }
 
     /// Appends a commit, and returns its operations with the locations of their payloads.
@@ -110,7 +158,7 @@ impl Log {
         class: PayloadClass,
     ) -> Result<(LogPosition, Vec<Operation<StoredExtent>>), StoreError> {
         let new_extents = operations.iter().filter_map(Operation::get_extent);
-        let payload_bytes = new_extents.map(|extent| extent.content.payload.len() as u64).sum();
+        let payload_bytes = new_extents.map(|extent| extent.content.get_payload().len() as u64).sum();
         let mut lane_indexes = Vec::new();
         let mut state = self.state.lock();
         state.check_health()?;
@@ -118,27 +166,25 @@ impl Log {
             return Err(StoreError::Full);
         }
         let position = state.last_position + 1;
-        let mut allocate_extent = |UnwrittenExtent { content, head_bytes }: &UnwrittenExtent| {
-            let location = (!content.payload.is_empty()).then(|| {
-                let allocation = state.allocator.allocate_payload(position, content.payload.clone(), class);
-                lane_indexes.push(allocation.lane_index);
-                Location {
-                    segment: allocation.segment,
-                    segment_offset: allocation.segment_offset,
-                    length: content.payload.len() as u32,
-                    head_bytes: *head_bytes,
-                    checksums: content.checksums.clone(),
-                }
-            });
-            StoredExtent::new(content.extent, location)
+        let mut allocate_extent = |UnwrittenExtent { content: new, head_bytes }: &UnwrittenExtent| match &new.content {
+            ExtentContent::Zeros => StoredExtent::new_tombstone(new.extent),
+            ExtentContent::Data { checksums, payload } => {
+                let (location, lane_index) =
+                    state.allocate_location(position, payload.clone(), checksums.clone(), class);
+                lane_indexes.push(lane_index);
+                StoredExtent::new_local(new.extent, Location { head_bytes: *head_bytes, ..location })
+            }
+            ExtentContent::Coded(descriptor) => StoredExtent::new_coded(new.extent, descriptor, &self.files),
         };
         let operations: Vec<_> = operations.iter().map(|item| item.convert_extent(&mut allocate_extent)).collect();
-        let logged_operations = operations.iter().map(|item| item.convert_extent(StoredExtent::to_record)).collect();
+        let mut previous_descriptor = None;
+        let mut create_record = |extent: &StoredExtent| extent.to_record(&mut previous_descriptor);
+        let logged_operations = operations.iter().map(|item| item.convert_extent(&mut create_record)).collect();
         let record = JournalRecord::Commit { group, operations: logged_operations, update };
         let position = state.push_record(encode_value(&record));
         drop(state);
         if lane_indexes.is_empty() {
-            self.sync_signal.notify_one();
+            self.get_sync_signal(Stream::Records).notify_one();
         }
         for lane_index in lane_indexes {
             self.lane_signals[lane_index].notify_one();
@@ -155,7 +201,7 @@ impl Log {
         self.append_record(&JournalRecord::PutServerRecord(server_record), is_last)
     }
 
-    fn append_record(&self, record: &JournalRecord, is_last: bool) -> Result<LogPosition, StoreError> {
+    pub fn append_record(&self, record: &JournalRecord, is_last: bool) -> Result<LogPosition, StoreError> {
         let encoded_record = encode_value(record);
         let mut state = self.state.lock();
         state.check_health()?;
@@ -163,7 +209,7 @@ impl Log {
         if let JournalRecord::PutServerRecord(server_record) = record {
             state.server_record.clone_from(server_record);
         }
-        self.sync_signal.notify_one();
+        self.get_sync_signal(Stream::Records).notify_one();
         Ok(state.push_record(encoded_record))
     }
 

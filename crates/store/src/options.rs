@@ -117,6 +117,11 @@ impl Geometry {
         }
     }
 
+    /// Returns the mode for writing fragments. They need no padding, so even short ones bypass the page cache.
+    pub fn get_fragment_io_mode(&self) -> IoMode {
+        self.select_io_mode(MIN_DIRECT_BYTES)
+    }
+
     /// Returns the mode for a transfer of `length` bytes that are not expected to be read soon.
     pub fn select_io_mode(&self, length: u64) -> IoMode {
         if self.use_direct_io && length >= MIN_DIRECT_BYTES { IoMode::Direct } else { IoMode::Buffered }

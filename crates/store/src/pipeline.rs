@@ -3,6 +3,8 @@
 //! 1. One writer per lane appends payloads to segments.
 //! 2. The segments that were written are synced, all at once.
 //! 3. The records whose payloads are synced are appended to the journal, which is then synced.
+//!
+//! Each [`Stream`] has its own first two stages.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -21,7 +23,7 @@ use crate::StoreError;
 use crate::error::sync_directory;
 use crate::frame::TARGET_BODY_BYTES;
 use crate::journal::{Journal, encode_frame};
-use crate::log::Log;
+use crate::log::{DirtySegment, Log, Stream};
 use crate::snapshot::SnapshotTrigger;
 use crate::stall::OperationKind;
 use crate::store::Shared;
@@ -106,7 +108,7 @@ fn write_batch(log: &Log, lane_index: usize) -> Result<bool, StoreError> {
     let state = log.state.lock();
     let lane = &state.allocator.lanes[lane_index];
     let (mode, Some((_, segment))) = (lane.mode, lane.queue.front().cloned()) else { return Ok(false) };
-    let reused_bytes = state.allocator.segments[&segment.id].reused_bytes;
+    let (stream, reused_bytes) = (lane.stream, state.allocator.segments[&segment.id].reused_bytes);
     let unwritten_payloads = segment.unwritten_payloads.lock();
     drop(state);
     let offset = unwritten_payloads[0].0;
@@ -130,35 +132,38 @@ fn write_batch(log: &Log, lane_index: usize) -> Result<bool, StoreError> {
 
     let mut state = log.state.lock();
     let is_created = offset == 0 && reused_bytes == 0;
-    state.dirty_segments.entry(segment.id).or_insert((file, false)).1 |= is_created;
+    let entry = state.dirty_segments[stream as usize].entry(segment.id);
+    entry.or_insert(DirtySegment { file, is_created, segment }).is_created |= is_created;
     state.allocator.finish_write(lane_index, payloads.len(), written_bytes);
     drop(state);
-    log.sync_signal.notify_one();
+    log.get_sync_signal(stream).notify_one();
     Ok(true)
 }
 
-/// Publishes, in `synced_position`, the position up to which all payloads are synced.
+/// Publishes, in `synced_position`, the position up to which all payloads of `stream` are synced.
 pub(crate) async fn sync_payloads(
     log: Arc<Log>,
+    stream: Stream,
     synced_position: watch::Sender<u64>,
 ) -> Result<Infallible, StoreError> {
     loop {
-        log.sync_signal.notified().await;
+        log.get_sync_signal(stream).notified().await;
         let (written_position, dirty_segments) = {
             let mut state = log.state.lock();
-            let written_position = state.get_written_position();
+            let written_position = state.get_written_position(stream);
             if written_position == *synced_position.borrow() {
                 continue;
             }
-            (written_position, std::mem::take(&mut state.dirty_segments))
+            (written_position, std::mem::take(&mut state.dirty_segments[stream as usize]))
         };
-        let created_segments = dirty_segments.iter().filter(|(_, (_, is_created))| *is_created);
+        let created_segments = dirty_segments.iter().filter(|(_, dirty)| dirty.is_created);
         let directory_indexes: BTreeSet<_> = created_segments.map(|(id, _)| usize::from(id.directory_index)).collect();
         let directory_syncs = directory_indexes.into_iter().map(|index| {
             let disk = log.files.disks[index].clone();
             Either::Left(run_sync(&log, index, move || sync_directory(&*disk)))
         });
-        let segment_syncs = dirty_segments.into_iter().map(|(segment_id, (file, _))| {
+        let segment_syncs = dirty_segments.values().map(|dirty| {
+            let (segment_id, file) = (dirty.segment.id, dirty.file.clone());
             let (files, index) = (log.files.clone(), segment_id.directory_index.into());
             Either::Right(run_sync(&log, index, move || files.check_io("sync", segment_id, file.sync_data())))
         });

@@ -1,6 +1,8 @@
-//! The records of journals and snapshots. A change of these types needs a new format version.
+//! The records of journals and snapshots. Variants may be appended; any other change needs a new format version.
 
-use epochfs_types::{Checksums, DataId, Extent, GroupIndex, Version};
+use std::sync::Arc;
+
+use epochfs_types::{Checksums, DataId, Descriptor, Extent, FragmentKey, GroupIndex, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +50,24 @@ impl<E> Operation<E> {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExtentRecord {
     pub extent: Extent,
-    pub location: Option<LocationRecord>,
+    pub payload: PayloadRecord,
+}
+
+/// The first two variants have the encoding of the `Option<LocationRecord>` that release 0.1 stored.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PayloadRecord {
+    Zeros,
+    Local(LocationRecord),
+    Coded(Arc<Descriptor>),
+    /// The last descriptor of the same commit or snapshot frame. A write has up to 1,024 extents, which share one.
+    PreviousDescriptor,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FragmentRecord {
+    pub key: FragmentKey,
+    pub location: LocationRecord,
+    pub is_corrupt: bool,
 }
 
 /// The stored form of [`crate::extent::Location`].
@@ -64,9 +83,37 @@ pub(crate) struct LocationRecord {
 /// One atomic change of the store. Records have consecutive positions, from 1.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum JournalRecord {
-    Commit { group: GroupIndex, operations: Vec<Operation<ExtentRecord>>, update: Option<Vec<u8>> },
-    DeleteData { sorted_data_ids: Vec<DataId> },
+    Commit {
+        group: GroupIndex,
+        operations: Vec<Operation<ExtentRecord>>,
+        update: Option<Vec<u8>>,
+    },
+    DeleteData {
+        sorted_data_ids: Vec<DataId>,
+    },
     PutServerRecord(Vec<u8>),
+    /// Adds or replaces a fragment.
+    PutFragment(FragmentRecord),
+    ReleaseFragments {
+        group: GroupIndex,
+        keys: Vec<FragmentKey>,
+    },
+}
+
+impl JournalRecord {
+    /// Returns the locations of the payloads and fragments that the record names.
+    pub fn list_locations(&self) -> Vec<&LocationRecord> {
+        match self {
+            Self::Commit { operations, .. } => (operations.iter())
+                .filter_map(|operation| match &operation.get_extent()?.payload {
+                    PayloadRecord::Local(location) => Some(location),
+                    PayloadRecord::Zeros | PayloadRecord::Coded(_) | PayloadRecord::PreviousDescriptor => None,
+                })
+                .collect(),
+            Self::PutFragment(fragment) => vec![&fragment.location],
+            Self::DeleteData { .. } | Self::PutServerRecord(_) | Self::ReleaseFragments { .. } => Vec::new(),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,6 +133,7 @@ pub(crate) enum SnapshotRecord {
         position: u64,
         server_record: Vec<u8>,
     },
+    Fragment(FragmentRecord),
 }
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochfs_runtime::{Disk, get_random_u64, run_blocking};
-use epochfs_types::GroupIndex;
 
 use crate::allocator::Allocator;
 use crate::error::{FilePath, list_files, remove_file, sync_directory};
@@ -17,8 +16,8 @@ use crate::replay::Replay;
 use crate::segment::{SegmentFiles, SegmentId};
 use crate::snapshot::{SNAPSHOT_NAME, SnapshotTrigger, SnapshotWriter, TEMPORARY_SNAPSHOT_NAME, load_snapshot};
 use crate::store::Shared;
-use crate::watermark::{PayloadSelector, WatermarkWriter};
-use crate::{GroupMetadata, StoreError, StoreOptions, StoredExtent};
+use crate::watermark::{PayloadSelector, UnconfirmedPayloads, WatermarkWriter};
+use crate::{GroupMetadata, StoreError, StoreOptions};
 
 pub(crate) struct RecoveredStore<M> {
     pub shared: Shared<M>,
@@ -31,8 +30,7 @@ struct ReplayedStore<M> {
     groups: GroupTable<M>,
     journal: Journal,
     replayed_bytes: u64,
-    /// The extents whose payloads a directory may lack.
-    unconfirmed_extents: Vec<(GroupIndex, StoredExtent)>,
+    unconfirmed_payloads: UnconfirmedPayloads,
 }
 
 /// Recovers the store in `disks`. If they hold no data, it first formats them.
@@ -45,12 +43,16 @@ pub(crate) async fn recover_store<M: GroupMetadata>(
     let store_id = run_blocking(move || prepare_directories(&disks, new_store_id)).await?;
     let (start, snapshot_bytes) = load_snapshot(&replay, store_id).await?;
     let replay = Arc::into_inner(replay).expect("every frame has been applied");
-    let ReplayedStore { log, groups, journal, replayed_bytes, unconfirmed_extents } =
+    let ReplayedStore { log, groups, journal, replayed_bytes, unconfirmed_payloads } =
         run_blocking(move || replay_journal(replay, store_id, start, &options)).await?;
-    let watermarks = WatermarkWriter::start_run(log.clone(), store_id, unconfirmed_extents).await?;
+    let (watermarks, missing_fragments) =
+        WatermarkWriter::start_run(log.clone(), store_id, unconfirmed_payloads).await?;
     let snapshot_trigger = Arc::new(SnapshotTrigger::default());
     snapshot_trigger.add_replay_cost(replayed_bytes);
-    let shared = Shared { store_id, log, groups, snapshot_trigger, watermarks };
+    let shared = Shared { store_id, log, fragment_events: Default::default(), groups, snapshot_trigger, watermarks };
+    for (key, location) in missing_fragments {
+        shared.mark_fragment_corrupt(&key, &location.segment, "its data directory lacks the payload");
+    }
     Ok(RecoveredStore { shared, journal, snapshot_bytes })
 }
 
@@ -92,9 +94,9 @@ fn replay_journal<M: GroupMetadata>(
     }
     let file_lengths = replay.measure_segments()?;
     let mut lengths = file_lengths.clone();
-    let unconfirmed_extents = match replay.files.disks.len() {
-        1 => Vec::new(),
-        _ => selector.select_extents(&replay.groups, &(start.position..=journal.last_position), &mut lengths),
+    let unconfirmed_payloads = match replay.files.disks.len() {
+        1 => UnconfirmedPayloads::default(),
+        _ => selector.select_payloads(&replay.groups, &(start.position..=journal.last_position), &mut lengths),
     };
     create_segment_files(&replay.files, lengths.keys().copied().filter(|id| !file_lengths.contains_key(id)))?;
     let segments = replay.list_segments(lengths)?;
@@ -105,7 +107,7 @@ fn replay_journal<M: GroupMetadata>(
     let log =
         Arc::new(Log::new(geometry, replay.files, allocator, journal.last_position, replay.server_record.into_inner()));
     log.refresh_free_space()?;
-    Ok(ReplayedStore { log, groups: replay.groups, journal, replayed_bytes, unconfirmed_extents })
+    Ok(ReplayedStore { log, groups: replay.groups, journal, replayed_bytes, unconfirmed_payloads })
 }
 
 /// Durably creates the files that an old copy of a directory lacks, since the allocator reuses them after the repair.

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use epochfs_types::GroupIndex;
+use epochfs_types::{Descriptor, GroupIndex};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::error::{FilePath, list_files};
+use crate::fragment::Fragment;
 use crate::group::{Group, GroupTable};
 use crate::journal::JournalStart;
 use crate::record::{ExtentRecord, JournalRecord, SnapshotRecord, decode_value};
@@ -41,15 +42,23 @@ impl<M: GroupMetadata> Replay<M> {
         Ok(self.segments.write().entry(segment_id).or_insert_with(|| Segment::new(segment_id, &self.files)).clone())
     }
 
-    fn load_operation(&self, operation: &Operation<ExtentRecord>) -> Result<Operation<StoredExtent>, String> {
-        let load_extent = |record| StoredExtent::from_record(record, |segment_id| self.get_segment(segment_id));
+    fn load_operation(
+        &self,
+        operation: &Operation<ExtentRecord>,
+        previous_descriptor: &mut Option<Arc<Descriptor>>,
+    ) -> Result<Operation<StoredExtent>, String> {
+        let load_extent = |record| {
+            StoredExtent::from_record(record, previous_descriptor, &self.files, |segment_id| {
+                self.get_segment(segment_id)
+            })
+        };
         let extent = operation.get_extent().map(load_extent).transpose()?;
         Ok(operation.convert_extent(|_| extent.expect("the operation has an extent")))
     }
 
     /// Applies one frame of the snapshot, in any order. The last frame returns where the journal starts.
     pub fn apply_snapshot_frame(&self, mut body: &[u8]) -> Result<Option<JournalStart>, String> {
-        let mut current_group = None;
+        let (mut current_group, mut previous_descriptor) = (None, None);
         while !body.is_empty() {
             let operation = match decode_value(&mut body)? {
                 SnapshotRecord::Group { group, position, durable_version, metadata } => {
@@ -60,6 +69,11 @@ impl<M: GroupMetadata> Replay<M> {
                 }
                 SnapshotRecord::Extent(record) => Operation::Put(record),
                 SnapshotRecord::StagedExtent(record) => Operation::Stage(record),
+                SnapshotRecord::Fragment(record) => {
+                    let fragment = Fragment::from_record(&record, |segment_id| self.get_segment(segment_id))?;
+                    self.lock_group(record.key.group)?.fragments.0.insert(record.key, fragment);
+                    continue;
+                }
                 SnapshotRecord::End { journal_number, position, .. } if journal_number.max(position) > u64::MAX / 2 => {
                     return Err(format!("journal number {journal_number} or position {position} is too large"));
                 }
@@ -68,7 +82,7 @@ impl<M: GroupMetadata> Replay<M> {
                     return Ok(Some(JournalStart { number: journal_number, position }));
                 }
             };
-            let operation = self.load_operation(&operation)?;
+            let operation = self.load_operation(&operation, &mut previous_descriptor)?;
             self.lock_group(current_group.ok_or("an extent precedes its group")?)?.index.apply_operation(operation);
         }
         Ok(None)
@@ -78,8 +92,11 @@ impl<M: GroupMetadata> Replay<M> {
         match record {
             JournalRecord::Commit { group, operations, update } => {
                 if self.lock_group(group)?.position < position {
-                    let operations =
-                        operations.iter().map(|item| self.load_operation(item)).collect::<Result<_, _>>()?;
+                    let mut previous_descriptor = None;
+                    let operations = operations
+                        .iter()
+                        .map(|item| self.load_operation(item, &mut previous_descriptor))
+                        .collect::<Result<_, _>>()?;
                     let update = update.map(|bytes| decode_value(&mut &bytes[..])).transpose()?;
                     self.lock_group(group)?.apply_commit(position, operations, update);
                 }
@@ -93,6 +110,21 @@ impl<M: GroupMetadata> Replay<M> {
                     .for_each(|(_, state)| state.lock().apply_deletion(position, &sorted_data_ids));
             }
             JournalRecord::PutServerRecord(server_record) => *self.server_record.lock() = server_record,
+            JournalRecord::PutFragment(record) => {
+                let mut state = self.lock_group(record.key.group)?;
+                if state.position < position {
+                    let fragment = Fragment::from_record(&record, |segment_id| self.get_segment(segment_id))?;
+                    state.fragments.0.insert(record.key, fragment);
+                    state.position = position;
+                }
+            }
+            JournalRecord::ReleaseFragments { group, keys } => {
+                let mut state = self.lock_group(group)?;
+                if state.position < position {
+                    keys.iter().for_each(|key| drop(state.fragments.0.remove(key)));
+                    state.position = position;
+                }
+            }
         }
         Ok(())
     }

@@ -86,6 +86,11 @@ pub(crate) struct SegmentFiles {
     live_bytes: AtomicU64,
     /// Number of payloads in all segments.
     payload_count: AtomicU64,
+    /// The part of `live_bytes` that is in fragments.
+    pub fragment_bytes: AtomicU64,
+    pub corrupt_fragment_count: AtomicU64,
+    /// Sum of the lengths of the coded extents.
+    pub reserved_bytes: AtomicU64,
     open_files: Mutex<FxHashMap<(SegmentId, IoMode), Arc<dyn DiskFile>>>,
     retired_segments: Mutex<Vec<SegmentId>>,
     /// Notified when a segment is retired.
@@ -100,6 +105,9 @@ impl SegmentFiles {
             disks,
             live_bytes: AtomicU64::new(0),
             payload_count: AtomicU64::new(0),
+            fragment_bytes: AtomicU64::new(0),
+            corrupt_fragment_count: AtomicU64::new(0),
+            reserved_bytes: AtomicU64::new(0),
             open_files: Mutex::default(),
             retired_segments: Mutex::default(),
             retirement_signal: Notify::new(),

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use epochfs_runtime::{Disk, record_coverage, run_blocking};
+use epochfs_types::Descriptor;
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -49,6 +50,8 @@ pub(crate) struct SnapshotWriter {
     body: Vec<u8>,
     /// The last group record. Each frame starts with it, so that frames can be loaded in any order.
     group_record: Vec<u8>,
+    /// The last descriptor in `body`.
+    previous_descriptor: Option<Arc<Descriptor>>,
 }
 
 impl SnapshotWriter {
@@ -57,15 +60,21 @@ impl SnapshotWriter {
             file: FrameFile::create(disk, TEMPORARY_SNAPSHOT_NAME, store_id)?,
             body: Vec::new(),
             group_record: Vec::new(),
+            previous_descriptor: None,
         })
     }
 
-    fn append_record(&mut self, record: &SnapshotRecord) -> Result<(), StoreError> {
+    fn append_record(
+        &mut self,
+        create_record: impl FnOnce(&mut Option<Arc<Descriptor>>) -> SnapshotRecord,
+    ) -> Result<(), StoreError> {
         if self.body.len() >= TARGET_BODY_BYTES + 2 * self.group_record.len() {
             self.file.append_frame(&self.body)?;
             self.body.clone_from(&self.group_record);
+            self.previous_descriptor = None;
         }
-        let encoded_record = encode_value(record);
+        let record = create_record(&mut self.previous_descriptor);
+        let encoded_record = encode_value(&record);
         self.body.extend_from_slice(&encoded_record);
         if let SnapshotRecord::Group { .. } = record {
             self.group_record = encoded_record;
@@ -75,7 +84,7 @@ impl SnapshotWriter {
 
     /// Returns the complete, synced file.
     pub fn finish_writing(mut self, start: JournalStart, server_record: Vec<u8>) -> Result<FrameFile, StoreError> {
-        self.append_record(&SnapshotRecord::End {
+        self.append_record(|_| SnapshotRecord::End {
             journal_number: start.number,
             position: start.position,
             server_record,
@@ -169,13 +178,17 @@ fn write_snapshot<M: GroupMetadata>(shared: &Shared<M>, start: JournalStart) -> 
         // A later commit can only move these extents' payloads, which its replay does again.
         let extents: Vec<_> = index.get_extents().iter().cloned().collect();
         let staged_extents: Vec<_> = index.get_staged_extents().iter().cloned().collect();
+        let fragments = Vec::from_iter(guard.state.fragments.0.iter().map(|(key, fragment)| fragment.to_record(*key)));
         drop(guard);
-        writer.append_record(&record)?;
+        writer.append_record(|_| record)?;
+        for fragment in fragments {
+            writer.append_record(|_| SnapshotRecord::Fragment(fragment))?;
+        }
         for extent in extents {
-            writer.append_record(&SnapshotRecord::Extent(extent.to_record()))?;
+            writer.append_record(|previous| SnapshotRecord::Extent(extent.to_record(previous)))?;
         }
         for extent in staged_extents {
-            writer.append_record(&SnapshotRecord::StagedExtent(extent.to_record()))?;
+            writer.append_record(|previous| SnapshotRecord::StagedExtent(extent.to_record(previous)))?;
         }
     }
     let server_record = shared.log.state.lock().server_record.clone();

@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::compaction::compact_segments;
+use crate::fragment::FragmentEvents;
 use crate::group::GroupTable;
-use crate::log::Log;
+use crate::log::{Log, Stream};
 use crate::recovery::{RecoveredStore, recover_store};
 use crate::segment::IoMode;
 use crate::snapshot::{SnapshotTrigger, take_snapshots};
@@ -29,6 +30,7 @@ pub(crate) struct Shared<M> {
     pub store_id: u64,
     pub log: Arc<Log>,
     pub groups: GroupTable<M>,
+    pub fragment_events: FragmentEvents,
     pub snapshot_trigger: Arc<SnapshotTrigger>,
     pub watermarks: Arc<WatermarkWriter>,
 }
@@ -43,7 +45,7 @@ impl<M: GroupMetadata> Shared<M> {
 ///
 /// Dropping the last clone stops the store without syncing it, as a crash of the process would.
 pub struct Store<M> {
-    shared: Arc<Shared<M>>,
+    pub(crate) shared: Arc<Shared<M>>,
     _tasks: Arc<[Task]>,
 }
 
@@ -66,7 +68,11 @@ impl<M: GroupMetadata> Store<M> {
         let (log, trigger) = (&shared.log, shared.snapshot_trigger.clone());
         let payload_position = watch::Sender::new(log.get_synced_position());
         let mut tasks = vec![
-            spawn_stage(log, pipeline::sync_payloads(log.clone(), payload_position.clone())),
+            spawn_stage(log, pipeline::sync_payloads(log.clone(), Stream::Records, payload_position.clone())),
+            spawn_stage(
+                log,
+                pipeline::sync_payloads(log.clone(), Stream::Fragments, log.synced_fragment_position.clone()),
+            ),
             spawn_stage(log, pipeline::write_journal(log.clone(), journal.clone(), trigger, payload_position)),
             spawn_stage(log, pipeline::free_segments(shared.clone())),
             spawn_stage(log, pipeline::trim_pool(log.clone())),
@@ -155,7 +161,7 @@ impl<M: GroupMetadata> Store<M> {
         extent.read_verified(range, mode).await
     }
 
-    /// Durably removes the extents of the given files from all groups, staged ones too. It works on a full store.
+    /// Durably removes the extents, staged ones too, and the fragments of the given files. It works on a full store.
     pub async fn delete_data(&self, mut data_ids: Vec<DataId>) -> Result<(), StoreError> {
         let shared = self.shared.clone();
         let (position, group_count) = run_blocking(move || {
@@ -170,10 +176,14 @@ impl<M: GroupMetadata> Store<M> {
         self.shared.log.wait_synced(position).await
     }
 
-    /// Returns the files that have extents in any group, in ascending order. It locks each group in turn.
+    /// Returns the files that have extents or fragments, in ascending order. It locks each group in turn.
     pub fn list_data_ids(&self) -> Vec<DataId> {
         let groups = self.list_groups().into_iter();
-        groups.flat_map(|group| self.lock_group(group).list_data_ids()).collect::<BTreeSet<_>>().into_iter().collect()
+        let list_files = |group| {
+            let guard = self.lock_group(group);
+            [guard.list_data_ids(), guard.state.fragments.0.keys().map(|key| key.data_id).collect()].concat()
+        };
+        groups.flat_map(list_files).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     /// Returns the capacity and its use, in constant time.

@@ -15,12 +15,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochfs_runtime::{Disk, Safeguard, get_random_u64, is_safeguard_enabled, record_coverage, run_blocking};
-use epochfs_types::{Extent, GroupIndex};
+use epochfs_types::{Extent, FragmentKey, GroupIndex};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{list_files, remove_file, sync_directory};
+use crate::extent::Location;
 use crate::frame::{FrameFile, FrameReader};
 use crate::group::GroupTable;
 use crate::log::Log;
@@ -42,6 +43,13 @@ struct Watermark {
     position: u64,
     /// The numbers of the segments whose payloads are not repaired yet. `None` stands for all segments.
     damaged_segments: Option<Vec<u64>>,
+}
+
+/// The payloads that a directory may lack.
+#[derive(Default)]
+pub(crate) struct UnconfirmedPayloads {
+    extents: Vec<(GroupIndex, StoredExtent)>,
+    fragments: Vec<(FragmentKey, Location)>,
 }
 
 /// Selects, during recovery, the payloads that the watermarks do not confirm.
@@ -68,8 +76,7 @@ impl PayloadSelector {
     }
 
     pub fn add_record(&mut self, position: u64, record: &JournalRecord) {
-        let JournalRecord::Commit { operations, .. } = record else { return };
-        for location in operations.iter().filter_map(|operation| operation.get_extent()?.location.as_ref()) {
+        for location in record.list_locations() {
             if let Some(Some(watermark)) = self.watermarks.get(usize::from(location.segment_id.directory_index))
                 && position > watermark.position
             {
@@ -79,33 +86,42 @@ impl PayloadSelector {
         }
     }
 
-    /// Returns the extents to verify. `journal_positions` starts at the snapshot and ends at the last record.
+    /// Returns the payloads to verify. `journal_positions` starts at the snapshot and ends at the last record.
     ///
     /// It raises each of `segment_lengths` that is missing or too short to the end of the segment's last payload.
-    pub fn select_extents<M: GroupMetadata>(
+    pub fn select_payloads<M: GroupMetadata>(
         &self,
         groups: &GroupTable<M>,
         journal_positions: &RangeInclusive<u64>,
         segment_lengths: &mut BTreeMap<SegmentId, u64>,
-    ) -> Vec<(GroupIndex, StoredExtent)> {
-        let (file_lengths, mut extents) = (segment_lengths.clone(), Vec::new());
+    ) -> UnconfirmedPayloads {
+        let (file_lengths, mut payloads) = (segment_lengths.clone(), UnconfirmedPayloads::default());
+        let mut is_unconfirmed = |location: &Location| {
+            let (segment_id, end_offset) = (location.segment.id, location.segment_offset + location.length);
+            if segment_id.directory_index == 0 {
+                return false;
+            }
+            let is_cut_off = file_lengths.get(&segment_id).is_none_or(|length| *length < end_offset.into());
+            if is_cut_off {
+                let length = segment_lengths.entry(segment_id).or_default();
+                *length = u64::from(end_offset).max(*length);
+            }
+            is_cut_off || !self.is_confirmed(segment_id, end_offset, journal_positions)
+        };
         for (group, state) in groups.list_groups() {
-            let index = &state.lock().index;
-            for extent in index.get_extents().iter().chain(index.get_staged_extents()) {
-                let location = extent.get_location().filter(|location| location.segment.id.directory_index > 0);
-                let Some(location) = location else { continue };
-                let (segment_id, end_offset) = (location.segment.id, location.segment_offset + location.length);
-                let is_cut_off = file_lengths.get(&segment_id).is_none_or(|length| *length < end_offset.into());
-                if is_cut_off {
-                    let length = segment_lengths.entry(segment_id).or_default();
-                    *length = u64::from(end_offset).max(*length);
-                }
-                if is_cut_off || !self.is_confirmed(segment_id, end_offset, journal_positions) {
-                    extents.push((group, extent.clone()));
+            let state = state.lock();
+            for extent in state.index.get_extents().iter().chain(state.index.get_staged_extents()) {
+                if extent.get_location().is_some_and(|location| is_unconfirmed(&location)) {
+                    payloads.extents.push((group, extent.clone()));
                 }
             }
+            for (key, fragment) in
+                state.fragments.0.iter().filter(|(_, fragment)| is_unconfirmed(fragment.get_location()))
+            {
+                payloads.fragments.push((*key, fragment.get_location().clone()));
+            }
         }
-        extents
+        payloads
     }
 
     fn is_confirmed(&self, segment_id: SegmentId, end_offset: u32, journal_positions: &RangeInclusive<u64>) -> bool {
@@ -141,15 +157,16 @@ pub(crate) struct WatermarkWriter {
 }
 
 impl WatermarkWriter {
-    /// Verifies `unconfirmed_extents`, and then starts a new run in every directory.
+    /// Verifies `payloads`, and then starts a new run in every directory. Returns the missing fragments too.
     pub async fn start_run(
         log: Arc<Log>,
         store_id: u64,
-        mut unconfirmed_extents: Vec<(GroupIndex, StoredExtent)>,
-    ) -> Result<Arc<Self>, StoreError> {
+        mut payloads: UnconfirmedPayloads,
+    ) -> Result<(Arc<Self>, Vec<(FragmentKey, Location)>), StoreError> {
         if !is_safeguard_enabled(Safeguard::DirectoryWatermark) {
-            unconfirmed_extents.clear();
+            payloads = UnconfirmedPayloads::default();
         }
+        let UnconfirmedPayloads { extents: unconfirmed_extents, fragments } = payloads;
         if !unconfirmed_extents.is_empty() {
             let bytes: u64 = unconfirmed_extents.iter().map(|(_, stored)| stored.get_extent().length).sum();
             tracing::info!(bytes, "verifying the payloads that the data directories may lack");
@@ -161,12 +178,19 @@ impl WatermarkWriter {
             error.and(stored.get_segment_id()).map(|segment_id| ((group, extent), segment_id))
         };
         let errors = stream::iter(unconfirmed_extents).map(find_error).buffered(MAX_CONCURRENT_READS);
-        let (missing_extents, damaged_segments): (Vec<_>, BTreeSet<_>) =
+        let (missing_extents, mut damaged_segments): (Vec<_>, BTreeSet<_>) =
             errors.filter_map(std::future::ready).unzip().await;
-        if !missing_extents.is_empty() {
+        let find_error = |(key, location): (FragmentKey, Location)| async move {
+            let read = location.clone().read_verified(0..location.length.into(), geometry.get_fragment_io_mode());
+            read.await.is_err().then_some((key, location))
+        };
+        let errors = stream::iter(fragments).map(find_error).buffered(MAX_CONCURRENT_READS);
+        let missing_fragments: Vec<_> = errors.filter_map(std::future::ready).collect().await;
+        damaged_segments.extend(missing_fragments.iter().map(|(_, location)| location.segment.id));
+        if !damaged_segments.is_empty() {
             record_coverage("store_payloads_missing");
             let directories = BTreeSet::from_iter(damaged_segments.iter().map(|id| log.files.get_disk(*id).get_name()));
-            let extent_count = missing_extents.len();
+            let extent_count = missing_extents.len() + missing_fragments.len();
             tracing::warn!(?directories, extent_count, "payloads are missing; a data directory may be an old copy");
         }
         let writer = Arc::new(Self {
@@ -179,7 +203,7 @@ impl WatermarkWriter {
             written_state: Mutex::default(),
         });
         writer.write_watermarks().await?;
-        Ok(writer)
+        Ok((writer, missing_fragments))
     }
 
     /// Returns whether the segment may have a missing payload that is not repaired yet.

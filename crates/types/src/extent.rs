@@ -52,18 +52,30 @@ impl VersionRange {
     }
 }
 
-/// Whether an extent has a payload.
+/// Where the bytes of an extent are. Match it exhaustively, so that no kind can read as zeros by omission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ExtentKind {
     /// Has a payload of at most [`crate::MAX_EXTENT_BYTES`], within one stripe.
     Data,
     /// Reads as zeros and has no payload. It may span any number of stripes.
     Tombstone,
+    /// Like `Data`, but the members store only a [`crate::Descriptor`], and its holders store the bytes.
+    Coded,
+}
+
+impl ExtentKind {
+    /// Returns whether the extent holds written bytes, wherever they are stored.
+    pub fn has_data(self) -> bool {
+        match self {
+            Self::Data | Self::Coded => true,
+            Self::Tombstone => false,
+        }
+    }
 }
 
 /// A versioned byte range of one file in one placement group.
 ///
-/// Extents of a group that have the same version are disjoint fragments of one record.
+/// Extents of a group that have the same version are disjoint parts of one record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Extent {
     /// Version of the record that wrote the range.
@@ -74,7 +86,7 @@ pub struct Extent {
     pub offset: u64,
     /// Number of bytes, at least 1.
     pub length: u64,
-    /// Whether the extent has a payload.
+    /// Where its bytes are.
     pub kind: ExtentKind,
 }
 
@@ -84,11 +96,16 @@ impl Extent {
         self.offset..self.offset + self.length
     }
 
-    /// Returns the length of the extent's payload.
+    /// Returns the space that the extent takes on a member: its payload, or the reservation for its conversion.
+    pub fn get_data_bytes(&self) -> u64 {
+        if self.kind.has_data() { self.length } else { 0 }
+    }
+
+    /// Returns the length of the payload that a member stores.
     pub fn get_payload_bytes(&self) -> u64 {
         match self.kind {
             ExtentKind::Data => self.length,
-            ExtentKind::Tombstone => 0,
+            ExtentKind::Tombstone | ExtentKind::Coded => 0,
         }
     }
 }

@@ -2,15 +2,19 @@
 
 mod checksum;
 mod credential_id;
+mod descriptor;
 mod extent;
 mod feature_version;
 mod identifiers;
+mod payload_ranges;
 
 pub use checksum::{Checksums, compute_checksum, compute_checksums, split_into_blocks};
 pub use credential_id::CredentialId;
+pub use descriptor::{Descriptor, FragmentKey, MAX_WIDTH, MIN_WIDTH, PARITY_COUNT, Receipt};
 pub use extent::{Extent, ExtentKind, Version, VersionRange};
 pub use feature_version::{FeatureVersion, decode_stored, since_v2};
 pub use identifiers::*;
+pub use payload_ranges::{MAX_RANGE_COUNT, PayloadRange, PayloadRanges};
 
 /// Number of members of a placement group, and of copies of every saved byte.
 pub const REPLICA_COUNT: usize = 3;

@@ -138,7 +138,7 @@ mod tests {
     }
 
     #[test]
-    fn write_waits_only_for_the_fragments_that_it_overlaps() {
+    fn write_waits_only_for_the_ranges_that_it_overlaps() {
         let mut order = WriteOrder::default();
         let footprint = Footprint { data_id: DataId(1), group: GroupIndex(0), ranges: vec![0..10, 20..30] };
         let (first_id, _) = order.add_write(footprint, 'a');

@@ -15,6 +15,7 @@ fn start_read(servers: &Servers) -> Task<Result<ReadResult, DataError>> {
 
 fn create_response() -> ReadResponse {
     ReadResponse {
+        coded_extents: Vec::new(),
         checksums: compute_checksums(0, DATA),
         data_end_offset: 4,
         stored_bytes: 4,

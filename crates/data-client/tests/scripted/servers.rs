@@ -65,6 +65,7 @@ impl Servers {
         let create_endpoint = |role| Endpoint::new(authority.issue_credentials(role).unwrap(), Default::default());
         let (routes, servers) = Default::default();
         let mut delta = RoutingDelta {
+            placement: Default::default(),
             base_epoch: Epoch(0),
             epoch: Epoch(0),
             group_count: 1,

@@ -57,7 +57,8 @@ pub(super) async fn stalled_backfill_replies(injector: Arc<Injector>) {
             endpoint.get_channel(&server.address, 0),
             vec![VersionRange { after: Version::ZERO, until: Version::MAX }],
         );
-        let listing = ListExtents { fence, versions, file_range: Some((data_id, 0..extent_bytes)) };
+        let listing =
+            ListExtents { is_coded_only: false, fence, versions, file_range: Some((data_id, 0..extent_bytes)) };
         let extents = channel.call(&listing, TIMEOUT).await.expect("the server is up").expect("it is a member").extents;
         has_listed.send(()).expect("the scenario waits");
         let request = FetchExtents { fence, extents, purpose: FetchPurpose::UrgentBackfill };

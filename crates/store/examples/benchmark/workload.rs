@@ -63,7 +63,10 @@ impl Workload {
             kind: ExtentKind::Data,
         };
         let (payload, checksums) = self.payloads[(index % PAYLOAD_COUNT) as usize].clone();
-        (GroupIndex((index % GROUP_COUNT) as u32), NewExtent { extent, checksums, payload })
+        (
+            GroupIndex((index % GROUP_COUNT) as u32),
+            NewExtent { extent, content: epochfs_store::ExtentContent::Data { checksums, payload } },
+        )
     }
 
     /// Commits each extent, and after its sync the durable version, as a storage server does.
@@ -84,9 +87,9 @@ impl Workload {
     /// Reads one file after another. The store verifies every byte against the checksums of the write.
     pub async fn read_checkpoint(&self, store: &BenchmarkStore, checkpoint: u64) -> Result<()> {
         let start_read = |index| {
-            let (store, (group, NewExtent { extent, payload, .. })) =
-                (store.clone(), self.create_extent(checkpoint, index));
+            let (store, (group, new)) = (store.clone(), self.create_extent(checkpoint, index));
             tokio::spawn(async move {
+                let (extent, payload) = (new.extent, new.get_payload());
                 let pieces = store.lock_group(group).resolve_range(extent.data_id, extent.get_range());
                 let (range, stored_extent) = pieces.first().context("an extent is missing")?;
                 let bytes = store.read_extent(stored_extent, range.clone()).await?;

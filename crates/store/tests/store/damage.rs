@@ -2,7 +2,7 @@
 
 use epochfs_runtime::{Disk, MemoryDisk};
 use epochfs_store::{NewExtent, Operation, StoreError, StoreOptions};
-use epochfs_types::{DataId, Extent, compute_checksum, compute_checksums};
+use epochfs_types::{DataId, Extent, compute_checksum};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -145,7 +145,7 @@ fn payload_that_is_a_journal_is_never_replayed() {
         let store = open_disk(&disk).await.unwrap();
         let payload = read_file(&disk, METADATA_FILES[2]);
         let extent = create_extent(100, 9, 0..payload.len() as u64);
-        let content = NewExtent { extent, checksums: compute_checksums(0, &payload), payload: payload.into() };
+        let content = NewExtent::from_payload(extent, payload.into());
         store.lock_group(GROUP).commit(vec![Operation::Put(content)], None).unwrap();
         store.delete_data(vec![DataId(9)]).await.unwrap();
         let store = open_disk(&disk.copy_after_power_loss(0)).await.unwrap();

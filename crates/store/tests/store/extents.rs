@@ -1,7 +1,9 @@
 //! Versions, reclamation and the cost of large indexes.
 
-use epochfs_store::{Operation, StoreError};
-use epochfs_types::{BLOCK_SIZE_BYTES, DataId, Extent, GroupIndex, MAX_EXTENT_BYTES, Version, VersionRange};
+use epochfs_store::{ExtentContent, Operation, StoreError};
+use epochfs_types::{
+    BLOCK_SIZE_BYTES, DataId, Extent, ExtentKind, GroupIndex, MAX_EXTENT_BYTES, Version, VersionRange,
+};
 
 use crate::host::run_simulation;
 use crate::support::*;
@@ -29,9 +31,9 @@ fn mostly_superseded_extent_keeps_only_its_visible_blocks() {
         put_durable_extent(&store, create_extent(1, 1, 0..MAX_EXTENT_BYTES)).unwrap();
         let overwrite = create_extent(2, 1, 10..MAX_EXTENT_BYTES - 2 * BLOCK_SIZE_BYTES);
         put_durable_extent(&store, overwrite).unwrap();
-        let fragments =
+        let parts =
             [0..BLOCK_SIZE_BYTES, overwrite.get_range().end..MAX_EXTENT_BYTES].map(|range| create_extent(1, 1, range));
-        assert_eq!(list_extents(&store, GROUP), [fragments[0], fragments[1], overwrite]);
+        assert_eq!(list_extents(&store, GROUP), [parts[0], parts[1], overwrite]);
         assert_eq!(find_corrupt_extents(&store).await, []);
     });
 }
@@ -77,12 +79,15 @@ fn malformed_arguments_are_refused_without_effect() {
     run_simulation(0, async {
         let (_, store) = create_store(16 * MIB).await;
         let valid_extent = add_payload(create_extent(1, 1, 0..100));
-        let mut invalid_extents = [(); 5].map(|()| valid_extent.clone());
-        invalid_extents[0].checksums.clear();
+        let mut invalid_extents = [(); 7].map(|()| valid_extent.clone());
+        invalid_extents[0].content =
+            ExtentContent::Data { checksums: Default::default(), payload: valid_extent.get_payload().clone() };
         invalid_extents[1].extent.length = 99;
         invalid_extents[2].extent.length = 101;
         invalid_extents[3].extent.offset = u64::MAX - 10;
         invalid_extents[4].extent.version = Version::ZERO;
+        invalid_extents[5].content = ExtentContent::Zeros;
+        invalid_extents[6].extent.kind = ExtentKind::Coded;
         for invalid_extent in invalid_extents {
             let operations = vec![Operation::Put(valid_extent.clone()), Operation::Stage(invalid_extent)];
             assert!(matches!(store.lock_group(GROUP).commit(operations, Some(1)), Err(StoreError::InvalidArgument(_))));

@@ -27,7 +27,7 @@ pub struct ReferenceGroup {
     durable_version: Version,
     /// Extents up to this version have superseded others for good, so they cannot be discarded separately.
     highest_durable_version: Version,
-    /// Every record that was generated. Old ones are put again, whole or in fragments.
+    /// Every record that was generated. Old ones are put again, whole or in parts.
     records: Vec<Extent>,
 }
 
@@ -38,8 +38,8 @@ impl ReferenceGroup {
             create_version(self.records.len() as u64 - random.random_range(0..=self.records.len().min(4)) as u64);
         let operation = match random.random_range(0..100) {
             0..45 => Operation::Put(add_payload(self.generate_record(random))),
-            45..60 => Operation::Put(add_payload(self.generate_fragment(random))),
-            60..66 => Operation::Stage(add_payload(self.generate_fragment(random))),
+            45..60 => Operation::Put(add_payload(self.generate_part(random))),
+            60..66 => Operation::Stage(add_payload(self.generate_part(random))),
             66..68 => Operation::DiscardStaged,
             68..72 => Operation::InstallStaged,
             72..77 => Operation::DiscardAbove(recent_version.max(self.highest_durable_version)),
@@ -64,7 +64,7 @@ impl ReferenceGroup {
         extent
     }
 
-    fn generate_fragment(&mut self, random: &mut StdRng) -> Extent {
+    fn generate_part(&mut self, random: &mut StdRng) -> Extent {
         let Some(&record) = self.records[self.records.len().saturating_sub(12)..].choose(random) else {
             return self.generate_record(random);
         };
@@ -153,8 +153,8 @@ impl ReferenceGroup {
 
     fn check_retention(&self, extents: &[Extent], data_id: DataId, bounds: &Range<u64>) {
         for (range, version) in self.list_ranges(data_id, bounds) {
-            let fragments = extents.iter().filter(|extent| extent.version == version);
-            let stored_ranges: RangeSet<_> = fragments.map(Extent::get_range).collect();
+            let parts = extents.iter().filter(|extent| extent.version == version);
+            let stored_ranges: RangeSet<_> = parts.map(Extent::get_range).collect();
             assert_eq!(stored_ranges.gaps(&range).next(), None, "version {version} of data_id {data_id} lacks bytes");
         }
     }

@@ -6,9 +6,12 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use epochfs_runtime::{Disk, MemoryDisk};
-use epochfs_store::{GroupMetadata, LogPosition, NewExtent, Operation, Store, StoreError, StoreOptions, StoredExtent};
+use epochfs_store::{
+    ExtentContent, GroupMetadata, LogPosition, NewExtent, Operation, Store, StoreError, StoreOptions, StoredExtent,
+};
 use epochfs_types::{
-    DataId, Epoch, Extent, ExtentKind, GroupIndex, MAX_EXTENT_BYTES, Version, VersionRange, compute_checksums,
+    DataId, Descriptor, Epoch, Extent, ExtentKind, GroupIndex, Incarnation, MAX_EXTENT_BYTES, PayloadRanges, Receipt,
+    RequestId, ServerId, SessionId, Version, VersionRange,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,8 +58,26 @@ pub fn get_expected_bytes(version: Version, range: Range<u64>) -> Bytes {
 }
 
 pub fn add_payload(extent: Extent) -> NewExtent {
-    let payload = get_expected_bytes(extent.version, extent.offset..extent.offset + extent.get_payload_bytes());
-    NewExtent { extent, checksums: compute_checksums(extent.offset, &payload), payload }
+    match extent.kind {
+        ExtentKind::Data => NewExtent::from_payload(extent, get_expected_bytes(extent.version, extent.get_range())),
+        ExtentKind::Tombstone => NewExtent { extent, content: ExtentContent::Zeros },
+        ExtentKind::Coded => NewExtent { extent, content: ExtentContent::Coded(create_descriptor(&[extent])) },
+    }
+}
+
+/// Returns the descriptor of a write that consists of `extents`.
+pub fn create_descriptor(extents: &[Extent]) -> Arc<Descriptor> {
+    let chunks = Vec::from_iter(extents.iter().map(|extent| get_expected_bytes(extent.version, extent.get_range())));
+    let create_receipt = |index| Receipt { server_id: ServerId(index), incarnation: Incarnation(1), epoch: Epoch(1) };
+    Arc::new(Descriptor {
+        group: GROUP,
+        data_id: extents[0].data_id,
+        session_id: SessionId(1),
+        request_id: RequestId(extents[0].version.sequence),
+        ranges: PayloadRanges::from_chunks(extents.iter().map(Extent::get_range), &chunks),
+        receipts: (0..4).map(create_receipt).collect(),
+        commit_time: std::time::UNIX_EPOCH,
+    })
 }
 
 /// Stores `extent` in [`GROUP`] and advances the durable version to it.
@@ -109,7 +130,7 @@ pub async fn find_corrupt_extents(store: &TestStore) -> Vec<Extent> {
         let extent = stored_extent.get_extent();
         if extent.kind == ExtentKind::Data {
             match store.read_extent(&stored_extent, extent.get_range()).await {
-                Ok(bytes) => assert!(bytes == add_payload(extent).payload, "wrong bytes in {extent:?}"),
+                Ok(bytes) => assert!(bytes == add_payload(extent).get_payload(), "wrong bytes in {extent:?}"),
                 Err(StoreError::Corrupt { .. }) => corrupt_extents.push(extent),
                 Err(error) => panic!("cannot read {extent:?}: {error}"),
             }

@@ -1,0 +1,204 @@
+//! Requests about coded extents and their fragments. `docs/coded-writes.md` has the rules.
+//!
+//! All of them need [`epochfs_types::FeatureVersion::V2`].
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochfs_map::Member;
+use epochfs_types::{Checksums, DataId, Descriptor, Epoch, FragmentKey, GroupIndex, Receipt, ServerId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::LeaderResponse;
+use crate::peer::PeerRefusal;
+use crate::relay::Relayable;
+use crate::storage::{Fence, Refusal};
+
+crate::define_methods! {
+    180, Client: PutFragment => Result<Receipt, Refusal>;
+    181, Client: ReadFragment => Result<Checksums, Refusal>;
+    182, Administrator: ListDescriptors => Result<Vec<CodedExtent>, Refusal>;
+    183, Client: CheckFragments => Result<Vec<FragmentState>, Refusal>;
+    280, Server: SubmitInventory => Result<InventoryResponse, PeerRefusal>;
+    281, Server: RequestInventory => Result<(), PeerRefusal>;
+    380, Server: ReportCodedGroups => LeaderResponse<()>;
+}
+
+/// Stores the payload on its holder, and returns a receipt once it is synced.
+///
+/// Without a payload, it *renews* the receipt, or is refused with [`Refusal::FragmentMissing`]. An active holder stores
+/// the payload of a put with an old epoch before it refuses it, so the retry should be a renewal. No refusal, except
+/// [`Refusal::Evicted`], may fail the write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PutFragment {
+    /// Must name the session of `key`.
+    pub fence: Fence,
+    /// The fragment.
+    pub key: FragmentKey,
+    /// One checksum for each 64 KiB of the payload. It is empty in a renewal.
+    pub checksums: Checksums,
+}
+
+/// Reads a part of a fragment. The reply has the checksums of its payload, in blocks aligned to the fragment's start.
+///
+/// The holder has verified the bytes. Its own refusals are [`Refusal::FragmentMissing`] and
+/// [`Refusal::DataUnreadable`], which applies only to the blocks of this range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadFragment {
+    /// The sender's map.
+    pub fence: Fence,
+    /// The fragment.
+    pub key: FragmentKey,
+    /// Offset of the first byte within the fragment.
+    pub offset: u32,
+    /// Number of bytes, at least 1.
+    pub length: u32,
+}
+
+/// Those bytes of a coded write that a selection contains.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CodedExtent {
+    /// The write's version.
+    pub version: Version,
+    /// The whole write.
+    pub descriptor: Arc<Descriptor>,
+    /// The file offsets at which it is the newest extent, ascending. Each lies within one range of the descriptor.
+    pub ranges: Vec<Range<u64>>,
+}
+
+/// Lists the live descriptors of `groups`, ordered by group and version. A full reply may have a continuation.
+///
+/// It is refused with [`Refusal::Unavailable`] unless the receiver is the ready primary of every group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDescriptors {
+    /// The sender's map.
+    pub fence: Fence,
+    /// In ascending order.
+    pub groups: Vec<GroupIndex>,
+    /// Restricts the list to one file.
+    pub data_id: Option<DataId>,
+    /// The last entry of the previous reply.
+    pub after: Option<(GroupIndex, Version)>,
+}
+
+impl ListDescriptors {
+    /// Length of a full reply.
+    pub const MAX_EXTENT_COUNT: usize = 2048;
+}
+
+/// Returns the state of each of `keys` on the receiver, in their order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckFragments {
+    /// The sender's map.
+    pub fence: Fence,
+    /// At most [`Self::MAX_KEY_COUNT`] fragments.
+    pub keys: Vec<FragmentKey>,
+    /// Whether the holder reads and verifies them. Otherwise it answers from its index.
+    pub should_read: bool,
+}
+
+impl CheckFragments {
+    /// Upper limit of the length of `keys`.
+    pub const MAX_KEY_COUNT: usize = 4096;
+}
+
+/// What a holder knows about a fragment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FragmentState {
+    /// It is stored, and no read of it has failed.
+    Valid,
+    /// At least one of its blocks is unreadable.
+    Corrupt,
+    /// It is not stored.
+    Missing,
+}
+
+/// A holder's *inventory* for one primary, which catches up to `epoch` before it answers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SubmitInventory {
+    /// The intended receiver.
+    pub server_id: ServerId,
+    /// The sender.
+    pub holder: Member,
+    /// The holder's epoch, which it has read after it began the inventory.
+    pub epoch: Epoch,
+    /// Whether the holder is short of space, so that its fragments' extents should be converted.
+    pub lacks_space: bool,
+    /// Groups of the receiver, each with *all* fragments that the holder has of it, which may be none.
+    pub groups: Vec<(GroupIndex, Vec<InventoryEntry>)>,
+}
+
+/// One fragment of an inventory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InventoryEntry {
+    /// The fragment.
+    pub key: FragmentKey,
+    /// Whether a read of it has failed.
+    pub is_corrupt: bool,
+    /// Whether the primary may release it, if no live descriptor names it on this holder.
+    pub is_offered: bool,
+}
+
+/// The reply to [`SubmitInventory`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct InventoryResponse {
+    /// Offered fragments that no live descriptor names on the holder, and whose commits are now fenced.
+    pub released_keys: Vec<FragmentKey>,
+    /// The groups whose ready primary the receiver is not. The holder submits them again.
+    pub unanswered_groups: Vec<GroupIndex>,
+}
+
+/// Asks a holder to send a [`SubmitInventory`] soon. The reply does not wait for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequestInventory {
+    /// The intended receiver.
+    pub server_id: ServerId,
+    /// The sender.
+    pub primary_id: ServerId,
+    /// The sender's epoch. The holder catches up to it, so that it knows the sender's groups.
+    pub epoch: Epoch,
+}
+
+/// Reports on the groups whose ready primary the sender is. The map leader keeps each group's newest report in memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportCodedGroups {
+    /// The sender.
+    pub member: Member,
+    /// Increases with each request of one incarnation. It orders a group's reports of one epoch.
+    pub sequence: u64,
+    /// Groups without a coded extent are reported too.
+    pub groups: Vec<CodedGroupReport>,
+}
+
+/// The result of one scan of a group's live descriptors. Each counts with the full length of its payload.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CodedGroupReport {
+    /// The group.
+    pub group: GroupIndex,
+    /// The primary's epoch *before* the scan.
+    pub epoch: Epoch,
+    /// Bytes of all descriptors.
+    pub coded_bytes: u64,
+    /// Bytes of those that are due for conversion, for any reason.
+    pub due_bytes: u64,
+    /// Bytes of those that are degraded, including damaged ones.
+    pub degraded_bytes: u64,
+    /// The highest number of fragments of one descriptor that are unreachable, unconfirmed, corrupt or missing.
+    pub max_unusable_fragment_count: u8,
+    /// Whether a descriptor has two holders in one failure domain.
+    pub has_shared_domain: bool,
+    /// The named servers that are not active, each with the bytes of the descriptors that name it.
+    pub inactive_holders: Vec<(ServerId, u64)>,
+    /// Files that have an extent with fewer than k usable fragments.
+    pub damaged_files: Vec<DataId>,
+}
+
+impl Relayable for ReadFragment {
+    fn get_fence(&self) -> &Fence {
+        &self.fence
+    }
+
+    fn get_reply_bytes(&self) -> u32 {
+        self.length
+    }
+}

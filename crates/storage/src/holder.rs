@@ -1,0 +1,158 @@
+//! A holder's side of coded writes: it stores fragments, issues receipts and serves reads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_map::ServerState;
+use epochfs_protocol::coding::{CheckFragments, FragmentState, PutFragment, ReadFragment};
+use epochfs_protocol::storage::Refusal;
+use epochfs_runtime::{attach_permit, record_coverage};
+use epochfs_store::{FragmentError, StoreError};
+use epochfs_transport::{Request, Responder};
+use epochfs_types::{
+    BLOCK_SIZE_BYTES, Checksums, FeatureVersion, FragmentKey, MAX_EXTENT_BYTES, Receipt, compute_checksums,
+};
+use futures::{StreamExt, stream};
+
+use crate::server::Server;
+use crate::window::Epochs;
+
+/// Time for which the payloads of puts may wait in the disk's queue. Each journal write waits behind them.
+const MAX_PUT_QUEUE_DELAY: Duration = Duration::from_millis(20);
+/// A holder refuses puts once its used bytes exceed this multiple of its available bytes, so at three quarters full.
+const MAX_USED_TO_AVAILABLE_RATIO: u64 = 3;
+/// Limit on the fragments of one request that are verified at the same time.
+const MAX_CONCURRENT_CHECKS: usize = 8;
+
+impl Server {
+    pub async fn handle_put_fragment(
+        self: Arc<Self>,
+        request: Request<PutFragment>,
+        responder: Responder<PutFragment>,
+    ) {
+        let Request { message: put, payload, .. } = request;
+        let fence = put.fence;
+        responder.send(&self.put_fragment(put, payload).await.map_err(|refusal| self.attach_delta(&fence, refusal)));
+    }
+
+    async fn put_fragment(
+        &self,
+        PutFragment { fence, key, checksums }: PutFragment,
+        payload: Bytes,
+    ) -> Result<Receipt, Refusal> {
+        self.check_group_indexes(&[key.group])?;
+        if fence.session_id != Some(key.session_id) {
+            return Err(Refusal::Invalid(format!("session {:?} cannot put {key:?}", fence.session_id)));
+        }
+        let _client_write = self.pacer.start_client_write(payload.len() as u64);
+        if let Err(refusal) = self.admit_request(&fence).await {
+            // Every epoch refuses all that clients have in their socket buffers. Most of it is then only renewed.
+            if matches!(refusal, Refusal::StaleEpoch { .. })
+                && !payload.is_empty()
+                && fence.server_id == self.identity.server_id
+                && self.is_active()
+                && self.store_fragment(key, checksums, payload).await.is_ok()
+            {
+                record_coverage("put: payload retained");
+            }
+            return Err(refusal);
+        }
+        if !payload.is_empty() {
+            self.store_fragment(key, checksums, payload).await?;
+        } else if self.groups.store.renew_fragment(&key).await.map_err(convert_store_error)? {
+            record_coverage("put: receipt renewed");
+        } else {
+            return Err(Refusal::FragmentMissing);
+        }
+        Ok(Receipt { server_id: self.identity.server_id, incarnation: self.identity.incarnation, epoch: fence.epoch })
+    }
+
+    fn is_active(&self) -> bool {
+        self.follower
+            .get_view()
+            .servers
+            .get(&self.identity.server_id)
+            .is_some_and(|row| row.state == ServerState::Active)
+    }
+
+    async fn store_fragment(&self, key: FragmentKey, checksums: Checksums, payload: Bytes) -> Result<(), Refusal> {
+        if self.follower.get_view().feature_version < FeatureVersion::V2 {
+            return Err(Refusal::Invalid("coded writes need feature version 2".to_owned()));
+        }
+        if compute_checksums(0, &payload) != checksums {
+            return Err(Refusal::ChecksumMismatch);
+        }
+        let (store, bytes) = (&self.groups.store, payload.len() as u64);
+        let permit = self.put_window.acquire_permit(bytes, Epochs::default).await;
+        let (usage, available_bytes) = (store.get_usage(), self.get_available_bytes().saturating_sub(bytes));
+        if usage.stored_bytes + usage.fragment_bytes + bytes > MAX_USED_TO_AVAILABLE_RATIO * available_bytes {
+            record_coverage("put: holder full");
+            return Err(Refusal::HolderFull);
+        }
+        let fragment = store.write_fragment(checksums, payload).await.map_err(convert_store_error)?;
+        permit.finish(MAX_PUT_QUEUE_DELAY);
+        store.commit_fragment(key, fragment).await.map_err(convert_store_error)
+    }
+
+    pub async fn handle_read_fragment(
+        self: Arc<Self>,
+        request: Request<ReadFragment>,
+        responder: Responder<ReadFragment>,
+    ) {
+        match self.read_fragment(&request.message).await {
+            Ok((checksums, data)) => responder.send_with_payload(&Ok(checksums), data.into()),
+            Err(refusal) => responder.send(&Err(self.attach_delta(&request.message.fence, refusal))),
+        }
+    }
+
+    async fn read_fragment(
+        &self,
+        &ReadFragment { fence, key, offset, length }: &ReadFragment,
+    ) -> Result<(Checksums, Bytes), Refusal> {
+        self.check_group_indexes(&[key.group])?;
+        self.admit_request(&fence).await?;
+        // The store reads whole blocks, and the reply keeps their buffer.
+        let buffer_bytes = length.clamp(BLOCK_SIZE_BYTES as u32, MAX_EXTENT_BYTES as u32);
+        let permit = self.read_budget.clone().acquire_many_owned(buffer_bytes).await.expect("the budget stays open");
+        self.pacer.record_client_read(length.into());
+        let result = self.groups.store.read_fragment(&key, offset.into()..u64::from(offset) + u64::from(length)).await;
+        let (data, checksums) = result.map_err(|error| match error {
+            FragmentError::Missing => Refusal::FragmentMissing,
+            FragmentError::Corrupt => Refusal::DataUnreadable,
+            FragmentError::InvalidRange { .. } => Refusal::Invalid(error.to_string()),
+        })?;
+        self.metrics.client_read_bytes.inc_by(data.len() as u64);
+        Ok((checksums, attach_permit(data, permit)))
+    }
+
+    pub async fn handle_check_fragments(
+        self: Arc<Self>,
+        CheckFragments { fence, keys, should_read }: CheckFragments,
+    ) -> Result<Vec<FragmentState>, Refusal> {
+        let max_count = CheckFragments::MAX_KEY_COUNT;
+        if keys.len() > max_count {
+            return Err(Refusal::Invalid(format!("the request has {} keys; the limit is {max_count}", keys.len())));
+        }
+        self.check_group_indexes(&Vec::from_iter(keys.iter().map(|key| key.group)))?;
+        self.admit_request(&fence).await.map_err(|refusal| self.attach_delta(&fence, refusal))?;
+        let store = &self.groups.store;
+        let check_fragment = |key| async move {
+            let has_failed = should_read && store.verify_fragment(&key).await == Err(FragmentError::Corrupt);
+            match store.get_fragment(&key) {
+                None => FragmentState::Missing,
+                Some(fragment) if fragment.is_corrupt || has_failed => FragmentState::Corrupt,
+                Some(_) => FragmentState::Valid,
+            }
+        };
+        Ok(stream::iter(keys).map(check_fragment).buffered(MAX_CONCURRENT_CHECKS).collect().await)
+    }
+}
+
+fn convert_store_error(error: StoreError) -> Refusal {
+    match error {
+        StoreError::Full => Refusal::HolderFull,
+        StoreError::InvalidArgument(text) => Refusal::Invalid(text),
+        _ => Refusal::Unavailable,
+    }
+}
