@@ -141,9 +141,9 @@ only delays it. `fsync`, `setattr` and `fallocate` hold the same lock, and need 
 - A recall of the exclusive lease waits for the tail, so a mount that opens the file later reads it.
 - The counter's increase is an upper bound of the call's length. If a request uses it up, nothing is retained.
 - A synchronous write cannot retain anything. Under the exclusive lease, others wait for its block. Otherwise a full
-  request gets a short count at the block boundary. That leaves synchronous vectors of many segments on a shared file, which
-  keep the repetition. Any request of 256 bytes could belong to one, so refusing them would refuse nearly all synchronous
-  writes of these callers.
+  request gets a short count at the block boundary. That leaves synchronous vectors of many segments on a shared file.
+  Any request of 256 bytes could belong to one, so refusing them would refuse nearly all synchronous writes of these
+  callers. The request is written, and its successor gets `EINTR` until the barrier or the counter shows a new call.
 
 Two wrong guesses were found by tests. I expected a failed second request to end the call with a short count, but io_uring
 repeats the rest at once, which gave the mixed block with a full count. The refusal is therefore given twice. And a first

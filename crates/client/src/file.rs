@@ -130,12 +130,25 @@ impl File {
     ///
     /// The first part prefetches the others, and they do not count as a sequential stream.
     pub async fn read_part(&self, offset: u64, length: u64, call_bytes: u64) -> Result<Vec<Bytes>, Error> {
-        let range = offset..offset.saturating_add(length).min(MAX_FILE_SIZE_BYTES);
-        if range.is_empty() {
+        let range = offset..offset.saturating_add(length);
+        self.read_enclosing(range.clone(), range, call_bytes).await
+    }
+
+    /// Like [`Self::read_part`] of `range`, but returns all of `enclosing_range`. Only `range` guides the read-ahead.
+    pub async fn read_enclosing(
+        &self,
+        range: Range<u64>,
+        enclosing_range: Range<u64>,
+        call_bytes: u64,
+    ) -> Result<Vec<Bytes>, Error> {
+        let [range, enclosing_range] =
+            [range, enclosing_range].map(|range| range.start..range.end.min(MAX_FILE_SIZE_BYTES));
+        if range.is_empty() || enclosing_range.is_empty() {
             return Ok(Vec::new());
         }
         let cache = &self.session_handle.session.resources.read_cache;
-        let plan = self.read_ahead.lock().plan_read(range.clone(), call_bytes, cache.get_max_window_bytes());
+        let mut plan = self.read_ahead.lock().plan_read(range.clone(), call_bytes, cache.get_max_window_bytes());
+        plan.is_scan &= enclosing_range.end == range.end;
         if plan.prefetch_end > range.end || !plan.records.is_empty() {
             self.prefetch_token.get_or_init(|| cache.get_prefetch_token());
         }
@@ -143,7 +156,7 @@ impl File {
             // Between the loss of a write and the trim, its range reads as a hole.
             let error_count = self.inode.get_error_count();
             self.inode.trim_lost_writes().await?;
-            let result = self.inode.read(range.clone(), &plan).await;
+            let result = self.inode.read(enclosing_range.clone(), &plan).await;
             if self.inode.get_error_count() == error_count {
                 return result;
             }

@@ -9,7 +9,7 @@
 //! - A call on this mount that could observe a tail waits until it is written. So does every save.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,6 +29,18 @@ const FULL_REQUEST_CONTINUATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeouts are counted in these steps, so that a pause of the mount does not end them.
 const TIMEOUT_STEP: Duration = Duration::from_millis(10);
 const ACCESS_PERMIT_COUNT: u32 = 1 << 24;
+
+/// Returns the error of a request that would mix a block if it continued a call, and logs the reason once.
+pub fn refuse_continuation() -> Errno {
+    static FIRST_REFUSAL: Once = Once::new();
+    FIRST_REFUSAL.call_once(|| {
+        tracing::warn!(
+            "a read or write whose arguments cannot be read gets a short count or EINTR, because the kernel may have \
+             split it inside a 64 KiB block that others can change. Repeat such calls, or align them to blocks"
+        );
+    });
+    Errno::EINTR
+}
 
 /// The start of a write request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,7 +142,7 @@ impl Entry {
 struct State {
     last_id: u64,
     entries: Vec<Entry>,
-    /// The ends of the tails that were written after a timeout. A request there could complete a mixed block.
+    /// The ends of the tails that were written before their calls had ended. A request there could complete a mixed block.
     refused_positions: Vec<WritePosition>,
     /// The number of tails that could not be written, and the last error.
     losses: Option<(u64, Errno)>,
@@ -169,12 +181,17 @@ impl RetainedWrites {
         state.entries.push(Entry { id: guard.id, tail, guard: Some(guard), is_flushing: false });
     }
 
-    /// Returns the tail that a request at `position` may continue, or `EINTR` if it was written after a timeout.
+    /// Makes a request at `position` fail, until its call is known to have ended.
+    pub fn refuse_position(&self, position: WritePosition) {
+        self.state.lock().refused_positions.push(position);
+    }
+
+    /// Returns the tail that a request at `position` may continue, or `EINTR` if it is already visible.
     pub fn take_tail(&self, position: WritePosition) -> Result<Option<(TailGuard, Tail)>, Errno> {
         let mut state = self.state.lock();
         if let Some(index) = state.refused_positions.iter().position(|refused| *refused == position) {
             state.refused_positions.swap_remove(index);
-            return Err(Errno::EINTR);
+            return Err(refuse_continuation());
         }
         let mut candidates = state.entries.iter_mut().filter(|entry| entry.tail.next == position);
         Ok(candidates.find_map(|entry| Some((entry.guard.take()?, entry.tail.clone()))))

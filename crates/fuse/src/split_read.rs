@@ -1,16 +1,18 @@
 //! Reads that the kernel splits into several requests.
 //!
 //! Invariant: an inspected call reads each block from the client library once, so it returns one version of it. Any
-//! other call ends with a short count if the block in which a full request has ended changes before the next request.
+//! other call ends with a short count if the block in which a request has ended changes before the next request.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::ops::Range;
 
 use bytes::Bytes;
 use epochfs_client::get_total_length;
 use epochfs_types::BLOCK_SIZE_BYTES;
 use fuser::Errno;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::caller::SystemCall;
 use crate::convert_error;
@@ -18,6 +20,7 @@ use crate::data_call::DataCall;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::request_limit::RequestLimit;
+use crate::retained_writes::refuse_continuation;
 
 /// Upper limit of the [`SplitBlock`]s of one descriptor.
 const MAX_SPLIT_BLOCK_COUNT: usize = 256;
@@ -35,8 +38,12 @@ struct SplitBlock {
     thread_id: u32,
     /// The file offset of the next request.
     offset: u64,
-    returned_bytes: Vec<u8>,
-    remaining_bytes: Vec<u8>,
+    /// The length of the block's bytes that contiguous requests have returned.
+    returned_length: u64,
+    /// `None` if those bytes are known to have changed.
+    returned_hash: Option<u64>,
+    remaining_hash: u64,
+    follows_full_request: bool,
     was_refused: bool,
 }
 
@@ -51,12 +58,27 @@ struct UnfinishedRead {
     retained_chunks: Vec<Bytes>,
 }
 
-impl SplitBlock {
-    /// Returns whether `chunks`, which start at `offset`, agree with this version up to the end of the block.
-    fn has_same_remainder(&self, chunks: &[Bytes]) -> bool {
-        let length = self.offset.next_multiple_of(BLOCK_SIZE_BYTES) - self.offset;
-        self.remaining_bytes.starts_with(&Vec::from_iter(chunks.iter().flatten().copied().take(length as usize)))
+impl SplitReads {
+    /// Removes the blocks of the earlier requests of `thread_id`, and returns the one that ends at `offset`.
+    fn take_block(&self, thread_id: u32, offset: u64) -> Option<SplitBlock> {
+        let mut blocks = self.split_blocks.lock();
+        let index = blocks.iter().position(|block| block.thread_id == thread_id && block.offset == offset);
+        let block = index.and_then(|index| blocks.remove(index));
+        blocks.retain(|block| block.thread_id != thread_id || (thread_id == 0 && block.follows_full_request));
+        block
     }
+
+    fn record_block(&self, block: SplitBlock) {
+        let mut blocks = self.split_blocks.lock();
+        if blocks.len() == MAX_SPLIT_BLOCK_COUNT {
+            blocks.pop_front();
+        }
+        blocks.push_back(block);
+    }
+}
+
+fn hash_chunks(chunks: &[Bytes]) -> u64 {
+    FxBuildHasher.hash_one(chunks.concat())
 }
 
 /// One FUSE request of a `read` call.
@@ -78,12 +100,16 @@ impl ReadRequest {
             _ if let Some(system_call) = system_call => self.start_call(state, system_call).await,
             _ => None,
         };
+        let start_offset = self.offset - self.offset % BLOCK_SIZE_BYTES;
         // A tail beyond the known size makes the bytes before it a hole.
         let end_offset = (self.offset + self.length).next_multiple_of(BLOCK_SIZE_BYTES);
         let end_offset = if end_offset > file.get_file().get_known_size() { u64::MAX } else { end_offset };
-        let _permit = file.get_inode().retained_writes.begin_read(self.offset..end_offset).await;
+        let _permit = file.get_inode().retained_writes.begin_read(start_offset..end_offset).await;
         match read {
             Some(read) => self.continue_call(read, file).await,
+            None if system_call.is_some_and(SystemCall::is_splice) => {
+                file.get_file().read(self.offset, self.length).await.map_err(convert_error)
+            }
             None => self.read_for_unknown_call(file, limit).await,
         }
     }
@@ -92,43 +118,42 @@ impl ReadRequest {
     /// also continue a call that has returned a part of another version.
     async fn read_for_unknown_call(self, file: &OpenFile, limit: RequestLimit) -> Result<Vec<Bytes>, Errno> {
         let Self { thread_id, offset, length } = self;
-        let previous_block = {
-            let mut blocks = file.split_reads.split_blocks.lock();
-            let is_own =
-                |block: &SplitBlock| block.thread_id == thread_id && (thread_id != 0 || block.offset == offset);
-            blocks.iter().position(is_own).and_then(|index| blocks.remove(index)).filter(|block| block.offset == offset)
-        };
-        let repeated_length = previous_block.as_ref().map_or(0, |block| block.returned_bytes.len() as u64);
+        let previous_block = file.split_reads.take_block(thread_id, offset);
+        let repeated_length = previous_block.as_ref().map_or(0, |block| block.returned_length);
         let (start_offset, end_offset) = (offset - repeated_length, offset + length);
-        let is_split = limit.may_split(length, 1) && !end_offset.is_multiple_of(BLOCK_SIZE_BYTES);
-        let fetch_end_offset = if is_split { end_offset.next_multiple_of(BLOCK_SIZE_BYTES) } else { end_offset };
-        let mut repeated_chunks =
-            file.get_file().read(start_offset, fetch_end_offset - start_offset).await.map_err(convert_error)?;
-        let mut chunks = split_off_chunks(&mut repeated_chunks, repeated_length);
-        let remaining_chunks = split_off_chunks(&mut chunks, length);
-        if let Some(block) = previous_block
-            && repeated_chunks.concat() != block.returned_bytes
-            && !block.has_same_remainder(&chunks)
-        {
+        let is_split = limit.may_split_any_call(length) && !end_offset.is_multiple_of(BLOCK_SIZE_BYTES);
+        let alignment = if is_split || previous_block.is_some() { BLOCK_SIZE_BYTES } else { 1 };
+        let fetched_range = start_offset..end_offset.next_multiple_of(alignment);
+        let read = file.get_file().read_enclosing(offset..end_offset, fetched_range, length);
+        let fetched_chunks = read.await.map_err(convert_error)?;
+        let slice_range = |range: Range<u64>| {
+            let mut chunks = split_off_chunks(&mut fetched_chunks.clone(), range.start - start_offset);
+            split_off_chunks(&mut chunks, range.end - range.start);
+            chunks
+        };
+        let hash_remainder = |offset: u64| hash_chunks(&slice_range(offset..offset.next_multiple_of(BLOCK_SIZE_BYTES)));
+
+        let outdated_block =
+            previous_block.filter(|block| block.returned_hash != Some(hash_chunks(&slice_range(start_offset..offset))));
+        let is_outdated = outdated_block.is_some();
+        if let Some(block) = outdated_block.filter(|block| block.remaining_hash != hash_remainder(offset)) {
             // io_uring repeats the rest of a short read once.
             if !block.was_refused {
-                file.split_reads.split_blocks.lock().push_back(SplitBlock { was_refused: true, ..block });
+                file.split_reads.record_block(SplitBlock { was_refused: true, ..block });
             }
-            return Err(Errno::EINTR);
+            return Err(refuse_continuation());
         }
+        let chunks = slice_range(offset..end_offset);
         if is_split && get_total_length(&chunks) == length {
-            let skipped_length = length.saturating_sub(end_offset % BLOCK_SIZE_BYTES);
-            let returned_bytes = split_off_chunks(&mut chunks.clone(), skipped_length).concat();
-            let mut blocks = file.split_reads.split_blocks.lock();
-            if blocks.len() >= MAX_SPLIT_BLOCK_COUNT {
-                blocks.pop_front();
-            }
-            let remaining_bytes = remaining_chunks.concat();
-            blocks.push_back(SplitBlock {
+            let returned_offset = start_offset.max(end_offset - end_offset % BLOCK_SIZE_BYTES);
+            let is_current = !is_outdated || returned_offset >= offset;
+            file.split_reads.record_block(SplitBlock {
                 thread_id,
                 offset: end_offset,
-                returned_bytes,
-                remaining_bytes,
+                returned_length: end_offset - returned_offset,
+                returned_hash: is_current.then(|| hash_chunks(&slice_range(returned_offset..end_offset))),
+                remaining_hash: hash_remainder(end_offset),
+                follows_full_request: limit.may_split(length, 1),
                 was_refused: false,
             });
         }

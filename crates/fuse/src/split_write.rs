@@ -2,7 +2,6 @@
 //!
 //! This module does no I/O and uses no clock.
 
-use bytes::Bytes;
 use fuser::Errno;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -27,9 +26,8 @@ pub struct RequestPosition {
 pub enum Progress {
     /// The mount has copied the call from the caller's memory, and has written it up to `written_end_offset`.
     WrittenAhead { written_end_offset: u64, call_end_offset: u64 },
-    /// The call could not be copied, so it may also have ended with the last request. The chunks are those that a
-    /// synchronous call has had to make visible of its last block.
-    Unknown(Vec<Bytes>),
+    /// The call could not be copied, so it may also have ended with the last request.
+    Unknown,
     /// A request has failed, which the kernel reports only as a short count. The next write returns the error,
     /// and so does the repetition with which io_uring would complete the call.
     Failed(Errno),

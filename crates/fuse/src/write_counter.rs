@@ -15,7 +15,7 @@ use crate::caller::MAX_CACHED_FILE_COUNT;
 /// What is certain about a request's part in its call. `false` means unknown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RequestRole {
-    pub continues_call: bool,
+    pub starts_call: bool,
     pub ends_call: bool,
 }
 
@@ -32,7 +32,7 @@ impl ThreadCounter {
         let increase = value.saturating_sub(std::mem::replace(&mut self.last_value, value));
         let bound = if increase > 0 { increase } else { self.remaining_bytes };
         self.remaining_bytes = bound.saturating_sub(length);
-        RequestRole { continues_call: increase == 0 && bound >= length, ends_call: bound == length }
+        RequestRole { starts_call: increase >= length && increase < value, ends_call: bound == length }
     }
 }
 
@@ -86,17 +86,18 @@ mod tests {
     #[test]
     fn request_ends_its_call_only_if_the_counter_leaves_no_bytes() {
         let mut counter = ThreadCounter::default();
-        for (value, length, continues_call, ends_call) in [
+        for (value, length, starts_call, ends_call) in [
+            // The thread's entry may have been dropped during the call.
             (300, 100, false, false),
-            (300, 200, true, true),
-            (400, 100, false, true),
+            (300, 200, false, true),
+            (400, 100, true, true),
             // The thread has also written 50 bytes to another file system.
-            (550, 100, false, false),
-            (650, 100, false, true),
+            (550, 100, true, false),
+            (650, 100, true, true),
             // The kernel has not counted this call.
             (650, 100, false, false),
         ] {
-            assert_eq!(counter.record_request(value, length), RequestRole { continues_call, ends_call }, "{value}");
+            assert_eq!(counter.record_request(value, length), RequestRole { starts_call, ends_call }, "{value}");
         }
     }
 }

@@ -37,8 +37,6 @@ struct CallRequest {
     limit: RequestLimit,
     /// Whether an earlier request may belong to the same call.
     may_continue_call: bool,
-    /// The chunks of [`Progress::Unknown`].
-    exposed_chunks: Vec<Bytes>,
 }
 
 /// The work that remains of a request after its data was copied out of the FUSE thread's buffer.
@@ -78,18 +76,8 @@ impl WriteRequest {
             let position =
                 RequestPosition { thread_id, system_call: state.inspector.find_system_call(thread_id), offset };
             let end_offset = offset + data.len() as u64;
-            CallRequest {
-                state,
-                file,
-                position,
-                end_offset,
-                write_flags,
-                open_flags,
-                limit,
-                may_continue_call: false,
-                exposed_chunks: Vec::new(),
-            }
-            .copy_data(data)
+            CallRequest { state, file, position, end_offset, write_flags, open_flags, limit, may_continue_call: false }
+                .copy_data(data)
         };
         async move {
             let end_offset = match work {
@@ -122,7 +110,6 @@ impl CallRequest {
                 self.record_written_ahead(written_end_offset, call_end_offset);
                 return RemainingWork::Reply(Ok(self.end_offset));
             }
-            Some(Progress::Unknown(chunks)) => (self.may_continue_call, self.exposed_chunks) = (true, chunks),
             progress => self.may_continue_call = progress.is_some(),
         }
         let reads_memory =
@@ -193,11 +180,11 @@ impl CallRequest {
             RestOfCall::Empty => None,
             RestOfCall::InMemory(chunks) => Some(chunks),
             RestOfCall::Unknown(role) => {
-                let (end_offset, exposed_chunks) = self.write_single_request(data, is_append, role).await?;
+                let end_offset = self.write_single_request(data, is_append, role).await?;
                 self.state.drop_written_pages(&self.file, self.position.offset..end_offset).await;
                 self.finish_write(end_offset, is_append).await?;
                 if !role.ends_call && end_offset == self.end_offset {
-                    self.record_progress(end_offset, Progress::Unknown(exposed_chunks));
+                    self.record_progress(end_offset, Progress::Unknown);
                 }
                 return Ok(end_offset);
             }

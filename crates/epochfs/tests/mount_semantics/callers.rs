@@ -1,7 +1,7 @@
 //! The promises for each kind of write call, on mounts that can and cannot inspect their callers.
 
 use std::fs::{self, File, OpenOptions, Permissions};
-use std::io::{ErrorKind, IoSlice, Write};
+use std::io::{ErrorKind, IoSlice, IoSliceMut, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
@@ -18,8 +18,8 @@ use crate::directory::{NOBODY_ID, read_range};
 use crate::support::{ChildGuard, EXECUTABLE, TestCluster, generate_random_bytes, wait_until};
 
 const MIB: usize = 1 << 20;
-/// A call of this length has three requests.
-const LARGE_CALL_BYTES: usize = 34 * BLOCK_BYTES;
+/// A call of this length has two requests.
+const LARGE_CALL_BYTES: usize = 18 * BLOCK_BYTES;
 
 /// Writes at an offset, and returns the count or the negated error number.
 type WriteCall = fn(&File, &[u8], u64) -> i64;
@@ -216,6 +216,37 @@ impl WrappedMounts {
         }
     }
 
+    /// A vector that cannot be atomic must end with a short count, and the calls that continue it must succeed.
+    fn check_vectors_are_atomic_or_short(&self) {
+        let [writer, other_writer] =
+            [(0, libc::O_DSYNC), (1, 0)].map(|(index, flags)| self.open_file(index, "vectors", flags));
+        other_writer.write_all_at(&[0; BLOCK_BYTES], 0).unwrap();
+        for write_call in [PWRITEV, IO_URING_WRITEV].repeat(4) {
+            let count = std::thread::scope(|scope| {
+                let writing_thread = scope.spawn(|| write_call(&writer, &[1; BLOCK_BYTES], 0));
+                while read_range(&other_writer, 0, 1) != [1] && !writing_thread.is_finished() {}
+                other_writer.write_all_at(&[2; BLOCK_BYTES], 0).unwrap();
+                writing_thread.join().unwrap()
+            });
+            assert!(count > 0 && read_range(&other_writer, 0, BLOCK_BYTES) == [2; BLOCK_BYTES], "count {count}");
+        }
+        let data = generate_random_bytes(BLOCK_BYTES as u64);
+        data.chunks(5000).for_each(|part| (&writer).write_all(part).unwrap());
+        assert!(read_range(&other_writer, 0, BLOCK_BYTES) == data);
+
+        other_writer.write_all_at(&[0; BLOCK_BYTES], 0).unwrap();
+        std::thread::scope(|scope| {
+            let writing_thread =
+                scope.spawn(|| (0..50).for_each(|value| other_writer.write_all_at(&[value; BLOCK_BYTES], 0).unwrap()));
+            let mut block = vec![0; BLOCK_BYTES];
+            while !writing_thread.is_finished() {
+                let mut segments = Vec::from_iter(block.chunks_mut(64).map(IoSliceMut::new));
+                let count = rustix::io::preadv(&writer, &mut segments, 0).unwrap();
+                assert!(block[1..count] == block[..count - 1], "a read of {count} bytes has two versions");
+            }
+        });
+    }
+
     fn check_only_applications_truncate(&self) {
         for (name, write_call) in
             [("aio", write_with_aio as fn(&File, _, _, _) -> _), ("io_uring", write_with_io_uring)]
@@ -241,6 +272,7 @@ impl WrappedMounts {
 
     fn check_all_calls(&self) {
         self.check_only_applications_truncate();
+        self.check_vectors_are_atomic_or_short();
         for &call @ (_, _, length) in SPLIT_CALLS {
             self.check_returned_writes_are_ordered(call);
             for (flags, mount_count) in [(0, 1), (0, 2), (libc::O_DSYNC, 1)] {

@@ -1,12 +1,11 @@
 //! Writes a request of a call whose arguments are unknown, and retains its tail.
 
 use bytes::Bytes;
-use epochfs_client::get_total_length;
 use epochfs_types::BLOCK_SIZE_BYTES;
 use fuser::Errno;
 
 use super::CallRequest;
-use crate::retained_writes::{Tail, TailGuard, WritePosition};
+use crate::retained_writes::{Tail, TailGuard, WritePosition, refuse_continuation};
 use crate::split_read::split_off_chunks;
 use crate::write_ahead::MAX_ATOMIC_APPEND_BYTES;
 use crate::write_counter::RequestRole;
@@ -23,41 +22,36 @@ enum TailAction {
     WriteAndExclude,
     /// The reply is a short count, which ends the call at the block boundary.
     Omit,
-    /// A synchronous write that only a vector of many segments can continue. If it does, it repeats these bytes.
-    WriteAndRepeat,
+    /// A synchronous write that only a vector of many segments can continue. If it does, it gets a short count.
+    WriteAndEnd,
 }
 
 impl CallRequest {
-    /// Returns the end offset of the bytes that the reply counts, and the chunks of [`TailAction::WriteAndRepeat`].
+    /// Returns the end offset of the bytes that the reply counts.
     ///
-    /// If a request may continue a block that was exposed after a timeout, it fails with `EINTR`. That gives the
+    /// If a request may continue a block whose first part is already visible, it fails with `EINTR`. That gives the
     /// same call a short count, and lets a new call be repeated.
     pub(super) async fn write_single_request(
         &self,
         data: Bytes,
         is_append: bool,
         role: RequestRole,
-    ) -> Result<(u64, Vec<Bytes>), Errno> {
+    ) -> Result<u64, Errno> {
         let (writes, file) = (&self.file.get_inode().retained_writes, self.file.get_file());
         let (offset, end_offset, thread_id) = (self.position.offset, self.end_offset, self.position.thread_id);
         let position = WritePosition { handle: self.file.get_handle(), thread_id, offset, is_append };
-        let (guard, previous_tail) = writes.take_tail(position)?.unzip();
+        let (guard, previous_tail) = if role.starts_call { None } else { writes.take_tail(position)? }.unzip();
         let has_exclusive_lock = self.end_other_calls(is_append);
         if previous_tail.as_ref().is_some_and(|tail| tail.chunks.is_empty() && !file.is_cacheable()) {
-            return Err(Errno::EINTR);
+            return Err(refuse_continuation());
         }
-        let previous_tail = previous_tail.unwrap_or_else(|| {
-            // The bytes of an earlier call would undo another client's write.
-            let chunks = if role.continues_call { self.exposed_chunks.clone() } else { Vec::new() };
-            let start_offset = offset - get_total_length(&chunks);
-            Tail {
-                start_offset,
-                next: position,
-                chunks,
-                has_exclusive_lock,
-                follows_full_request: self.is_full(),
-                lease_hold: None,
-            }
+        let previous_tail = previous_tail.unwrap_or_else(|| Tail {
+            start_offset: offset,
+            next: position,
+            chunks: Vec::new(),
+            has_exclusive_lock,
+            follows_full_request: self.is_full(),
+            lease_hold: None,
         });
         let write_offset = previous_tail.get_unwritten_offset();
         let Tail { start_offset: previous_start_offset, mut chunks, lease_hold, .. } = previous_tail;
@@ -75,12 +69,6 @@ impl CallRequest {
         let write_end_offset = if is_tail_written { end_offset } else { start_offset.max(write_offset) };
         let tail_chunks = split_off_chunks(&mut chunks, write_end_offset - write_offset);
         chunks.retain(|chunk| !chunk.is_empty());
-        let exposed_chunks = match action {
-            TailAction::WriteAndRepeat => {
-                split_off_chunks(&mut chunks.clone(), start_offset.saturating_sub(write_offset))
-            }
-            _ => Vec::new(),
-        };
         // An append overlaps every tail, including its own. Its first request has waited for the others.
         let _permit = match (is_append, &guard) {
             (true, Some(_)) => None,
@@ -92,11 +80,11 @@ impl CallRequest {
             }
             return Err(errno);
         }
+        let next = WritePosition { offset: end_offset, ..position };
         if matches!(action, TailAction::Retain | TailAction::WriteAndExclude) {
             // Whoever waits for the previous tail must keep waiting if the new one contains it.
             let guard = (guard.filter(|_| start_offset == previous_start_offset))
                 .unwrap_or_else(|| TailGuard::new(self.file.clone(), self.state.page_cache.clone()));
-            let next = WritePosition { offset: end_offset, ..position };
             writes.retain_tail(
                 guard,
                 Tail {
@@ -110,7 +98,11 @@ impl CallRequest {
             );
             self.state.start_call_barrier(&self.file);
         }
-        Ok((if action == TailAction::Omit { start_offset } else { end_offset }, exposed_chunks))
+        if action == TailAction::WriteAndEnd {
+            writes.refuse_position(next);
+            self.state.start_call_barrier(&self.file);
+        }
+        Ok(if action == TailAction::Omit { start_offset } else { end_offset })
     }
 
     fn choose_tail_action(&self, tail_offset: u64, is_append: bool, has_lease: bool) -> TailAction {
@@ -121,7 +113,7 @@ impl CallRequest {
             (false, false) => TailAction::Retain,
             (false, true) if has_lease => TailAction::WriteAndExclude,
             (false, true) if self.is_full() && tail_offset > self.position.offset => TailAction::Omit,
-            (false, true) => TailAction::WriteAndRepeat,
+            (false, true) => TailAction::WriteAndEnd,
             (true, _) => TailAction::Write,
         }
     }
