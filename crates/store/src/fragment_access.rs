@@ -262,6 +262,7 @@ impl<M: GroupMetadata> Shared<M> {
         let position = log_state.last_position + 1;
         let (location, lane_index) =
             log_state.allocate_location(position, payload, source.checksums.clone(), PayloadClass::Compacted);
+        record_coverage("store_fragment_moved");
         fragment.set_location(location);
         state.position = log_state.push_record(encode_value(&JournalRecord::PutFragment(fragment.to_record(*key)))).0;
         self.log.lane_signals[lane_index].notify_one();

@@ -3,9 +3,11 @@
 mod concurrency;
 mod crashes;
 mod damage;
+mod descriptors;
 mod directories;
 mod extents;
 mod fixtures;
+mod fragments;
 mod host;
 mod old_directories;
 mod reference;

@@ -59,6 +59,8 @@ impl ReferenceGroup {
         if random.random_bool(0.1) {
             extent.kind = ExtentKind::Tombstone;
             extent.length = *[extent.length, MAX_FILE_SIZE_BYTES - offset].choose(random).unwrap();
+        } else if extent.version.sequence.is_multiple_of(5) {
+            extent.kind = ExtentKind::Coded;
         }
         self.records.push(extent);
         extent
