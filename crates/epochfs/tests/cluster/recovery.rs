@@ -133,3 +133,22 @@ fn block_that_is_corrupt_in_every_copy_gives_an_error_and_fails_verify() {
     fs::remove_file(cluster.get_mount_point(0).join("file")).unwrap();
     wait_until("the deletion has ended the diagnosis", || !has_diagnosis());
 }
+
+#[test]
+fn block_that_is_corrupt_on_every_server_is_reported_until_it_is_overwritten() {
+    let cluster = TestCluster::start(3, 2);
+    let data = save_file(&cluster, "corrupt", MIB / 2);
+    save_file(&cluster, "intact", MIB / 2);
+    for name in ["storage-0", "storage-1", "storage-2"] {
+        corrupt_stored_byte(&cluster.get_node(name).directory, &data, 100);
+    }
+    cluster.run_refused(&["verify"]);
+    wait_until("the block is reported", || cluster.get_status()["health"] == "unavailable");
+    let files = cluster.run_json(&["locate", "--damaged"]);
+    assert_eq!(Vec::from_iter(files.as_array().unwrap().iter().map(|file| &file["path"])), ["/corrupt"]);
+
+    let path = cluster.get_mount_point(1).join("corrupt");
+    File::options().write(true).open(&path).unwrap().write_all_at(&data, 0).unwrap();
+    wait_until("the report is withdrawn", || cluster.get_status()["health"] == "ok");
+    assert_file_equals(&path, &data);
+}
