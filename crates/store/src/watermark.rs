@@ -27,6 +27,7 @@ use crate::group::GroupTable;
 use crate::log::Log;
 use crate::record::{JournalRecord, decode_value, encode_value};
 use crate::segment::SegmentId;
+use crate::stall::OperationKind;
 use crate::{GroupMetadata, StoreError, StoredExtent};
 
 const WATERMARK_NAME: &str = "watermark";
@@ -241,6 +242,7 @@ impl WatermarkWriter {
             let is_damaged = |id: &&SegmentId| !is_repaired && usize::from(id.directory_index) == directory_index;
             let numbers = Vec::from_iter(self.damaged_segments.iter().filter(is_damaged).map(|id| id.number));
             let damaged_segments = (numbers.len() <= MAX_DAMAGED_SEGMENT_COUNT).then_some(numbers);
+            let _operation = self.log.files.activity.start_operation(directory_index, OperationKind::Sync);
             match self.write_file(disk, &Watermark { run_id: self.run_id, position: state.0, damaged_segments }) {
                 // Segments must be freed on a full file system too. Without a watermark, all payloads are verified.
                 Err(error) if error.is_out_of_space() => {

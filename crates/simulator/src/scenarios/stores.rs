@@ -35,6 +35,8 @@ pub(super) fn use_fillable_pool(settings: &mut Settings) {
     use_large_pool(settings);
     (settings.group_count, settings.store.capacity_bytes) = (64, Some(FILLABLE_CAPACITY_BYTES));
     settings.migration.max_bytes_per_second = Some(None);
+    // The streams grow without a limit, so they would use up the space whose existence a scenario checks.
+    settings.actor_counts.streams = 0;
 }
 
 /// Writes up to `chunk_count` chunks to `path`, each within [`SAVE_TIMEOUT`]. Returns their number before `ENOSPC`.
