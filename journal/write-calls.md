@@ -150,6 +150,15 @@ repeats the rest at once, which gave the mixed block with a full count. The refu
 version took a request beyond the kernel's size as proof of the exclusive lock, and waited only 200 ms after a full request.
 It mixed one block in five runs at a load average of 160; I changed both, and do not know which was the cause.
 
+The cost, for 8 fio jobs with a file each, one mount and 6 servers on tmpfs without encryption. Release builds without LTO
+of 72a76e8 and its parent alternated at a load average of 46 to 77 on 32 cores, so only the CPU times are comparable.
+
+| Call | Before, MiB/s | After, MiB/s | Mount's CPU before, s/GiB | After |
+|---|---|---|---|---|
+| 1 MiB, unaligned buffer | 807, 915, 760 | 1,174, 904, 669 | 1.16 to 1.38 | 1.21 to 1.27 |
+| 8 MiB | 810, 1,438, 906 | 1,635, 909, 793 | 1.33 to 1.52 | 1.39 to 1.56 |
+| 47,008 bytes, io_uring | 362, 792, 479 | 876, 571, 435 | 2.84 to 3.36 | 2.36 to 2.52 |
+
 ## Telling `ftruncate` from a rollback
 
 After a failed asynchronous write, `fuse_do_truncate` sends a `SETATTR` that equals that of `ftruncate` in every field.
@@ -173,6 +182,7 @@ documented minimum, instead of only turning inspection off.
 A read that the kernel splits inside a block could return two versions of it. The first request now reads up to the
 block's end, and the next request of the same call starts with those bytes. Without inspection the next request may be a new
 call, which needs current bytes. It reads the block again, and fails with `EINTR` only if both parts have changed.
+Each such read of 256 bytes or more therefore fetches up to the end of its block. I did not measure that cost.
 
 ## The offset after an append
 
