@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use epochfs_instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_map::{Server, ServerState};
 use epochfs_protocol::storage::Refusal;
-use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::{Descriptor, Epoch, Receipt, ServerId};
 
 use crate::SessionState;

@@ -6,9 +6,12 @@
 //!
 //! Invariant: this crate uses no clock, random source or I/O.
 
+mod activation;
 mod coded_commit;
+mod commit;
 mod history;
 mod ordering;
+mod read_confirmation;
 mod reconfiguration;
 mod replica;
 mod sessions;
@@ -16,8 +19,11 @@ mod sessions;
 mod tests;
 mod version_set;
 
+pub use activation::TailTransfer;
+pub use commit::{Commit, CommitStep, MemberProgress};
 pub use history::Update;
 pub use ordering::{Acceptance, Assignment};
+pub use read_confirmation::{ConfirmationStep, ReadConfirmation, SelectionSummary};
 pub use reconfiguration::select_coordinator;
 pub use replica::{Phase, Replica};
 pub use sessions::SessionState;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use epochfs_instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_map::Server;
 use epochfs_protocol::peer::{PeerRefusal, Record, RecordOrigin};
 use epochfs_protocol::storage::{Refusal, Truncate, Write, WriteContent};
-use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::{Epoch, Extent, ExtentKind, MAX_FILE_SIZE_BYTES, ServerId, SessionId, Version};
 
 use crate::coded_commit::check_coded_commit;

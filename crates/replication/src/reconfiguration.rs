@@ -2,9 +2,9 @@
 
 use std::cmp::Reverse;
 
+use epochfs_instrumentation::record_coverage;
 use epochfs_map::{Group, Member};
 use epochfs_protocol::peer::{StagedCopy, Tail};
-use epochfs_runtime::record_coverage;
 use epochfs_types::{Revision, ServerId, Version, VersionRange};
 
 use crate::{Replica, Update};

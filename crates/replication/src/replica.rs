@@ -1,8 +1,8 @@
 //! One server's view of one group: its durable history, and the group's row of the map.
 
+use epochfs_instrumentation::{Safeguard, is_safeguard_enabled};
 use epochfs_map::{Configuration, Group, Member, Proposal};
 use epochfs_protocol::peer::FileState;
-use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{DataId, Epoch, RequestId, Revision, SessionId, Version, VersionRange};
 use serde::{Deserialize, Serialize};
 

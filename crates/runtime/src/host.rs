@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
+use epochfs_instrumentation::{Hooks, install_hooks};
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::AbortHandle;
@@ -43,6 +44,15 @@ tokio::task_local! {
 
 pub(crate) fn get_host() -> Option<Arc<dyn Host>> {
     HOST.try_with(Arc::clone).ok()
+}
+
+/// Directs the instrumentation of each task to its host.
+pub(crate) fn install_host_hooks() {
+    install_hooks(Hooks {
+        is_safeguard_enabled: |safeguard| get_host().is_none_or(|host| host.is_safeguard_enabled(safeguard)),
+        record_coverage: |name| get_host().into_iter().for_each(|host| host.record_coverage(name)),
+        record_measurement: |name, value| get_host().into_iter().for_each(|host| host.record_measurement(name, value)),
+    });
 }
 
 /// Returns a uniformly distributed random number.

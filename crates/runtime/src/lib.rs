@@ -9,7 +9,6 @@ mod budgeted_bytes;
 mod buffer;
 mod disk;
 mod host;
-mod instrumentation;
 mod mapping;
 #[cfg(feature = "simulation")]
 mod memory_disk;
@@ -26,8 +25,8 @@ pub use batcher::Batcher;
 pub use budgeted_bytes::attach_permit;
 pub use buffer::{Buffer, limit_spare_buffers};
 pub use disk::{DIRECT_ALIGNMENT_BYTES, DirectoryDisk, Disk, DiskFile, DiskSpace};
+pub use epochfs_instrumentation::{Safeguard, is_safeguard_enabled, record_coverage, record_measurement};
 pub use host::{Host, get_boot_time, get_random_u64, get_wall_time};
-pub use instrumentation::{Safeguard, is_safeguard_enabled, record_coverage, record_measurement};
 #[cfg(feature = "simulation")]
 pub use memory_disk::{DiskFaults, MemoryDisk};
 pub use network::{Listener, Stream, connect, listen};

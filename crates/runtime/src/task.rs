@@ -24,6 +24,7 @@ pub fn spawn_on_host<T: Send + 'static>(
     host: Arc<dyn Host>,
     future: impl Future<Output = T> + Send + 'static,
 ) -> JoinHandle<T> {
+    crate::host::install_host_hooks();
     let polled_host = host.clone();
     let handle = tokio::spawn(HOST.scope(host.clone(), async move {
         let mut future = pin!(future);

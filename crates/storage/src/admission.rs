@@ -12,8 +12,8 @@ use epochfs_runtime::record_coverage;
 use epochfs_types::{Epoch, GroupIndex};
 use tokio::time::Instant;
 
+use crate::node::Node;
 use crate::peer::Peer;
-use crate::server::Server;
 use crate::window::{Epochs, Window, WindowPermit};
 
 /// Time for which ordered writes may wait for the members' disks.
@@ -51,7 +51,18 @@ impl PeerLag {
     }
 }
 
-impl Server {
+/// Limits the writes that a primary has in flight.
+pub struct WriteAdmission {
+    node: Arc<Node>,
+    /// The client writes that this server has ordered as a primary, and that are not saved yet.
+    pub write_window: Window,
+}
+
+impl WriteAdmission {
+    pub fn new(node: &Arc<Node>, sync_latency: Duration) -> Self {
+        Self { node: node.clone(), write_window: Window::new(MIN_CONCURRENT_WRITES, sync_latency) }
+    }
+
     /// Waits until a write of `bytes`, which a client sent at `request_epoch`, may be ordered.
     pub async fn acquire_write_permit(
         &self,
@@ -62,7 +73,8 @@ impl Server {
         if bytes <= MAX_UNQUEUED_BYTES {
             return None;
         }
-        let get_epochs = || Epochs { request: request_epoch, configuration: self.groups.lock(group).get_phase().epoch };
+        let get_epochs =
+            || Epochs { request: request_epoch, configuration: self.node.groups.lock(group).get_phase().epoch };
         let permit = self.write_window.acquire_permit(bytes, get_epochs).await;
         let Some(peer) = self.find_lagging_member(group) else { return Some(permit) };
         record_coverage("write: waited for a lagging member");
@@ -71,7 +83,7 @@ impl Server {
     }
 
     fn find_lagging_member(&self, group: GroupIndex) -> Option<Arc<Peer>> {
-        let peers = self.get_other_members(self.groups.lock(group).get_primary_configuration()?)?;
+        let peers = self.node.peers.get_other_members(self.node.groups.lock(group).get_primary_configuration()?)?;
         peers.into_iter().find(|peer| peer.lag.is_lagging.load(Ordering::Relaxed))
     }
 }

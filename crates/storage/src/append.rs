@@ -7,20 +7,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochfs_protocol::peer::{AdvanceDurable, Append, AppendResponse, GroupFence, PeerRefusal, Record, RecordOrigin};
 use epochfs_protocol::storage::Refusal;
-use epochfs_replication::{Acceptance, Assignment, Phase, Update};
-use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
+use epochfs_replication::{Acceptance, Assignment, Commit, CommitStep, MemberProgress, Phase, Update};
+use epochfs_runtime::record_coverage;
 use epochfs_store::{LogPosition, StoreError};
 use epochfs_transport::{Call, Request, Responder};
 use epochfs_types::{GroupIndex, Version};
-use futures::future::{join, join3};
+use futures::future::join3;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::admission::MAX_QUEUE_DELAY;
+use crate::admission::{MAX_QUEUE_DELAY, WriteAdmission};
 use crate::group::LockedGroup;
+use crate::node::{CALL_TIMEOUT, HOLD_TIMEOUT, Node, create_backoff};
 use crate::peer::{OVERDUE_INTERVAL, Peer};
 use crate::record_content::RecordContent;
-use crate::server::{CALL_TIMEOUT, HOLD_TIMEOUT, Server, create_backoff};
-use crate::space::Reservation;
+use crate::space::{Reservation, Space};
 use crate::window::Window;
 
 /// Time for which durable versions are collected for one message to a member.
@@ -28,7 +28,7 @@ const DURABLE_NOTICE_DELAY: Duration = Duration::from_millis(20);
 /// A record that a member finds corrupt or invalid this often was not just damaged in transit.
 const MAX_REJECTION_COUNT: u32 = 3;
 
-/// A version on its way to the other members. It must be passed to [`Server::finish_replication`].
+/// A version on its way to the other members. It must be passed to [`Replicator::finish_replication`].
 #[must_use]
 pub struct Replication {
     group: GroupIndex,
@@ -48,7 +48,7 @@ struct Delivery {
     start_time: Instant,
     /// The time after which the member is lagging.
     lag_time: Instant,
-    is_synced: bool,
+    progress: MemberProgress,
 }
 
 impl Delivery {
@@ -65,7 +65,7 @@ impl Delivery {
                 Ok(Ok(Ok(response))) => {
                     self.peer.space.set_credit_bytes(response.credit_bytes);
                     (self.request.record, self.payload, self.reservation) = (None, Bytes::new(), None);
-                    self.is_synced = response.is_synced;
+                    self.progress = if response.is_synced { MemberProgress::Synced } else { MemberProgress::Received };
                     return;
                 }
                 Ok(failure) => {
@@ -94,18 +94,33 @@ impl Delivery {
         }
     }
 
-    async fn wait_synced(&mut self, write_window: &Window) {
-        while !self.is_synced {
+    /// Returns the member's progress, once it is at least `required`.
+    async fn wait_for_progress(&mut self, required: MemberProgress, write_window: &Window) -> MemberProgress {
+        while self.progress < required {
             self.receive_reply(write_window).await;
         }
-        if Instant::now() < self.lag_time {
-            self.peer.lag.clear();
+        if required == MemberProgress::Synced {
+            if Instant::now() < self.lag_time {
+                self.peer.lag.clear();
+            }
+            self.peer.record_sync_latency(self.start_time.elapsed());
         }
-        self.peer.record_sync_latency(self.start_time.elapsed());
+        self.progress
     }
 }
 
-impl Server {
+/// Sends records as a primary, and accepts them as another member.
+pub struct Replicator {
+    node: Arc<Node>,
+    space: Arc<Space>,
+    pub admission: WriteAdmission,
+}
+
+impl Replicator {
+    pub fn new(node: &Arc<Node>, space: &Arc<Space>, sync_latency: Duration) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), space: space.clone(), admission: WriteAdmission::new(node, sync_latency) })
+    }
+
     /// Stores a new record, and queues it for the other members while the group is locked, so in sequence.
     ///
     /// Returns `None` if this server is not the group's primary.
@@ -117,19 +132,21 @@ impl Server {
         content: RecordContent,
         mut reservations: [Option<Reservation>; 2],
     ) -> Result<Option<Replication>, StoreError> {
-        let Some(peers) = locked.get_primary_configuration().and_then(|active| self.get_other_members(active)) else {
+        let Some(peers) =
+            locked.get_primary_configuration().and_then(|active| self.node.peers.get_other_members(active))
+        else {
             return Ok(None);
         };
         let (version, record, payload) = match assignment {
             Assignment::New(record) => {
                 commit_record(locked, record.clone(), &content)?;
-                self.metrics.client_written_bytes.inc_by(content.get_data_bytes());
+                self.node.metrics.client_written_bytes.inc_by(content.get_data_bytes());
                 (record.extent.version, Some(record), content.get_payload())
             }
             Assignment::Existing(version) => (version, None, Bytes::new()),
         };
         let start_time = Instant::now();
-        let lag_time = start_time + self.write_window.get_overdue_time(MAX_QUEUE_DELAY);
+        let lag_time = start_time + self.admission.write_window.get_overdue_time(MAX_QUEUE_DELAY);
         let deliveries = std::array::from_fn(|index| {
             let (peer, reservation) = (peers[index].clone(), reservations[index].take());
             let fence = GroupFence { server_id: peer.server_id, group, epoch: version.epoch };
@@ -146,7 +163,7 @@ impl Server {
                 call,
                 start_time,
                 lag_time,
-                is_synced: false,
+                progress: MemberProgress::Sent,
             }
         });
         let (phase, local_position) = (locked.get_phase(), locked.extents.get_last_position());
@@ -160,21 +177,31 @@ impl Server {
         on_replicated: impl FnOnce(),
     ) -> Result<(), Refusal> {
         let Replication { group, phase, version, local_position, deliveries: [mut first, mut second] } = replication;
-        let window = &self.write_window;
-        let replicate = async {
-            join(first.receive_reply(window), second.receive_reply(window)).await;
-            {
-                let mut locked = self.groups.lock(group);
-                locked.advance_replicated(version);
-                locked.signal_progress();
-            }
-            on_replicated();
-            second.is_synced |= !is_safeguard_enabled(Safeguard::ThirdSync);
-            join3(self.groups.store.wait_synced(local_position), first.wait_synced(window), second.wait_synced(window))
-                .await
-                .0
+        let (window, mut commit, mut on_replicated) =
+            (&self.admission.write_window, Commit::default(), Some(on_replicated));
+        let wait_for_local_progress = async |required| match required {
+            MemberProgress::Synced => self.node.groups.store.wait_synced(local_position).await.map(|()| required),
+            MemberProgress::Sent | MemberProgress::Received => Ok(MemberProgress::Received),
         };
-        let result = self.groups.run_in_phase(group, phase, replicate).await;
+        let replicate = async {
+            loop {
+                match commit.take_step() {
+                    CommitStep::Await(required) => {
+                        let local = wait_for_local_progress(required[0]);
+                        let first = first.wait_for_progress(required[1], window);
+                        let second = second.wait_for_progress(required[2], window);
+                        let (local, first, second) = join3(local, first, second).await;
+                        commit.record_progress([local?, first, second]);
+                    }
+                    CommitStep::Acknowledge => {
+                        self.advance_replicated(group, version);
+                        on_replicated.take().expect("a commit is acknowledged once")();
+                    }
+                    CommitStep::Save => return Ok::<_, StoreError>(()),
+                }
+            }
+        };
+        let result = self.node.groups.run_in_phase(group, phase, replicate).await;
         result.and_then(Result::ok).ok_or(Refusal::Unavailable)?;
         if self.advance_durable(group, version) {
             for peer in [first.peer, second.peer] {
@@ -189,7 +216,7 @@ impl Server {
     /// Lets the durable version pass the tail that a new configuration started with.
     pub async fn save_installed_tail(self: Arc<Self>, group: GroupIndex) {
         let replication = {
-            let mut locked = self.groups.lock(group);
+            let mut locked = self.node.groups.lock(group);
             let assignment = Assignment::Existing(locked.get_log_end());
             self.start_replication(group, &mut locked, assignment, Default::default(), [None, None])
         };
@@ -199,26 +226,34 @@ impl Server {
         }
     }
 
+    fn advance_replicated(&self, group: GroupIndex, version: Version) {
+        let mut locked = self.node.groups.lock(group);
+        locked.advance_replicated(version);
+        locked.signal_progress();
+    }
+
     /// Returns whether the durable version has advanced.
     fn advance_durable(&self, group: GroupIndex, version: Version) -> bool {
-        let mut locked = self.groups.lock(group);
+        let mut locked = self.node.groups.lock(group);
         locked.advance_durable(version).is_some_and(|update| locked.commit_update(update, Vec::new()).is_ok())
     }
 
     pub async fn handle_advance_durable(self: Arc<Self>, request: AdvanceDurable) {
         // The highest version of each group comes first, which makes the others free.
-        for (group, version) in request.versions.into_iter().rev().filter(|(group, _)| self.groups.contains(*group)) {
+        for (group, version) in
+            request.versions.into_iter().rev().filter(|(group, _)| self.node.groups.contains(*group))
+        {
             self.advance_durable(group, version);
         }
     }
 
     pub async fn handle_append(self: Arc<Self>, request: Request<Append>, responder: Responder<Append>) {
-        let create_response = |is_synced| AppendResponse { is_synced, credit_bytes: self.get_credit_bytes() };
-        let _client_write = self.pacer.start_client_write(request.payload.len() as u64);
+        let create_response = |is_synced| AppendResponse { is_synced, credit_bytes: self.space.get_credit_bytes() };
+        let _client_write = self.node.pacer.start_client_write(request.payload.len() as u64);
         let result = async {
             let position = self.accept_record(request.message, request.payload).await?;
             responder.send_progress(&Ok(create_response(false)));
-            self.groups.store.wait_synced(position).await.map_err(|_| PeerRefusal::StoreUnavailable)
+            self.node.groups.store.wait_synced(position).await.map_err(|_| PeerRefusal::StoreUnavailable)
         };
         let result = result.await;
         responder.send(&result.map(|()| create_response(true)));
@@ -228,21 +263,21 @@ impl Server {
     async fn accept_record(&self, append: Append, payload: Bytes) -> Result<LogPosition, PeerRefusal> {
         let Append { fence, sequence, record, descriptor } = append;
         let version = Version { epoch: fence.epoch, sequence };
-        self.admit_group_request(&fence).await?;
+        self.node.admit_group_request(&fence).await?;
         let validate_record = |(record, ranges): (Record, _)| {
             if record.extent.version != version {
                 return Err(PeerRefusal::Invalid);
             }
             let content = RecordContent::from_append(&record.extent, ranges, descriptor, payload)?;
             if let RecordOrigin::Write { session_id, lowest_unsaved_request_id, .. } = record.origin {
-                self.sessions.update_session(session_id, |session| session.raise_bound(lowest_unsaved_request_id));
+                self.node.sessions.update_session(session_id, |session| session.raise_bound(lowest_unsaved_request_id));
             }
             Ok((record, content))
         };
         let mut record = record.map(validate_record).transpose()?;
         // A request without a record waits for the record itself, which is the predecessor of the next one.
         let awaited_sequence = sequence.saturating_add(u64::from(record.is_none()));
-        let accept = pin!(self.groups.wait_for_predecessor(fence.group, awaited_sequence, |mut locked| {
+        let accept = pin!(self.node.groups.wait_for_predecessor(fence.group, awaited_sequence, |mut locked| {
             match locked.check_append(version) {
                 Ok(Acceptance::Present) => Some(Ok(locked.extents.get_last_position())),
                 Ok(Acceptance::Next) => record.take().map(|(record, content)| {

@@ -10,16 +10,19 @@ use epochfs_map::{Group, MigrationSettings, ServerState};
 use epochfs_protocol::map::ReportComplete;
 use epochfs_protocol::peer::FetchPurpose;
 use epochfs_replication::{Phase, Update};
-use epochfs_runtime::{get_wall_time, record_coverage, spawn_owned};
+use epochfs_runtime::{Batcher, get_wall_time, record_coverage, spawn_owned};
 use epochfs_store::Usage;
 use epochfs_types::{Epoch, Extent, GroupIndex, REPLICA_COUNT, VersionRange};
 use futures::{StreamExt, stream};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::map_follower::View;
+use crate::node::{CALL_TIMEOUT, Node};
 use crate::pacer::{Fetch, Priority};
-use crate::server::{CALL_TIMEOUT, Server};
-use crate::transfer::{ExtentFilter, Source, split_into_fetches};
+use crate::repair::Repairer;
+use crate::space::Space;
+use crate::transfer::{ExtentFilter, Fetcher, Source, split_into_fetches};
 
 /// Limit on the groups that are listed at the same time.
 const MAX_CONCURRENT_LISTS: usize = 64;
@@ -124,17 +127,43 @@ impl Round {
     }
 }
 
-impl Server {
+/// Fills the gaps of this server's groups.
+pub struct Backfill {
+    node: Arc<Node>,
+    space: Arc<Space>,
+    fetcher: Arc<Fetcher>,
+    repairer: Arc<Repairer>,
+    completeness_reports: Batcher<(GroupIndex, Epoch), ()>,
+    backfill_changed: Notify,
+}
+
+impl Backfill {
+    pub fn new(node: &Arc<Node>, space: &Arc<Space>, fetcher: &Arc<Fetcher>, repairer: &Arc<Repairer>) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            space: space.clone(),
+            fetcher: fetcher.clone(),
+            repairer: repairer.clone(),
+            completeness_reports: Default::default(),
+            backfill_changed: Default::default(),
+        })
+    }
+
+    /// Signals that the set of groups that need backfill may have changed.
+    pub fn signal_map_change(&self) {
+        self.backfill_changed.notify_one();
+    }
+
     pub async fn run_backfill(self: Arc<Self>) {
         loop {
-            let epoch = self.follower.get_view().epoch;
-            let groups = self.follower.list_groups(|sets| &sets.incomplete);
+            let epoch = self.node.follower.get_view().epoch;
+            let groups = self.node.follower.list_groups(|sets| &sets.incomplete);
             let (jobs, listing_time) = (self.create_jobs(&groups), Instant::now());
             let (jobs, min_duration) = (jobs.await, RETRY_INTERVAL.max(4 * listing_time.elapsed()).min(ROUND_INTERVAL));
             let remaining_bytes: u64 =
                 jobs.iter().map(|job| sum_payload_bytes(&job.extents) + job.unlisted_bytes).sum();
-            self.metrics.backfill_remaining_bytes.set(remaining_bytes as i64);
-            self.pacer.update_schedule(!groups.is_empty() && !self.follower.get_view().migration.is_paused);
+            self.node.metrics.backfill_remaining_bytes.set(remaining_bytes as i64);
+            self.node.pacer.update_schedule(!groups.is_empty() && !self.node.follower.get_view().migration.is_paused);
             if groups.is_empty() {
                 self.backfill_changed.notified().await;
             } else if jobs.len() == groups.len() && jobs.iter().all(Job::is_delayed) {
@@ -154,20 +183,20 @@ impl Server {
 
     async fn create_job(self: &Arc<Self>, group: GroupIndex) -> Option<Job> {
         let (phase, gaps, priority, keeps_write_reserve) = {
-            let locked = self.groups.lock(group);
+            let locked = self.node.groups.lock(group);
             locked.get_serving_configuration()?;
             if locked.get_gaps().is_empty() {
                 self.report_complete(group, locked.get_phase().epoch);
                 return None;
             }
-            let (row, view) = (locked.get_row(), self.follower.get_view());
+            let (row, view) = (locked.get_row(), self.node.follower.get_view());
             let priority = get_priority(row, &view);
             (locked.get_phase(), locked.get_gaps().clone(), priority, keeps_write_reserve(row, &view, priority))
         };
-        let mut sources = self.list_sources(group, phase);
-        let mut list = self.list_from_sources(&mut sources, &gaps, &ExtentFilter::All).await?;
-        self.retain_missing_extents(group, &mut list.extents);
-        let known_bytes = self.groups.lock(group).extents.get_stored_bytes() + sum_payload_bytes(&list.extents);
+        let mut sources = self.fetcher.list_sources(group, phase);
+        let mut list = self.fetcher.list_from_sources(&mut sources, &gaps, &ExtentFilter::All).await?;
+        self.fetcher.retain_missing_extents(group, &mut list.extents);
+        let known_bytes = self.node.groups.lock(group).extents.get_stored_bytes() + sum_payload_bytes(&list.extents);
         let unlisted_bytes = list.stored_bytes.unwrap_or(0).saturating_sub(known_bytes);
         let (extents, versions) = (list.extents, list.versions);
         Some(Job { group, phase, priority, keeps_write_reserve, sources, extents, versions, unlisted_bytes })
@@ -191,21 +220,21 @@ impl Server {
         let copy = async {
             for mut extents in split_into_fetches(extents) {
                 let listed_bytes = sum_payload_bytes(&extents);
-                self.retain_missing_extents(group, &mut extents);
+                self.fetcher.retain_missing_extents(group, &mut extents);
                 if !extents.is_empty() {
                     self.copy_paced(&sources, phase, (priority?, keeps_write_reserve), extents, round).await?;
                 }
-                self.metrics.backfill_remaining_bytes.dec_by(listed_bytes as i64);
+                self.node.metrics.backfill_remaining_bytes.dec_by(listed_bytes as i64);
             }
             // A crash keeps a prefix of the group's commits, so the coverage is never durable before the extents.
-            let mut locked = self.lock_in_phase(group, phase)?;
+            let mut locked = self.node.groups.lock_in_phase(group, phase)?;
             locked.commit_update(Update::Cover(versions), Vec::new()).ok()?;
             if locked.get_gaps().is_empty() {
                 self.report_complete(group, phase.epoch);
             }
             Some(())
         };
-        self.groups.run_in_phase(group, phase, copy).await.flatten().is_some()
+        self.node.groups.run_in_phase(group, phase, copy).await.flatten().is_some()
     }
 
     async fn copy_paced(
@@ -218,16 +247,16 @@ impl Server {
     ) -> Option<()> {
         let bytes = sum_payload_bytes(&extents);
         let observe_state = || {
-            let view = self.follower.get_view();
-            let remaining_bytes = self.metrics.backfill_remaining_bytes.get().max(0) as u64;
-            let ignores_clients = view.migration.ignores_clients || self.space_policy.lock().is_migration_urgent;
+            let view = self.node.follower.get_view();
+            let remaining_bytes = self.node.metrics.backfill_remaining_bytes.get().max(0) as u64;
+            let ignores_clients = view.migration.ignores_clients || self.space.get_policy().is_migration_urgent;
             let settings = MigrationSettings { ignores_clients, ..view.migration.clone() };
             (!round.is_over(&view, priority)).then_some((Fetch { priority, bytes, remaining_bytes }, settings))
         };
         let (_buffer, is_urgent) = loop {
             let (fetch, settings) = observe_state()?;
-            if let Some(buffer) = self.pacer.request_fetch(&fetch, &settings).await {
-                break (buffer, self.pacer.is_urgent(&fetch, &settings));
+            if let Some(buffer) = self.node.pacer.request_fetch(&fetch, &settings).await {
+                break (buffer, self.node.pacer.is_urgent(&fetch, &settings));
             }
         };
         let data_bytes = extents.iter().map(Extent::get_data_bytes).sum();
@@ -236,53 +265,58 @@ impl Server {
             return None;
         }
         let purpose = if is_urgent { FetchPurpose::UrgentBackfill } else { FetchPurpose::PacedBackfill };
-        let fetched = self.fetch_from_sources(sources, &extents, purpose).await?;
+        let fetched = self.fetcher.fetch_from_sources(sources, &extents, purpose).await?;
         let disk_permit = loop {
             let (fetch, settings) = observe_state()?;
-            if let Some(disk_permit) = self.pacer.request_write_permit(&fetch, &settings).await {
+            if let Some(disk_permit) = self.node.pacer.request_write_permit(&fetch, &settings).await {
                 break disk_permit;
             }
         };
-        let position = has_space().then(|| self.store_fetched_extents(sources[0].group, phase, fetched))??;
-        self.groups.store.wait_synced(position).await.ok()?;
+        let position = has_space().then(|| self.fetcher.store_fetched_extents(sources[0].group, phase, fetched))??;
+        self.node.groups.store.wait_synced(position).await.ok()?;
         disk_permit.finish();
-        self.pacer.record_fetched_bytes(bytes);
+        self.node.pacer.record_fetched_bytes(bytes);
         Some(())
     }
 
     /// No backfill uses the store's own reserve, which is for tails, compaction and writes in flight.
     fn has_backfill_space(&self, bytes: u64, keeps_write_reserve: bool) -> bool {
-        let Usage { stored_bytes, attainable_bytes, .. } = self.groups.store.get_usage();
-        let policy = Some(*self.space_policy.lock()).filter(|_| keeps_write_reserve && bytes > 0).unwrap_or_default();
+        let Usage { stored_bytes, attainable_bytes, .. } = self.node.groups.store.get_usage();
+        let policy = Some(self.space.get_policy()).filter(|_| keeps_write_reserve && bytes > 0).unwrap_or_default();
         let reserve_bytes = policy.get_write_reserve_bytes(stored_bytes + attainable_bytes);
         if bytes.saturating_add(reserve_bytes) > attainable_bytes {
             record_coverage("backfill: no space");
             let cause = format_args!("{attainable_bytes} bytes are available, of which writes keep {reserve_bytes}");
-            self.groups.failure_log.log_failure("copy missing data", cause);
+            self.node.groups.failure_log.log_failure("copy missing data", cause);
             return false;
         }
-        let has_space = bytes <= self.get_available_bytes();
+        let has_space = bytes <= self.space.get_available_bytes();
         if !has_space {
-            self.groups.store.request_space();
+            self.node.groups.store.request_space();
         }
         has_space
     }
 
     /// Tells the map service that `group` has no gap in the configuration of `epoch`, once that is durable.
     fn report_complete(self: &Arc<Self>, group: GroupIndex, epoch: Epoch) {
-        if self.has_missing_payloads(group) {
+        if self.repairer.has_missing_payloads(group) {
             return;
         }
-        let server = self.clone();
-        self.completeness_reports.submit((group, epoch), move |groups| server.clone().send_completeness_report(groups));
+        let backfill = self.clone();
+        self.completeness_reports
+            .submit((group, epoch), move |groups| backfill.clone().send_completeness_report(groups));
     }
 
     async fn send_completeness_report(self: Arc<Self>, mut groups: Vec<(GroupIndex, Epoch)>) -> Vec<()> {
         groups.sort_unstable();
         groups.dedup();
-        if self.groups.store.sync_all().await.is_ok() {
+        if self.node.groups.store.sync_all().await.is_ok() {
             // The call fails only for reasons that also stop the map follower, and with it the server.
-            let _ = self.map_service.call_leader(&ReportComplete { member: self.identity, groups }, CALL_TIMEOUT).await;
+            let _ = self
+                .node
+                .map_service
+                .call_leader(&ReportComplete { member: self.node.identity, groups }, CALL_TIMEOUT)
+                .await;
         }
         sleep(REPORT_INTERVAL).await;
         Vec::new()

@@ -5,14 +5,25 @@ use std::sync::Arc;
 use epochfs_protocol::map::GetRevision;
 use epochfs_protocol::peer::{ConfirmConfigurations, PeerRefusal};
 use epochfs_protocol::storage::Refusal;
+use epochfs_runtime::Batcher;
 use epochfs_types::{Epoch, GroupIndex, Revision, Version};
 use futures::future::join;
 use tokio::time::timeout;
 
+use crate::node::{CALL_TIMEOUT, HOLD_TIMEOUT, Node};
 use crate::peer::Peer;
-use crate::server::{CALL_TIMEOUT, HOLD_TIMEOUT, Server};
 
-impl Server {
+/// Sends and answers the confirmations of reads.
+pub struct Confirmer {
+    node: Arc<Node>,
+    revision_queries: Batcher<(), Revision>,
+}
+
+impl Confirmer {
+    pub fn new(node: &Arc<Node>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), revision_queries: Default::default() })
+    }
+
     /// Returns the last versions of the two other members, if both serve the configuration of `epoch`.
     pub async fn confirm_with_members(
         self: &Arc<Self>,
@@ -21,9 +32,9 @@ impl Server {
         epoch: Epoch,
     ) -> Result<[Version; 2], Refusal> {
         let [first, second] = peers.each_ref().map(|peer| {
-            let (server, receiver) = (self.clone(), peer.clone());
+            let (confirmer, receiver) = (self.clone(), peer.clone());
             peer.confirmations
-                .submit((group, epoch), move |groups| server.clone().send_confirmations(receiver.clone(), groups))
+                .submit((group, epoch), move |groups| confirmer.clone().send_confirmations(receiver.clone(), groups))
         });
         match join(first, second).await {
             (Ok(Some(first)), Ok(Some(second))) => Ok([first, second]),
@@ -37,7 +48,7 @@ impl Server {
         groups: Vec<(GroupIndex, Epoch)>,
     ) -> Vec<Option<Version>> {
         let request =
-            ConfirmConfigurations { server_id: peer.server_id, epoch: self.follower.get_view().epoch, groups };
+            ConfirmConfigurations { server_id: peer.server_id, epoch: self.node.follower.get_view().epoch, groups };
         let Ok(Ok(log_ends)) = peer.control.call(&request, HOLD_TIMEOUT).await else {
             peer.suspect_failure();
             return Vec::new();
@@ -50,9 +61,9 @@ impl Server {
         request: ConfirmConfigurations,
     ) -> Result<Vec<Option<Version>>, PeerRefusal> {
         let groups: Vec<_> = request.groups.iter().map(|(group, _)| *group).collect();
-        self.admit_peer_request(request.server_id, request.epoch, groups).await?;
+        self.node.admit_peer_request(request.server_id, request.epoch, groups).await?;
         let confirm_group = |(group, epoch)| {
-            let locked = self.groups.lock(group);
+            let locked = self.node.groups.lock(group);
             locked.is_serving(epoch).then(|| locked.get_log_end())
         };
         Ok(request.groups.into_iter().map(confirm_group).collect())
@@ -61,16 +72,16 @@ impl Server {
     /// Catches up to every revision that was committed before the call. It replaces the members' confirmation when no
     /// configuration can be formed.
     pub async fn confirm_with_map_service(self: &Arc<Self>) -> Result<(), Refusal> {
-        let server = self.clone();
-        let revision = self.revision_queries.submit((), move |waiters| server.clone().query_revision(waiters.len()));
+        let confirmer = self.clone();
+        let revision = self.revision_queries.submit((), move |waiters| confirmer.clone().query_revision(waiters.len()));
         match revision.await {
-            Ok(revision) if self.follower.catch_up_to_revision(revision).await => Ok(()),
+            Ok(revision) if self.node.follower.catch_up_to_revision(revision).await => Ok(()),
             _ => Err(Refusal::Unavailable),
         }
     }
 
     async fn query_revision(self: Arc<Self>, waiter_count: usize) -> Vec<Revision> {
-        match timeout(CALL_TIMEOUT, self.map_service.call_leader(&GetRevision, HOLD_TIMEOUT)).await {
+        match timeout(CALL_TIMEOUT, self.node.map_service.call_leader(&GetRevision, HOLD_TIMEOUT)).await {
             Ok(Ok(revision)) => vec![revision; waiter_count],
             _ => Vec::new(),
         }

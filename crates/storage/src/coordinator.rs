@@ -8,15 +8,17 @@ use std::time::Duration;
 use epochfs_map::Member;
 use epochfs_protocol::map::{ActivateProposals, Activation, ReportCorruptTail};
 use epochfs_protocol::peer::{GetLogEnds, PeerRefusal, StageTails, StagedCopy, Tail};
-use epochfs_replication::select_coordinator;
-use epochfs_runtime::{Backoff, record_coverage};
-use epochfs_types::{Epoch, GroupIndex, REPLICA_COUNT, Revision, Version};
+use epochfs_replication::{TailTransfer, select_coordinator};
+use epochfs_runtime::{Backoff, Batcher, record_coverage};
+use epochfs_types::{GroupIndex, Revision, Version};
 use futures::StreamExt;
 use futures::future::{join_all, select};
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
-use crate::server::{CALL_TIMEOUT, DISK_CALL_TIMEOUT, Server, create_backoff};
+use crate::node::{CALL_TIMEOUT, DISK_CALL_TIMEOUT, Node, create_backoff};
+use crate::repair::Repairer;
+use crate::staging::Stager;
 
 /// Limit on the table entries in one request, which keeps it below the transport's message limit.
 const MAX_BATCH_TABLE_ENTRIES: usize = 65_536;
@@ -30,28 +32,38 @@ const STAGING_TIMEOUT: Duration = TAIL_CHECK_INTERVAL.saturating_mul(3);
 /// A group with the revision of its proposal.
 type ProposalKey = (GroupIndex, Revision);
 
-/// A tail on its way to the proposed members.
-struct Transfer {
-    tail: Tail,
-    log_end: Version,
-    members: [Member; REPLICA_COUNT],
-    copies: [Option<StagedCopy>; REPLICA_COUNT],
+/// Carries out proposals.
+pub struct Coordinator {
+    node: Arc<Node>,
+    repairer: Arc<Repairer>,
+    stager: Arc<Stager>,
+    activations: Batcher<Activation, ()>,
 }
 
-impl Server {
+impl Coordinator {
+    pub fn new(node: &Arc<Node>, repairer: &Arc<Repairer>, stager: &Arc<Stager>) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            repairer: repairer.clone(),
+            stager: stager.clone(),
+            activations: Default::default(),
+        })
+    }
+
     /// Carries out the proposals that name this server as a candidate. The map has already sealed their groups.
     pub async fn coordinate_proposals(self: Arc<Self>, proposals: Vec<ProposalKey>) {
         // Groups with the same candidates are elected together, so that a failed candidate delays only its own.
         let mut elections: BTreeMap<Vec<Member>, Vec<ProposalKey>> = BTreeMap::new();
         for (group, revision) in proposals {
-            if let Some(proposal) = self.groups.lock(group).get_proposal(revision) {
+            if let Some(proposal) = self.node.groups.lock(group).get_proposal(revision) {
                 elections.entry(proposal.coordinator_candidates.to_vec()).or_default().push((group, revision));
             }
         }
-        let server = &self;
+        let coordinator = &self;
         join_all(elections.into_iter().map(|(candidates, proposals)| async move {
-            let proposals = server.elect_coordinator(&candidates, proposals).await;
-            select(pin!(server.transfer_tails(&proposals)), pin!(server.report_corrupt_tails(&proposals))).await;
+            let proposals = coordinator.elect_coordinator(&candidates, proposals).await;
+            select(pin!(coordinator.transfer_tails(&proposals)), pin!(coordinator.report_corrupt_tails(&proposals)))
+                .await;
         }))
         .await;
     }
@@ -62,13 +74,13 @@ impl Server {
         loop {
             sleep(TAIL_CHECK_INTERVAL).await;
             for &(group, proposal_revision) in proposals.iter().filter(|key| self.is_proposal_current(**key)) {
-                let tail_extents = self.groups.lock(group).list_tail_extents(usize::MAX);
-                if self.check_extents(group, tail_extents).await {
+                let tail_extents = self.node.groups.lock(group).list_tail_extents(usize::MAX);
+                if self.repairer.check_extents(group, tail_extents).await {
                     failed_groups.remove(&group);
                 } else if !failed_groups.insert(group) {
-                    let report = ReportCorruptTail { coordinator: self.identity, group, proposal_revision };
+                    let report = ReportCorruptTail { coordinator: self.node.identity, group, proposal_revision };
                     // The next check repeats a report that fails.
-                    let _ = self.map_service.call_leader(&report, CALL_TIMEOUT).await;
+                    let _ = self.node.map_service.call_leader(&report, CALL_TIMEOUT).await;
                 }
             }
         }
@@ -88,7 +100,7 @@ impl Server {
             let log_ends: Option<Vec<_>> = replies.iter().map(|reply| *reply.get(index)?).collect();
             log_ends
                 .and_then(|log_ends| select_coordinator(&log_ends))
-                .is_some_and(|winner| candidates[winner] == self.identity)
+                .is_some_and(|winner| candidates[winner] == self.node.identity)
         };
         (0..proposals.len()).filter(|index| is_elected(*index)).map(|index| proposals[index]).collect()
     }
@@ -98,7 +110,7 @@ impl Server {
         let mut backoff = create_backoff();
         while proposals.iter().any(|proposal| self.is_proposal_current(*proposal)) {
             let request = GetLogEnds { member, proposals: proposals.to_vec() };
-            let reply = match self.get_peer(member.server_id) {
+            let reply = match self.node.peers.get_peer(member.server_id) {
                 Some(peer) => peer.control.call(&request, CALL_TIMEOUT).await.inspect_err(|_| peer.suspect_failure()),
                 None => Ok(self.clone().handle_get_log_ends(request).await),
             };
@@ -114,24 +126,13 @@ impl Server {
         self: Arc<Self>,
         request: GetLogEnds,
     ) -> Result<Vec<Option<Version>>, PeerRefusal> {
-        self.admit_proposals(request.member, &request.proposals).await?;
+        self.node.admit_proposals(request.member, &request.proposals).await?;
         let proposals = request.proposals.into_iter();
-        Ok(proposals.map(|(group, revision)| self.groups.lock(group).get_sealed_log_end(revision)).collect())
-    }
-
-    /// Checks that this process is `member`, and catches up to `proposals`.
-    pub async fn admit_proposals(&self, member: Member, proposals: &[ProposalKey]) -> Result<(), PeerRefusal> {
-        let (groups, revisions): (Vec<_>, Vec<_>) = proposals.iter().copied().unzip();
-        self.admit_peer_request(member.server_id, Epoch(0), groups).await?;
-        if member != self.identity {
-            return Err(PeerRefusal::WrongServer);
-        }
-        let revision = revisions.into_iter().max().unwrap_or_default();
-        self.follower.catch_up_to_revision(revision).await.then_some(()).ok_or(PeerRefusal::MapBehind)
+        Ok(proposals.map(|(group, revision)| self.node.groups.lock(group).get_sealed_log_end(revision)).collect())
     }
 
     fn is_proposal_current(&self, (group, revision): ProposalKey) -> bool {
-        self.groups.lock(group).get_proposal(revision).is_some()
+        self.node.groups.lock(group).get_proposal(revision).is_some()
     }
 
     /// Stages each group's tail on its proposed members, and asks for its activation once all three have it.
@@ -147,23 +148,20 @@ impl Server {
             let mut failed_tails = Vec::new();
             for (group, copy) in results {
                 let transfer = transfers.get_mut(&group).expect("each result belongs to a transfer");
-                let index =
-                    transfer.members.iter().position(|other| *other == member).expect("it was sent to a member");
-                transfer.copies[index] = copy;
-                if let [Some(first), Some(second), Some(third)] = transfer.copies {
-                    self.request_activation(Activation {
-                        group,
-                        proposal_revision: transfer.tail.proposal_revision,
-                        base_version: transfer.tail.versions.after,
-                        coordinator_log_end: Some(transfer.log_end),
-                        is_complete: [first, second, third].map(|copy| copy.is_complete),
-                    });
-                } else if copy.is_none() && self.is_proposal_current((group, transfer.tail.proposal_revision)) {
-                    failed_tails.push((group, transfer.tail.clone()));
+                match copy {
+                    Some(copy) => {
+                        if let Some(activation) = transfer.record_staging(group, member, copy) {
+                            self.request_activation(activation);
+                        }
+                    }
+                    None if self.is_proposal_current((group, transfer.get_tail().proposal_revision)) => {
+                        failed_tails.push((group, transfer.get_tail().clone()));
+                    }
+                    None => {}
                 }
             }
             complaints.remove(&member);
-            if let (Some((group, _)), Some(peer)) = (failed_tails.first(), self.get_peer(member.server_id)) {
+            if let (Some((group, _)), Some(peer)) = (failed_tails.first(), self.node.peers.get_peer(member.server_id)) {
                 let duration = start_time.elapsed();
                 peer.log_failure("stage a tail", *group, format_args!("no success after {duration:.1?}; see its log"));
                 complaints.extend((duration > STAGING_TIMEOUT).then(|| (member, peer.start_complaint())));
@@ -175,17 +173,10 @@ impl Server {
         }
     }
 
-    /// Returns `None` if the proposal was replaced, or has no members and so only makes this server the reader.
-    fn create_transfer(&self, (group, revision): ProposalKey) -> Option<Transfer> {
-        let mut locked = self.groups.lock(group);
+    fn create_transfer(&self, (group, revision): ProposalKey) -> Option<TailTransfer> {
+        let mut locked = self.node.groups.lock(group);
         let has_tail_extents = locked.has_tail_extents();
-        let tail = locked.start_coordination(revision, has_tail_extents)?;
-        Some(Transfer {
-            tail,
-            log_end: locked.get_log_end(),
-            members: locked.get_proposal(revision)?.members?,
-            copies: [None; REPLICA_COUNT],
-        })
+        locked.start_transfer(revision, has_tail_extents)
     }
 
     /// Makes one attempt to stage `tails` on `member`, after the delay of `backoff` if it is a retry.
@@ -199,34 +190,35 @@ impl Server {
             backoff.wait_for_retry().await;
         }
         let groups: Vec<_> = tails.iter().map(|(group, _)| *group).collect();
-        let request = StageTails { member, coordinator: self.identity.server_id, tails };
-        let copies = match self.get_peer(member.server_id) {
+        let request = StageTails { member, coordinator: self.node.identity.server_id, tails };
+        let copies = match self.node.peers.get_peer(member.server_id) {
             Some(peer) => peer.call_watched(&request, DISK_CALL_TIMEOUT).await,
-            None => Some(self.clone().handle_stage_tails(request).await),
+            None => Some(self.stager.clone().handle_stage_tails(request).await),
         };
         let copies = copies.and_then(Result::ok).unwrap_or_default().into_iter().chain(std::iter::repeat(None));
         (member, groups.into_iter().zip(copies).collect(), backoff)
     }
 
     fn request_activation(self: &Arc<Self>, activation: Activation) {
-        let server = self.clone();
-        self.activations.submit(activation, move |activations| server.clone().send_activations(activations));
+        let coordinator = self.clone();
+        self.activations.submit(activation, move |activations| coordinator.clone().send_activations(activations));
     }
 
     async fn send_activations(self: Arc<Self>, activations: Vec<Activation>) -> Vec<()> {
-        let request = ActivateProposals { coordinator: self.identity, activations };
+        let request = ActivateProposals { coordinator: self.node.identity, activations };
         // The call fails only for reasons that also stop the map follower, and with it the server.
-        let _ = self.map_service.call_leader(&request, CALL_TIMEOUT).await;
+        let _ = self.node.map_service.call_leader(&request, CALL_TIMEOUT).await;
         Vec::new()
     }
 }
 
 /// Groups the tails by the member that must stage them. Most tails are empty, and must not wait for the others' records.
-fn create_batches(transfers: &BTreeMap<GroupIndex, Transfer>) -> Vec<(Member, Vec<(GroupIndex, Tail)>)> {
+fn create_batches(transfers: &BTreeMap<GroupIndex, TailTransfer>) -> Vec<(Member, Vec<(GroupIndex, Tail)>)> {
     let mut batches = Vec::new();
     let mut open_batches: BTreeMap<(Member, bool), (usize, Vec<_>)> = BTreeMap::new();
-    for (group, Transfer { tail, members, .. }) in transfers {
-        for member in members {
+    for (group, transfer) in transfers {
+        let tail = transfer.get_tail();
+        for member in transfer.get_members() {
             let key = (*member, tail.versions.until > tail.versions.after);
             let (entry_count, tails) = open_batches.entry(key).or_default();
             *entry_count += 1 + tail.tables.requests.len() + tail.tables.files.len();

@@ -8,12 +8,15 @@ use std::time::Duration;
 use epochfs_protocol::reclamation::{DeletedData, FindDeletedData, GetDeletions};
 use epochfs_runtime::record_coverage;
 use epochfs_store::NewExtent;
+use epochfs_transport::ServiceClient;
 use epochfs_types::DataId;
+use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
-use crate::server::{CALL_TIMEOUT, Server};
+use crate::end_offset::EndOffsets;
+use crate::node::{CALL_TIMEOUT, Node};
 use crate::startup::ServerRecord;
 
 /// Time between two checks of all stored files. They find data that a delayed write or copy has restored.
@@ -24,13 +27,13 @@ const MAX_QUERIED_DATA_IDS: usize = 65_536;
 
 /// The files that this server has deleted most recently. Copies from a server that has not done so yet are dropped.
 #[derive(Default)]
-pub struct RecentDeletions {
+struct RecentDeletions {
     data_ids: FxHashSet<DataId>,
     insertion_order: VecDeque<DataId>,
 }
 
 impl RecentDeletions {
-    pub fn contains(&self, data_id: DataId) -> bool {
+    fn contains(&self, data_id: DataId) -> bool {
         self.data_ids.contains(&data_id)
     }
 
@@ -42,7 +45,28 @@ impl RecentDeletions {
     }
 }
 
-impl Server {
+/// Follows the metadata service's deletion log.
+pub struct Deleter {
+    node: Arc<Node>,
+    end_offsets: Arc<EndOffsets>,
+    metadata_service: ServiceClient,
+    recent_deletions: Mutex<RecentDeletions>,
+}
+
+impl Deleter {
+    pub fn new(node: &Arc<Node>, end_offsets: &Arc<EndOffsets>, metadata_service: ServiceClient) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            end_offsets: end_offsets.clone(),
+            metadata_service,
+            recent_deletions: Default::default(),
+        })
+    }
+
+    pub fn is_recently_deleted(&self, data_id: DataId) -> bool {
+        self.recent_deletions.lock().contains(data_id)
+    }
+
     /// Removes the extents of recently deleted files. Call it under the lock of the group that stores the rest.
     pub fn remove_deleted_extents(&self, mut extents: Vec<NewExtent>) -> Vec<NewExtent> {
         let recent_deletions = self.recent_deletions.lock();
@@ -75,16 +99,16 @@ impl Server {
             }
             self.delete_files(deletions.deleted).await?;
             if record.deletion_cursor.replace(deletions.next_cursor) != Some(deletions.next_cursor) {
-                record.save(&self.groups.store).await?;
+                record.save(&self.node.groups.store).await?;
             }
         }
     }
 
     /// Asks the metadata service about every file that this server stores anything of.
     async fn reconcile_stored_files(&self) -> Result<(), Error> {
-        let mut data_ids = BTreeSet::from_iter(self.groups.store.list_data_ids());
-        for group in self.follower.list_groups(|sets| &sets.local) {
-            data_ids.extend(self.groups.lock(group).list_files());
+        let mut data_ids = BTreeSet::from_iter(self.node.groups.store.list_data_ids());
+        for group in self.node.follower.list_groups(|sets| &sets.local) {
+            data_ids.extend(self.node.groups.lock(group).list_files());
         }
         self.reconcile_files(data_ids).await
     }
@@ -100,10 +124,10 @@ impl Server {
 
     async fn delete_files(&self, DeletedData { data_ids, minimum_epoch }: DeletedData) -> Result<(), Error> {
         if !data_ids.is_empty() {
-            self.follower.wait_for_view(|view| view.epoch >= minimum_epoch).await;
+            self.node.follower.wait_for_view(|view| view.epoch >= minimum_epoch).await;
             self.recent_deletions.lock().insert_all(&data_ids);
-            self.shared_files.remove_files(&data_ids);
-            self.groups.store.delete_data(data_ids).await?;
+            self.end_offsets.shared_files.remove_files(&data_ids);
+            self.node.groups.store.delete_data(data_ids).await?;
         }
         Ok(())
     }
@@ -112,14 +136,14 @@ impl Server {
     async fn prune_sessions(&self) -> Infallible {
         loop {
             sleep(PRUNING_INTERVAL).await;
-            let view = self.follower.get_view().clone();
-            for group in self.follower.list_groups(|sets| &sets.local) {
-                self.groups.lock(group).prune_requests(|session_id, request_id| {
+            let view = self.node.follower.get_view().clone();
+            for group in self.node.follower.list_groups(|sets| &sets.local) {
+                self.node.groups.lock(group).prune_requests(|session_id, request_id| {
                     view.has_session_ended(session_id)
-                        || self.sessions.update_session(session_id, |session| session.is_finished(request_id))
+                        || self.node.sessions.update_session(session_id, |session| session.is_finished(request_id))
                 });
             }
-            self.sessions.remove_sessions(|session_id| view.has_session_ended(session_id));
+            self.node.sessions.remove_sessions(|session_id| view.has_session_ended(session_id));
         }
     }
 }

@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
-use epochfs_map::{Layout, RoutingDelta};
-use epochfs_protocol::peer::{GroupFence, PeerRefusal};
+use epochfs_map::{Layout, Member, RoutingDelta};
+use epochfs_protocol::peer::{GroupFence, PeerRefusal, Ping};
 use epochfs_protocol::storage::{Fence, GetRouting, Refusal};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::{BLOCK_SIZE_BYTES, Epoch, ExtentKind, GroupIndex, MAX_EXTENT_BYTES, MAX_FILE_SIZE_BYTES, ServerId};
+use epochfs_types::{
+    BLOCK_SIZE_BYTES, Epoch, ExtentKind, GroupIndex, MAX_EXTENT_BYTES, MAX_FILE_SIZE_BYTES, Revision, ServerId,
+};
 use tokio::time::timeout;
 
-use crate::server::{HOLD_TIMEOUT, Server};
+use crate::node::{HOLD_TIMEOUT, Node};
 
-impl Server {
+impl Node {
     /// Catches up to the epoch of a client's request, and checks its fence.
     pub async fn admit_request(&self, fence: &Fence) -> Result<(), Refusal> {
         if !self.follower.catch_up_to_epoch(fence.epoch).await {
@@ -53,6 +55,15 @@ impl Server {
     pub async fn wait_for_next_epoch(&self, fence: &Fence) -> Refusal {
         let _ = timeout(HOLD_TIMEOUT, self.follower.wait_for_view(|view| view.epoch > fence.epoch)).await;
         self.check_fence(fence).err().unwrap_or(Refusal::Unavailable)
+    }
+
+    /// Turns the refusal of a sealed group into one that carries the next map, if that arrives in time.
+    pub async fn complete_refusal<T>(&self, fence: &Fence, result: Result<T, Refusal>) -> Result<T, Refusal> {
+        match result {
+            Ok(value) => Ok(value),
+            Err(Refusal::Unavailable) => Err(self.attach_delta(fence, self.wait_for_next_epoch(fence).await)),
+            Err(refusal) => Err(self.attach_delta(fence, refusal)),
+        }
     }
 
     /// Adds the map delta to a refusal of an old epoch. No group may be locked.
@@ -126,8 +137,27 @@ impl Server {
         }
     }
 
-    /// Like [`Server::admit_peer_request`], for a request about one group.
+    /// Like [`Node::admit_peer_request`], for a request about one group.
     pub async fn admit_group_request(&self, fence: &GroupFence) -> Result<(), PeerRefusal> {
         self.admit_peer_request(fence.server_id, fence.epoch, [fence.group]).await
+    }
+
+    /// Checks that this process is `member`, and catches up to `proposals`.
+    pub async fn admit_proposals(
+        &self,
+        member: Member,
+        proposals: &[(GroupIndex, Revision)],
+    ) -> Result<(), PeerRefusal> {
+        let (groups, revisions): (Vec<_>, Vec<_>) = proposals.iter().copied().unzip();
+        self.admit_peer_request(member.server_id, Epoch(0), groups).await?;
+        if member != self.identity {
+            return Err(PeerRefusal::WrongServer);
+        }
+        let revision = revisions.into_iter().max().unwrap_or_default();
+        self.follower.catch_up_to_revision(revision).await.then_some(()).ok_or(PeerRefusal::MapBehind)
+    }
+
+    pub async fn handle_ping(self: Arc<Self>, request: Ping) -> Result<(), PeerRefusal> {
+        self.admit_peer_request(request.server_id, Epoch(0), []).await
     }
 }

@@ -82,6 +82,11 @@ impl Groups {
         }
     }
 
+    /// Locks `group` if it is still in `phase`.
+    pub fn lock_in_phase(&self, group: GroupIndex, phase: Phase) -> Option<LockedGroup<'_>> {
+        Some(self.lock(group)).filter(|locked| locked.get_phase() == phase)
+    }
+
     /// Calls `check` after each advance of `group` until it returns a value.
     pub async fn wait_for_progress<T>(&self, group: GroupIndex, check: impl FnMut(LockedGroup) -> Option<T>) -> T {
         self.wait_until(group, || self.signals[group.to_usize()].progress_made.notified(), check).await

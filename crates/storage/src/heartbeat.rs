@@ -9,43 +9,54 @@ use epochfs_store::Stall;
 use epochfs_transport::ServiceClient;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::server::Server;
+use crate::node::Node;
+use crate::space::Space;
 
-impl Server {
+/// Sends the heartbeats.
+pub struct HeartbeatSender {
+    node: Arc<Node>,
+    space: Arc<Space>,
+}
+
+impl HeartbeatSender {
+    pub fn new(node: &Arc<Node>, space: &Arc<Space>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), space: space.clone() })
+    }
+
     /// Runs on its own thread and connection, and takes no lock that is held across bulk work.
     pub async fn send_heartbeats(self: Arc<Self>) {
-        let map_service = ServiceClient::new(self.endpoint.new_isolated(), self.map_service.get_addresses());
-        let mut stall_detector = self.groups.store.create_stall_detector();
+        let map_service = ServiceClient::new(self.node.endpoint.new_isolated(), self.node.map_service.get_addresses());
+        let mut stall_detector = self.node.groups.store.create_stall_detector();
         loop {
             let next_time = Instant::now() + HEARTBEAT_INTERVAL;
             let stall = stall_detector.poll_stall().map(|Stall { duration, cause }| StoreStall { duration, cause });
             if let Some(StoreStall { duration, cause }) =
                 stall.as_ref().filter(|stall| stall.duration >= MIN_STALL_TIMEOUT)
             {
-                self.groups.failure_log.log_failure("use a disk", format_args!("for {duration:.1?}, {cause}"));
+                self.node.groups.failure_log.log_failure("use a disk", format_args!("for {duration:.1?}, {cause}"));
             }
             let heartbeat = self.create_heartbeat(stall);
             // A heartbeat that found no leader is outdated, so a new one replaces it.
             let call = map_service.call_leader(&heartbeat, 2 * HEARTBEAT_INTERVAL);
             if let Ok(Ok(response)) = timeout(8 * HEARTBEAT_INTERVAL, call).await {
-                *self.space_policy.lock() = response.space_policy;
+                self.space.set_policy(response.space_policy);
             }
             tokio::select! {
                 () = sleep_until(next_time) => {}
-                () = self.peer_refused.notified() => {}
+                () = self.node.peers.wait_for_refusal() => {}
             }
         }
     }
 
     fn create_heartbeat(&self, stall: Option<StoreStall>) -> Heartbeat {
-        let (usage, metrics) = (self.groups.store.get_usage(), &self.metrics);
+        let (usage, metrics) = (self.node.groups.store.get_usage(), &self.node.metrics);
         metrics.capacity_bytes.set(usage.capacity_bytes as i64);
         metrics.stored_bytes.set(usage.stored_bytes as i64);
-        let available_bytes = if self.shortage.is_current(&usage) { 0 } else { usage.attainable_bytes };
+        let available_bytes = if self.space.has_shortage(&usage) { 0 } else { usage.attainable_bytes };
         metrics.available_bytes.set(available_bytes as i64);
         let (mut unreachable_peers, mut peer_latencies) = (Vec::new(), Vec::new());
-        let view = self.follower.get_view().clone();
-        for peer in self.peers.read().values() {
+        let view = self.node.follower.get_view().clone();
+        for peer in self.node.peers.list_peers() {
             let (failure, latency) = peer.take_report();
             if failure.is_some() && view.is_server_up(peer.server_id) {
                 // One late reply must not count as a partition, and a real one must stay visible without traffic.
@@ -55,9 +66,9 @@ impl Server {
             peer_latencies.extend(latency);
         }
         Heartbeat {
-            member: self.identity,
+            member: self.node.identity,
             revision: view.revision,
-            log_position: self.groups.store.get_synced_position(),
+            log_position: self.node.groups.store.get_synced_position(),
             statistics: ServerStatistics {
                 stored_bytes: usage.stored_bytes,
                 coding: CodingStatistics {
@@ -75,7 +86,7 @@ impl Server {
                 repaired_extent_count: metrics.repaired_extents.get(),
             },
             unreachable_peers,
-            written_bytes: self.pacer.get_written_bytes(),
+            written_bytes: self.node.pacer.get_written_bytes(),
             peer_latencies,
             stall,
         }

@@ -14,9 +14,12 @@ use epochfs_types::{
     BLOCK_SIZE_BYTES, Checksums, FeatureVersion, FragmentKey, MAX_EXTENT_BYTES, Receipt, compute_checksums,
 };
 use futures::{StreamExt, stream};
+use tokio::sync::Semaphore;
 
-use crate::server::Server;
-use crate::window::Epochs;
+use crate::admission::MIN_CONCURRENT_WRITES;
+use crate::node::Node;
+use crate::space::Space;
+use crate::window::{Epochs, Window};
 
 /// Time for which the payloads of puts may wait in the disk's queue. Each journal write waits behind them.
 const MAX_PUT_QUEUE_DELAY: Duration = Duration::from_millis(20);
@@ -25,7 +28,26 @@ const MAX_USED_TO_AVAILABLE_RATIO: u64 = 3;
 /// Limit on the fragments of one request that are verified at the same time.
 const MAX_CONCURRENT_CHECKS: usize = 8;
 
-impl Server {
+/// Stores and serves fragments.
+pub struct Holder {
+    node: Arc<Node>,
+    space: Arc<Space>,
+    /// Shared with the reads of extents.
+    read_budget: Arc<Semaphore>,
+    /// The fragments whose payloads are not synced yet.
+    put_window: Window,
+}
+
+impl Holder {
+    pub fn new(node: &Arc<Node>, space: &Arc<Space>, read_budget: Arc<Semaphore>, sync_latency: Duration) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            space: space.clone(),
+            read_budget,
+            put_window: Window::new(MIN_CONCURRENT_WRITES, sync_latency),
+        })
+    }
+
     pub async fn handle_put_fragment(
         self: Arc<Self>,
         request: Request<PutFragment>,
@@ -33,7 +55,8 @@ impl Server {
     ) {
         let Request { message: put, payload, .. } = request;
         let fence = put.fence;
-        responder.send(&self.put_fragment(put, payload).await.map_err(|refusal| self.attach_delta(&fence, refusal)));
+        responder
+            .send(&self.put_fragment(put, payload).await.map_err(|refusal| self.node.attach_delta(&fence, refusal)));
     }
 
     async fn put_fragment(
@@ -41,16 +64,16 @@ impl Server {
         PutFragment { fence, key, checksums }: PutFragment,
         payload: Bytes,
     ) -> Result<Receipt, Refusal> {
-        self.check_group_indexes(&[key.group])?;
+        self.node.check_group_indexes(&[key.group])?;
         if fence.session_id != Some(key.session_id) {
             return Err(Refusal::Invalid(format!("session {:?} cannot put {key:?}", fence.session_id)));
         }
-        let _client_write = self.pacer.start_client_write(payload.len() as u64);
-        if let Err(refusal) = self.admit_request(&fence).await {
+        let _client_write = self.node.pacer.start_client_write(payload.len() as u64);
+        if let Err(refusal) = self.node.admit_request(&fence).await {
             // Every epoch refuses all that clients have in their socket buffers. Most of it is then only renewed.
             if matches!(refusal, Refusal::StaleEpoch { .. })
                 && !payload.is_empty()
-                && fence.server_id == self.identity.server_id
+                && fence.server_id == self.node.identity.server_id
                 && self.is_active()
                 && self.store_fragment(key, checksums, payload).await.is_ok()
             {
@@ -60,32 +83,37 @@ impl Server {
         }
         if !payload.is_empty() {
             self.store_fragment(key, checksums, payload).await?;
-        } else if self.groups.store.renew_fragment(&key).await.map_err(convert_store_error)? {
+        } else if self.node.groups.store.renew_fragment(&key).await.map_err(convert_store_error)? {
             record_coverage("put: receipt renewed");
         } else {
             return Err(Refusal::FragmentMissing);
         }
-        Ok(Receipt { server_id: self.identity.server_id, incarnation: self.identity.incarnation, epoch: fence.epoch })
+        Ok(Receipt {
+            server_id: self.node.identity.server_id,
+            incarnation: self.node.identity.incarnation,
+            epoch: fence.epoch,
+        })
     }
 
     fn is_active(&self) -> bool {
-        self.follower
+        self.node
+            .follower
             .get_view()
             .servers
-            .get(&self.identity.server_id)
+            .get(&self.node.identity.server_id)
             .is_some_and(|row| row.state == ServerState::Active)
     }
 
     async fn store_fragment(&self, key: FragmentKey, checksums: Checksums, payload: Bytes) -> Result<(), Refusal> {
-        if self.follower.get_view().feature_version < FeatureVersion::V2 {
+        if self.node.follower.get_view().feature_version < FeatureVersion::V2 {
             return Err(Refusal::Invalid("coded writes need feature version 2".to_owned()));
         }
         if compute_checksums(0, &payload) != checksums {
             return Err(Refusal::ChecksumMismatch);
         }
-        let (store, bytes) = (&self.groups.store, payload.len() as u64);
+        let (store, bytes) = (&self.node.groups.store, payload.len() as u64);
         let permit = self.put_window.acquire_permit(bytes, Epochs::default).await;
-        let (usage, available_bytes) = (store.get_usage(), self.get_available_bytes().saturating_sub(bytes));
+        let (usage, available_bytes) = (store.get_usage(), self.space.get_available_bytes().saturating_sub(bytes));
         if usage.stored_bytes + usage.fragment_bytes + bytes > MAX_USED_TO_AVAILABLE_RATIO * available_bytes {
             record_coverage("put: holder full");
             return Err(Refusal::HolderFull);
@@ -102,7 +130,7 @@ impl Server {
     ) {
         match self.read_fragment(&request.message).await {
             Ok((checksums, data)) => responder.send_with_payload(&Ok(checksums), data.into()),
-            Err(refusal) => responder.send(&Err(self.attach_delta(&request.message.fence, refusal))),
+            Err(refusal) => responder.send(&Err(self.node.attach_delta(&request.message.fence, refusal))),
         }
     }
 
@@ -110,19 +138,20 @@ impl Server {
         &self,
         &ReadFragment { fence, key, offset, length }: &ReadFragment,
     ) -> Result<(Checksums, Bytes), Refusal> {
-        self.check_group_indexes(&[key.group])?;
-        self.admit_request(&fence).await?;
+        self.node.check_group_indexes(&[key.group])?;
+        self.node.admit_request(&fence).await?;
         // The store reads whole blocks, and the reply keeps their buffer.
         let buffer_bytes = length.clamp(BLOCK_SIZE_BYTES as u32, MAX_EXTENT_BYTES as u32);
         let permit = self.read_budget.clone().acquire_many_owned(buffer_bytes).await.expect("the budget stays open");
-        self.pacer.record_client_read(length.into());
-        let result = self.groups.store.read_fragment(&key, offset.into()..u64::from(offset) + u64::from(length)).await;
+        self.node.pacer.record_client_read(length.into());
+        let result =
+            self.node.groups.store.read_fragment(&key, offset.into()..u64::from(offset) + u64::from(length)).await;
         let (data, checksums) = result.map_err(|error| match error {
             FragmentError::Missing => Refusal::FragmentMissing,
             FragmentError::Corrupt => Refusal::DataUnreadable,
             FragmentError::InvalidRange { .. } => Refusal::Invalid(error.to_string()),
         })?;
-        self.metrics.client_read_bytes.inc_by(data.len() as u64);
+        self.node.metrics.client_read_bytes.inc_by(data.len() as u64);
         Ok((checksums, attach_permit(data, permit)))
     }
 
@@ -134,9 +163,9 @@ impl Server {
         if keys.len() > max_count {
             return Err(Refusal::Invalid(format!("the request has {} keys; the limit is {max_count}", keys.len())));
         }
-        self.check_group_indexes(&Vec::from_iter(keys.iter().map(|key| key.group)))?;
-        self.admit_request(&fence).await.map_err(|refusal| self.attach_delta(&fence, refusal))?;
-        let store = &self.groups.store;
+        self.node.check_group_indexes(&Vec::from_iter(keys.iter().map(|key| key.group)))?;
+        self.node.admit_request(&fence).await.map_err(|refusal| self.node.attach_delta(&fence, refusal))?;
+        let store = &self.node.groups.store;
         let check_fragment = |key| async move {
             let has_failed = should_read && store.verify_fragment(&key).await == Err(FragmentError::Corrupt);
             match store.get_fragment(&key) {

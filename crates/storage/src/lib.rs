@@ -2,7 +2,7 @@
 //!
 //! | Concern | Modules |
 //! |---|---|
-//! | Process | `startup`, `server`, `group`, `heartbeat`, `metrics`, `failure_log` |
+//! | Process | `startup`, `server`, `node`, `group`, `heartbeat`, `metrics`, `failure_log` |
 //! | Map | `map_follower`, `fence` |
 //! | Writes | `write`, `record_content`, `retention`, `admission`, `window`, `append`, `peer`, `space` |
 //! | Fragments of coded writes | `holder` |
@@ -26,6 +26,7 @@ mod heartbeat;
 mod holder;
 mod map_follower;
 mod metrics;
+mod node;
 mod pacer;
 mod peer;
 mod read;

@@ -16,7 +16,11 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::Error;
-use crate::server::{CALL_TIMEOUT, HOLD_TIMEOUT, Server};
+use crate::append::Replicator;
+use crate::backfill::Backfill;
+use crate::coordinator::Coordinator;
+use crate::end_offset::EndOffsets;
+use crate::node::{CALL_TIMEOUT, HOLD_TIMEOUT, Node};
 
 /// Time for which a server that is behind waits for the map service before it asks another storage server.
 const PEER_MAP_DELAY: Duration = Duration::from_millis(200);
@@ -140,11 +144,36 @@ struct RowEffects {
     installed_tails: Vec<GroupIndex>,
 }
 
-impl Server {
+/// Fetches map changes, applies them, and starts the work that they cause.
+pub struct MapUpdater {
+    node: Arc<Node>,
+    replicator: Arc<Replicator>,
+    end_offsets: Arc<EndOffsets>,
+    coordinator: Arc<Coordinator>,
+    backfill: Arc<Backfill>,
+}
+
+impl MapUpdater {
+    pub fn new(
+        node: &Arc<Node>,
+        replicator: &Arc<Replicator>,
+        end_offsets: &Arc<EndOffsets>,
+        coordinator: &Arc<Coordinator>,
+        backfill: &Arc<Backfill>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            replicator: replicator.clone(),
+            end_offsets: end_offsets.clone(),
+            coordinator: coordinator.clone(),
+            backfill: backfill.clone(),
+        })
+    }
+
     pub async fn follow_map_service(self: Arc<Self>) -> Result<Infallible, Error> {
         loop {
-            let request = WatchMap { known_revision: self.follower.get_view().revision };
-            let delta = self.map_service.call_leader(&request, CALL_TIMEOUT).await?;
+            let request = WatchMap { known_revision: self.node.follower.get_view().revision };
+            let delta = self.node.map_service.call_leader(&request, CALL_TIMEOUT).await?;
             self.apply_map_delta(Arc::unwrap_or_clone(delta))?;
         }
     }
@@ -152,10 +181,10 @@ impl Server {
     /// Asks a random server for its map whenever a request has waited too long for the map service.
     pub async fn follow_peer_maps(self: Arc<Self>) -> Result<Infallible, Error> {
         loop {
-            self.follower.fell_behind.notified().await;
-            let view = self.follower.get_view().clone();
+            self.node.follower.fell_behind.notified().await;
+            let view = self.node.follower.get_view().clone();
             let server_id = view.servers.keys().nth(get_random_u64() as usize % view.servers.len());
-            let Some(peer) = server_id.and_then(|server_id| self.get_peer(*server_id)) else { continue };
+            let Some(peer) = server_id.and_then(|server_id| self.node.peers.get_peer(*server_id)) else { continue };
             if let Ok(delta) = peer.control.call(&GetMapDelta { known_revision: view.revision }, HOLD_TIMEOUT / 2).await
             {
                 record_coverage("map: asked a storage server");
@@ -165,29 +194,30 @@ impl Server {
     }
 
     pub async fn handle_get_map_delta(self: Arc<Self>, request: GetMapDelta) -> MapDelta {
-        self.follower.state.lock().map.compute_delta(request.known_revision)
+        self.node.follower.state.lock().map.compute_delta(request.known_revision)
     }
 
     /// Applies `delta` to the groups, and only then publishes its epoch. A request that has caught up to an epoch
     /// therefore finds every group at that epoch or later.
     pub fn apply_map_delta(self: &Arc<Self>, delta: MapDelta) -> Result<(), Error> {
-        let FollowedMap { map, sets, routing_deltas } = &mut *self.follower.state.lock();
+        let FollowedMap { map, sets, routing_deltas } = &mut *self.node.follower.state.lock();
         let (previous_epoch, previous_revision) = (map.epoch, map.revision);
         let changed_groups: Vec<_> = delta.groups.iter().map(|(group, _)| *group).collect();
-        self.endpoint.revoke_credentials(delta.credentials.iter_revoked_ids());
+        self.node.endpoint.revoke_credentials(delta.credentials.iter_revoked_ids());
         if !map.apply_delta(delta) {
             return Ok(());
         }
-        if map.servers.get(&self.identity.server_id).map(|server| server.incarnation) != Some(self.identity.incarnation)
+        if map.servers.get(&self.node.identity.server_id).map(|server| server.incarnation)
+            != Some(self.node.identity.incarnation)
         {
             return Err(Error::Removed);
         }
-        self.endpoint.require_feature_version(map.feature_version);
-        let mut view = self.follower.get_view().clone();
+        self.node.endpoint.require_feature_version(map.feature_version);
+        let mut view = self.node.follower.get_view().clone();
         (view.feature_version, view.coding) = (map.feature_version, map.coding);
         if map.servers_revision > previous_revision {
             view.servers = Arc::new(map.servers.clone());
-            self.update_peers(&map.servers);
+            self.node.peers.update_peers(&map.servers, &self.node.endpoint, &self.replicator.admission.write_window);
         }
         if map.ended_sessions_revision > previous_revision {
             view.ended_sessions = Arc::new(map.ended_sessions.clone());
@@ -200,17 +230,17 @@ impl Server {
             routing_deltas.clear();
         }
         (view.epoch, view.revision, view.migration) = (map.epoch, map.revision, map.migration.clone());
-        self.follower.view.send_replace(view);
-        self.metrics.epoch.set(map.epoch.0 as i64);
-        self.metrics.sealed_groups.set(sets.sealed.len() as i64);
+        self.node.follower.view.send_replace(view);
+        self.node.metrics.epoch.set(map.epoch.0 as i64);
+        self.node.metrics.sealed_groups.set(sets.sealed.len() as i64);
 
         if !effects.proposals.is_empty() {
-            epochfs_runtime::spawn(self.clone().coordinate_proposals(effects.proposals));
+            epochfs_runtime::spawn(self.coordinator.clone().coordinate_proposals(effects.proposals));
         }
         for group in effects.installed_tails {
-            epochfs_runtime::spawn(self.clone().save_installed_tail(group));
+            epochfs_runtime::spawn(self.replicator.clone().save_installed_tail(group));
         }
-        self.backfill_changed.notify_one();
+        self.backfill.signal_map_change();
         Ok(())
     }
 
@@ -221,7 +251,7 @@ impl Server {
         sets: &mut GroupSets,
         effects: &mut RowEffects,
     ) -> Result<(), Error> {
-        let server_id = self.identity.server_id;
+        let server_id = self.node.identity.server_id;
         let member_index = row.configuration.as_ref().and_then(|configuration| configuration.find_member(server_id));
         let is_named = member_index.is_some()
             || row.former_members.iter().any(|former| former.server_id == server_id)
@@ -230,16 +260,16 @@ impl Server {
                 .iter()
                 .flat_map(|proposal| proposal.members)
                 .flatten()
-                .any(|member| member == self.identity);
+                .any(|member| member == self.node.identity);
         if !is_named && !sets.local.contains(&group) {
             return Ok(());
         }
-        let mut locked = self.groups.lock(group);
+        let mut locked = self.node.groups.lock(group);
         let previous_phase = locked.get_phase();
         while let Some(update) = locked.plan_row_update(server_id, row) {
             locked.commit_update(update, Vec::new())?;
         }
-        locked.set_row(self.identity, row.clone());
+        locked.set_row(self.node.identity, row.clone());
 
         let serving = locked.get_serving_configuration();
         let is_primary = locked.get_primary_configuration().is_some();
@@ -254,11 +284,11 @@ impl Server {
         if locked.get_phase() != previous_phase {
             locked.signal_phase_change();
             if let Some(proposal) = &row.proposal
-                && proposal.coordinator_candidates.contains(&self.identity)
+                && proposal.coordinator_candidates.contains(&self.node.identity)
             {
                 effects.proposals.push((group, proposal.revision));
             } else if is_primary {
-                self.shared_files.add_group(locked.list_files(), group);
+                self.end_offsets.shared_files.add_group(locked.list_files(), group);
                 effects.installed_tails.extend(locked.has_tail_extents().then_some(group));
             }
         }

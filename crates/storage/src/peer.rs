@@ -10,16 +10,16 @@ use epochfs_protocol::Method;
 use epochfs_protocol::map::{PeerFailure, PeerLatency};
 use epochfs_protocol::peer::{PeerRefusal, Ping};
 use epochfs_runtime::Batcher;
-use epochfs_transport::{Call, Channel, Payload, Reply, TransportError};
+use epochfs_transport::{Call, Channel, Endpoint, Payload, Reply, TransportError};
 use epochfs_types::{Epoch, GroupIndex, Incarnation, ServerId, Version};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::admission::PeerLag;
 use crate::failure_log::FailureLog;
-use crate::server::Server;
 use crate::space::PeerSpace;
+use crate::window::Window;
 
 /// Time without a reply after which a server checks whether the peer is reachable.
 pub const OVERDUE_INTERVAL: Duration = Duration::from_millis(400);
@@ -52,7 +52,7 @@ pub struct Peer {
     pings: Batcher<(), ()>,
     health: Mutex<Health>,
     failure_log: FailureLog,
-    /// The server's `peer_refused`.
+    /// See [`Peers::wait_for_refusal`].
     refused: Arc<Notify>,
 }
 
@@ -198,14 +198,39 @@ impl Peer {
     }
 }
 
-impl Server {
+/// The other servers of the map.
+pub struct Peers {
+    own_server_id: ServerId,
+    peers: RwLock<BTreeMap<ServerId, Arc<Peer>>>,
+    peer_refused: Arc<Notify>,
+}
+
+impl Peers {
+    pub fn new(own_server_id: ServerId) -> Self {
+        Self { own_server_id, peers: RwLock::default(), peer_refused: Arc::default() }
+    }
+
+    /// Waits until a peer has begun to refuse connections, which the next heartbeat should report at once.
+    pub async fn wait_for_refusal(&self) {
+        self.peer_refused.notified().await;
+    }
+
+    pub fn list_peers(&self) -> Vec<Arc<Peer>> {
+        self.peers.read().values().cloned().collect()
+    }
+
     /// Replaces the peers whose incarnation has changed, because their address and their health may have too.
-    pub fn update_peers(&self, servers: &BTreeMap<ServerId, epochfs_map::Server>) {
+    pub fn update_peers(
+        &self,
+        servers: &BTreeMap<ServerId, epochfs_map::Server>,
+        endpoint: &Endpoint,
+        write_window: &Window,
+    ) {
         let mut peers = self.peers.write();
         peers.retain(|server_id, peer| servers.get(server_id).is_some_and(|row| row.incarnation == peer.incarnation));
-        for (server_id, row) in servers.iter().filter(|(server_id, _)| **server_id != self.identity.server_id) {
+        for (server_id, row) in servers.iter().filter(|(server_id, _)| **server_id != self.own_server_id) {
             peers.entry(*server_id).or_insert_with(|| {
-                let get_channel = |lane| self.endpoint.get_channel(&row.address, lane);
+                let get_channel = |lane| endpoint.get_channel(&row.address, lane);
                 let [control, transfer] = [0, 1].map(get_channel);
                 let replication_count = (REPLICATION_CONNECTION_COUNT / (servers.len() - 1).max(1)).max(1);
                 Arc::new(Peer {
@@ -216,7 +241,7 @@ impl Server {
                     replication_channels: (2..).take(replication_count).map(get_channel).collect(),
                     transfer,
                     space: PeerSpace::default(),
-                    lag: PeerLag::new(&self.write_window),
+                    lag: PeerLag::new(write_window),
                     confirmations: Batcher::default(),
                     durable_notices: Batcher::default(),
                     space_releases: Batcher::default(),
@@ -236,11 +261,7 @@ impl Server {
 
     /// Returns the two other members of `configuration`, in its order.
     pub fn get_other_members(&self, configuration: &Configuration) -> Option<[Arc<Peer>; 2]> {
-        let mut others = configuration.members.iter().filter(|member| member.server_id != self.identity.server_id);
+        let mut others = configuration.members.iter().filter(|member| member.server_id != self.own_server_id);
         Some([self.get_peer(others.next()?.server_id)?, self.get_peer(others.next()?.server_id)?])
-    }
-
-    pub async fn handle_ping(self: Arc<Self>, request: Ping) -> Result<(), PeerRefusal> {
-        self.admit_peer_request(request.server_id, Epoch(0), []).await
     }
 }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochfs_protocol::coding::CodedExtent;
 use epochfs_protocol::storage::{Read, ReadResponse, Refusal};
-use epochfs_replication::Phase;
-use epochfs_runtime::{Backoff, Safeguard, attach_permit, is_safeguard_enabled, record_coverage};
+use epochfs_replication::{ConfirmationStep, Phase, ReadConfirmation, SelectionSummary};
+use epochfs_runtime::{Safeguard, attach_permit, is_safeguard_enabled, record_coverage};
 use epochfs_store::{PayloadLocation, StoredExtent};
 use epochfs_transport::{Payload, Request, Responder};
 use epochfs_types::{
@@ -17,11 +17,14 @@ use epochfs_types::{
 };
 use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 
+use crate::confirmation::Confirmer;
 use crate::group::LockedGroup;
+use crate::node::{Node, create_backoff};
 use crate::peer::Peer;
-use crate::server::{Server, create_backoff};
-use crate::transfer::ExtentFilter;
+use crate::repair::Repairer;
+use crate::transfer::{ExtentFilter, Fetcher};
 
 /// Limit on the extents of one read that are read from the store at the same time.
 const MAX_CONCURRENT_PIECES: usize = 16;
@@ -48,15 +51,13 @@ struct Selection {
 }
 
 impl Selection {
-    /// Returns whether this is the file's content even if the group's configuration has been replaced.
-    ///
-    /// The configuration is at least as new as every saved write, so it has them all. It can lack a later truncation,
-    /// which the generation shows, and a hole can be a deletion that followed the reader's eviction.
     fn is_current(&self, query: &Query) -> bool {
-        query.peers.is_some()
-            && query.saved_generation == Some(self.generation)
-            && self.covers_range(&query.range)
-            && self.get_highest_version() <= self.durable_version
+        let summary = SelectionSummary {
+            generation: self.generation,
+            has_hole: !self.covers_range(&query.range),
+            is_durable: self.get_highest_version() <= self.durable_version,
+        };
+        query.peers.is_some() && summary.is_current(query.saved_generation)
     }
 
     fn iter_versions(&self) -> impl Iterator<Item = (&Range<u64>, Version)> {
@@ -105,31 +106,57 @@ impl Selection {
     }
 }
 
-impl Server {
+/// Answers the reads of clients.
+pub struct Reader {
+    node: Arc<Node>,
+    fetcher: Arc<Fetcher>,
+    repairer: Arc<Repairer>,
+    confirmer: Arc<Confirmer>,
+    /// One permit for each byte of the replies to reads of extents and of fragments.
+    read_budget: Arc<Semaphore>,
+}
+
+impl Reader {
+    pub fn new(
+        node: &Arc<Node>,
+        fetcher: &Arc<Fetcher>,
+        repairer: &Arc<Repairer>,
+        confirmer: &Arc<Confirmer>,
+        read_budget: Arc<Semaphore>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            fetcher: fetcher.clone(),
+            repairer: repairer.clone(),
+            confirmer: confirmer.clone(),
+            read_budget,
+        })
+    }
+
     pub async fn handle_read(self: Arc<Self>, request: Request<Read>, responder: Responder<Read>) {
         match self.read_range(&request.message).await {
             Ok((response, data)) => responder.send_with_payload(&Ok(response), Payload::from(data)),
-            Err(refusal) => responder.send(&Err(self.attach_delta(&request.message.fence, refusal))),
+            Err(refusal) => responder.send(&Err(self.node.attach_delta(&request.message.fence, refusal))),
         }
     }
 
     async fn read_range(self: &Arc<Self>, read: &Read) -> Result<(ReadResponse, Bytes), Refusal> {
-        let group = self.locate_range(&read.layout, read.offset, read.length.into(), ExtentKind::Data)?;
-        self.admit_request(&read.fence).await?;
+        let group = self.node.locate_range(&read.layout, read.offset, read.length.into(), ExtentKind::Data)?;
+        self.node.admit_request(&read.fence).await?;
         let Some(query) = self.create_query(group, read)? else {
-            return Err(self.wait_for_next_epoch(&read.fence).await);
+            return Err(self.node.wait_for_next_epoch(&read.fence).await);
         };
         // The store reads whole blocks, and the reply keeps their buffer.
         let buffer_bytes = read.length.max(BLOCK_SIZE_BYTES as u32);
         let permit = self.read_budget.clone().acquire_many_owned(buffer_bytes).await.expect("the budget stays open");
-        self.pacer.record_client_read(read.length.into());
-        let result = self.groups.run_in_phase(group, query.phase, self.read_confirmed(&query)).await;
+        self.node.pacer.record_client_read(read.length.into());
+        let result = self.node.groups.run_in_phase(group, query.phase, self.read_confirmed(&query)).await;
         // An eviction is followed by deletions that no version orders, so the session is checked after the selection.
-        if let Err(Refusal::Evicted) = self.check_fence(&read.fence) {
+        if let Err(Refusal::Evicted) = self.node.check_fence(&read.fence) {
             return Err(Refusal::Evicted);
         }
         let (selection, data) = result.ok_or(Refusal::Unavailable)??;
-        self.metrics.client_read_bytes.inc_by(data.len() as u64);
+        self.node.metrics.client_read_bytes.inc_by(data.len() as u64);
         let coded_extents = if read.omit_payload { Vec::new() } else { selection.list_coded_extents() };
         let response = ReadResponse {
             checksums: match coded_extents.is_empty() {
@@ -140,17 +167,19 @@ impl Server {
             data_end_offset: selection.iter_data().last().map_or(read.offset, |(piece, _)| piece.end),
             stored_bytes: selection.iter_data().map(|(piece, _)| piece.end - piece.start).sum(),
             generation: selection.generation,
-            is_backfilling: self.metrics.backfill_remaining_bytes.get() > 0,
+            is_backfilling: self.node.metrics.backfill_remaining_bytes.get() > 0,
         };
         Ok((response, attach_permit(data, permit)))
     }
 
     /// Returns `None` if the group is changing its configuration.
     fn create_query(&self, group: GroupIndex, read: &Read) -> Result<Option<Query>, Refusal> {
-        let locked = self.groups.lock(group);
-        self.check_fence(&read.fence)?;
+        let locked = self.node.groups.lock(group);
+        self.node.check_fence(&read.fence)?;
         let peers = match (locked.get_serving_configuration(), &locked.get_row().proposal) {
-            (Some(configuration), _) => Some(self.get_other_members(configuration).ok_or(Refusal::Unavailable)?),
+            (Some(configuration), _) => {
+                Some(self.node.peers.get_other_members(configuration).ok_or(Refusal::Unavailable)?)
+            }
             _ if locked.is_degraded_reader() => None,
             (None, Some(proposal)) if proposal.members.is_none() => return Err(Refusal::Unavailable),
             (None, _) => return Ok(None),
@@ -191,7 +220,7 @@ impl Server {
     /// Copies the extents of the range that this member's gaps may hide. A missing extent is never returned as zeros.
     async fn pull_missing_extents(self: &Arc<Self>, query: &Query) -> Result<(), Refusal> {
         let (gaps, complete_member) = {
-            let locked = self.groups.lock(query.group);
+            let locked = self.node.groups.lock(query.group);
             if locked.get_gaps().is_empty() {
                 return Ok(());
             }
@@ -211,12 +240,12 @@ impl Server {
         }
         record_coverage("read: pulled missing extents");
         let filter = ExtentFilter::FileRange(query.data_id, query.range.clone());
-        let is_pulled = self.pull_extents(query.group, query.phase, gaps.into_iter().collect(), filter).await;
+        let is_pulled = self.fetcher.pull_extents(query.group, query.phase, gaps.into_iter().collect(), filter).await;
         if is_pulled { Ok(()) } else { Err(Refusal::DataUnreachable) }
     }
 
     fn select_extents(&self, query: &Query) -> Result<Selection, Refusal> {
-        let locked = self.groups.lock(query.group);
+        let locked = self.node.groups.lock(query.group);
         if locked.get_phase() != query.phase {
             return Err(Refusal::Unavailable);
         }
@@ -232,31 +261,34 @@ impl Server {
             return self.select_extents(query);
         }
         let Some(peers) = &query.peers else { return self.confirm_degraded_selection(query).await };
-        let mut log_ends = self.confirm_with_members(peers, group, phase.epoch).await?;
-        // The primary's log is the longest, so this waits for its last assigned version.
-        let last_version = log_ends[0].max(log_ends[1]);
-        self.groups.wait_for_progress(group, |locked| (locked.get_log_end() >= last_version).then_some(())).await;
-        let selection = self.select_extents(query)?;
-        let highest_version = selection.get_highest_version();
-        let mut backoff = None::<Backoff>;
-        while log_ends.iter().any(|log_end| *log_end < highest_version) {
-            record_coverage("read: waited for replication");
-            match &mut backoff {
-                Some(backoff) => backoff.wait_for_retry().await,
-                None => backoff = Some(create_backoff()),
+        let (mut confirmation, mut selection, mut backoff) = (ReadConfirmation::default(), None, create_backoff());
+        loop {
+            match confirmation.get_step() {
+                ConfirmationStep::QueryMembers { is_retry } => {
+                    if is_retry {
+                        backoff.wait_for_retry().await;
+                    }
+                    confirmation.record_log_ends(self.confirmer.confirm_with_members(peers, group, phase.epoch).await?);
+                }
+                ConfirmationStep::SelectAfter(version) => {
+                    self.node
+                        .groups
+                        .wait_for_progress(group, |locked| (locked.get_log_end() >= version).then_some(()))
+                        .await;
+                    confirmation.record_selection(selection.insert(self.select_extents(query)?).get_highest_version());
+                }
+                ConfirmationStep::Reply => return Ok(selection.expect("a selection precedes the reply")),
             }
-            log_ends = self.confirm_with_members(peers, group, phase.epoch).await?;
         }
-        Ok(selection)
     }
 
     /// Selects without the other members. This log has every saved write, but may differ from theirs in unsaved ones.
     async fn confirm_degraded_selection(self: &Arc<Self>, query: &Query) -> Result<Selection, Refusal> {
         record_coverage("read: degraded");
-        self.confirm_with_map_service().await?;
+        self.confirmer.confirm_with_map_service().await?;
         let selection = self.select_extents(query)?;
         if query.saved_generation.is_some()
-            || self.groups.lock(query.group).is_degraded_selection_final(selection.get_highest_version())
+            || self.node.groups.lock(query.group).is_degraded_selection_final(selection.get_highest_version())
         {
             return Ok(selection);
         }
@@ -271,7 +303,7 @@ impl Server {
         }
         let read_piece = |(piece, stored): (Range<u64>, StoredExtent)| async move {
             let data = match stored.get_payload_location() {
-                PayloadLocation::Local => self.read_or_repair(query.group, &stored, piece.clone()).await,
+                PayloadLocation::Local => self.repairer.read_or_repair(query.group, &stored, piece.clone()).await,
                 PayloadLocation::Coded(_) => Some(Bytes::new()),
                 PayloadLocation::Zeros => unreachable!("iter_data skips tombstones"),
             };

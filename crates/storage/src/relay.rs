@@ -7,19 +7,31 @@ use epochfs_protocol::peer::Ping;
 use epochfs_protocol::relay::{ProbeServer, Relayable, Relayed};
 use epochfs_runtime::{attach_permit, record_coverage};
 use epochfs_transport::{Reply, Request, Responder};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::server::{HOLD_TIMEOUT, Server};
+use crate::node::{HOLD_TIMEOUT, Node};
 
 /// Longest wait for `relay_budget`. A waiting write occupies a receive buffer, which the target of another relay may
 /// need, so an unlimited wait could deadlock two servers that relay to each other.
 const BUDGET_TIMEOUT: Duration = Duration::from_millis(200);
 
-impl Server {
+/// Forwards requests to other servers.
+pub struct Relay {
+    node: Arc<Node>,
+    /// One permit for each relayed payload byte. It leaves half of the receive buffers to this server's own writes.
+    relay_budget: Arc<Semaphore>,
+}
+
+impl Relay {
+    pub fn new(node: &Arc<Node>, budget_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), relay_budget: Arc::new(Semaphore::new(budget_bytes)) })
+    }
+
     pub async fn handle_probe_server(self: Arc<Self>, ProbeServer { server_id, .. }: ProbeServer) -> bool {
-        match self.get_peer(server_id) {
+        match self.node.peers.get_peer(server_id) {
             Some(peer) => peer.control.call(&Ping { server_id }, HOLD_TIMEOUT).await == Ok(Ok(())),
-            None => server_id == self.identity.server_id,
+            None => server_id == self.node.identity.server_id,
         }
     }
 
@@ -45,14 +57,14 @@ impl Server {
         Request { message: Relayed(message), payload, .. }: Request<Relayed<M>>,
         responder: &Responder<Relayed<M>>,
     ) -> Option<Reply<M::Response>> {
-        let target = self.get_peer(message.get_fence().server_id)?;
+        let target = self.node.peers.get_peer(message.get_fence().server_id)?;
         let buffer_bytes = message.get_reply_bytes().max(payload.len() as u32);
         let acquisition = self.relay_budget.clone().acquire_many_owned(buffer_bytes);
         let mut permit = Some(timeout(BUDGET_TIMEOUT, acquisition).await.ok()?.expect("the budget stays open"));
         record_coverage("relay: request forwarded");
-        self.metrics.relayed_requests.inc();
+        self.node.metrics.relayed_requests.inc();
         // Each method has its own connection, so that neither records nor size queries wait behind relayed writes.
-        let channel = self.endpoint.get_channel(target.control.get_address(), M::ID as u8);
+        let channel = self.node.endpoint.get_channel(target.control.get_address(), M::ID as u8);
         let mut call = channel.start_call(&message, payload.into());
         loop {
             let Reply { response, payload } = call.receive_reply().await.ok()?;

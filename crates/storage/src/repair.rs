@@ -14,9 +14,11 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use crate::deletion::Deleter;
 use crate::group::LockedGroup;
-use crate::server::Server;
-use crate::transfer::Source;
+use crate::node::Node;
+use crate::transfer::{Fetcher, Source};
+use crate::unrepairable::FailedRepairs;
 
 /// Further corrupt extents are repaired only by reads and by scrub.
 const MAX_CORRUPT_EXTENTS: usize = 65_536;
@@ -24,17 +26,36 @@ const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// The extents that a read has found corrupt, and that are not known to be readable again.
 #[derive(Default)]
-pub struct CorruptExtents {
+struct CorruptExtents {
     extents: Mutex<BTreeSet<(GroupIndex, Extent)>>,
     /// The groups with payloads that the store lacked at its start, until all their corrupt extents are repaired.
     incomplete_groups: Mutex<BTreeSet<GroupIndex>>,
     inserted: Notify,
 }
 
-impl Server {
+/// Repairs corrupt extents.
+pub struct Repairer {
+    node: Arc<Node>,
+    deleter: Arc<Deleter>,
+    fetcher: Arc<Fetcher>,
+    corrupt_extents: CorruptExtents,
+    pub failed_repairs: FailedRepairs,
+}
+
+impl Repairer {
+    pub fn new(node: &Arc<Node>, deleter: &Arc<Deleter>, fetcher: &Arc<Fetcher>) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            deleter: deleter.clone(),
+            fetcher: fetcher.clone(),
+            corrupt_extents: Default::default(),
+            failed_repairs: Default::default(),
+        })
+    }
+
     /// Reads `range` of a data extent. If this copy is corrupt, it returns another server's, and stores that.
     pub async fn read_or_repair(&self, group: GroupIndex, stored: &StoredExtent, range: Range<u64>) -> Option<Bytes> {
-        match self.groups.store.read_extent(stored, range.clone()).await {
+        match self.node.groups.store.read_extent(stored, range.clone()).await {
             Ok(data) => Some(data),
             Err(error) => self.repair_and_read(group, stored, range, &error).await,
         }
@@ -45,18 +66,18 @@ impl Server {
         let (extent, mut extents) = (stored.get_extent(), self.corrupt_extents.extents.lock());
         if extents.len() < MAX_CORRUPT_EXTENTS && extents.insert((group, extent)) {
             tracing::warn!(%group, data_id = %extent.data_id, offset = extent.offset, %error, "cannot read an extent");
-            self.metrics.corrupt_extents.inc();
+            self.node.metrics.corrupt_extents.inc();
             self.corrupt_extents.inserted.notify_one();
         }
     }
 
     /// Makes the background task repair all extents whose payloads the store lacked at its start.
     pub fn report_missing_extents(&self) {
-        let missing_extents = self.groups.store.take_missing_extents();
+        let missing_extents = self.node.groups.store.take_missing_extents();
         self.corrupt_extents.incomplete_groups.lock().extend(missing_extents.iter().map(|(group, _)| *group));
         let mut extents = self.corrupt_extents.extents.lock();
         extents.extend(missing_extents);
-        self.metrics.corrupt_extents.inc_by(extents.len() as u64);
+        self.node.metrics.corrupt_extents.inc_by(extents.len() as u64);
         self.corrupt_extents.inserted.notify_one();
     }
 
@@ -75,7 +96,7 @@ impl Server {
         incomplete_groups.lock().retain(|group| corrupt_groups.contains(group));
         if incomplete_groups.lock().is_empty() {
             // A failure of the store stops the server.
-            let _ = self.groups.store.finish_repair().await;
+            let _ = self.node.groups.store.finish_repair().await;
         }
     }
 
@@ -85,10 +106,10 @@ impl Server {
         loop {
             let pending_extents = extents.lock().clone();
             for (group, extent) in pending_extents {
-                let parts = self.groups.lock(group).list_parts(&extent);
+                let parts = self.node.groups.lock(group).list_parts(&extent);
                 if self.check_extents(group, parts).await {
                     extents.lock().remove(&(group, extent));
-                    self.metrics.repaired_extents.inc();
+                    self.node.metrics.repaired_extents.inc();
                 }
             }
             self.complete_repaired_groups().await;
@@ -101,7 +122,7 @@ impl Server {
     pub async fn check_extents(&self, group: GroupIndex, extents: Vec<StoredExtent>) -> bool {
         let mut is_readable = true;
         for stored in extents.iter().filter(|stored| stored.get_extent().kind == ExtentKind::Data) {
-            if let Err(error) = self.groups.store.read_extent_once(stored, stored.get_extent().get_range()).await {
+            if let Err(error) = self.node.groups.store.read_extent_once(stored, stored.get_extent().get_range()).await {
                 self.repair_extent(group, stored, &error).await;
                 is_readable = false;
             }
@@ -126,7 +147,7 @@ impl Server {
                     Some(new @ NewExtent { extent, .. }) => new
                         .get_payload()
                         .slice((part.start - extent.offset) as usize..(part.end - extent.offset) as usize),
-                    None => self.groups.store.read_extent(stored, part).await.ok()?,
+                    None => self.node.groups.store.read_extent(stored, part).await.ok()?,
                 },
             );
         }
@@ -136,12 +157,12 @@ impl Server {
     /// Fetches the unreadable blocks of `stored`, tries to store them, and returns them.
     async fn repair_extent(&self, group: GroupIndex, stored: &StoredExtent, error: &StoreError) -> Vec<NewExtent> {
         let extent = stored.get_extent();
-        let phase = self.groups.lock(group).get_phase();
-        let (sources, mut replacements) = (self.list_sources(group, phase), Vec::new());
+        let phase = self.node.groups.lock(group).get_phase();
+        let (sources, mut replacements) = (self.fetcher.list_sources(group, phase), Vec::new());
         // Each block is repaired by itself. The extent then survives even if every copy has a corrupt block, or if the
         // other copies have reclaimed a superseded one.
         for block in split_into_blocks(extent.get_range()) {
-            if self.groups.store.read_extent(stored, block.clone()).await.is_err() {
+            if self.node.groups.store.read_extent(stored, block.clone()).await.is_err() {
                 let part = Extent { offset: block.start, length: block.end - block.start, ..extent };
                 match self.fetch_block(&sources, part).await {
                     Some(replacement) => replacements.push(replacement),
@@ -150,9 +171,9 @@ impl Server {
             }
         }
         let is_current = |locked: &LockedGroup<'_>| extent.version <= locked.get_log_end() && !replacements.is_empty();
-        if let Some(mut locked) = self.lock_in_phase(group, phase).filter(is_current) {
+        if let Some(mut locked) = self.node.groups.lock_in_phase(group, phase).filter(is_current) {
             let operations =
-                self.remove_deleted_extents(replacements.clone()).into_iter().map(Operation::Put).collect();
+                self.deleter.remove_deleted_extents(replacements.clone()).into_iter().map(Operation::Put).collect();
             if locked.extents.commit(operations, None).is_ok() {
                 record_coverage("scrub: extent repaired");
             }
@@ -165,7 +186,8 @@ impl Server {
     /// Returns `part`, which lies within one block, from the first of `sources` that has all of it.
     async fn fetch_block(&self, sources: &[Source], part: Extent) -> Option<NewExtent> {
         for source in sources {
-            let fetched = self.fetch_extents(source, vec![part], FetchPurpose::Foreground).await.unwrap_or_default();
+            let fetched =
+                self.fetcher.fetch_extents(source, vec![part], FetchPurpose::Foreground).await.unwrap_or_default();
             let payload = Bytes::from(Vec::from_iter(fetched.iter().map(|new| &new.get_payload()[..])).concat());
             if payload.len() as u64 == part.length {
                 return Some(NewExtent::from_payload(part, payload));

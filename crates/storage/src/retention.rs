@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 
-use crate::server::Server;
+use crate::node::Node;
 
 /// Longer than a configuration change, and than the queue in front of the retry.
 const RETENTION_TIME: Duration = Duration::from_secs(5);
@@ -62,20 +62,18 @@ impl RetainedPayloads {
             Entry { ranges: ranges.clone(), payload: attach_permit(copy.into_bytes(), permit), _expiry: expiry };
         self.entries.lock().insert(key, entry);
     }
-}
 
-impl Server {
     /// Retains the payload of a refused write, if this server is, or is about to be, the primary of `group`.
-    pub fn retain_payload(&self, group: GroupIndex, write: &Write, payload: &[u8]) {
+    pub fn retain_payload(&self, node: &Node, group: GroupIndex, write: &Write, payload: &[u8]) {
         let next_primary = {
-            let locked = self.groups.lock(group);
+            let locked = node.groups.lock(group);
             match &locked.get_row().proposal {
                 Some(proposal) => proposal.members.map(|members| members[0]),
                 None => locked.get_row().configuration.as_ref().map(|configuration| configuration.members[0]),
             }
         };
-        if next_primary == Some(self.identity) && payload.len() as u64 >= MIN_RETAINED_BYTES {
-            self.retained_payloads.insert_write(write, payload);
+        if next_primary == Some(node.identity) && payload.len() as u64 >= MIN_RETAINED_BYTES {
+            self.insert_write(write, payload);
         }
     }
 }

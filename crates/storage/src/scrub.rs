@@ -11,7 +11,9 @@ use epochfs_types::{DataId, Extent, GroupIndex, MAX_FILE_SIZE_BYTES, Version};
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
-use crate::server::{HOLD_TIMEOUT, Server};
+use crate::deletion::Deleter;
+use crate::node::{HOLD_TIMEOUT, Node};
+use crate::repair::Repairer;
 
 /// Limit on the groups of one request that are verified at the same time.
 const MAX_CONCURRENT_GROUPS: usize = 8;
@@ -24,13 +26,24 @@ enum VerifyMode {
     Background,
 }
 
-impl Server {
+/// Reads and verifies stored data.
+pub struct Scrubber {
+    node: Arc<Node>,
+    deleter: Arc<Deleter>,
+    repairer: Arc<Repairer>,
+}
+
+impl Scrubber {
+    pub fn new(node: &Arc<Node>, deleter: &Arc<Deleter>, repairer: &Arc<Repairer>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), deleter: deleter.clone(), repairer: repairer.clone() })
+    }
+
     /// Reads every group once per `scrub_interval`. It starts at a random group, so that restarts do not starve any.
     pub async fn run_scrub(self: Arc<Self>, scrub_interval: Duration) {
-        let group_count = self.groups.get_group_count();
+        let group_count = self.node.groups.get_group_count();
         let mut next_group = GroupIndex(get_random_u64() as u32 % group_count);
         loop {
-            let groups = self.follower.list_groups(|sets| &sets.local);
+            let groups = self.node.follower.list_groups(|sets| &sets.local);
             sleep(scrub_interval / (groups.len() as u32).max(16)).await;
             if let Some(group) = groups.iter().find(|group| **group >= next_group).or(groups.first()) {
                 self.clone().verify_group(*group, VerifyMode::Background).await;
@@ -40,22 +53,25 @@ impl Server {
     }
 
     pub async fn handle_verify_groups(self: Arc<Self>, request: VerifyGroups) -> Result<Vec<GroupDigest>, Refusal> {
-        self.check_group_indexes(&request.groups)?;
-        self.admit_request(&request.fence).await.map_err(|refusal| self.attach_delta(&request.fence, refusal))?;
+        self.node.check_group_indexes(&request.groups)?;
+        self.node
+            .admit_request(&request.fence)
+            .await
+            .map_err(|refusal| self.node.attach_delta(&request.fence, refusal))?;
         // A copy can restore a deleted file on one member, which must not count as a difference. Without the metadata
         // service, the verification continues and may report one.
-        let data_ids = request.groups.iter().flat_map(|group| self.groups.lock(*group).extents.list_data_ids());
-        let _ = timeout(HOLD_TIMEOUT, self.reconcile_files(data_ids.collect())).await;
+        let data_ids = request.groups.iter().flat_map(|group| self.node.groups.lock(*group).extents.list_data_ids());
+        let _ = timeout(HOLD_TIMEOUT, self.deleter.reconcile_files(data_ids.collect())).await;
         let tasks = stream::iter(request.groups)
             .map(|group| spawn_owned(self.clone().verify_group(group, VerifyMode::Foreground)));
         let digests = tasks.buffered(MAX_CONCURRENT_GROUPS).collect().await;
-        self.check_fence(&request.fence).map_err(|refusal| self.attach_delta(&request.fence, refusal))?;
+        self.node.check_fence(&request.fence).map_err(|refusal| self.node.attach_delta(&request.fence, refusal))?;
         Ok(digests)
     }
 
     async fn verify_group(self: Arc<Self>, group: GroupIndex, mode: VerifyMode) -> GroupDigest {
         let (is_complete, mut data_ids) = {
-            let locked = self.groups.lock(group);
+            let locked = self.node.groups.lock(group);
             (
                 locked.get_installed_configuration().is_some() && locked.get_gaps().is_empty(),
                 locked.extents.list_data_ids(),
@@ -74,7 +90,7 @@ impl Server {
     async fn verify_file(&self, data_id: DataId, mode: VerifyMode, group_digest: &mut GroupDigest) {
         let group = group_digest.group;
         let pieces = {
-            let locked = self.groups.lock(group);
+            let locked = self.node.groups.lock(group);
             let mut pieces = locked.extents.resolve_range(data_id, 0..MAX_FILE_SIZE_BYTES);
             // Each member can have another part of the discarded data, and none serves it.
             pieces.retain(|(_, stored)| !locked.get_row().may_have_lost(data_id, stored.get_extent().version));
@@ -101,11 +117,11 @@ impl Server {
             }
             if mode == VerifyMode::Background {
                 // Scrub yields to client writes, but still advances slowly if they never pause.
-                let _ = timeout(HOLD_TIMEOUT, self.pacer.wait_until_idle()).await;
+                let _ = timeout(HOLD_TIMEOUT, self.node.pacer.wait_until_idle()).await;
             }
-            match self.groups.store.read_extent_once(&stored, range.clone()).await {
+            match self.node.groups.store.read_extent_once(&stored, range.clone()).await {
                 Ok(data) => hasher.update(&data),
-                Err(error) => match self.repair_and_read(group, &stored, range, &error).await {
+                Err(error) => match self.repairer.repair_and_read(group, &stored, range, &error).await {
                     Some(data) => {
                         hasher.update(&data);
                         group_digest.repaired_extent_count += 1;

@@ -1,109 +1,182 @@
-//! The state that all tasks of a storage server share.
+//! Connects the parts of a storage server, and routes each request to its part.
+//!
+//! A part owns its state, and refers only to parts that are created before it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use epochfs_map::Member;
-use epochfs_protocol::map::{Activation, SpacePolicy};
-use epochfs_replication::SessionState;
-use epochfs_runtime::{Backoff, Batcher};
-use epochfs_transport::{Endpoint, ServiceClient};
-use epochfs_types::{Epoch, GroupIndex, Revision, ServerId, SessionId};
-use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, Semaphore};
+use epochfs_protocol::Method;
+use epochfs_protocol::coding::{CheckFragments, PutFragment, ReadFragment};
+use epochfs_protocol::storage::{FindStoredFiles, GetEndOffset, GetEndOffsets, Read, Truncate, Write};
+use epochfs_runtime::get_read_executor;
+use epochfs_transport::{Request, Responder, Router, ServiceClient};
+use tokio::sync::Semaphore;
 
-use crate::deletion::RecentDeletions;
-use crate::end_offset::SharedFiles;
-use crate::group::Groups;
-use crate::map_follower::MapFollower;
-use crate::metrics::Metrics;
-use crate::pacer::Pacer;
-use crate::peer::Peer;
-use crate::repair::CorruptExtents;
-use crate::retention::RetainedPayloads;
-use crate::space::{ShortageTracker, SpaceHolds};
-use crate::unrepairable::FailedRepairs;
-use crate::window::Window;
+use crate::Options;
+use crate::append::Replicator;
+use crate::backfill::Backfill;
+use crate::confirmation::Confirmer;
+use crate::coordinator::Coordinator;
+use crate::deletion::Deleter;
+use crate::end_offset::EndOffsets;
+use crate::heartbeat::HeartbeatSender;
+use crate::holder::Holder;
+use crate::map_follower::MapUpdater;
+use crate::node::Node;
+use crate::read::Reader;
+use crate::relay::Relay;
+use crate::repair::Repairer;
+use crate::scrub::Scrubber;
+use crate::space::Space;
+use crate::staging::Stager;
+use crate::transfer::Fetcher;
+use crate::transfer_source::TransferSource;
+use crate::unrepairable::UnrepairableReporter;
+use crate::write::Writer;
 
-/// Longest time for which a request waits for a map, a configuration change or an earlier record.
-pub const HOLD_TIMEOUT: Duration = Duration::from_secs(2);
-/// Timeout of one attempt to call another node, for requests that wait for no disk.
-pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// Timeout of one attempt to call another node, for requests that wait for a disk.
-pub const DISK_CALL_TIMEOUT: Duration = Duration::from_secs(30);
-
-const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(2);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-const SESSION_SHARD_COUNT: usize = 64;
-
-/// One storage server.
-///
-/// Lock order: the follower's map, then one group, then any other lock.
+/// The parts that answer requests or run a task.
 pub struct Server {
-    pub identity: Member,
-    pub groups: Groups,
-    pub follower: MapFollower,
-    pub endpoint: Endpoint,
-    pub map_service: ServiceClient,
-    pub metadata_service: ServiceClient,
-    pub peers: RwLock<BTreeMap<ServerId, Arc<Peer>>>,
-    pub sessions: SessionTable,
-    pub activations: Batcher<Activation, ()>,
-    pub completeness_reports: Batcher<(GroupIndex, Epoch), ()>,
-    pub revision_queries: Batcher<(), Revision>,
-    pub recent_deletions: Mutex<RecentDeletions>,
-    /// One permit for each byte of the replies to reads.
-    pub read_budget: Arc<Semaphore>,
-    /// One permit for each byte that this server is fetching from others.
-    pub fetch_budget: Arc<Semaphore>,
-    /// One permit for each byte of the replies to other servers' backfill.
-    pub backfill_reply_budget: Arc<Semaphore>,
-    /// One permit for each relayed payload byte. It leaves half of the receive buffers to this server's own writes.
-    pub relay_budget: Arc<Semaphore>,
-    /// Signals that the set of groups that need backfill may have changed.
-    pub backfill_changed: Notify,
-    /// Signals that a peer has begun to refuse connections, which the next heartbeat should report at once.
-    pub peer_refused: Arc<Notify>,
-    pub corrupt_extents: CorruptExtents,
-    pub failed_repairs: FailedRepairs,
-    pub retained_payloads: RetainedPayloads,
-    pub shared_files: SharedFiles,
-    pub space_holds: SpaceHolds,
-    /// From the last reply to a heartbeat.
-    pub space_policy: Mutex<SpacePolicy>,
-    pub shortage: ShortageTracker,
-    pub pacer: Pacer,
-    /// The client writes that this server has ordered as a primary, and that are not saved yet.
-    pub write_window: Window,
-    /// The fragments whose payloads are not synced yet.
-    pub put_window: Window,
-    pub metrics: Metrics,
+    node: Arc<Node>,
+    space: Arc<Space>,
+    replicator: Arc<Replicator>,
+    end_offsets: Arc<EndOffsets>,
+    pub deleter: Arc<Deleter>,
+    pub repairer: Arc<Repairer>,
+    pub unrepairable_reporter: UnrepairableReporter,
+    transfer_source: Arc<TransferSource>,
+    writer: Arc<Writer>,
+    confirmer: Arc<Confirmer>,
+    reader: Arc<Reader>,
+    holder: Arc<Holder>,
+    relay: Arc<Relay>,
+    stager: Arc<Stager>,
+    coordinator: Arc<Coordinator>,
+    pub backfill: Arc<Backfill>,
+    pub scrubber: Arc<Scrubber>,
+    pub map_updater: Arc<MapUpdater>,
+    pub heartbeats: Arc<HeartbeatSender>,
 }
 
-/// The sessions that have sent requests to this server, sharded so that clients do not contend for one lock.
-pub struct SessionTable([Mutex<FxHashMap<SessionId, SessionState>>; SESSION_SHARD_COUNT]);
+impl Server {
+    /// `sync_latency` is the time of a sync without a queue.
+    pub fn new(node: Arc<Node>, options: &Options, sync_latency: Duration) -> Self {
+        let budget_bytes = options.get_budget_bytes();
+        let read_budget = Arc::new(Semaphore::new(budget_bytes));
+        let metadata_service = ServiceClient::new(node.endpoint.clone(), options.metadata_addresses.clone());
+        let space = Space::new(&node);
+        let replicator = Replicator::new(&node, &space, sync_latency);
+        let end_offsets = EndOffsets::new(&node, &replicator);
+        let deleter = Deleter::new(&node, &end_offsets, metadata_service);
+        let fetcher = Fetcher::new(&node, &deleter, budget_bytes);
+        let repairer = Repairer::new(&node, &deleter, &fetcher);
+        let unrepairable_reporter = UnrepairableReporter::new(&node, &fetcher, &repairer);
+        let transfer_source = TransferSource::new(&node, &repairer, budget_bytes / 2);
+        let writer = Writer::new(&node, &space, &replicator, &end_offsets, budget_bytes);
+        let confirmer = Confirmer::new(&node);
+        let reader = Reader::new(&node, &fetcher, &repairer, &confirmer, read_budget.clone());
+        let holder = Holder::new(&node, &space, read_budget, sync_latency);
+        let relay = Relay::new(&node, budget_bytes / 2);
+        let stager = Stager::new(&node, &deleter, &fetcher, &repairer);
+        let coordinator = Coordinator::new(&node, &repairer, &stager);
+        let backfill = Backfill::new(&node, &space, &fetcher, &repairer);
+        let scrubber = Scrubber::new(&node, &deleter, &repairer);
+        let map_updater = MapUpdater::new(&node, &replicator, &end_offsets, &coordinator, &backfill);
+        let heartbeats = HeartbeatSender::new(&node, &space);
+        Self {
+            node,
+            space,
+            replicator,
+            end_offsets,
+            deleter,
+            repairer,
+            unrepairable_reporter,
+            transfer_source,
+            writer,
+            confirmer,
+            reader,
+            holder,
+            relay,
+            stager,
+            coordinator,
+            backfill,
+            scrubber,
+            map_updater,
+            heartbeats,
+        }
+    }
 
-impl Default for SessionTable {
-    fn default() -> Self {
-        Self(std::array::from_fn(|_| Mutex::default()))
+    pub fn create_router(&self) -> Router {
+        let mut routes = Routes::default();
+        routes.add_handler(&self.writer, Writer::handle_write);
+        routes.add_handler(&self.reader, Reader::handle_read);
+        routes.add_handler(&self.holder, Holder::handle_put_fragment);
+        routes.add_handler(&self.holder, Holder::handle_read_fragment);
+        routes.add_handler(&self.replicator, Replicator::handle_append);
+        routes.add_handler(&self.transfer_source, TransferSource::handle_fetch_extents);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<Write>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<Read>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<Truncate>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<GetEndOffset>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<GetEndOffsets>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<FindStoredFiles>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<PutFragment>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<ReadFragment>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<CheckFragments>);
+        routes.add_method(&self.holder, Holder::handle_check_fragments);
+        routes.add_method(&self.relay, Relay::handle_probe_server);
+        routes.add_method(&self.node, Node::handle_get_routing);
+        routes.add_method(&self.writer, Writer::handle_truncate);
+        routes.add_method(&self.end_offsets, EndOffsets::handle_get_end_offset);
+        routes.add_method(&self.end_offsets, EndOffsets::handle_get_end_offsets);
+        routes.add_method(&self.node, Node::handle_find_stored_files);
+        routes.add_method(&self.scrubber, Scrubber::handle_verify_groups);
+        routes.add_method(&self.node, Node::handle_survey_groups);
+        routes.add_method(&self.replicator, Replicator::handle_advance_durable);
+        routes.add_method(&self.confirmer, Confirmer::handle_confirm_configurations);
+        routes.add_method(&self.coordinator, Coordinator::handle_get_log_ends);
+        routes.add_method(&self.stager, Stager::handle_stage_tails);
+        routes.add_method(&self.transfer_source, TransferSource::handle_list_extents);
+        routes.add_method(&self.space, Space::handle_hold_space);
+        routes.add_method(&self.space, Space::handle_release_space);
+        routes.add_method(&self.node, Node::handle_ping);
+        routes.add_method(&self.map_updater, MapUpdater::handle_get_map_delta);
+        routes.use_read_threads::<Read>();
+        routes.use_read_threads::<ReadFragment>();
+        routes.router
     }
 }
 
-impl SessionTable {
-    /// Calls `operation` with the state of `session_id`.
-    pub fn update_session<T>(&self, session_id: SessionId, operation: impl FnOnce(&mut SessionState) -> T) -> T {
-        operation(self.0[session_id.0 as usize % SESSION_SHARD_COUNT].lock().entry(session_id).or_default())
-    }
-
-    /// Forgets the sessions for which `has_ended` returns `true`.
-    pub fn remove_sessions(&self, has_ended: impl Fn(SessionId) -> bool) {
-        self.0.iter().for_each(|shard| shard.lock().retain(|session_id, _| !has_ended(*session_id)));
-    }
+/// Binds the methods of parts to a router.
+#[derive(Default)]
+struct Routes {
+    router: Router,
 }
 
-/// Returns the delays between the attempts of one operation.
-pub fn create_backoff() -> Backoff {
-    Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY)
+impl Routes {
+    /// Moves the connections that call `M` to the read threads, in turn.
+    fn use_read_threads<M: Method>(&mut self) {
+        let connection_count = AtomicUsize::new(0);
+        self.router
+            .set_executor::<M>(move |_| Some(get_read_executor(connection_count.fetch_add(1, Ordering::Relaxed))));
+    }
+
+    fn add_handler<P: Send + Sync + 'static, M: Method, F>(
+        &mut self,
+        part: &Arc<P>,
+        handler: fn(Arc<P>, Request<M>, Responder<M>) -> F,
+    ) where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let part = part.clone();
+        self.router.add_handler(move |request, responder| handler(part.clone(), request, responder));
+    }
+
+    fn add_method<P: Send + Sync + 'static, M: Method, F>(&mut self, part: &Arc<P>, handler: fn(Arc<P>, M) -> F)
+    where
+        F: Future<Output = M::Response> + Send + 'static,
+    {
+        let part = part.clone();
+        self.router.add_method(move |request| handler(part.clone(), request));
+    }
 }

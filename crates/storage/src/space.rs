@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use epochfs_protocol::map::SpacePolicy;
 use epochfs_protocol::peer::{HoldResponse, HoldSpace, PeerRefusal, ReleaseSpace, Shortage};
 use epochfs_runtime::{get_random_u64, record_coverage, record_measurement};
 use epochfs_store::Usage;
@@ -21,8 +22,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::node::{CALL_TIMEOUT, Node, create_backoff};
 use crate::peer::Peer;
-use crate::server::{CALL_TIMEOUT, Server, create_backoff};
 
 /// Time after which a member forgets a hold whose release was lost.
 const HOLD_LIFETIME: Duration = Duration::from_secs(30);
@@ -51,7 +52,7 @@ impl ShortagePeriod {
 
 /// Makes all writes share one [`SHORTAGE_TIMEOUT`]. They wait in a queue, so timeouts of their own would add up.
 #[derive(Default)]
-pub struct ShortageTracker(Mutex<Option<ShortagePeriod>>);
+struct ShortageTracker(Mutex<Option<ShortagePeriod>>);
 
 impl ShortageTracker {
     /// Records that a write of `write_bytes` does not fit, and returns the duration of the shortage.
@@ -62,15 +63,14 @@ impl ShortageTracker {
         now - start_time
     }
 
-    /// Returns whether a recent write still does not fit.
-    pub fn is_current(&self, usage: &Usage) -> bool {
+    fn is_current(&self, usage: &Usage) -> bool {
         self.0.lock().is_some_and(|period| period.is_current(usage))
     }
 }
 
 /// The space that this server holds for writes that primaries are about to send.
 #[derive(Default)]
-pub struct SpaceHolds {
+struct SpaceHolds {
     /// Bytes and expiry, by hold ID.
     holds: Mutex<BTreeMap<u64, (u64, Instant)>>,
     /// Whether `holds` has an entry. Only then does a write need the lock.
@@ -106,22 +106,53 @@ fn sum_bytes(holds: &BTreeMap<u64, (u64, Instant)>) -> u64 {
     holds.values().map(|(bytes, _)| bytes).sum()
 }
 
-impl Server {
+/// This server's account of its own space.
+pub struct Space {
+    node: Arc<Node>,
+    space_holds: SpaceHolds,
+    /// From the last reply to a heartbeat.
+    space_policy: Mutex<SpacePolicy>,
+    shortage: ShortageTracker,
+}
+
+impl Space {
+    pub fn new(node: &Arc<Node>) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            space_holds: Default::default(),
+            space_policy: Default::default(),
+            shortage: Default::default(),
+        })
+    }
+
+    pub fn get_policy(&self) -> SpacePolicy {
+        *self.space_policy.lock()
+    }
+
+    pub fn set_policy(&self, policy: SpacePolicy) {
+        *self.space_policy.lock() = policy;
+    }
+
+    /// Returns whether a recent write still does not fit.
+    pub fn has_shortage(&self, usage: &Usage) -> bool {
+        self.shortage.is_current(usage)
+    }
+
     /// Returns the bytes of new file data that fit in the store, beside the holds.
     pub fn get_available_bytes(&self) -> u64 {
-        self.groups.store.get_usage().available_bytes.saturating_sub(self.space_holds.get_held_bytes())
+        self.node.groups.store.get_usage().available_bytes.saturating_sub(self.space_holds.get_held_bytes())
     }
 
     /// Returns the bytes that each primary may have in flight. Half of the reserve is left for tails.
     pub fn get_credit_bytes(&self) -> u64 {
-        let usage = self.groups.store.get_usage();
+        let usage = self.node.groups.store.get_usage();
         let available_bytes = usage.available_bytes.saturating_sub(self.space_holds.get_held_bytes());
-        available_bytes.min(usage.overrun_bytes / 2) / self.follower.get_view().servers.len() as u64
+        available_bytes.min(usage.overrun_bytes / 2) / self.node.follower.get_view().servers.len() as u64
     }
 
     pub async fn handle_hold_space(self: Arc<Self>, request: HoldSpace) -> Result<HoldResponse, PeerRefusal> {
-        self.admit_peer_request(request.server_id, Epoch(0), []).await?;
-        let (bytes, usage) = (request.bytes.min(MAX_EXTENT_BYTES), self.groups.store.get_usage());
+        self.node.admit_peer_request(request.server_id, Epoch(0), []).await?;
+        let (bytes, usage) = (request.bytes.min(MAX_EXTENT_BYTES), self.node.groups.store.get_usage());
         let is_held = self.space_holds.try_add_hold(request.hold_id, bytes, usage.available_bytes);
         Ok(HoldResponse {
             shortage: (!is_held).then(|| self.handle_shortage(bytes)),
@@ -131,15 +162,15 @@ impl Server {
 
     /// Classifies the shortage for a write of `bytes` that does not fit now, and starts compaction if that can end it.
     fn handle_shortage(&self, bytes: u64) -> Shortage {
-        let usage = self.groups.store.get_usage();
+        let usage = self.node.groups.store.get_usage();
         if bytes <= usage.attainable_bytes {
-            self.groups.store.request_space();
+            self.node.groups.store.request_space();
             return Shortage::Temporary;
         }
         let Usage { stored_bytes, attainable_bytes, .. } = usage;
         let cause =
             format_args!("it has {bytes} bytes, and {attainable_bytes} are available beside {stored_bytes} stored");
-        self.groups.failure_log.log_failure("accept a write", cause);
+        self.node.groups.failure_log.log_failure("accept a write", cause);
         let is_recent = self.shortage.record_write(bytes, &usage) < SHORTAGE_TIMEOUT;
         if is_recent && self.space_policy.lock().is_shortage_temporary {
             record_coverage("write: waited for groups to leave a full server");

@@ -3,29 +3,23 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use epochfs_map::MapDelta;
-use epochfs_protocol::Method;
-use epochfs_protocol::coding::{CheckFragments, PutFragment, ReadFragment};
 use epochfs_protocol::map::{RegisterServer, Registration, RegistrationRefusal, WatchMap};
-use epochfs_protocol::storage::{FindStoredFiles, GetEndOffset, GetEndOffsets, Read, Truncate, Write};
-use epochfs_runtime::{get_random_u64, get_read_executor, limit_spare_buffers, spawn_isolated, spawn_owned};
+use epochfs_runtime::{get_random_u64, limit_spare_buffers, spawn_isolated, spawn_owned};
 use epochfs_store::Store;
-use epochfs_transport::{NodeResources, Request, Responder, Router, ServerOptions, ServiceClient};
+use epochfs_transport::{NodeResources, ServerOptions, ServiceClient};
 use epochfs_types::{ClusterId, Incarnation, Revision};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::admission::MIN_CONCURRENT_WRITES;
 use crate::group::{Groups, StoredReplica};
 use crate::map_follower::MapFollower;
 use crate::metrics::Metrics;
+use crate::node::{CALL_TIMEOUT, Node, create_backoff};
 use crate::pacer::Pacer;
-use crate::retention::RetainedPayloads;
-use crate::server::{CALL_TIMEOUT, Server, create_backoff};
-use crate::window::Window;
+use crate::peer::Peers;
+use crate::server::Server;
 use crate::{Error, Options};
 
 /// Follows the encoded [`ServerRecord`] in the last record of an incarnation that stops cleanly.
@@ -98,53 +92,34 @@ async fn run_server(
 
     let budget_bytes = options.get_budget_bytes();
     limit_spare_buffers(budget_bytes / 2);
-    let server = Arc::new(Server {
+    let node = Arc::new(Node {
         identity: registration.member,
         follower: MapFollower::new(store.list_groups()),
         groups: Groups::new(store, map.group_count),
         endpoint: endpoint.clone(),
         map_service,
-        metadata_service: ServiceClient::new(endpoint.clone(), options.metadata_addresses),
-        peers: Default::default(),
+        peers: Peers::new(registration.member.server_id),
         sessions: Default::default(),
-        activations: Default::default(),
-        completeness_reports: Default::default(),
-        revision_queries: Default::default(),
-        recent_deletions: Default::default(),
-        read_budget: Arc::new(Semaphore::new(budget_bytes)),
-        fetch_budget: Arc::new(Semaphore::new(budget_bytes)),
-        backfill_reply_budget: Arc::new(Semaphore::new(budget_bytes / 2)),
-        relay_budget: Arc::new(Semaphore::new(budget_bytes / 2)),
-        backfill_changed: Default::default(),
-        peer_refused: Default::default(),
-        corrupt_extents: Default::default(),
-        failed_repairs: Default::default(),
-        retained_payloads: RetainedPayloads::new(budget_bytes),
-        shared_files: Default::default(),
-        space_holds: Default::default(),
-        space_policy: Default::default(),
-        shortage: Default::default(),
         pacer: Pacer::new(budget_bytes / 2),
-        put_window: Window::new(MIN_CONCURRENT_WRITES, sync_latency),
-        write_window: Window::new(MIN_CONCURRENT_WRITES, sync_latency),
         metrics: Metrics::register(&mut registry.lock()),
     });
-    server.report_missing_extents();
-    server.apply_map_delta(map)?;
-    tracing::info!(server_id = %server.identity.server_id, incarnation = %record.incarnation, "storage server started");
+    let server = Server::new(node.clone(), &options, sync_latency);
+    server.repairer.report_missing_extents();
+    server.map_updater.apply_map_delta(map)?;
+    tracing::info!(server_id = %node.identity.server_id, incarnation = %record.incarnation, "storage server started");
 
     let server_options = ServerOptions { receive_buffer_bytes: budget_bytes, ..Default::default() };
-    let _listener = endpoint.serve(listener, create_router(&server), server_options);
-    let _heartbeats = spawn_isolated("heartbeat", server.clone().send_heartbeats());
-    let _backfill = spawn_owned(server.clone().run_backfill());
-    let _repairs = spawn_owned(server.clone().run_repairs());
-    let _reports = spawn_owned(server.clone().report_unrepairable_data());
-    let _scrub = spawn_owned(server.clone().run_scrub(options.scrub_interval));
+    let _listener = endpoint.serve(listener, server.create_router(), server_options);
+    let _heartbeats = spawn_isolated("heartbeat", server.heartbeats.send_heartbeats());
+    let _backfill = spawn_owned(server.backfill.run_backfill());
+    let _repairs = spawn_owned(server.repairer.run_repairs());
+    let _reports = spawn_owned(server.unrepairable_reporter.report_unrepairable_data());
+    let _scrub = spawn_owned(server.scrubber.run_scrub(options.scrub_interval));
     tokio::select! {
-        error = server.groups.store.run_until_failed() => Err(error.into()),
-        result = spawn_owned(server.clone().follow_map_service()) => result,
-        result = spawn_owned(server.clone().follow_peer_maps()) => result,
-        result = spawn_owned(server.clone().run_deletion(record)) => result,
+        error = node.groups.store.run_until_failed() => Err(error.into()),
+        result = spawn_owned(server.map_updater.clone().follow_map_service()) => result,
+        result = spawn_owned(server.map_updater.follow_peer_maps()) => result,
+        result = spawn_owned(server.deleter.run_deletion(record)) => result,
     }
 }
 
@@ -188,76 +163,5 @@ async fn load_map(map_service: &ServiceClient, minimum_revision: Revision) -> Re
             return Ok(Arc::unwrap_or_clone(map));
         }
         backoff.wait_for_retry().await;
-    }
-}
-
-fn create_router(server: &Arc<Server>) -> Router {
-    let mut routes = Routes { router: Router::default(), server };
-    routes.add_handler(Server::handle_write);
-    routes.add_handler(Server::handle_read);
-    routes.add_handler(Server::handle_put_fragment);
-    routes.add_handler(Server::handle_read_fragment);
-    routes.add_handler(Server::handle_append);
-    routes.add_handler(Server::handle_fetch_extents);
-    routes.add_handler(Server::handle_relayed::<Write>);
-    routes.add_handler(Server::handle_relayed::<Read>);
-    routes.add_handler(Server::handle_relayed::<Truncate>);
-    routes.add_handler(Server::handle_relayed::<GetEndOffset>);
-    routes.add_handler(Server::handle_relayed::<GetEndOffsets>);
-    routes.add_handler(Server::handle_relayed::<FindStoredFiles>);
-    routes.add_handler(Server::handle_relayed::<PutFragment>);
-    routes.add_handler(Server::handle_relayed::<ReadFragment>);
-    routes.add_handler(Server::handle_relayed::<CheckFragments>);
-    routes.add_method(Server::handle_check_fragments);
-    routes.add_method(Server::handle_probe_server);
-    routes.add_method(Server::handle_get_routing);
-    routes.add_method(Server::handle_truncate);
-    routes.add_method(Server::handle_get_end_offset);
-    routes.add_method(Server::handle_get_end_offsets);
-    routes.add_method(Server::handle_find_stored_files);
-    routes.add_method(Server::handle_verify_groups);
-    routes.add_method(Server::handle_survey_groups);
-    routes.add_method(Server::handle_advance_durable);
-    routes.add_method(Server::handle_confirm_configurations);
-    routes.add_method(Server::handle_get_log_ends);
-    routes.add_method(Server::handle_stage_tails);
-    routes.add_method(Server::handle_list_extents);
-    routes.add_method(Server::handle_hold_space);
-    routes.add_method(Server::handle_release_space);
-    routes.add_method(Server::handle_ping);
-    routes.add_method(Server::handle_get_map_delta);
-    routes.use_read_threads::<Read>();
-    routes.use_read_threads::<ReadFragment>();
-    routes.router
-}
-
-/// Binds the methods of one server to a router.
-struct Routes<'a> {
-    router: Router,
-    server: &'a Arc<Server>,
-}
-
-impl Routes<'_> {
-    /// Moves the connections that call `M` to the read threads, in turn.
-    fn use_read_threads<M: Method>(&mut self) {
-        let connection_count = AtomicUsize::new(0);
-        self.router
-            .set_executor::<M>(move |_| Some(get_read_executor(connection_count.fetch_add(1, Ordering::Relaxed))));
-    }
-
-    fn add_handler<M: Method, F>(&mut self, handler: fn(Arc<Server>, Request<M>, Responder<M>) -> F)
-    where
-        F: Future<Output = ()> + Send + 'static,
-    {
-        let server = self.server.clone();
-        self.router.add_handler(move |request, responder| handler(server.clone(), request, responder));
-    }
-
-    fn add_method<M: Method, F>(&mut self, handler: fn(Arc<Server>, M) -> F)
-    where
-        F: Future<Output = M::Response> + Send + 'static,
-    {
-        let server = self.server.clone();
-        self.router.add_method(move |request| handler(server.clone(), request));
     }
 }

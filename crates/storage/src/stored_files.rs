@@ -5,12 +5,12 @@ use std::sync::Arc;
 use epochfs_protocol::storage::{FindStoredFiles, Refusal, StoredFiles};
 use epochfs_types::{DataId, GroupIndex, Version, VersionRange};
 
-use crate::server::Server;
+use crate::node::Node;
 
 /// Number of groups that are searched between two yields to other tasks.
 const GROUP_BATCH_LENGTH: usize = 256;
 
-impl Server {
+impl Node {
     pub async fn handle_find_stored_files(
         self: Arc<Self>,
         FindStoredFiles { fence, data_ids }: FindStoredFiles,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use epochfs_protocol::storage::{FileSurvey, GroupSurvey, Refusal, SurveyGroups};
 use epochfs_types::{DataId, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, Version};
 
-use crate::server::Server;
+use crate::node::Node;
 
-impl Server {
+impl Node {
     pub async fn handle_survey_groups(self: Arc<Self>, request: SurveyGroups) -> Result<Vec<GroupSurvey>, Refusal> {
         self.check_group_indexes(&Vec::from_iter(request.groups.iter().map(|(group, _)| *group)))?;
         self.admit_request(&request.fence).await.map_err(|refusal| self.attach_delta(&request.fence, refusal))?;

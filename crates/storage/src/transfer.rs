@@ -12,10 +12,11 @@ use epochfs_runtime::{attach_permit, get_random_u64, record_coverage};
 use epochfs_store::{ExtentContent, LogPosition, NewExtent, Operation};
 use epochfs_transport::{Payload, Reply};
 use epochfs_types::{DataId, Epoch, Extent, ExtentKind, GroupIndex, MAX_EXTENT_BYTES, ServerId, compute_checksums};
+use tokio::sync::Semaphore;
 
-use crate::group::LockedGroup;
+use crate::deletion::Deleter;
+use crate::node::{DISK_CALL_TIMEOUT, Node};
 use crate::peer::Peer;
-use crate::server::{DISK_CALL_TIMEOUT, Server};
 use crate::transfer_source::MAX_LISTED_EXTENTS;
 
 /// Payload size from which a fetch takes no further extent. It bounds the delay that a fetch can cause a client.
@@ -107,23 +108,34 @@ fn verify_fetched_extents(
     verified.filter(|_| descriptors.values().all(|descriptor| descriptor.is_well_formed())).ok_or(PeerRefusal::Corrupt)
 }
 
-impl Server {
-    /// Locks `group` if it is still in `phase`.
-    pub fn lock_in_phase(&self, group: GroupIndex, phase: Phase) -> Option<LockedGroup<'_>> {
-        Some(self.groups.lock(group)).filter(|locked| locked.get_phase() == phase)
+/// Copies extents from other servers.
+pub struct Fetcher {
+    node: Arc<Node>,
+    deleter: Arc<Deleter>,
+    /// One permit for each byte that this server is fetching from others.
+    fetch_budget: Arc<Semaphore>,
+}
+
+impl Fetcher {
+    pub fn new(node: &Arc<Node>, deleter: &Arc<Deleter>, budget_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            deleter: deleter.clone(),
+            fetch_budget: Arc::new(Semaphore::new(budget_bytes)),
+        })
     }
 
     /// Returns the other copies of `group` that are up: reachable and complete ones first, and otherwise in random order.
     pub fn list_sources(&self, group: GroupIndex, phase: Phase) -> Vec<Source> {
-        let mut holders: Vec<_> = self.groups.lock(group).get_row().iter_holders().collect();
-        holders.retain(|(server_id, _)| self.follower.get_view().is_server_up(*server_id));
+        let mut holders: Vec<_> = self.node.groups.lock(group).get_row().iter_holders().collect();
+        holders.retain(|(server_id, _)| self.node.follower.get_view().is_server_up(*server_id));
         let is_unreachable = |server_id: &ServerId| {
-            let exclusion = self.follower.get_view().servers.get(server_id).and_then(|server| server.exclusion);
+            let exclusion = self.node.follower.get_view().servers.get(server_id).and_then(|server| server.exclusion);
             exclusion.is_some_and(|exclusion| !exclusion.is_reachable)
         };
         holders
             .sort_by_cached_key(|(server_id, is_complete)| (is_unreachable(server_id), !is_complete, get_random_u64()));
-        let peers = holders.into_iter().filter_map(|(server_id, _)| self.get_peer(server_id));
+        let peers = holders.into_iter().filter_map(|(server_id, _)| self.node.peers.get_peer(server_id));
         peers.map(|peer| Source { peer, group, epoch: phase.epoch }).collect()
     }
 
@@ -168,11 +180,11 @@ impl Server {
         phase: Phase,
         fetched: Vec<NewExtent>,
     ) -> Option<LogPosition> {
-        let mut locked = self.lock_in_phase(group, phase)?;
-        let fetched = self.remove_deleted_extents(fetched);
+        let mut locked = self.node.groups.lock_in_phase(group, phase)?;
+        let fetched = self.deleter.remove_deleted_extents(fetched);
         let payload_bytes = fetched.iter().map(|new| new.extent.get_payload_bytes()).sum();
         let position = locked.extents.commit(fetched.into_iter().map(Operation::Put).collect(), None).ok()?;
-        self.metrics.backfill_moved_bytes.inc_by(payload_bytes);
+        self.node.metrics.backfill_moved_bytes.inc_by(payload_bytes);
         Some(position)
     }
 
@@ -194,15 +206,15 @@ impl Server {
 
     /// Removes the extents that this copy has, or that durable records supersede, or whose file was deleted.
     pub fn retain_missing_extents(&self, group: GroupIndex, extents: &mut Vec<Extent>) {
-        let locked = self.groups.lock(group);
-        let (durable_version, recent_deletions) = (locked.get_durable_version(), self.recent_deletions.lock());
+        let locked = self.node.groups.lock(group);
+        let durable_version = locked.get_durable_version();
         extents.retain(|extent| {
             let pieces = locked.extents.resolve_range(extent.data_id, extent.get_range());
             let is_settled =
                 |version| version == extent.version || (extent.version..=durable_version).contains(&version);
             let settled_pieces = pieces.iter().filter(|(_, stored)| is_settled(stored.get_extent().version));
             let settled_bytes: u64 = settled_pieces.map(|(piece, _)| piece.end - piece.start).sum();
-            settled_bytes < extent.length && !recent_deletions.contains(extent.data_id)
+            settled_bytes < extent.length && !self.deleter.is_recently_deleted(extent.data_id)
         });
     }
 

@@ -10,19 +10,36 @@ use epochfs_runtime::attach_permit;
 use epochfs_store::StoredExtent;
 use epochfs_transport::{Request, Responder};
 use epochfs_types::{Extent, ExtentKind, MAX_EXTENT_BYTES, compute_checksums};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::group::LockedGroup;
+use crate::node::{HOLD_TIMEOUT, Node};
 use crate::pacer::DiskPermit;
-use crate::server::{HOLD_TIMEOUT, Server};
+use crate::repair::Repairer;
 
 /// Number of extents after which a list is cut off.
 pub const MAX_LISTED_EXTENTS: usize = 4096;
 
-impl Server {
+/// Serves the lists and fetches of other servers.
+pub struct TransferSource {
+    node: Arc<Node>,
+    repairer: Arc<Repairer>,
+    /// One permit for each byte of the replies to other servers' backfill.
+    backfill_reply_budget: Arc<Semaphore>,
+}
+
+impl TransferSource {
+    pub fn new(node: &Arc<Node>, repairer: &Arc<Repairer>, budget_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            repairer: repairer.clone(),
+            backfill_reply_budget: Arc::new(Semaphore::new(budget_bytes)),
+        })
+    }
+
     pub async fn handle_list_extents(self: Arc<Self>, request: ListExtents) -> Result<ExtentList, PeerRefusal> {
-        self.admit_group_request(&request.fence).await?;
+        self.node.admit_group_request(&request.fence).await?;
         let locked = self.lock_source(&request.fence)?;
         let mut list = ExtentList::default();
         for mut range in locked.intersect_coverage(request.versions).iter() {
@@ -46,7 +63,7 @@ impl Server {
 
     /// Locks a group that is in the configuration that `fence` names, sealed or not.
     fn lock_source(&self, fence: &GroupFence) -> Result<LockedGroup<'_>, PeerRefusal> {
-        let locked = self.groups.lock(fence.group);
+        let locked = self.node.groups.lock(fence.group);
         if locked.get_phase().epoch == fence.epoch { Ok(locked) } else { Err(PeerRefusal::WrongConfiguration) }
     }
 
@@ -68,17 +85,17 @@ impl Server {
             sum.checked_add(extent.get_payload_bytes())
         });
         let payload_bytes = payload_bytes.filter(|bytes| *bytes <= MAX_EXTENT_BYTES).ok_or(PeerRefusal::Invalid)?;
-        self.admit_group_request(&fence).await?;
+        self.node.admit_group_request(&fence).await?;
         let permits = timeout(HOLD_TIMEOUT, self.acquire_fetch_permits(purpose, payload_bytes)).await;
         let (mut memory_permit, disk_permit) = permits.map_err(|_| PeerRefusal::Busy)?;
         let (mut parts, mut payloads) = (FetchedExtents::default(), Vec::new());
         for (part, stored) in self.find_parts(&fence, &extents)? {
             let mut payload = Bytes::new();
             if part.kind == ExtentKind::Data {
-                let result = self.groups.store.read_extent_once(&stored, part.get_range()).await;
+                let result = self.node.groups.store.read_extent_once(&stored, part.get_range()).await;
                 // The reply does not wait for the repair, which could otherwise wait for this server in turn.
                 payload = result.map_err(|error| {
-                    self.report_corrupt_extent(fence.group, &stored, &error);
+                    self.repairer.report_corrupt_extent(fence.group, &stored, &error);
                     PeerRefusal::Corrupt
                 })?;
             }
@@ -105,7 +122,7 @@ impl Server {
         let budget = self.backfill_reply_budget.clone();
         let memory_permit = Some(budget.acquire_many_owned(bytes as u32).await.expect("the budget stays open"));
         match purpose {
-            FetchPurpose::PacedBackfill => (memory_permit, Some(self.pacer.wait_for_read_permit(bytes).await)),
+            FetchPurpose::PacedBackfill => (memory_permit, Some(self.node.pacer.wait_for_read_permit(bytes).await)),
             _ => (memory_permit, None),
         }
     }

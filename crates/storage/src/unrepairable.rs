@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::server::{CALL_TIMEOUT, Server};
+use crate::node::{CALL_TIMEOUT, Node};
+use crate::repair::Repairer;
+use crate::transfer::Fetcher;
 
 /// Further blocks are noticed again by reads and by scrub.
 const MAX_BLOCK_COUNT: usize = 65_536;
@@ -44,43 +46,55 @@ enum BlockCondition {
     Unknown,
 }
 
-impl Server {
+/// Checks the blocks of [`FailedRepairs`], and reports those that no server can provide.
+pub struct UnrepairableReporter {
+    node: Arc<Node>,
+    fetcher: Arc<Fetcher>,
+    repairer: Arc<Repairer>,
+}
+
+impl UnrepairableReporter {
+    pub fn new(node: &Arc<Node>, fetcher: &Arc<Fetcher>, repairer: &Arc<Repairer>) -> Self {
+        Self { node: node.clone(), fetcher: fetcher.clone(), repairer: repairer.clone() }
+    }
+
     /// Keeps the map service's list of this server's unrepairable data current.
     ///
     /// Its calls fail only for reasons that also stop the map follower, and with it the server.
-    pub async fn report_unrepairable_data(self: Arc<Self>) {
-        self.follower.wait_for_view(|view| view.feature_version >= FeatureVersion::V2).await;
-        let request = GetUnrepairableData { server_id: self.identity.server_id };
-        let entries = self.map_service.call_leader(&request, CALL_TIMEOUT).await.unwrap_or_default();
-        for entry in entries.iter().filter(|entry| self.groups.contains(entry.group)) {
+    pub async fn report_unrepairable_data(self) {
+        self.node.follower.wait_for_view(|view| view.feature_version >= FeatureVersion::V2).await;
+        let request = GetUnrepairableData { server_id: self.node.identity.server_id };
+        let entries = self.node.map_service.call_leader(&request, CALL_TIMEOUT).await.unwrap_or_default();
+        for entry in entries.iter().filter(|entry| self.node.groups.contains(entry.group)) {
             self.check_reported_data(*entry).await;
         }
-        let mut report = ReportUnrepairableData { member: self.identity, sequence: 0, entries };
+        let mut report = ReportUnrepairableData { member: self.node.identity, sequence: 0, entries };
         while is_safeguard_enabled(Safeguard::UnrepairableReport) {
             let entries = self.list_unrepairable_data(&report.entries).await;
             if entries != report.entries {
                 record_coverage("scrub: unrepairable data reported");
                 (report.entries, report.sequence) = (entries, report.sequence + 1);
-                let _ = self.map_service.call_leader(&report, CALL_TIMEOUT).await;
+                let _ = self.node.map_service.call_leader(&report, CALL_TIMEOUT).await;
             }
-            let delay = if self.failed_repairs.blocks.lock().is_empty() { Duration::MAX } else { CHECK_INTERVAL };
-            let _ = timeout(delay, self.failed_repairs.inserted.notified()).await;
+            let delay =
+                if self.repairer.failed_repairs.blocks.lock().is_empty() { Duration::MAX } else { CHECK_INTERVAL };
+            let _ = timeout(delay, self.repairer.failed_repairs.inserted.notified()).await;
         }
     }
 
     /// Reads what an earlier incarnation has reported, which finds the blocks that are still corrupt.
     async fn check_reported_data(&self, UnrepairableData { group, data_id }: UnrepairableData) {
-        let mut data_ids = data_id.map_or_else(|| self.groups.lock(group).extents.list_data_ids(), |id| vec![id]);
+        let mut data_ids = data_id.map_or_else(|| self.node.groups.lock(group).extents.list_data_ids(), |id| vec![id]);
         data_ids.sort_unstable();
         for data_id in data_ids {
-            let pieces = self.groups.lock(group).extents.resolve_range(data_id, 0..MAX_FILE_SIZE_BYTES);
-            self.check_extents(group, pieces.into_iter().map(|(_, stored)| stored).collect()).await;
+            let pieces = self.node.groups.lock(group).extents.resolve_range(data_id, 0..MAX_FILE_SIZE_BYTES);
+            self.repairer.check_extents(group, pieces.into_iter().map(|(_, stored)| stored).collect()).await;
         }
     }
 
     /// Returns sorted entries. A block of unknown condition keeps its entry of `reported_entries`.
     async fn list_unrepairable_data(&self, reported_entries: &[UnrepairableData]) -> Vec<UnrepairableData> {
-        let (blocks, mut entries) = (self.failed_repairs.blocks.lock().clone(), BTreeSet::new());
+        let (blocks, mut entries) = (self.repairer.failed_repairs.blocks.lock().clone(), BTreeSet::new());
         let widen_entry = |entry| UnrepairableData { data_id: None, ..entry };
         for (group, block) in blocks {
             let entry = UnrepairableData { group, data_id: Some(block.data_id) };
@@ -90,7 +104,7 @@ impl Server {
             let is_reported =
                 [entry, widen_entry(entry)].iter().any(|entry| reported_entries.binary_search(entry).is_ok());
             match self.check_block(group, block).await {
-                BlockCondition::Resolved => _ = self.failed_repairs.blocks.lock().remove(&(group, block)),
+                BlockCondition::Resolved => _ = self.repairer.failed_repairs.blocks.lock().remove(&(group, block)),
                 BlockCondition::Unknown if !is_reported => {}
                 BlockCondition::Unknown | BlockCondition::Unrepairable => _ = entries.insert(entry),
             }
@@ -103,7 +117,7 @@ impl Server {
 
     async fn check_block(&self, group: GroupIndex, block: Extent) -> BlockCondition {
         let (pieces, phase, is_durable) = {
-            let locked = self.groups.lock(group);
+            let locked = self.node.groups.lock(group);
             let mut pieces = locked.extents.resolve_range(block.data_id, block.get_range());
             let is_discarded = locked.get_row().may_have_lost(block.data_id, block.version);
             pieces.retain(|(_, stored)| stored.get_extent().version == block.version && !is_discarded);
@@ -111,14 +125,14 @@ impl Server {
         };
         let mut is_readable = true;
         for (range, stored) in pieces {
-            is_readable &= self.groups.store.read_extent(&stored, range).await.is_ok();
+            is_readable &= self.node.groups.store.read_extent(&stored, range).await.is_ok();
         }
         if is_readable {
             return BlockCondition::Resolved;
         }
         let mut is_certain = is_durable;
-        for source in self.list_sources(group, phase) {
-            match self.fetch_extents(&source, vec![block], FetchPurpose::Foreground).await {
+        for source in self.fetcher.list_sources(group, phase) {
+            match self.fetcher.fetch_extents(&source, vec![block], FetchPurpose::Foreground).await {
                 Ok(_) => return BlockCondition::Resolved,
                 Err(refusal) => is_certain &= matches!(refusal, PeerRefusal::Corrupt | PeerRefusal::NotCovered),
             }

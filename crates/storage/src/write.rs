@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochfs_protocol::storage::{Fence, Refusal, Truncate, Write, WriteContent, WriteStage};
+use epochfs_protocol::storage::{Refusal, Truncate, Write, WriteContent, WriteStage};
 use epochfs_replication::Replica;
 use epochfs_runtime::get_wall_time;
 use epochfs_store::StoreError;
@@ -13,40 +13,60 @@ use epochfs_types::{
 };
 
 use crate::admission::MAX_QUEUE_DELAY;
-use crate::append::Replication;
+use crate::append::{Replication, Replicator};
+use crate::end_offset::EndOffsets;
+use crate::node::Node;
 use crate::record_content::RecordContent;
-use crate::server::Server;
-use crate::space::Reservation;
+use crate::retention::RetainedPayloads;
+use crate::space::{Reservation, Space};
 use crate::window::WindowPermit;
 
-impl Server {
+/// Orders the writes and truncations of clients.
+pub struct Writer {
+    node: Arc<Node>,
+    space: Arc<Space>,
+    replicator: Arc<Replicator>,
+    end_offsets: Arc<EndOffsets>,
+    retained_payloads: RetainedPayloads,
+}
+
+impl Writer {
+    pub fn new(
+        node: &Arc<Node>,
+        space: &Arc<Space>,
+        replicator: &Arc<Replicator>,
+        end_offsets: &Arc<EndOffsets>,
+        budget_bytes: usize,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            space: space.clone(),
+            replicator: replicator.clone(),
+            end_offsets: end_offsets.clone(),
+            retained_payloads: RetainedPayloads::new(budget_bytes),
+        })
+    }
+
     pub async fn handle_write(self: Arc<Self>, request: Request<Write>, responder: Responder<Write>) {
         let Request { message: mut write, payload, .. } = request;
         let payload = self.retained_payloads.restore_write(&mut write).unwrap_or(payload);
         let result = async {
             let (group, content) = self.validate_write(&write, &payload)?;
-            let _client_write = self.pacer.start_client_write(payload.len() as u64);
+            let _client_write = self.node.pacer.start_client_write(payload.len() as u64);
             let result = self.admit_write(&write, group, content).await;
             if matches!(result, Err(Refusal::StaleEpoch { .. } | Refusal::Unavailable)) {
-                self.retain_payload(group, &write, &payload);
+                self.retained_payloads.retain_payload(&self.node, group, &write, &payload);
             }
             drop(payload);
             let (replication, permit) = result?;
-            self.finish_replication(replication, || responder.send_progress(&Ok(WriteStage::Acknowledged))).await?;
+            self.replicator
+                .finish_replication(replication, || responder.send_progress(&Ok(WriteStage::Acknowledged)))
+                .await?;
             permit.into_iter().for_each(|permit| permit.finish(MAX_QUEUE_DELAY));
             Ok(())
         };
         let result = result.await;
-        responder.send(&self.complete_refusal(&write.fence, result).await.map(|()| WriteStage::Saved));
-    }
-
-    /// Turns the refusal of a sealed group into one that carries the next map, if that arrives in time.
-    pub async fn complete_refusal<T>(&self, fence: &Fence, result: Result<T, Refusal>) -> Result<T, Refusal> {
-        match result {
-            Ok(value) => Ok(value),
-            Err(Refusal::Unavailable) => Err(self.attach_delta(fence, self.wait_for_next_epoch(fence).await)),
-            Err(refusal) => Err(self.attach_delta(fence, refusal)),
-        }
+        responder.send(&self.node.complete_refusal(&write.fence, result).await.map(|()| WriteStage::Saved));
     }
 
     /// Checks a write on its arrival, and orders it when the window has room for it.
@@ -56,11 +76,15 @@ impl Server {
         group: GroupIndex,
         content: RecordContent,
     ) -> Result<(Replication, Option<WindowPermit>), Refusal> {
-        self.admit_request(&write.fence).await?;
+        self.node.admit_request(&write.fence).await?;
         if !content.verify_payload() {
             return Err(Refusal::ChecksumMismatch);
         }
-        let permit = self.acquire_write_permit(group, content.get_payload().len() as u64, write.fence.epoch).await;
+        let permit = self
+            .replicator
+            .admission
+            .acquire_write_permit(group, content.get_payload().len() as u64, write.fence.epoch)
+            .await;
         Ok((self.order_write(write, group, content).await?, permit))
     }
 
@@ -74,21 +98,21 @@ impl Server {
         let session_id = write.fence.session_id.ok_or_else(|| Refusal::Invalid("a write needs a session".into()))?;
         let reservations = self.reserve_member_space(group, content.get_data_bytes()).await?;
 
-        let mut locked = self.groups.lock(group);
-        self.check_admitted_fence(&write.fence, locked.get_phase().epoch)?;
-        let servers = self.follower.get_view().servers.clone();
+        let mut locked = self.node.groups.lock(group);
+        self.node.check_admitted_fence(&write.fence, locked.get_phase().epoch)?;
+        let servers = self.node.follower.get_view().servers.clone();
         let assign_write = |replica: &Replica, has_space| {
             let assign = |session: &mut _| replica.assign_write(write, (session_id, session), &servers, has_space);
-            self.sessions.update_session(session_id, assign)
+            self.node.sessions.update_session(session_id, assign)
         };
         let assignment = assign_write(&locked, reservations.is_some())?;
         if write.shared_write_time.is_some()
             && locked.get_file_state(write.layout.data_id).shared_writes.end_offset == 0
         {
-            self.shared_files.add_group([write.layout.data_id], group);
+            self.end_offsets.shared_files.add_group([write.layout.data_id], group);
         }
         let reservations = reservations.unwrap_or_default();
-        match self.start_replication(group, &mut locked, assignment, content, reservations) {
+        match self.replicator.start_replication(group, &mut locked, assignment, content, reservations) {
             Ok(Some(replication)) => Ok(replication),
             Err(StoreError::Full) => Err(assign_write(&locked, false).err().unwrap_or(Refusal::NoSpace)),
             Ok(None) | Err(_) => Err(Refusal::Unavailable),
@@ -112,7 +136,7 @@ impl Server {
             WriteContent::Zeros { length } => (*length, ExtentKind::Tombstone, 0),
             WriteContent::Acknowledged | WriteContent::Resent => (1, ExtentKind::Tombstone, 0),
         };
-        let (group, actual_bytes) = (self.locate_range(&write.layout, write.offset, length, kind)?, payload.len());
+        let (group, actual_bytes) = (self.node.locate_range(&write.layout, write.offset, length, kind)?, payload.len());
         if expected_bytes != actual_bytes {
             return Err(Refusal::Invalid(format!("the payload has {actual_bytes} bytes; expected {expected_bytes}")));
         }
@@ -140,38 +164,48 @@ impl Server {
             return Ok(Some([None, None]));
         }
         let (phase, peers) = {
-            let locked = self.groups.lock(group);
-            (locked.get_phase(), locked.get_primary_configuration().and_then(|active| self.get_other_members(active)))
+            let locked = self.node.groups.lock(group);
+            (
+                locked.get_phase(),
+                locked.get_primary_configuration().and_then(|active| self.node.peers.get_other_members(active)),
+            )
         };
         let peers = peers.ok_or(Refusal::Unavailable)?;
-        self.groups.run_in_phase(group, phase, self.reserve_space(&peers, bytes)).await.ok_or(Refusal::Unavailable)
+        self.node
+            .groups
+            .run_in_phase(group, phase, self.space.reserve_space(&peers, bytes))
+            .await
+            .ok_or(Refusal::Unavailable)
     }
 
     pub async fn handle_truncate(self: Arc<Self>, truncate: Truncate) -> Result<(), Refusal> {
         let result = async {
-            self.check_group_indexes(&truncate.groups)?;
+            self.node.check_group_indexes(&truncate.groups)?;
             if truncate.size >= MAX_FILE_SIZE_BYTES {
                 return Err(Refusal::Invalid(format!("size {} is not below {MAX_FILE_SIZE_BYTES}", truncate.size)));
             }
-            self.admit_request(&truncate.fence).await?;
+            self.node.admit_request(&truncate.fence).await?;
             // Each record is replicated by its own task: an abandoned record would stall the later ones of its group.
             let tasks = truncate.groups.iter().map(|group| {
-                let (server, replication) = (self.clone(), self.order_truncate(&truncate, *group)?);
-                Ok(epochfs_runtime::spawn(async move { server.finish_replication(replication, || ()).await }))
+                let (writer, replication) = (self.clone(), self.order_truncate(&truncate, *group)?);
+                Ok(epochfs_runtime::spawn(
+                    async move { writer.replicator.finish_replication(replication, || ()).await },
+                ))
             });
             for task in tasks.collect::<Result<Vec<_>, Refusal>>()? {
                 task.await.map_err(|_| Refusal::Unavailable)??;
             }
             Ok(())
         };
-        self.complete_refusal(&truncate.fence, result.await).await
+        self.node.complete_refusal(&truncate.fence, result.await).await
     }
 
     fn order_truncate(&self, truncate: &Truncate, group: GroupIndex) -> Result<Replication, Refusal> {
-        let mut locked = self.groups.lock(group);
-        self.check_fence(&truncate.fence)?;
+        let mut locked = self.node.groups.lock(group);
+        self.node.check_fence(&truncate.fence)?;
         let assignment = locked.assign_truncate(truncate)?;
-        let replication = self.start_replication(group, &mut locked, assignment, Default::default(), [None, None]);
+        let replication =
+            self.replicator.start_replication(group, &mut locked, assignment, Default::default(), [None, None]);
         replication.ok().flatten().ok_or(Refusal::Unavailable)
     }
 }

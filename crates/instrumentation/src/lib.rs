@@ -1,5 +1,7 @@
 //! Hooks for the simulator. Without the `simulation` feature they compile to nothing.
 
+use std::sync::OnceLock;
+
 /// A protocol rule that the simulator can disable, to show that its checks detect the resulting violation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Safeguard {
@@ -65,19 +67,36 @@ pub enum Safeguard {
     WatchRenewal,
 }
 
+/// The simulation's implementations of this crate's functions.
+pub struct Hooks {
+    /// See [`is_safeguard_enabled`].
+    pub is_safeguard_enabled: fn(Safeguard) -> bool,
+    /// See [`record_coverage`].
+    pub record_coverage: fn(&'static str),
+    /// See [`record_measurement`].
+    pub record_measurement: fn(&'static str, u64),
+}
+
+static HOOKS: OnceLock<Hooks> = OnceLock::new();
+
+/// Sets the hooks of this process. Only the first call has an effect.
+pub fn install_hooks(hooks: Hooks) {
+    HOOKS.get_or_init(|| hooks);
+}
+
 /// Returns `true`, except in a simulation that disables `safeguard`.
 #[inline]
 pub fn is_safeguard_enabled(safeguard: Safeguard) -> bool {
-    !cfg!(feature = "simulation") || crate::host::get_host().is_none_or(|host| host.is_safeguard_enabled(safeguard))
+    !cfg!(feature = "simulation") || HOOKS.get().is_none_or(|hooks| (hooks.is_safeguard_enabled)(safeguard))
 }
 
 /// Counts, in a simulation, that the rare code path `name` was reached.
 #[inline]
 pub fn record_coverage(name: &'static str) {
     if cfg!(feature = "simulation")
-        && let Some(host) = crate::host::get_host()
+        && let Some(hooks) = HOOKS.get()
     {
-        host.record_coverage(name);
+        (hooks.record_coverage)(name);
     }
 }
 
@@ -85,8 +104,8 @@ pub fn record_coverage(name: &'static str) {
 #[inline]
 pub fn record_measurement(name: &'static str, value: u64) {
     if cfg!(feature = "simulation")
-        && let Some(host) = crate::host::get_host()
+        && let Some(hooks) = HOOKS.get()
     {
-        host.record_measurement(name, value);
+        (hooks.record_measurement)(name, value);
     }
 }
