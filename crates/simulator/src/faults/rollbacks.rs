@@ -103,11 +103,12 @@ impl Injector {
         use DiskLoss::{EmptyDirectory, EmptyDisks, OldDirectory, OldDisks};
         let (cluster, world) = (&self.cluster, &self.cluster.world);
         let backups = damaged_nodes.each_ref().map(DiskBackup::create);
-        // The map service detects a disk that is older than the last position that it has recorded.
-        sleep(world.draw_duration(world.draw_option([1, 100, 5000]))).await;
+        // The worst case: both disks are newer than the positions that the map service has recorded, and start first.
+        let is_worst_case = world.draw_bool(0.4);
+        sleep(world.draw_duration(if is_worst_case { 300 } else { world.draw_option([1, 100, 5000]) })).await;
         self.wait_for_save().await;
         cluster.permit_error(libc::EIO);
-        let nodes = cluster.list_nodes(match world.draw_bool(0.5) {
+        let nodes = cluster.list_nodes(match !is_worst_case && world.draw_bool(0.5) {
             true => &[NodeKind::Storage],
             false => &[NodeKind::Storage, NodeKind::Map, NodeKind::Metadata],
         });
@@ -129,12 +130,14 @@ impl Injector {
                 EmptyDisks,
                 EmptyDirectory,
             ]);
-            self.apply_disk_loss(backup, loss);
+            self.apply_disk_loss(backup, if is_worst_case { OldDisks } else { loss });
         }
-        let release_hold = async |hold| {
-            sleep(Duration::from_millis(world.draw_value(0..10_000))).await;
+        let release_hold = async |(node, hold): (&Arc<Node>, _)| {
+            let is_early = node.kind != NodeKind::Storage || damaged_nodes.iter().any(|other| Arc::ptr_eq(other, node));
+            let max_delay_milliseconds = if is_worst_case && is_early { 1 } else { 10_000 };
+            sleep(Duration::from_millis(world.draw_value(0..max_delay_milliseconds))).await;
             drop(hold);
         };
-        join_all(holds.into_iter().map(release_hold)).await;
+        join_all(nodes.iter().zip(holds).map(release_hold)).await;
     }
 }
