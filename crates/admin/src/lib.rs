@@ -2,6 +2,7 @@
 
 mod backup;
 mod client;
+mod coding;
 mod connectivity;
 mod copies;
 mod credentials;
@@ -16,6 +17,7 @@ mod upgrade;
 mod verify;
 
 pub use client::{AdminClient, Service};
+pub use coding::CodingView;
 pub use credentials::{CredentialListing, describe_credential};
 pub use drain::are_drained;
 pub use files::{DamagedFile, FileLocation, StripeLocation};

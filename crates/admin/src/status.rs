@@ -11,7 +11,7 @@ use epochfs_protocol::metadata::ClientStatus;
 use serde::Serialize;
 
 use crate::connectivity::diagnose_connectivity;
-use crate::{AdminClient, MemberView, Service};
+use crate::{AdminClient, CodingView, MemberView, Service};
 
 /// Longer than an election. The status of the storage servers is useful without the metadata service too.
 const METADATA_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,6 +29,7 @@ pub struct StatusView {
     pub members: Vec<MemberView>,
     pub groups: GroupCounts,
     pub migration: MigrationView,
+    pub coding: CodingView,
     pub stale_request_count: u64,
     pub client_request_count: u64,
     /// Number of sessions. `None` if the metadata service did not answer.
@@ -170,6 +171,7 @@ impl From<&Status> for StatusView {
             members: Vec::new(),
             groups: status.groups,
             migration: MigrationView::from(&status.migration),
+            coding: CodingView::from(&status.coding),
             stale_request_count: status.stale_request_count,
             client_request_count: status.client_request_count,
             client_count: None,

@@ -9,6 +9,7 @@ use epochfs_protocol::admin::{
     DamagedGroup, DiscardLostData, GetHistory, GetMap, GetStatus, History, ListCorruptData, ListDamagedGroups,
     RaiseMapVersion, SetMigration, Status,
 };
+use epochfs_protocol::coding::SetCoding;
 use epochfs_protocol::map::{
     Capacity, EndSessions, GetCapacity, GetRevision, GetUnrepairableData, Heartbeat, HeartbeatResponse, RegisterServer,
     Registration, RegistrationRefusal, ReportCorruptTail, ReportUnrepairableData, UnrepairableData, WatchMap,
@@ -48,6 +49,7 @@ impl Service {
         self.add_method(router, Self::change_servers);
         self.add_method(router, Self::check_stop);
         self.add_method(router, Self::set_migration);
+        self.add_method(router, Self::set_coding);
         self.add_method(router, Self::continue_without_servers);
         self.add_method(router, Self::list_damaged_groups);
         self.add_method(router, Self::discard_lost_data);
@@ -231,6 +233,13 @@ impl Service {
         match self.commit_operation(Operation::SetMigration(request)).await? {
             Outcome::MigrationSet(result) => Ok(result),
             outcome => unreachable!("a migration setting has the outcome {outcome:?}"),
+        }
+    }
+
+    async fn set_coding(self: Arc<Self>, request: SetCoding) -> LeaderResponse<Result<(), AdminRefusal>> {
+        match self.commit_operation(Operation::SetCoding(request)).await? {
+            Outcome::CodingSet(result) => Ok(result),
+            outcome => unreachable!("a coding setting has the outcome {outcome:?}"),
         }
     }
 

@@ -10,6 +10,7 @@ use epochfs_types::{Epoch, FeatureVersion, GroupIndex, Revision, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::LeaderResponse;
+use crate::coding::CodingStatus;
 use crate::map::{Capacity, ServerStatistics, UnrepairableData};
 
 crate::define_methods! {
@@ -76,6 +77,9 @@ pub struct Status {
     pub client_request_count: u64,
     /// Whatever is degraded or stalled, most severe first.
     pub diagnoses: Vec<Diagnosis>,
+    /// The state of coded writes.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub coding: CodingStatus,
 }
 
 /// One storage server in a [`Status`].

@@ -4,12 +4,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use epochfs_map::Member;
+use epochfs_map::{CodingSettings, Member, WidthLimit};
 use epochfs_types::{Checksums, DataId, Descriptor, Epoch, FragmentKey, GroupIndex, Receipt, ServerId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::LeaderResponse;
+use crate::admin::AdminRefusal;
 use crate::peer::PeerRefusal;
 use crate::relay::Relayable;
 use crate::storage::{Fence, Refusal};
@@ -22,6 +24,7 @@ crate::define_methods! {
     280, Server: SubmitInventory => Result<InventoryResponse, PeerRefusal>;
     281, Server: RequestInventory => Result<(), PeerRefusal>;
     380, Server: ReportCodedGroups => LeaderResponse<()>;
+    480, Administrator: SetCoding => LeaderResponse<Result<(), AdminRefusal>>;
 }
 
 /// Stores the payload on its holder, and returns a receipt once it is synced.
@@ -181,6 +184,8 @@ pub struct CodedGroupReport {
     pub coded_bytes: u64,
     /// Bytes of those that are due for conversion, for any reason.
     pub due_bytes: u64,
+    /// Bytes of those whose conversion the operator has requested.
+    pub requested_bytes: u64,
     /// Bytes of those that are degraded, including damaged ones.
     pub degraded_bytes: u64,
     /// The highest number of fragments of one descriptor that are unreachable, unconfirmed, corrupt or missing.
@@ -191,6 +196,30 @@ pub struct CodedGroupReport {
     pub inactive_holders: Vec<(ServerId, u64)>,
     /// Files that have an extent with fewer than k usable fragments.
     pub damaged_files: Vec<DataId>,
+}
+
+/// Sets the fields of [`CodingSettings`] that are `Some`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetCoding {
+    /// See [`CodingSettings::is_enabled`].
+    pub is_enabled: Option<bool>,
+    /// See [`CodingSettings::replicate_after`].
+    pub replicate_after: Option<Duration>,
+    /// Whether all data that is coded now is converted to three copies, whatever its age.
+    pub should_convert: bool,
+}
+
+/// The state of coded writes in a [`crate::admin::Status`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CodingStatus {
+    /// The operator's settings.
+    pub settings: CodingSettings,
+    /// Number of fragments of a new coded write. `None` if new writes are replicated.
+    pub width: Option<usize>,
+    /// The reason why `width` is not the maximum.
+    pub width_limit: Option<WidthLimit>,
+    /// Bytes of the fragments on all servers, including those that await their release.
+    pub fragment_bytes: u64,
 }
 
 impl Relayable for ReadFragment {

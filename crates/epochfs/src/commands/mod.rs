@@ -3,6 +3,7 @@
 mod backup;
 mod bench;
 mod client;
+mod coding;
 mod credential;
 mod demo;
 mod generate;
@@ -48,6 +49,9 @@ pub enum Command {
     /// Wait for, pause and pace the movement of data
     #[command(subcommand)]
     Migration(migration::MigrationCommand),
+    /// Control coded writes, which save large writes with parity and make three copies later
+    #[command(subcommand)]
+    Coding(coding::CodingCommand),
     /// List and evict clients
     #[command(subcommand)]
     Client(client::ClientCommand),
@@ -91,6 +95,7 @@ impl Command {
             Self::Local(command) => run_tool(command.run(global)),
             Self::Status(arguments) => run_tool(status::show_status(global, arguments)),
             Self::Server(command) => run_tool(command.run(global)),
+            Self::Coding(command) => run_tool(command.run(global)),
             Self::Migration(command) => run_tool(command.run(global)),
             Self::Bench(command @ bench::BenchCommand::Worker) => {
                 run_async(get_core_count().clamp(2, MAX_DEFAULT_WORKER_THREADS), command.run(global))

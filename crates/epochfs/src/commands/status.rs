@@ -7,6 +7,7 @@ use anyhow::Result;
 use epochfs_admin::{LeaderlessStatus, MigrationView, ServerView, StatusView};
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, Health};
 
+use super::coding::describe_code;
 use crate::arguments::GlobalArguments;
 use crate::output::{
     escape_text, format_bytes, format_percent, format_seconds, format_table, print_line, print_message,
@@ -67,6 +68,7 @@ fn format_status(status: &StatusView, should_list_all: bool) -> String {
             format_bytes(capacity.available_bytes),
             format_bytes(capacity.total_bytes)
         ),
+        format!("coding:    {}", describe_code(&status.coding)),
         format!("migration: {}", describe_migration(&status.migration)),
         format!("clients:   {}", status.client_count.map_or_else(|| "unknown".to_owned(), |count| count.to_string())),
     ];

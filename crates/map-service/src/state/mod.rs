@@ -6,6 +6,7 @@
 mod activation;
 mod admission;
 mod change;
+mod coding;
 mod coordinators;
 mod corruption;
 mod credentials;
@@ -30,6 +31,7 @@ use epochfs_protocol::admin::{
     AdminRefusal, ChangeReport, ContinuationReport, ContinueWithoutServers, DiscardLostData, EpochRecord, ServerChange,
     SetMigration,
 };
+use epochfs_protocol::coding::SetCoding;
 use epochfs_protocol::map::{
     ActivateProposals, EndSessions, RegisterServer, Registration, RegistrationRefusal, ReportComplete,
     ReportCorruptTail, ReportUnrepairableData, ServerStatistics,
@@ -47,6 +49,8 @@ pub use update::StateUpdate;
 
 /// Number of epochs whose causes are kept.
 const MAX_EPOCH_RECORDS: usize = 256;
+/// Upper limit of each duration that an operator sets.
+const MAX_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
 
 pub fn has_unrepaired_extents(statistics: &ServerStatistics) -> bool {
     statistics.corrupt_extent_count > statistics.repaired_extent_count
@@ -78,6 +82,7 @@ pub enum Operation {
     ChangeCredentials(CredentialOperation),
     ChangeServers(Vec<(String, ServerChange)>),
     SetMigration(SetMigration),
+    SetCoding(SetCoding),
     /// Records the rate at which each receiving server was backfilled, for later estimates.
     RecordMigrationRate {
         bytes_per_second: u64,
@@ -103,6 +108,7 @@ pub enum Outcome {
     Restored(Result<Epoch, AdminRefusal>),
     LostDataDiscarded(Option<u32>),
     Continued(Result<ContinuationReport, AdminRefusal>),
+    CodingSet(Result<(), AdminRefusal>),
     MigrationSet(Result<MigrationSettings, AdminRefusal>),
 }
 
@@ -252,6 +258,7 @@ impl MapState {
                 self.commit_change(change);
                 return Outcome::MigrationSet(result);
             }
+            Operation::SetCoding(request) => return Outcome::CodingSet(self.set_coding(request, change)),
             Operation::DiscardLostData(request) => {
                 return Outcome::LostDataDiscarded(self.discard_lost_data(request, change));
             }
@@ -330,7 +337,6 @@ impl MapState {
         request: &SetMigration,
         change: &mut Change,
     ) -> Result<MigrationSettings, AdminRefusal> {
-        const MAX_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
         let current = &self.map.migration;
         let settings = MigrationSettings {
             is_paused: request.is_paused.unwrap_or(current.is_paused),

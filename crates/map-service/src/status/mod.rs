@@ -2,6 +2,7 @@
 
 mod availability;
 mod awaited_servers;
+mod coding;
 mod diagnoses;
 mod stop;
 mod stores;
@@ -58,6 +59,7 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
         stale_request_count: totals.stale_request_count,
         client_request_count: live_figures.client_request_count,
         diagnoses: Vec::new(),
+        coding: coding::create_coding_status(state),
     };
     status.diagnoses = diagnoses::list_diagnoses(state, &status, live_figures);
     status.diagnoses.extend(diagnoses::diagnose_shared_domains(&status, shared_domain_count));

@@ -1,0 +1,65 @@
+//! `epochfs coding`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use epochfs_admin::{CodingView, Service};
+use epochfs_protocol::coding::SetCoding;
+
+use crate::arguments::{GlobalArguments, parse_duration};
+use crate::output::{escape_text, format_bytes, format_seconds};
+
+#[derive(clap::Subcommand)]
+pub enum CodingCommand {
+    /// Show the settings, the code, and how much data is coded
+    Show,
+    /// Save large writes as data fragments and two parity fragments
+    On,
+    /// Save new writes as three copies. Coded data stays so until its age or `convert`
+    Off,
+    /// Change the age at which coded data gets three copies
+    Set {
+        /// Such as 2h. Choose more than the lifetime of a checkpoint
+        #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+        replicate_after: Duration,
+    },
+    /// Make three copies of all data that is coded now
+    Convert,
+}
+
+impl CodingCommand {
+    pub async fn run(self, global: &GlobalArguments) -> Result<()> {
+        let unchanged = SetCoding::default();
+        let request = match self {
+            Self::Show => unchanged,
+            Self::On => SetCoding { is_enabled: Some(true), ..unchanged },
+            Self::Off => SetCoding { is_enabled: Some(false), ..unchanged },
+            Self::Set { replicate_after } => SetCoding { replicate_after: Some(replicate_after), ..unchanged },
+            Self::Convert => SetCoding { should_convert: true, ..unchanged },
+        };
+        let admin = global.create_admin_client()?;
+        if request != unchanged {
+            admin.call_service(Service::Map, &request).await??;
+        }
+        global.print_result(&CodingView::from(&admin.get_status().await?.coding), format_settings)
+    }
+}
+
+fn format_settings(coding: &CodingView) -> String {
+    format!(
+        "coding:          {}\nreplicate after: {}\nfragments:       {}",
+        describe_code(coding),
+        format_seconds(coding.replicate_after_seconds),
+        format_bytes(coding.fragment_bytes)
+    )
+}
+
+/// Says how new writes are saved, and why.
+pub fn describe_code(coding: &CodingView) -> String {
+    let state = match &coding.code {
+        Some(code) => format!("on, {code}"),
+        None if coding.is_enabled => "on, but new writes get three copies".to_owned(),
+        None => "off".to_owned(),
+    };
+    coding.width_limit.as_ref().map_or(state.clone(), |limit| format!("{state} ({})", escape_text(limit)))
+}
