@@ -19,7 +19,7 @@ use crate::storage::{Fence, Refusal};
 crate::define_methods! {
     180, Client: PutFragment => Result<Receipt, Refusal>;
     181, Client: ReadFragment => Result<Checksums, Refusal>;
-    182, Administrator: ListDescriptors => Result<Vec<CodedExtent>, Refusal>;
+    182, Client: ListDescriptors => Result<Vec<CodedExtent>, Refusal>;
     183, Client: CheckFragments => Result<Vec<FragmentState>, Refusal>;
     280, Server: SubmitInventory => Result<InventoryResponse, PeerRefusal>;
     281, Server: RequestInventory => Result<(), PeerRefusal>;
@@ -196,6 +196,8 @@ pub struct CodedGroupReport {
     pub inactive_holders: Vec<(ServerId, u64)>,
     /// Files that have an extent with fewer than k usable fragments.
     pub damaged_files: Vec<DataId>,
+    /// The holders that are down or cut off, of the descriptors that have more than two unusable fragments.
+    pub needed_holders: Vec<ServerId>,
 }
 
 /// Sets the fields of [`CodingSettings`] that are `Some`.
