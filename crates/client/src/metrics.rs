@@ -26,6 +26,10 @@ impl Collector for ClientCollector {
         let statistics = resources.storage.get_statistics();
         let counters = [
             ("client_written_bytes", "Bytes that were saved", statistics.written_bytes),
+            ("client_coded_bytes", "Bytes that were saved as coded writes", statistics.coded_bytes),
+            ("client_spare_puts", "Fragments that were sent to a spare", statistics.spare_put_count),
+            ("client_coding_fallbacks", "Coded writes that were replicated instead", statistics.coding_fallback_count),
+            ("client_decoded_reads", "Reads of coded extents that needed parity", statistics.decoded_read_count),
             ("client_read_bytes", "Bytes that storage servers returned", statistics.read_bytes),
             ("client_stale_refusals", "Requests that were refused for an old epoch", statistics.stale_refusal_count),
             ("client_resent_writes", "Attempts of writes after their first", statistics.resent_write_count),

@@ -17,6 +17,10 @@ pub struct ClientOptions {
     pub name: String,
     /// Upper limit of the written bytes that are not saved yet. Writes wait at the limit. At least 1 MiB.
     pub write_buffer_bytes: u64,
+    /// Buffered writes of at least this length are coded, if the cluster allows that.
+    ///
+    /// A coded write needs a request and a sync on each holder, and pads each fragment to 4 KiB. Tests lower the value.
+    pub min_coded_write_bytes: u64,
     /// Upper limit of the cached and prefetched file data.
     pub read_cache_bytes: u64,
     /// Buffers the writes to a shared file even if it has readers, or the writes follow no pattern.
@@ -41,6 +45,7 @@ impl Default for ClientOptions {
             metadata_addresses: Vec::new(),
             name: "library client".to_owned(),
             write_buffer_bytes: 256 << 20,
+            min_coded_write_bytes: 512 << 10,
             read_cache_bytes: 256 << 20,
             buffer_shared_writes: false,
             busy_poll: true,

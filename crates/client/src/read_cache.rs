@@ -18,7 +18,7 @@ const MAX_WINDOW_BYTES: u64 = 16 << 20;
 const MIN_SHARED_WINDOW_BYTES: u64 = 4 << 20;
 
 /// A read, which its first poll starts. It is aborted when its last clone is dropped.
-pub(crate) type Fetch = Shared<BoxFuture<'static, Result<Bytes, Error>>>;
+pub(crate) type Fetch = Shared<BoxFuture<'static, Result<Arc<[Bytes]>, Error>>>;
 
 pub(crate) struct ReadCache<T = Fetch> {
     entries: Mutex<Entries<T>>,

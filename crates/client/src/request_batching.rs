@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochfs_data_client::{WriteData, split_into_requests};
+use epochfs_data_client::{WriteData, concatenate_chunks, split_into_requests};
 use epochfs_map::Layout;
-use epochfs_runtime::{Buffer, record_coverage};
+use epochfs_runtime::record_coverage;
 use epochfs_types::MAX_RANGE_COUNT;
 
 use crate::extent_map::{ExtentMap, get_total_length, slice_chunks};
@@ -52,13 +52,7 @@ fn consolidate_chunks(chunks: Vec<Bytes>) -> Vec<Bytes> {
     if chunks.len() < 2 || length / chunks.len() as u64 >= MIN_CHUNK_BYTES {
         return chunks;
     }
-    let mut buffer = Buffer::allocate(length as usize);
-    let mut position = 0;
-    for chunk in chunks {
-        buffer[position..position + chunk.len()].copy_from_slice(&chunk);
-        position += chunk.len();
-    }
-    vec![buffer.into_bytes()]
+    vec![concatenate_chunks(&chunks)]
 }
 
 #[cfg(test)]

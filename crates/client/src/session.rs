@@ -87,7 +87,7 @@ impl Session {
         };
         let session = Self {
             id: session_id,
-            writer: Writer::new(resources.storage.clone(), session_id).await,
+            writer: Writer::new(resources.storage.clone(), session_id, resources.options.min_coded_write_bytes).await,
             resources,
             clock: Mutex::new(SessionClock::new(timeout.min(MAX_LEASE_TIME))),
             renewed: Notify::new(),

@@ -12,7 +12,7 @@ use epochfs_transport::{Endpoint, Payload, Reply, TransportError};
 use epochfs_types::{Epoch, GroupIndex, ServerId, SessionId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::Statistics;
 use crate::error::Failure;
@@ -48,6 +48,8 @@ pub(crate) struct Shared {
     /// Held by the one read that has just been repeated at another member. When all clients read at once, every server
     /// has a long queue, and repeating all reads would multiply the load.
     pub hedge_turn: tokio::sync::Mutex<()>,
+    /// The last time at which a read began to decode because a holder was slow.
+    pub last_decoding_hedge_time: Mutex<Option<Instant>>,
     _tasks: [Task; 2],
 }
 
@@ -72,8 +74,19 @@ impl StorageClient {
         let refresh_task = spawn_owned(async move { task_routing.run_refresh(task_endpoint, map_addresses).await });
         let links = Arc::new(LinkMonitor::new(endpoint.clone(), routing.clone()));
         let _tasks = [refresh_task, spawn_owned(links.clone().run_checks())];
-        let (loads, size_queries, hedge_turn) = Default::default();
-        Self { shared: Arc::new(Shared { endpoint, routing, loads, links, size_queries, hedge_turn, _tasks }) }
+        let (loads, size_queries, hedge_turn, last_decoding_hedge_time) = Default::default();
+        Self {
+            shared: Arc::new(Shared {
+                endpoint,
+                routing,
+                loads,
+                links,
+                size_queries,
+                hedge_turn,
+                last_decoding_hedge_time,
+                _tasks,
+            }),
+        }
     }
 
     /// Returns the epoch of the cached map. It never decreases.
@@ -106,6 +119,11 @@ impl StorageClient {
 
     pub(crate) fn get_load(&self, server_id: ServerId) -> Arc<ServerLoad> {
         self.shared.loads.lock().entry(server_id).or_default().clone()
+    }
+
+    /// Returns whether the direct path to `server_id` has failed.
+    pub(crate) fn is_cut_off(&self, server_id: ServerId) -> bool {
+        self.shared.links.get_link(server_id).get_failure(server_id).is_some()
     }
 
     /// Waits until `group` has a configuration.

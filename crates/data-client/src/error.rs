@@ -30,6 +30,20 @@ pub enum DataError {
     Rejected(String),
 }
 
+/// The reason why one read of a coded extent, or of one of its fragments, has no result.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CodedReadError {
+    /// Too many fragments are missing or corrupt. They may have been released.
+    #[error("too many fragments are missing or corrupt")]
+    Unreadable,
+    /// The read may succeed when a holder returns.
+    #[error("too many holders do not answer")]
+    Unreachable,
+    /// A retry cannot succeed.
+    #[error(transparent)]
+    Failed(#[from] DataError),
+}
+
 /// The reason why one attempt did not succeed.
 #[derive(Clone, Debug)]
 pub(crate) enum Failure {

@@ -3,6 +3,7 @@
 //! [`StorageClient`] caches the routing map and sends the requests that need no request ID. [`Writer`] adds the ordered,
 //! exactly-once writes of one session. Every request is retried until it succeeds or fails permanently, so a caller
 //! that needs a deadline applies its own. Requests to a server that only this client cannot reach go through another one.
+//! Large writes are coded, and reads decode them; `docs/coded-writes.md` has the rules.
 //!
 //! Invariant: the epoch of the cached map never decreases.
 
@@ -19,8 +20,8 @@ mod truncation;
 mod write;
 
 pub use client::StorageClient;
-pub use error::DataError;
-pub use read::{ReadResult, Reader, split_into_requests};
+pub use error::{CodedReadError, DataError};
+pub use read::{FragmentSource, ReadResult, Reader, concatenate_chunks, decode_ranges, split_into_requests};
 pub use statistics::Statistics;
 pub use truncation::Truncation;
 pub use write::{WriteData, WriteEvent, WriteTarget, Writer};

@@ -1,22 +1,32 @@
-//! Reads from the least loaded member of a group.
+//! Reads from the least loaded member of a group, and from the holders of the coded extents that it selects.
 
-use std::collections::VecDeque;
+mod decoder;
+mod decoding;
+mod fragments;
+mod selection;
+
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_map::{Layout, Route, RoutingMap};
+use epochfs_protocol::relay::Relayable;
 use epochfs_protocol::storage::{Read, Refusal};
-use epochfs_runtime::{get_read_executor, record_coverage};
+use epochfs_runtime::{Safeguard, get_read_executor, is_safeguard_enabled, record_coverage};
 use epochfs_transport::{Payload, Reply};
-use epochfs_types::{Epoch, Generation, MAX_EXTENT_BYTES, ServerId, SessionId, compute_checksums};
+use epochfs_types::{Epoch, Generation, MAX_EXTENT_BYTES, ServerId, SessionId, Version};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
+pub use self::decoding::{FragmentSource, concatenate_chunks, decode_ranges};
+use self::selection::{Piece, Selection};
 use crate::client::{Destination, REPLY_TIMEOUT, create_backoff};
 use crate::error::Failure;
-use crate::{DataError, StorageClient};
+use crate::link::LinkCall;
+use crate::load::LaneReservation;
+use crate::{CodedReadError, DataError, StorageClient};
 
 /// A read without a reply for this long is also sent to the next member, once it has the client's `hedge_turn`.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -28,14 +38,27 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The content of a byte range at one point in time.
 #[derive(Clone, Debug)]
 pub struct ReadResult {
-    /// All bytes of the range. Holes, and the part beyond the end of the file, are zeros.
-    pub data: Bytes,
+    /// Their concatenation is the range. Holes, and the part beyond the end of the file, are zeros.
+    pub chunks: Vec<Bytes>,
     /// File offset after the last byte of the range that a write stored, or its start if the range is one hole.
     pub data_end_offset: u64,
     /// Number of bytes that lie outside holes.
     pub stored_bytes: u64,
     /// The group's generation of the file.
     pub generation: Generation,
+    /// Whether any of the bytes came from a coded extent.
+    pub is_coded: bool,
+}
+
+impl ReadResult {
+    /// Replaces bytes of the range, which starts at `start_offset`, with `pieces`.
+    fn overwrite_pieces(&mut self, start_offset: u64, pieces: Vec<Piece>) {
+        for (offset, piece) in pieces {
+            let mut data = self.chunks.concat();
+            data[(offset - start_offset) as usize..][..piece.len()].copy_from_slice(&piece);
+            self.chunks = vec![data.into()];
+        }
+    }
 }
 
 /// Splits `range` at block boundaries into ranges that one request can carry.
@@ -74,12 +97,24 @@ impl ReadTarget {
     }
 }
 
-/// The result of trying the members of one configuration.
-enum RoundOutcome {
-    Succeeded(ReadResult),
+/// The reason why trying the members of one configuration, and then the holders, has no result.
+enum RoundFailure {
+    Permanent(DataError),
+    /// The fragments of a selected extent may have been released.
+    Outdated,
     Unavailable,
     Unreachable,
     Unreadable,
+}
+
+/// What a read remembers of the selections whose coded extents it could not decode.
+#[derive(Default)]
+struct DecodingFailures {
+    versions: BTreeSet<Version>,
+    /// Whether the next selection must be confirmed. A replaced member keeps descriptors of released fragments.
+    needs_confirmation: bool,
+    /// Empty unless [`Safeguard::WholeReadRetry`] is disabled.
+    retained_pieces: Vec<Piece>,
 }
 
 impl StorageClient {
@@ -103,38 +138,75 @@ impl StorageClient {
         let group = target.layout.get_group(target.offset, self.get_routing(Epoch(0)).await.routes.len() as u32);
         let mut backoff = create_backoff();
         let (mut unreadable_round_count, mut deadline) = (0, None);
+        let mut failures = DecodingFailures::default();
         while unreadable_round_count < MAX_UNREADABLE_ROUND_COUNT {
             let (map, route) = self.wait_for_route(group).await;
-            let outcome = tokio::select! {
+            let mut target = target;
+            target.reader.saved_generation.take_if(|_| failures.needs_confirmation);
+            let selection = tokio::select! {
                 biased;
-                outcome = self.read_from_members(&map, route, target) => outcome?,
+                selection = self.read_from_members(&map, route, target) => selection,
                 () = self.wait_for_route_change(group, route) => continue,
             };
-            match outcome {
-                RoundOutcome::Succeeded(result) => {
-                    self.update_statistics(|statistics| statistics.read_bytes += result.data.len() as u64);
-                    return Ok(result);
-                }
-                RoundOutcome::Unreadable => unreadable_round_count += 1,
-                RoundOutcome::Unreachable => {
+            // A group with too few members may answer only under the lease.
+            failures.needs_confirmation = false;
+            match async { self.complete_selection(selection?, target, &mut failures).await }.await {
+                Ok(result) => return Ok(result),
+                Err(RoundFailure::Permanent(error)) => return Err(error),
+                Err(RoundFailure::Outdated) => continue,
+                Err(RoundFailure::Unreadable) => unreadable_round_count += 1,
+                Err(RoundFailure::Unreachable) => {
                     let now = tokio::time::Instant::now();
                     if now > *deadline.get_or_insert(now + UNREACHABLE_TIMEOUT) {
                         break;
                     }
                 }
-                RoundOutcome::Unavailable => {}
+                Err(RoundFailure::Unavailable) => {}
             }
             self.wait_before_retry(map.epoch, &mut backoff).await;
         }
         Err(DataError::Unreadable)
     }
 
+    /// Adds the bytes of the coded extents to `selection`. After a failure, the whole read must be repeated.
+    async fn complete_selection(
+        &self,
+        selection: Selection,
+        target: ReadTarget,
+        failures: &mut DecodingFailures,
+    ) -> Result<ReadResult, RoundFailure> {
+        if target.omit_payload {
+            return Ok(selection.into_result(Vec::new()));
+        }
+        let (version, failure) =
+            match self.read_coded_extents(&selection.response.coded_extents, target.reader.session_id).await {
+                Ok(coded_pieces) => {
+                    self.update_statistics(|statistics| statistics.read_bytes += target.length);
+                    let mut result = selection.into_result(coded_pieces);
+                    result.overwrite_pieces(target.offset, std::mem::take(&mut failures.retained_pieces));
+                    return Ok(result);
+                }
+                Err((_, CodedReadError::Failed(error))) => return Err(RoundFailure::Permanent(error)),
+                Err((version, CodedReadError::Unreadable)) => (version, RoundFailure::Unreadable),
+                Err((version, CodedReadError::Unreachable)) => (version, RoundFailure::Unreachable),
+            };
+        record_coverage("coded read: repeated");
+        failures.needs_confirmation = is_safeguard_enabled(Safeguard::ConfirmedReadRetry);
+        if !is_safeguard_enabled(Safeguard::WholeReadRetry) {
+            failures.retained_pieces = selection.pieces;
+        }
+        let lacks_confirmation = failures.needs_confirmation && target.reader.saved_generation.is_some();
+        Err(match (failures.versions.insert(version), lacks_confirmation) {
+            (false, false) => failure,
+            _ => RoundFailure::Outdated,
+        })
+    }
+
     /// Returns the members in order of preference, each with permission to redirect. The primary wins a tie.
     fn rank_members(&self, map: &RoutingMap, route: Route) -> VecDeque<(ServerId, bool)> {
         let mut ranked_members = route.members.map(|server_id| {
             let is_down = map.servers.get(&server_id).is_none_or(|server| !server.is_up);
-            let is_cut_off = self.shared.links.get_link(server_id).get_failure(server_id).is_some();
-            ((is_down, is_cut_off, self.get_load(server_id).estimate_load_bytes()), server_id)
+            ((is_down, self.is_cut_off(server_id), self.get_load(server_id).estimate_load_bytes()), server_id)
         });
         ranked_members.sort_by_key(|(rank, _)| *rank);
         ranked_members.into_iter().map(|(_, server_id)| (server_id, true)).collect()
@@ -145,7 +217,7 @@ impl StorageClient {
         map: &RoutingMap,
         route: Route,
         target: ReadTarget,
-    ) -> Result<RoundOutcome, DataError> {
+    ) -> Result<Selection, RoundFailure> {
         let mut candidates = self.rank_members(map, route);
         let mut attempts = FuturesUnordered::new();
         let (mut failed_outcome, mut hedge_turn) = (None, None);
@@ -167,15 +239,15 @@ impl StorageClient {
                 () = wait_for_hedge => Err(()),
             };
             let (server_id, may_redirect, failure) = match result {
-                Ok(Some((.., Ok(result)))) => return Ok(RoundOutcome::Succeeded(result)),
+                Ok(Some((.., Ok(selection)))) => return Ok(selection),
                 Ok(Some((server_id, may_redirect, Err(failure)))) => (server_id, may_redirect, failure),
                 // While all members are merely slow, a new round would only add to their load.
                 Err(_) if !candidates.is_empty() || failed_outcome.is_none() => continue,
-                Ok(None) | Err(_) => return Ok(failed_outcome.unwrap_or(RoundOutcome::Unavailable)),
+                Ok(None) | Err(_) => return Err(failed_outcome.unwrap_or(RoundFailure::Unavailable)),
             };
-            failure.check_retryable()?;
+            failure.check_retryable().map_err(RoundFailure::Permanent)?;
             match failure {
-                Failure::Refused(Refusal::StaleEpoch { .. }) => return Ok(RoundOutcome::Unavailable),
+                Failure::Refused(Refusal::StaleEpoch { .. }) => return Err(RoundFailure::Unavailable),
                 Failure::Refused(Refusal::Redirect { server_id: complete_id }) if may_redirect => {
                     record_coverage("read: redirected");
                     self.get_load(server_id).record_backfill_state(true);
@@ -183,10 +255,10 @@ impl StorageClient {
                     candidates.push_back((server_id, false));
                 }
                 Failure::Refused(Refusal::DataUnreadable | Refusal::ChecksumMismatch) => {
-                    failed_outcome = Some(RoundOutcome::Unreadable);
+                    failed_outcome = Some(RoundFailure::Unreadable);
                 }
-                Failure::Refused(Refusal::DataUnreachable) => failed_outcome = Some(RoundOutcome::Unreachable),
-                _ => failed_outcome = failed_outcome.or(Some(RoundOutcome::Unavailable)),
+                Failure::Refused(Refusal::DataUnreachable) => failed_outcome = Some(RoundFailure::Unreachable),
+                _ => failed_outcome = failed_outcome.or(Some(RoundFailure::Unavailable)),
             }
         }
     }
@@ -196,32 +268,35 @@ impl StorageClient {
         destination: Destination<'_>,
         ReadTarget { layout, offset, length, reader: Reader { session_id, saved_generation }, omit_payload }: ReadTarget,
         may_redirect: bool,
-    ) -> Result<ReadResult, Failure> {
+    ) -> Result<Selection, Failure> {
         let fence = destination.build_fence(session_id);
         let request =
             Read { fence, layout, offset, length: length as u32, may_redirect, omit_payload, saved_generation };
         let load = self.get_load(destination.server_id);
         let reservation = load.reserve_read_lane(length);
-        let mut call = {
-            // A connection runs on the thread on which it is opened.
-            let executor = get_read_executor(destination.server_id.0 as usize);
-            let _runtime_context = executor.enter();
-            self.start_call(destination, reservation.lane, &request, Payload::default())?
-        };
+        let mut call = self.start_read_call(destination, &reservation, &request)?;
         let Reply { response, payload } = self.receive_reply(&mut call, REPLY_TIMEOUT).await?;
         load.record_backfill_state(response.is_backfilling);
-        let expected_length = if omit_payload { 0 } else { length };
-        if payload.len() as u64 != expected_length || compute_checksums(offset, &payload) != response.checksums {
+        if omit_payload {
+            return Ok(Selection { response, pieces: Vec::new() });
+        }
+        Selection::from_reply(offset..offset + length, response, payload).ok_or_else(|| {
             record_coverage("read: client detected a checksum mismatch");
             tracing::warn!(server_id = %destination.server_id, offset, length, "a read does not match its checksums");
-            return Err(Failure::Refused(Refusal::ChecksumMismatch));
-        }
-        Ok(ReadResult {
-            data: payload,
-            data_end_offset: response.data_end_offset,
-            stored_bytes: response.stored_bytes,
-            generation: response.generation,
+            Failure::Refused(Refusal::ChecksumMismatch)
         })
+    }
+
+    fn start_read_call<M: Relayable>(
+        &self,
+        destination: Destination<'_>,
+        reservation: &LaneReservation,
+        request: &M,
+    ) -> Result<LinkCall<M>, Failure> {
+        // A connection runs on the thread on which it is opened.
+        let executor = get_read_executor(destination.server_id.0 as usize);
+        let _runtime_context = executor.enter();
+        self.start_call(destination, reservation.lane, request, Payload::default())
     }
 }
 

@@ -1,21 +1,25 @@
 //! The writes of one session. Each write has a task that repeats its attempts until it is saved or has failed.
 
+mod coded;
 mod data;
 mod ordering;
+mod put;
 mod retry;
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use epochfs_map::{Layout, Route};
 use epochfs_protocol::metadata::Timestamp;
 use epochfs_protocol::storage::{Refusal, Write, WriteContent, WriteStage};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_transport::Payload;
-use epochfs_types::{DataId, Epoch, Generation, GroupIndex, RequestId, SessionId};
+use epochfs_types::{DataId, Descriptor, Epoch, Generation, GroupIndex, RequestId, SessionId};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
+use self::coded::{CodedWrite, CodingError};
 pub use self::data::WriteData;
 use self::ordering::{Footprint, WriteOrder};
 use self::retry::{Retry, RetryState};
@@ -51,7 +55,7 @@ pub enum WriteEvent {
     ConfirmationRequired(oneshot::Sender<()>),
     /// Every later read returns the write. This event occurs at most once, and always before a successful finish.
     Acknowledged(Generation),
-    /// The write is saved on three servers, or has failed. This event is the last.
+    /// The write is saved, or has failed. This event is the last.
     Finished(Result<(), DataError>),
 }
 
@@ -65,16 +69,19 @@ struct Shared {
     client: StorageClient,
     session_id: SessionId,
     group_count: u32,
+    min_coded_bytes: u64,
     order: Mutex<WriteOrder<oneshot::Sender<()>>>,
     is_evicted: watch::Sender<bool>,
 }
 
 impl Writer {
     /// Creates the writer of `session_id`, once `client` has a map. A session must have only one.
-    pub async fn new(client: StorageClient, session_id: SessionId) -> Self {
+    ///
+    /// It codes the writes of at least `min_coded_bytes` that are not shared, if the map allows that.
+    pub async fn new(client: StorageClient, session_id: SessionId, min_coded_bytes: u64) -> Self {
         let group_count = client.get_routing(Epoch(0)).await.routes.len() as u32;
         let (order, is_evicted) = Default::default();
-        Self { shared: Arc::new(Shared { client, session_id, group_count, order, is_evicted }) }
+        Self { shared: Arc::new(Shared { client, session_id, group_count, min_coded_bytes, order, is_evicted }) }
     }
 
     /// Starts a write that is not empty, and reports its progress to `observer`. The caller bounds the unsaved bytes.
@@ -87,10 +94,11 @@ impl Writer {
         send_start_signals(start_signal);
         let writer = self.clone();
         spawn(async move {
-            let (content, payload) = data.encode_content();
-            let retry_state = RetryState::new(target.shared_write_time.is_some(), payload.len() as u64);
-            let write = PendingWrite { request_id, target, group, offset, content, payload };
-            let mut task = WriteTask { shared: &writer.shared, write, retry_state, observer, is_acknowledged: false };
+            let (content, chunks) = data.encode_content();
+            let write = PendingWrite { request_id, target, group, offset, content, chunks };
+            let (shared, retry_state) = (&*writer.shared, write.create_retry_state());
+            let mut task =
+                WriteTask { shared, write, coded_write: None, retry_state, observer, is_acknowledged: false };
             let result = tokio::select! {
                 biased;
                 () = writer.wait_evicted() => Err(DataError::Evicted),
@@ -137,6 +145,12 @@ impl Writer {
     }
 }
 
+impl Shared {
+    fn is_coded_length(&self, payload_bytes: u64) -> bool {
+        payload_bytes >= self.min_coded_bytes && self.client.shared.routing.get_map().placement.get_width().is_some()
+    }
+}
+
 fn send_start_signals(start_signals: impl IntoIterator<Item = oneshot::Sender<()>>) {
     for start_signal in start_signals {
         // The write has already failed if its session was evicted.
@@ -149,13 +163,27 @@ struct PendingWrite {
     target: WriteTarget,
     group: GroupIndex,
     offset: u64,
+    /// That of a replicated write.
     content: WriteContent,
-    payload: Payload,
+    chunks: Vec<Bytes>,
+}
+
+impl PendingWrite {
+    fn get_payload_bytes(&self) -> u64 {
+        self.chunks.iter().map(|chunk| chunk.len() as u64).sum()
+    }
+
+    /// Returns the state before the first replicated attempt.
+    fn create_retry_state(&self) -> RetryState {
+        RetryState::new(self.target.shared_write_time.is_some(), self.get_payload_bytes())
+    }
 }
 
 struct WriteTask<'a, O> {
     shared: &'a Shared,
     write: PendingWrite,
+    /// `None` if the next attempt is replicated.
+    coded_write: Option<Box<CodedWrite>>,
     retry_state: RetryState,
     observer: O,
     is_acknowledged: bool,
@@ -171,14 +199,16 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
         }
         let (client, group) = (&self.shared.client, self.write.group);
         let mut backoff = create_backoff();
+        self.start_coding();
         loop {
+            let descriptor = self.prepare_descriptor().await?;
             let (map, route) = client.wait_for_route(group).await;
             let attempt_epoch = map.epoch;
             drop(map);
             self.confirm_route(route).await?;
             let result = tokio::select! {
                 biased;
-                result = self.make_attempt(route) => Some(result),
+                result = self.make_attempt(route, descriptor) => Some(result),
                 () = client.wait_for_route_change(group, route) => None,
             };
             match result {
@@ -186,7 +216,13 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
                 Some(Err(Failure::Refused(Refusal::StaleGeneration { generation }))) => {
                     self.replace_generation(generation).await?;
                 }
+                Some(Err(Failure::Refused(Refusal::Fenced))) if self.coded_write.is_some() => self.abandon_coding(),
                 Some(Err(failure)) => {
+                    if let (Failure::Refused(Refusal::StaleReceipt), Some(coded_write)) =
+                        (&failure, &mut self.coded_write)
+                    {
+                        coded_write.expire_receipts();
+                    }
                     if self.retry_state.apply_failure(&failure)? == Retry::AfterBackoff {
                         client.wait_before_retry(attempt_epoch, &mut backoff).await;
                     }
@@ -196,14 +232,62 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
                     self.retry_state.record_interruption();
                 }
             }
-            let resent_bytes = if self.retry_state.needs_payload() { self.write.payload.len() as u64 } else { 0 };
+            let has_payload = self.retry_state.needs_payload() && self.coded_write.is_none();
+            let resent_bytes = if has_payload { self.write.get_payload_bytes() } else { 0 };
             client.update_statistics(|statistics| {
                 statistics.resent_write_count += 1;
                 statistics.resent_bytes += resent_bytes;
             });
         }
-        client.update_statistics(|statistics| statistics.written_bytes += self.write.payload.len() as u64);
+        let payload_bytes = self.write.get_payload_bytes();
+        client.update_statistics(|statistics| {
+            statistics.written_bytes += payload_bytes;
+            statistics.coded_bytes += if self.coded_write.is_some() { payload_bytes } else { 0 };
+        });
         Ok(())
+    }
+
+    /// Encodes the write, if its lease, its length and the map allow that.
+    fn start_coding(&mut self) {
+        let (Shared { client, session_id, .. }, write) = (self.shared, &self.write);
+        if let WriteContent::Data(ranges) = &write.content
+            && write.target.shared_write_time.is_none()
+            && self.shared.is_coded_length(write.get_payload_bytes())
+            && let Some(coded_write) = CodedWrite::encode((client, *session_id), write, ranges, &write.chunks)
+        {
+            self.coded_write = Some(Box::new(coded_write));
+            // A commit has no payload.
+            self.retry_state = RetryState::new(false, 0);
+        }
+    }
+
+    /// Makes all further attempts replicated. They keep the request ID, because a commit may still take effect.
+    fn abandon_coding(&mut self) {
+        record_coverage("coded write: replicated instead");
+        let (client, width) = (&self.shared.client, self.coded_write.take().map(|write| write.get_width()));
+        client.update_statistics(|statistics| statistics.coding_fallback_count += 1);
+        self.retry_state = self.write.create_retry_state();
+        if !is_safeguard_enabled(Safeguard::FallbackRequestId) {
+            self.write.request_id = self.shared.order.lock().allocate_request_id();
+        }
+        if !is_safeguard_enabled(Safeguard::SingleEncoding)
+            && client.shared.routing.get_map().placement.get_width() != width
+        {
+            self.start_coding();
+        }
+    }
+
+    /// Returns the descriptor of the next attempt, if that is a commit.
+    async fn prepare_descriptor(&mut self) -> Result<Option<Descriptor>, DataError> {
+        while let Some(coded_write) = self.coded_write.as_mut().filter(|_| self.retry_state.needs_payload()) {
+            // The future is large, and the tasks of small writes do not need it.
+            match Box::pin(coded_write.collect_receipts()).await {
+                Ok(descriptor) => return Ok(Some(descriptor)),
+                Err(CodingError::Abandoned) => self.abandon_coding(),
+                Err(CodingError::Failed(error)) => return Err(error),
+            }
+        }
+        Ok(None)
     }
 
     /// Asks the observer for the file's generation, which is at least `generation`.
@@ -227,14 +311,15 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
     }
 
     /// Sends the write to the primary of `route`, and returns when it is saved.
-    async fn make_attempt(&mut self, route: Route) -> Result<(), Failure> {
+    async fn make_attempt(&mut self, route: Route, descriptor: Option<Descriptor>) -> Result<(), Failure> {
         let client = &self.shared.client;
         let PendingWrite {
             request_id, target: WriteTarget { layout, generation, shared_write_time, .. }, offset, ..
         } = self.write;
-        let (content, payload) = match self.retry_state.get_query() {
-            Some(content) => (content, Payload::default()),
-            None => (self.write.content.clone(), self.write.payload.clone()),
+        let (content, payload) = match (self.retry_state.get_query(), descriptor) {
+            (Some(content), _) => (content, Payload::default()),
+            (None, Some(descriptor)) => (WriteContent::Coded(Arc::new(descriptor)), Payload::default()),
+            (None, None) => (self.write.content.clone(), self.write.chunks.iter().cloned().collect()),
         };
         let (server_id, payload_bytes) = (route.members[0], payload.len() as u64);
         let load = client.get_load(server_id);

@@ -29,6 +29,16 @@ pub enum Safeguard {
     ReceiptEpoch,
     /// A primary refuses the commit of a request whose fragments it may have released.
     CommitFence,
+    /// The replicated write that replaces a coded one keeps its request ID.
+    FallbackRequestId,
+    /// A write is not encoded again when the width changes.
+    SingleEncoding,
+    /// A holder's refusal never fails a write.
+    HolderRefusalFallback,
+    /// A read that cannot decode an extent discards all bytes of its selection.
+    WholeReadRetry,
+    /// The repetition of such a read is confirmed, also under a lease.
+    ConfirmedReadRetry,
     /// A former member is released only when three members are complete.
     ReleaseRule,
     /// The status counts the copies of data that was written before a group's last release.

@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 
 use super::{Inode, split_range};
 use crate::Error;
-use crate::extent_map::{ExtentMap, slice_chunks};
+use crate::extent_map::{ExtentMap, get_total_length, slice_chunks};
 use crate::read_ahead::{PREFETCH_UNIT_BYTES, ReadPlan};
 use crate::read_cache::{Entries, Fetch};
 
@@ -79,8 +79,8 @@ impl Inode {
     ) -> Result<ExtentMap, Error> {
         let mut extents = ExtentMap::default();
         for (offset, fetch) in self.start_fetches(layout, size, range, plan) {
-            let data = fetch.await.inspect_err(|_| self.discard_cached_data())?;
-            extents.insert_chunks(offset, &[data], range);
+            let chunks = fetch.await.inspect_err(|_| self.discard_cached_data())?;
+            extents.insert_chunks(offset, &chunks, range);
         }
         Ok(extents)
     }
@@ -122,7 +122,7 @@ impl Inode {
             let (session, request_range) = (self.session.clone(), piece.clone());
             let read = async move {
                 let result = session.resources.storage.read(layout, request_range, reader).await;
-                Ok(session.observe_result(result)?.data)
+                Ok(session.observe_result(result)?.chunks.into())
             };
             let fetch = future::lazy(move |_| start_task(read)).flatten().boxed().shared();
             entries.insert_entry(self.id, piece, fetch.clone());
@@ -164,7 +164,7 @@ impl Inode {
             };
             let is_shrunk = results.iter().any(|result| result.generation > contents.generation);
             let valid_end = get_valid_end(range.start, bounds.get_confirmed_size(storage.get_epoch()), &results);
-            let chunks = Vec::from_iter(results.into_iter().map(|result| result.data));
+            let chunks = Vec::from_iter(results.into_iter().flat_map(|result| result.chunks));
             if is_shrunk {
                 record_coverage("read: retried after a truncation");
             } else if valid_end == range.end || current_size.is_some_and(|size| size <= valid_end) {
@@ -193,7 +193,7 @@ fn split_into_fetches(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
 /// Returns the offset up to which `results`, which start at `offset`, hold file data or holes inside the file.
 fn get_valid_end(mut offset: u64, known_size: u64, results: &[ReadResult]) -> u64 {
     for result in results {
-        let piece_end = offset + result.data.len() as u64;
+        let piece_end = offset + get_total_length(&result.chunks);
         offset = result.data_end_offset.max(known_size).clamp(offset, piece_end);
         if offset < piece_end {
             break;
@@ -211,7 +211,8 @@ mod tests {
     #[test]
     fn hole_beyond_the_known_size_ends_the_valid_bytes() {
         let build_result = |data_end_offset| ReadResult {
-            data: vec![0; 10].into(),
+            chunks: vec![vec![0; 10].into()],
+            is_coded: false,
             data_end_offset,
             stored_bytes: 0,
             generation: Generation(0),

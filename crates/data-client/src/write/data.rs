@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use epochfs_protocol::storage::WriteContent;
-use epochfs_transport::Payload;
 use epochfs_types::PayloadRanges;
 
 /// What a write stores.
@@ -37,12 +36,12 @@ impl WriteData {
     }
 
     /// Returns the message content and the payload.
-    pub(super) fn encode_content(self) -> (WriteContent, Payload) {
+    pub(super) fn encode_content(self) -> (WriteContent, Vec<Bytes>) {
         match self {
             Self::Chunks { ranges, chunks } => {
-                (WriteContent::Data(PayloadRanges::from_chunks(ranges, &chunks)), chunks.into_iter().collect())
+                (WriteContent::Data(PayloadRanges::from_chunks(ranges, &chunks)), chunks)
             }
-            Self::Zeros(range) => (WriteContent::Zeros { length: range.end - range.start }, Payload::default()),
+            Self::Zeros(range) => (WriteContent::Zeros { length: range.end - range.start }, Vec::new()),
         }
     }
 }

@@ -42,10 +42,14 @@ impl<S> Default for WriteOrder<S> {
 }
 
 impl<S> WriteOrder<S> {
+    pub fn allocate_request_id(&mut self) -> RequestId {
+        self.next_request_id.0 += 1;
+        RequestId(self.next_request_id.0 - 1)
+    }
+
     /// Adds a write. It returns `start_signal` if the write may start now; otherwise [`Self::settle_write`] will.
     pub fn add_write(&mut self, footprint: Footprint, start_signal: S) -> (RequestId, Option<S>) {
-        let request_id = self.next_request_id;
-        self.next_request_id.0 += 1;
+        let request_id = self.allocate_request_id();
         let last_writes = self.last_writes.entry((footprint.data_id, footprint.group)).or_default();
         let mut predecessor_count = 0;
         for (_, predecessor_id) in footprint.ranges.iter().flat_map(|range| last_writes.overlapping(range)) {

@@ -38,7 +38,7 @@ async fn next_read_avoids_a_member_that_is_receiving_backfill() {
         assert_eq!(received.server_index, expected_index);
         let response = ReadResponse { is_backfilling, ..create_response() };
         received.responder.send_with_payload(&Ok(response), bytes::Bytes::from_static(DATA).into());
-        assert_eq!(read.await.unwrap().data, DATA);
+        assert_eq!(read.await.unwrap().chunks, [DATA]);
     }
 }
 
@@ -51,7 +51,7 @@ async fn read_skips_a_corrupt_reply_and_a_silent_member() {
     let last = receive_next(&mut servers.reads).await;
     assert_eq!(last.server_index, 2);
     send_payload(last.responder, DATA);
-    assert_eq!(read.await.unwrap().data, DATA);
+    assert_eq!(read.await.unwrap().chunks, [DATA]);
 }
 
 #[tokio::test]
@@ -67,7 +67,7 @@ async fn overdue_reads_are_repeated_one_at_a_time() {
     tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     requests.into_iter().for_each(|request| send_payload(request.responder, DATA));
     for read in reads {
-        assert_eq!(read.await.unwrap().data, DATA);
+        assert_eq!(read.await.unwrap().chunks, [DATA]);
     }
     assert!(servers.reads.len() < 16, "{} more of 32 reads were repeated", servers.reads.len());
 }
@@ -85,7 +85,7 @@ async fn incomplete_member_serves_the_read_when_the_complete_ones_fail() {
     let last = receive_next(&mut servers.reads).await;
     assert_eq!((last.server_index, last.request.message.may_redirect), (0, false));
     send_payload(last.responder, DATA);
-    assert_eq!(read.await.unwrap().data, DATA);
+    assert_eq!(read.await.unwrap().chunks, [DATA]);
 }
 
 #[tokio::test]
@@ -110,5 +110,5 @@ async fn read_waits_for_the_servers_that_have_its_data() {
         receive_next(&mut servers.reads).await.responder.send(&Err(Refusal::DataUnreachable));
     }
     send_payload(receive_next(&mut servers.reads).await.responder, DATA);
-    assert_eq!(read.await.unwrap().data, DATA);
+    assert_eq!(read.await.unwrap().chunks, [DATA]);
 }

@@ -9,7 +9,7 @@ type Events = mpsc::UnboundedReceiver<WriteEvent>;
 
 async fn start_writer() -> (Servers, Writer) {
     let servers = Servers::start().await;
-    let writer = Writer::new(servers.client.clone(), SessionId(1)).await;
+    let writer = Writer::new(servers.client.clone(), SessionId(1), u64::MAX).await;
     (servers, writer)
 }
 

@@ -1,0 +1,117 @@
+//! Reads of coded extents from their holders.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_codec::Geometry;
+use epochfs_protocol::coding::ReadFragment;
+use epochfs_protocol::storage::Refusal;
+use epochfs_transport::Reply;
+use epochfs_types::{Checksums, Descriptor, SessionId, compute_checksums};
+use tokio::time::{Instant, sleep};
+
+use super::decoding::{FragmentSource, decode_ranges, reject_descriptor};
+use crate::client::{Destination, REPLY_TIMEOUT};
+use crate::error::Failure;
+use crate::{CodedReadError, DataError, StorageClient};
+
+/// After this time without a reply, a read decodes from other fragments, if [`Holders::wait_for_hedge`] allows it.
+const HEDGE_DELAY: Duration = Duration::from_millis(250);
+
+impl StorageClient {
+    /// Calls [`decode_ranges`] with this client's connections. It repeats a request only after a refusal of its epoch.
+    pub async fn read_coded_ranges(
+        &self,
+        descriptor: &Descriptor,
+        ranges: &[Range<u64>],
+        session_id: Option<SessionId>,
+    ) -> Result<Vec<Vec<Bytes>>, CodedReadError> {
+        decode_ranges(descriptor, ranges, &Holders::new(self, descriptor, session_id)).await
+    }
+
+    /// Returns the whole fragment `index` as its holder stores it.
+    pub async fn read_fragment(&self, descriptor: &Descriptor, index: usize) -> Result<Bytes, CodedReadError> {
+        let geometry = Geometry::from_descriptor(descriptor).filter(|_| index < descriptor.receipts.len());
+        let length = geometry.ok_or_else(|| reject_descriptor(descriptor))?.get_fragment_bytes();
+        let (data, checksums) = Holders::new(self, descriptor, None).read_part(index, 0..length).await?;
+        // The holder has verified the bytes, so a mismatch does not show that the fragment is corrupt.
+        if compute_checksums(0, &data) == checksums { Ok(data) } else { Err(CodedReadError::Unreachable) }
+    }
+}
+
+/// The holders of one descriptor, during one read.
+struct Holders<'a> {
+    client: &'a StorageClient,
+    descriptor: &'a Descriptor,
+    session_id: Option<SessionId>,
+    start_time: Instant,
+}
+
+impl<'a> Holders<'a> {
+    fn new(client: &'a StorageClient, descriptor: &'a Descriptor, session_id: Option<SessionId>) -> Self {
+        Self { client, descriptor, session_id, start_time: Instant::now() }
+    }
+}
+
+impl FragmentSource for Holders<'_> {
+    fn should_avoid(&self, index: usize) -> bool {
+        let server_id = self.descriptor.receipts[index].server_id;
+        self.client.shared.routing.get_map().servers.get(&server_id).is_some_and(|server| !server.is_up)
+            || self.client.get_load(server_id).is_slow_holder()
+    }
+
+    /// Decoding reads up to k times the bytes, and in a busy pool every holder is slow. One read at a time therefore
+    /// tries it, and the others follow only if that one has found their holders silent.
+    async fn wait_for_hedge(&self, awaited_indexes: &[usize]) {
+        loop {
+            sleep(HEDGE_DELAY).await;
+            if awaited_indexes.iter().all(|index| self.should_avoid(*index)) {
+                return;
+            }
+            let mut last_time = self.client.shared.last_decoding_hedge_time.lock();
+            if last_time.is_none_or(|time| time.elapsed() >= HEDGE_DELAY) {
+                *last_time = Some(Instant::now());
+                return;
+            }
+        }
+    }
+
+    fn record_recovery(&self, awaited_indexes: &[usize]) {
+        self.client.update_statistics(|statistics| statistics.decoded_read_count += 1);
+        for index in awaited_indexes.iter().filter(|_| self.start_time.elapsed() >= HEDGE_DELAY) {
+            self.client.get_load(self.descriptor.receipts[*index].server_id).record_unanswered_read(self.start_time);
+        }
+    }
+
+    async fn read_part(&self, index: usize, range: Range<usize>) -> Result<(Bytes, Checksums), CodedReadError> {
+        let Self { client, descriptor, session_id, .. } = *self;
+        let (key, receipt) = (descriptor.get_fragment_key(index), descriptor.receipts[index]);
+        let (offset, length, load) = (range.start as u32, range.len() as u32, client.get_load(receipt.server_id));
+        let reservation = load.reserve_read_lane(length.into());
+        loop {
+            let map = client.get_routing(receipt.epoch).await;
+            if !map.servers.contains_key(&receipt.server_id) {
+                return Err(CodedReadError::Unreadable);
+            }
+            let destination = Destination { map: &map, server_id: receipt.server_id };
+            let request = ReadFragment { fence: destination.build_fence(session_id), key, offset, length };
+            let call = client.start_read_call(destination, &reservation, &request);
+            drop(map);
+            match async { client.receive_reply(&mut call?, REPLY_TIMEOUT).await }.await {
+                Ok(Reply { response: checksums, payload: data }) if data.len() == range.len() => {
+                    load.record_fragment_reply();
+                    return Ok((data, checksums));
+                }
+                Err(Failure::Refused(Refusal::StaleEpoch { .. })) => {}
+                // A fragment of another length makes the range invalid.
+                Ok(_)
+                | Err(Failure::Refused(Refusal::FragmentMissing | Refusal::DataUnreadable | Refusal::Invalid(_))) => {
+                    return Err(CodedReadError::Unreadable);
+                }
+                Err(Failure::Refused(Refusal::Evicted)) => return Err(DataError::Evicted.into()),
+                Err(_) => return Err(CodedReadError::Unreachable),
+            }
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! The fragments of one coded write: their puts, the renewal of their receipts, and the choice of a spare.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use epochfs_codec::{EncodedFragment, encode_payload};
+use epochfs_map::{Layout, RoutingMap};
+use epochfs_protocol::storage::Refusal;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
+use epochfs_types::{Descriptor, Epoch, PARITY_COUNT, PayloadRanges, Receipt, ServerId, SessionId};
+use futures::StreamExt;
+use futures::future::{AbortHandle, abortable};
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep_until};
+
+use super::PendingWrite;
+use super::put::Put;
+use crate::client::OVERDUE_DELAY;
+use crate::error::Failure;
+use crate::routing::get_route;
+use crate::{DataError, StorageClient};
+
+/// Number of commits whose receipts the primary may refuse before the write is replicated.
+const MAX_REFUSAL_COUNT: u32 = 3;
+/// A put *lags* once its holder has answered no put for this time plus twice the time of the write's other puts.
+const MIN_LAG_TIME: Duration = Duration::from_millis(500);
+/// Without a spare, a put may lag this many times as long, because a replicated write triples the load.
+const FALLBACK_LAG_FACTOR: u32 = 4;
+
+/// The reason why a write has no descriptor.
+pub(super) enum CodingError {
+    /// The write must be replicated, with the same request ID.
+    Abandoned,
+    /// The write has failed.
+    Failed(DataError),
+}
+
+enum PutState {
+    Unsent,
+    Running(AbortHandle),
+    Stored(Receipt),
+    /// The holder has issued a receipt that the primary would refuse.
+    Expired,
+}
+
+/// Invariant: the fragments, and so the width, never change.
+pub(super) struct CodedWrite {
+    client: StorageClient,
+    layout: Layout,
+    offset: u64,
+    /// It has no receipts.
+    descriptor: Descriptor,
+    fragments: Arc<[EncodedFragment]>,
+    holder_ids: Vec<ServerId>,
+    states: Vec<PutState>,
+    has_used_spare: bool,
+    refusal_count: u32,
+}
+
+impl CodedWrite {
+    /// Encodes `chunks`, which `ranges` describes. Returns `None` if the map has no holders.
+    pub fn encode(
+        (client, session_id): (&StorageClient, SessionId),
+        &PendingWrite { request_id, target, group, offset, .. }: &PendingWrite,
+        ranges: &PayloadRanges,
+        chunks: &[Bytes],
+    ) -> Option<Self> {
+        let (layout, data_id) = (target.layout, target.layout.data_id);
+        let holder_ids = client.shared.routing.get_map().placement.select_holders(&layout, offset)?;
+        let fragments = encode_payload(ranges, chunks, holder_ids.len()).into();
+        let (ranges, receipts, commit_time) = (ranges.clone(), Vec::new(), SystemTime::UNIX_EPOCH);
+        Some(Self {
+            client: client.clone(),
+            layout,
+            offset,
+            descriptor: Descriptor { group, data_id, session_id, request_id, ranges, receipts, commit_time },
+            fragments,
+            states: holder_ids.iter().map(|_| PutState::Unsent).collect(),
+            holder_ids,
+            has_used_spare: false,
+            refusal_count: 0,
+        })
+    }
+
+    pub fn get_width(&self) -> usize {
+        self.fragments.len()
+    }
+
+    /// Records that the primary has refused the receipts.
+    pub fn expire_receipts(&mut self) {
+        self.refusal_count += 1;
+        self.states.fill_with(|| PutState::Expired);
+    }
+
+    /// Puts and renews fragments until all receipts are valid in the client's map. It is not cancel-safe.
+    pub async fn collect_receipts(&mut self) -> Result<Descriptor, CodingError> {
+        if self.refusal_count >= MAX_REFUSAL_COUNT {
+            record_coverage("coded write: refused too often");
+            return Err(CodingError::Abandoned);
+        }
+        let (client, fragments, start_time) = (self.client.clone(), self.fragments.clone(), Instant::now());
+        let (mut puts, mut lag_time) = (FuturesUnordered::new(), None);
+        let mut epoch = self.apply_map(&client.shared.routing.get_map())?;
+        loop {
+            for (index, state) in self.states.iter_mut().enumerate() {
+                if matches!(state, PutState::Unsent | PutState::Expired) {
+                    let (key, holder_id) = (self.descriptor.get_fragment_key(index), self.holder_ids[index]);
+                    let put = Put { client: &client, holder_id, key, fragment: &fragments[index] };
+                    let is_renewal = matches!(state, PutState::Expired);
+                    let (put, handle) = abortable(async move { (index, put.obtain_receipt(is_renewal).await) });
+                    puts.push(put);
+                    *state = PutState::Running(handle);
+                }
+            }
+            match self.iter_running_indexes().count() {
+                0 => return Ok(self.build_descriptor()),
+                1..=PARITY_COUNT if lag_time.is_none() => lag_time = Some(MIN_LAG_TIME + 2 * start_time.elapsed()),
+                _ => {}
+            }
+            tokio::select! {
+                biased;
+                Some(outcome) = puts.next() => {
+                    if let Ok((index, result)) = outcome {
+                        self.apply_result(index, result)?;
+                    }
+                }
+                map = client.shared.routing.wait_until(OVERDUE_DELAY, move |map| map.epoch > epoch) => {
+                    epoch = self.apply_map(&map)?;
+                }
+                index = self.wait_for_lagging_put(lag_time) => {
+                    record_coverage("coded write: put lagged");
+                    self.replace_holder(index)?;
+                }
+            }
+        }
+    }
+
+    fn iter_running_indexes(&self) -> impl Iterator<Item = usize> {
+        (0..self.states.len()).filter(|index| matches!(self.states[*index], PutState::Running(_)))
+    }
+
+    fn build_descriptor(&self) -> Descriptor {
+        let get_receipt = |state: &PutState| match state {
+            PutState::Stored(receipt) => *receipt,
+            _ => unreachable!("every put has finished"),
+        };
+        Descriptor { receipts: self.states.iter().map(get_receipt).collect(), ..self.descriptor.clone() }
+    }
+
+    /// Replaces the holders and expires the receipts that are unsuitable in `map`. Returns its epoch.
+    fn apply_map(&mut self, map: &RoutingMap) -> Result<Epoch, CodingError> {
+        let route_epoch = get_route(map, self.descriptor.group).map_or(Epoch(0), |route| route.epoch);
+        for index in 0..self.states.len() {
+            if !map.placement.is_eligible(self.holder_ids[index]) {
+                record_coverage("coded write: holder became ineligible");
+                self.replace_holder(index)?;
+            }
+            match self.states[index] {
+                PutState::Stored(receipt) if receipt.epoch < route_epoch => self.states[index] = PutState::Expired,
+                // Without a spare, the put takes the link's relay.
+                PutState::Unsent
+                    if self.client.is_cut_off(self.holder_ids[index]) && self.find_spare(index).is_some() =>
+                {
+                    record_coverage("coded write: failed link avoided");
+                    self.replace_holder(index)?;
+                }
+                _ => {}
+            }
+        }
+        Ok(map.epoch)
+    }
+
+    fn apply_result(&mut self, index: usize, result: Result<Receipt, Failure>) -> Result<(), CodingError> {
+        match result {
+            Ok(receipt) => {
+                self.states[index] = PutState::Stored(receipt);
+                Ok(())
+            }
+            Err(Failure::Refused(Refusal::Evicted)) => Err(CodingError::Failed(DataError::Evicted)),
+            Err(Failure::Refused(Refusal::HolderFull | Refusal::FragmentMissing))
+                if !is_safeguard_enabled(Safeguard::HolderRefusalFallback) =>
+            {
+                Err(CodingError::Failed(DataError::NoSpace))
+            }
+            Err(Failure::Refused(Refusal::FragmentMissing)) => {
+                record_coverage("coded write: renewal failed");
+                Err(CodingError::Abandoned)
+            }
+            Err(failure) => {
+                record_coverage("coded write: put failed");
+                tracing::debug!(server_id = %self.holder_ids[index], %failure, "a put has failed");
+                self.replace_holder(index)
+            }
+        }
+    }
+
+    /// Returns the index of a running put whose holder has been silent for `lag_time`, or longer if it has no spare.
+    async fn wait_for_lagging_put(&self, lag_time: Option<Duration>) -> usize {
+        let Some(lag_time) = lag_time else { return std::future::pending().await };
+        let start_time = Instant::now();
+        let compute_deadline = |index: usize| {
+            let silence_start_time = self.client.get_load(self.holder_ids[index]).get_put_silence_start_time();
+            let factor = if self.find_spare(index).is_some() { 1 } else { FALLBACK_LAG_FACTOR };
+            (silence_start_time.unwrap_or(start_time) + factor * lag_time, index)
+        };
+        loop {
+            let (deadline, index) = self.iter_running_indexes().map(compute_deadline).min().expect("a put is running");
+            if deadline <= Instant::now() {
+                return index;
+            }
+            sleep_until(deadline).await;
+        }
+    }
+
+    fn find_spare(&self, index: usize) -> Option<ServerId> {
+        let placement = &self.client.shared.routing.get_map().placement;
+        placement.select_spare(&self.layout, self.offset, &self.holder_ids, index).filter(|_| !self.has_used_spare)
+    }
+
+    fn replace_holder(&mut self, index: usize) -> Result<(), CodingError> {
+        self.holder_ids[index] = self.find_spare(index).ok_or(CodingError::Abandoned)?;
+        self.has_used_spare = true;
+        if let PutState::Running(handle) = std::mem::replace(&mut self.states[index], PutState::Unsent) {
+            handle.abort();
+        }
+        record_coverage("coded write: spare used");
+        self.client.update_statistics(|statistics| statistics.spare_put_count += 1);
+        Ok(())
+    }
+}
