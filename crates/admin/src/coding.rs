@@ -17,6 +17,12 @@ pub struct CodingView {
     /// Why the width is reduced, or why new writes are replicated.
     pub width_limit: Option<String>,
     pub fragment_bytes: u64,
+    pub coded_bytes: u64,
+    pub due_bytes: u64,
+    pub degraded_bytes: u64,
+    pub damaged_file_count: u64,
+    pub unreported_group_count: u32,
+    pub is_conversion_complete: bool,
 }
 
 impl From<&CodingStatus> for CodingView {
@@ -28,6 +34,12 @@ impl From<&CodingStatus> for CodingView {
             code: status.width.map(format_code),
             width_limit: status.width_limit.as_ref().map(|limit| describe_width_limit(limit, status.width)),
             fragment_bytes: status.fragment_bytes,
+            coded_bytes: status.coded_bytes,
+            due_bytes: status.due_bytes,
+            degraded_bytes: status.degraded_bytes,
+            damaged_file_count: status.damaged_file_count,
+            unreported_group_count: status.unreported_group_count,
+            is_conversion_complete: status.is_conversion_complete,
         }
     }
 }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use epochfs_map::ClusterMap;
 use epochfs_protocol::Method;
 use epochfs_protocol::storage::{Fence, Refusal};
+use epochfs_transport::Reply;
 use epochfs_types::{GroupIndex, ServerId};
 use futures::future::join_all;
 
@@ -27,6 +28,10 @@ pub(crate) type CopyResult<T> = (String, Result<T, String>);
 /// Returns the number of groups that are read together.
 pub(crate) fn get_batch_size(map: &ClusterMap) -> usize {
     BATCH_GROUPS_PER_SERVER * map.servers.len().max(1)
+}
+
+pub(crate) fn is_stale_epoch(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Refusal::StaleEpoch { .. }))
 }
 
 impl AdminClient {
@@ -52,11 +57,11 @@ impl AdminClient {
             self.call_server(map, server_id, build_request(fence, groups.clone()))
         });
         let results = join_all(calls).await;
-        let is_stale = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Refusal::StaleEpoch { .. }));
-        let is_map_stale = results.iter().any(|result| result.as_ref().is_err_and(is_stale));
+        let is_map_stale = results.iter().any(|result| result.as_ref().is_err_and(is_stale_epoch));
         let mut copies: BTreeMap<_, _> = groups.iter().map(|group| (*group, Vec::new())).collect();
         for ((server_id, groups), result) in groups_by_server.iter().zip(results) {
-            let (name, mut summaries) = (get_server_name(map, *server_id), result.map(Vec::into_iter));
+            let (name, mut summaries) =
+                (get_server_name(map, *server_id), result.map(|reply| reply.response.into_iter()));
             for group in groups {
                 let summary = match &mut summaries {
                     Ok(summaries) => summaries.next().ok_or_else(|| "it has no copy".to_owned()),
@@ -71,18 +76,20 @@ impl AdminClient {
         Ok(copies)
     }
 
-    async fn call_server<T, M: Method<Response = Result<T, Refusal>>>(
+    /// Waits for the reply for as long as the map shows the server as up.
+    pub(crate) async fn call_server<T, M: Method<Response = Result<T, Refusal>>>(
         &self,
         map: &ClusterMap,
         server_id: ServerId,
         request: M,
-    ) -> Result<T> {
+    ) -> Result<Reply<T>> {
         let server = map.servers.get(&server_id).filter(|server| server.down_since.is_none()).context("it is down")?;
         let mut call = self.endpoint.get_channel(&server.address, 0).start_call(&request, Default::default());
         // The time of the read grows with the stored bytes, so the request has no fixed timeout.
         loop {
             if let Ok(reply) = tokio::time::timeout(LIVENESS_INTERVAL, call.receive_reply()).await {
-                return Ok(reply?.response?);
+                let Reply { response, payload } = reply?;
+                return Ok(Reply { response: response?, payload });
             }
             let servers = self.get_status().await?.servers;
             let is_up =

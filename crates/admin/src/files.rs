@@ -1,18 +1,25 @@
 //! Relates files to placement groups and servers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use epochfs_map::{ClusterMap, ExistingFiles, Layout};
 use epochfs_protocol::admin::{DiscardLostData, ListCorruptData, ListDamagedGroups};
+use epochfs_protocol::coding::ListDamagedCodedGroups;
 use epochfs_protocol::metadata::{FileCursor, InodeId, ListFiles, PrepareDataLoss, ResolvePath};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use epochfs_types::{DataId, FeatureVersion, GroupIndex, ServerId, Version};
+use epochfs_types::{DataId, FeatureVersion, GroupIndex, PARITY_COUNT, ServerId, Version};
 use serde::Serialize;
 
+use crate::coded_extents::{DegradedExtent, ExtentLists};
 use crate::{AdminClient, Service};
+
+/// Time for which `locate` waits for the primaries. The placement of the copies is useful without them too.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The placement of a file.
 #[derive(Clone, Debug, Serialize)]
@@ -46,22 +53,46 @@ pub struct StripeLocation {
     pub servers: Vec<String>,
     /// Names of the servers that still hold the group's older data, during a migration.
     pub former_servers: Vec<String>,
+    /// The parts that are stored as fragments, and not on the members. `None` if the primary did not list them.
+    pub coded_extents: Option<Vec<CodedLocation>>,
 }
 
-/// A file with stripes in groups in which some data has no copy on a server that is up, or with unrepairable blocks.
+/// The placement of one coded write.
+#[derive(Clone, Debug, Serialize)]
+pub struct CodedLocation {
+    /// The file offsets that later writes have not replaced.
+    pub ranges: Vec<Range<u64>>,
+    /// Names of the servers that hold its fragments. The last two have the parity.
+    pub holders: Vec<String>,
+}
+
+/// A file with stripes in groups in which some data has no copy on a server that is up, with unrepairable blocks,
+/// or with coded extents that have too few fragments.
 #[derive(Clone, Debug, Serialize)]
 pub struct DamagedFile {
     /// Path from the file system's root.
     pub path: String,
     /// The file's size.
     pub size_bytes: u64,
-    /// Number of its stripes in such groups.
+    /// Number of its stripes that are in such groups or have such extents.
     pub damaged_stripe_count: u64,
-    /// Whether some of those groups have no copy on any server, up or down.
+    /// Whether some of that data stays unreadable even if all servers return.
     pub is_lost: bool,
     /// Servers that are down, and whose return may make the data readable.
     pub down_servers: BTreeSet<String>,
 }
+
+/// The coded extents of one file and group that have too few fragments.
+#[derive(Default)]
+struct CodedDamage {
+    /// One file offset in each extent.
+    offsets: Vec<u64>,
+    is_lost: bool,
+    down_servers: BTreeSet<String>,
+}
+
+/// The servers that are down and needed, by group and file. An entry without a file applies to all.
+type GroupDamage = BTreeMap<(GroupIndex, Option<DataId>), Vec<String>>;
 
 impl AdminClient {
     /// Returns up to `max_stripe_count` stripes, from the one that contains `offset`, of the file at `path`.
@@ -82,6 +113,14 @@ impl AdminClient {
         let (size_bytes, stripe_size) = (resolved.attributes.size, u64::from(layout.stripe_size_bytes));
         let stripe_count = size_bytes.div_ceil(stripe_size);
         let indexes = (offset / stripe_size..stripe_count).take(max_stripe_count);
+        let groups =
+            Vec::from_iter(indexes.clone().map(|index| layout.get_group(index * stripe_size, map.groups.len() as u32)));
+        let extent_lists = if map.coding.was_enabled {
+            let listing = self.list_coded_extents(&map, &groups, Some(layout.data_id));
+            tokio::time::timeout(LISTING_TIMEOUT, listing).await.unwrap_or_default()
+        } else {
+            groups.into_iter().map(|group| (group, Ok(Vec::new()))).collect()
+        };
         Ok(FileLocation {
             path: Path::new("/").join(path).display().to_string(),
             epoch: map.epoch.0,
@@ -89,23 +128,26 @@ impl AdminClient {
             data_id: layout.data_id,
             stripe_size_bytes: layout.stripe_size_bytes,
             stripe_count,
-            stripes: indexes.map(|index| locate_stripe(&map, layout, index)).collect(),
+            stripes: indexes.map(|index| locate_stripe(&map, &extent_lists, layout, index)).collect(),
         })
     }
 
     /// Returns the files that have stripes in damaged groups, ordered by path.
     pub async fn list_damaged_files(&self) -> Result<Vec<DamagedFile>> {
         let damaged_groups = self.call_service(Service::Map, &ListDamagedGroups).await?;
-        let mut damage: BTreeMap<_, _> =
+        let mut damage: GroupDamage =
             damaged_groups.into_iter().map(|row| ((row.group, None), row.down_server_names)).collect();
         damage.retain(|_, _| is_safeguard_enabled(Safeguard::DamagedGroupList));
-        let ClusterMap { groups: rows, feature_version, .. } = self.get_map().await?;
-        if feature_version >= FeatureVersion::V2 {
+        let (map, mut coded_damage) = (self.get_map().await?, BTreeMap::new());
+        let rows = &map.groups;
+        if map.feature_version >= FeatureVersion::V2 {
             for row in self.call_service(Service::Map, &ListCorruptData).await? {
                 damage.entry((row.location.group, row.location.data_id)).or_insert(row.down_server_names);
             }
+            coded_damage = self.find_coded_damage(&map, &mut damage).await?;
         }
-        let has_damage = !damage.is_empty() || rows.iter().any(|row| row.data_loss.is_some());
+        let has_damage =
+            !damage.is_empty() || !coded_damage.is_empty() || rows.iter().any(|row| row.data_loss.is_some());
         let (mut files, mut next_cursor) = (Vec::new(), has_damage.then(FileCursor::default));
         while let Some(cursor) = next_cursor {
             let page = self.call_service(Service::Metadata, &ListFiles { cursor }).await??;
@@ -123,10 +165,17 @@ impl AdminClient {
                     let is_discarded = rows[group.to_usize()].may_have_lost(listed.layout.data_id, Version::ZERO);
                     let down_servers =
                         damage.get(&(group, None)).or_else(|| damage.get(&(group, Some(listed.layout.data_id))));
+                    let coded = coded_damage.get(&(group, listed.layout.data_id));
+                    file.is_lost |= coded.is_some_and(|coded| coded.is_lost);
+                    file.down_servers.extend(coded.into_iter().flat_map(|coded| coded.down_servers.clone()));
                     if is_discarded || down_servers.is_some() {
                         file.damaged_stripe_count += stripe_count;
                         file.is_lost |= is_discarded || down_servers.is_some_and(Vec::is_empty);
                         file.down_servers.extend(down_servers.into_iter().flatten().cloned());
+                    } else if let Some(CodedDamage { offsets, .. }) = coded {
+                        let stripe_size = u64::from(listed.layout.stripe_size_bytes);
+                        file.damaged_stripe_count +=
+                            BTreeSet::from_iter(offsets.iter().map(|offset| offset / stripe_size)).len() as u64;
                     }
                 }
                 files.extend((file.damaged_stripe_count > 0).then_some(file));
@@ -134,6 +183,36 @@ impl AdminClient {
         }
         files.sort_by(|left, right| left.path.cmp(&right.path));
         Ok(files)
+    }
+
+    /// Returns the damaged coded extents. Adds to `damage` the groups that may have some, but cannot list them.
+    async fn find_coded_damage(
+        &self,
+        map: &ClusterMap,
+        damage: &mut GroupDamage,
+    ) -> Result<BTreeMap<(GroupIndex, DataId), CodedDamage>> {
+        let mut groups = self.call_service(Service::Map, &ListDamagedCodedGroups).await?;
+        groups.retain(|group| {
+            !damage.contains_key(&(*group, None)) && is_safeguard_enabled(Safeguard::DamagedExtentReport)
+        });
+        let mut coded_damage = BTreeMap::<_, CodedDamage>::new();
+        let add_extent = |degraded: DegradedExtent| {
+            if degraded.is_damaged() {
+                let DegradedExtent { extent, unreachable_names, lost_count, .. } = degraded;
+                let entry = coded_damage.entry((extent.descriptor.group, extent.descriptor.data_id)).or_default();
+                entry.offsets.extend(extent.ranges.first().map(|range| range.start));
+                entry.is_lost |= lost_count > PARITY_COUNT;
+                entry.down_servers.extend(unreachable_names);
+            }
+        };
+        let unlisted_groups = self.find_degraded_extents(groups, add_extent).await?;
+        let down_servers = map.servers.values().filter(|server| server.is_in_service() && server.down_since.is_some());
+        let down_names = Vec::from_iter(down_servers.map(|server| server.name.clone()));
+        for (group, reason) in unlisted_groups {
+            ensure!(!down_names.is_empty(), "group {group} may have damaged files, but {reason}; see `epochfs status`");
+            damage.insert((group, None), down_names.clone());
+        }
+        Ok(coded_damage)
     }
 
     /// Lets the groups that have lost the last copy of some data continue, and returns their number.
@@ -181,12 +260,24 @@ pub(crate) fn count_stripes_by_group(
         .map(move |index| (layout.get_group(index * stripe_size, group_count), count_stripes(index)))
 }
 
-fn locate_stripe(map: &ClusterMap, layout: Layout, index: u64) -> StripeLocation {
+fn locate_stripe(map: &ClusterMap, extent_lists: &ExtentLists, layout: Layout, index: u64) -> StripeLocation {
     let offset = index * u64::from(layout.stripe_size_bytes);
     let group = layout.get_group(offset, map.groups.len() as u32);
     let row = &map.groups[group.to_usize()];
     let members = row.configuration.iter().flat_map(|configuration| configuration.members);
+    let coded_extents = extent_lists.get(&group).and_then(|list| list.as_ref().ok()).map(|extents| {
+        let stripe_range = layout.get_stripe_range(offset);
+        let extents = extents
+            .iter()
+            .filter(|extent| extent.ranges.first().is_some_and(|range| stripe_range.contains(&range.start)));
+        let locations = extents.map(|extent| CodedLocation {
+            ranges: extent.ranges.clone(),
+            holders: extent.descriptor.receipts.iter().map(|receipt| get_server_name(map, receipt.server_id)).collect(),
+        });
+        locations.collect()
+    });
     StripeLocation {
+        coded_extents,
         index,
         offset,
         group,

@@ -2,6 +2,7 @@
 
 mod backup;
 mod client;
+mod coded_extents;
 mod coding;
 mod connectivity;
 mod copies;
@@ -15,12 +16,13 @@ mod status;
 mod survey;
 mod upgrade;
 mod verify;
+mod verify_fragments;
 
 pub use client::{AdminClient, Service};
 pub use coding::CodingView;
 pub use credentials::{CredentialListing, describe_credential};
 pub use drain::are_drained;
-pub use files::{DamagedFile, FileLocation, StripeLocation};
+pub use files::{CodedLocation, DamagedFile, FileLocation, StripeLocation};
 pub use member_states::LeaderlessStatus;
 pub use members::MemberView;
 pub use missing_data::MissingDataReport;

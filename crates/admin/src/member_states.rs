@@ -23,6 +23,23 @@ pub struct LeaderlessStatus {
     pub health: Health,
     /// What the members of both services report.
     pub diagnoses: Vec<Diagnosis>,
+    /// The required fields of a [`StatusView`] that only a leader knows.
+    #[serde(flatten)]
+    unknown_fields: UnknownFields,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+struct UnknownFields {
+    epoch: (),
+    servers: [(); 0],
+    migration: UnknownMigration,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+struct UnknownMigration {
+    remaining_bytes: (),
+    moved_bytes: (),
+    eta_seconds: (),
 }
 
 impl fmt::Display for LeaderlessStatus {
@@ -169,7 +186,8 @@ impl AdminClient {
             Err(map) => map.diagnose_wait(),
         };
         let diagnoses = [map_diagnosis, fetch_metadata_states().await.diagnose_wait()].into_iter().flatten().collect();
-        Err(LeaderlessStatus { health: Health::Unavailable, diagnoses }.into())
+        Err(LeaderlessStatus { health: Health::Unavailable, diagnoses, unknown_fields: UnknownFields::default() }
+            .into())
     }
 
     /// Ends the wait of `service` for the members `names`, and returns its members once it has a leader.

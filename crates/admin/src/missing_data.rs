@@ -13,6 +13,7 @@ use epochfs_protocol::metadata::{
     AdjustRestoredFiles, FileAdjustment, FileCursor, ListFiles, ListedFile, MAX_PAGE_ENTRY_COUNT,
 };
 use epochfs_protocol::storage::GroupSurvey;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{DataId, GroupIndex};
 use serde::Serialize;
 
@@ -39,7 +40,7 @@ struct StoredData {
     lost_groups: BTreeSet<GroupIndex>,
     /// The groups in which every complete copy has the file.
     file_groups: FileGroups,
-    /// The groups in which only some copies have the file, because its deletion has not reached the others.
+    /// The groups in which the file's deletion has reached only some of the members and holders.
     partial_file_groups: FileGroups,
     data_end_offsets: BTreeMap<DataId, u64>,
     /// The ranges of the tombstones that were written after the backup.
@@ -53,6 +54,10 @@ impl AdminClient {
         let get_version = |group| Some(backup.log_ends.get(&group).copied().unwrap_or_default());
         let add_group = |group, copies: &[GroupSurvey]| data.add_group(group, copies);
         data.lost_groups = self.survey_groups(get_version, async || Ok(()), add_group).await?;
+        if is_safeguard_enabled(Safeguard::RestoreFragmentCheck) {
+            let locations = self.find_deleted_fragments(&data.lost_groups).await?;
+            locations.into_iter().for_each(|(data_id, group)| data.partial_file_groups.insert(data_id, group));
+        }
         // The listing ends before the first change, so that all names of a file get the same adjustment.
         let (mut adjustments, mut next_cursor) = (Vec::new(), Some(FileCursor::default()));
         while let Some(cursor) = next_cursor {

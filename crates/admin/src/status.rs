@@ -58,6 +58,7 @@ pub struct ServerView {
     pub incomplete_group_count: u32,
     pub former_group_count: u32,
     pub target_group_count: u32,
+    pub drain_percent: Option<u8>,
 }
 
 /// Progress and pace of the migration. See [`MigrationStatus`] for the fields.
@@ -223,6 +224,7 @@ impl From<&ServerStatus> for ServerView {
             incomplete_group_count: status.incomplete_group_count,
             former_group_count: status.former_group_count,
             target_group_count: status.target_group_count,
+            drain_percent: status.drain_percent,
         }
     }
 }

@@ -1,9 +1,10 @@
-//! Reads every copy of every group, and compares the copies.
+//! Reads every copy of every group, and compares the copies. The copies of a coded extent are its descriptors.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use epochfs_protocol::storage::{FileDigest, GroupDigest, VerifyGroups};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{DataId, GroupIndex, REPLICA_COUNT};
 use serde::Serialize;
 
@@ -15,15 +16,17 @@ use crate::copies::{CopyResult, RETRY_DELAYS, get_batch_size};
 pub struct VerifyReport {
     /// Number of groups.
     pub group_count: usize,
-    /// Bytes of file data that have three equal, valid copies. Each byte counts once.
+    /// Bytes of file data that have three equal, valid copies, or all of their fragments. Each byte counts once.
     pub verified_bytes: u64,
+    /// The part of `verified_bytes` that is stored as fragments.
+    pub coded_bytes: u64,
     /// Extents that failed their checksums, and were repaired from another copy.
     pub repaired_extent_count: u64,
-    /// One entry for each group that does not have three equal, valid copies.
+    /// One entry for each group that has failed.
     pub problems: Vec<VerifyProblem>,
 }
 
-/// A group that does not have three equal, valid copies.
+/// A group that does not have three equal, valid copies, or lacks a valid fragment.
 #[derive(Clone, Debug, Serialize)]
 pub struct VerifyProblem {
     /// The group.
@@ -33,19 +36,23 @@ pub struct VerifyProblem {
 }
 
 impl AdminClient {
-    /// Reads all copies. `report_progress` receives the number of groups that were read, and the total.
+    /// Reads all copies and fragments. `report_progress` receives the number of groups that were read, and the total.
     pub async fn verify_copies(&self, report_progress: impl Fn(usize, usize)) -> Result<VerifyReport> {
         let mut map = self.get_map().await?;
+        let may_be_coded = map.coding.was_enabled && is_safeguard_enabled(Safeguard::FragmentVerification);
         let mut report = VerifyReport { group_count: map.groups.len(), ..Default::default() };
         let mut pending_groups: Vec<GroupIndex> = map.iter_groups().map(|(group, _)| group).collect();
         let mut retry_delays = RETRY_DELAYS.into_iter();
         loop {
             let mut read_count = report.group_count - pending_groups.len();
             for batch in pending_groups.chunks(get_batch_size(&map)) {
+                // The fragments go first, so that the copies include every extent that is converted meanwhile.
+                let coded_groups = if may_be_coded { batch } else { &[] };
+                let mut coded_results = BTreeMap::from_iter(self.verify_fragments(&map, coded_groups).await);
                 for (group, copies) in
                     self.call_members(&mut map, batch, |fence, groups| VerifyGroups { fence, groups }).await?
                 {
-                    report.add_group(group, &copies);
+                    report.add_group(group, &copies, coded_results.remove(&group).unwrap_or(Ok(0)));
                 }
                 read_count += batch.len();
                 report_progress(read_count, report.group_count);
@@ -59,12 +66,15 @@ impl AdminClient {
 }
 
 impl VerifyReport {
-    fn add_group(&mut self, group: GroupIndex, copies: &[CopyResult<GroupDigest>]) {
+    fn add_group(&mut self, group: GroupIndex, copies: &[CopyResult<GroupDigest>], coded_result: Result<u64, String>) {
         let digests = copies.iter().filter_map(|(_, digest)| digest.as_ref().ok());
         self.repaired_extent_count += digests.map(|digest| digest.repaired_extent_count).sum::<u64>();
-        match compare_copies(copies) {
-            Ok(data_bytes) => self.verified_bytes += data_bytes,
-            Err(message) => self.problems.push(VerifyProblem { group, message }),
+        match (compare_copies(copies), coded_result) {
+            (Ok(data_bytes), Ok(coded_bytes)) => {
+                self.verified_bytes += data_bytes;
+                self.coded_bytes += coded_bytes.min(data_bytes);
+            }
+            (Err(message), _) | (_, Err(message)) => self.problems.push(VerifyProblem { group, message }),
         }
     }
 }

@@ -57,6 +57,30 @@ pub enum Safeguard {
     UnrepairableReport,
     /// A dry run does not count a copy that its server already has.
     ExistingCopyForecast,
+    /// A server is drained or forgotten only when no live descriptor names it.
+    HolderRetirement,
+    /// Only reports from the latest start of a drain or later can finish it.
+    DrainReportEpoch,
+    /// The health, `migration wait` and `ok-to-stop` count the degraded coded extents.
+    DegradedExtentReport,
+    /// They need each group's report from the last failure or restart or later.
+    HealthReportEpoch,
+    /// The health is not `ok` while a holder has a corrupt fragment.
+    CorruptFragmentReport,
+    /// With coded data, `ok-to-stop` approves servers of at most two failure domains.
+    StopDomainLimit,
+    /// The status and `locate --damaged` show the extents that have too few fragments.
+    DamagedExtentReport,
+    /// `remove --lost` keeps the fragments that an extent needs.
+    LastFragmentCheck,
+    /// A map restore requires new reports, for the health and for every drain.
+    RestoreReportEpoch,
+    /// A namespace restore finds the files whose fragments were deleted.
+    RestoreFragmentCheck,
+    /// `verify` reads every fragment, and recomputes the parity.
+    FragmentVerification,
+    /// The space of fragments counts as available, because conversion frees it.
+    FragmentSpace,
     /// A group refuses a write from before a truncation.
     TruncateGeneration,
     /// A client that has been told of a truncation starts no write of an older generation.

@@ -9,7 +9,6 @@ use epochfs_protocol::admin::{
     DamagedGroup, DiscardLostData, GetHistory, GetMap, GetStatus, History, ListCorruptData, ListDamagedGroups,
     RaiseMapVersion, SetMigration, Status,
 };
-use epochfs_protocol::coding::SetCoding;
 use epochfs_protocol::map::{
     Capacity, EndSessions, GetCapacity, GetRevision, GetUnrepairableData, Heartbeat, HeartbeatResponse, RegisterServer,
     Registration, RegistrationRefusal, ReportCorruptTail, ReportUnrepairableData, UnrepairableData, WatchMap,
@@ -50,6 +49,8 @@ impl Service {
         self.add_method(router, Self::check_stop);
         self.add_method(router, Self::set_migration);
         self.add_method(router, Self::set_coding);
+        self.add_method(router, Self::record_coded_reports);
+        self.add_method(router, Self::list_damaged_coded_groups);
         self.add_method(router, Self::continue_without_servers);
         self.add_method(router, Self::list_damaged_groups);
         self.add_method(router, Self::discard_lost_data);
@@ -104,14 +105,19 @@ impl Service {
     pub async fn record_heartbeat(self: Arc<Self>, heartbeat: Heartbeat) -> LeaderResponse<HeartbeatResponse> {
         let view = self.get_view();
         let has_refusal = heartbeat.unreachable_peers.iter().any(|failure| failure.is_refused);
-        let space_policy = self.access_observations(|observations| {
+        let response = self.access_observations(|observations| {
+            let needs_coded_reports = observations.awaited_primaries.contains(&heartbeat.member.server_id);
             observations.record_heartbeat(&view.state, heartbeat);
-            observations.space_policy
+            HeartbeatResponse {
+                revision: view.state.map.revision,
+                space_policy: observations.space_policy,
+                needs_coded_reports,
+            }
         })?;
         if has_refusal {
             self.failure_suspected.notify_one();
         }
-        Ok(HeartbeatResponse { revision: view.state.map.revision, space_policy })
+        Ok(response)
     }
 
     async fn report_corrupt_tail(self: Arc<Self>, report: ReportCorruptTail) -> LeaderResponse<()> {
@@ -169,6 +175,12 @@ impl Service {
 
     async fn get_status(self: Arc<Self>, _: GetStatus) -> LeaderResponse<Status> {
         self.node.confirm_leadership().await?;
+        let service = self.clone();
+        let status = run_blocking(move || service.create_status()).await?;
+        if !status::depends_on_missing_reports(&self.get_view().state, &status) {
+            return Ok(status);
+        }
+        self.wait_for_coded_reports(true).await?;
         run_blocking(move || self.create_status()).await
     }
 
@@ -177,6 +189,7 @@ impl Service {
         let live_figures = self.access_observations(|observations| status::LiveFigures {
             migration_rate: observations.traffic.get_migration_rate(),
             unreachable_pairs: observations.detector.list_unreachable_pairs(),
+            coded: observations.coded_reports.create_summary(&state),
             stalls: observations.detector.list_stalls(),
             space_policy: observations.space_policy,
             client_request_count: self.metrics.client_map_requests.get(),
@@ -199,7 +212,8 @@ impl Service {
         self: Arc<Self>,
         request: ChangeServers,
     ) -> LeaderResponse<Result<ChangeReport, AdminRefusal>> {
-        let command = self.create_informed_command(Operation::ChangeServers(request.changes))?;
+        let (_, coded) = self.wait_for_coded_reports(self.get_view().state.may_lack_fragments()).await?;
+        let command = self.create_informed_command(Operation::ChangeServers(request.changes, Box::new(coded)))?;
         let (outcome, current_epoch) = if request.is_dry_run {
             self.node.confirm_leadership().await?;
             let mut state = self.get_view().state.clone();
@@ -221,9 +235,9 @@ impl Service {
         // In a rolling restart, the previous server has stopped just before this request. The detector must notice.
         tokio::time::sleep(2 * SILENT_TIME).await;
         self.node.confirm_leadership().await?;
-        let view = self.get_view();
+        let (view, coded) = self.wait_for_coded_reports(true).await?;
         let silent_ids = self.access_observations(|observations| observations.detector.list_silent_servers())?;
-        Ok(run_blocking(move || status::check_stop(&view.state, &names, &silent_ids)).await)
+        Ok(run_blocking(move || status::check_stop(&view.state, &names, &silent_ids, &coded)).await)
     }
 
     async fn set_migration(
@@ -233,13 +247,6 @@ impl Service {
         match self.commit_operation(Operation::SetMigration(request)).await? {
             Outcome::MigrationSet(result) => Ok(result),
             outcome => unreachable!("a migration setting has the outcome {outcome:?}"),
-        }
-    }
-
-    async fn set_coding(self: Arc<Self>, request: SetCoding) -> LeaderResponse<Result<(), AdminRefusal>> {
-        match self.commit_operation(Operation::SetCoding(request)).await? {
-            Outcome::CodingSet(result) => Ok(result),
-            outcome => unreachable!("a coding setting has the outcome {outcome:?}"),
         }
     }
 

@@ -1,5 +1,6 @@
 //! The leader's periodic work: it probes silent servers, commits verdicts and heartbeats, and balances space.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,10 +11,12 @@ use epochfs_protocol::map::{HEARTBEAT_INTERVAL, Heartbeat, SpacePolicy};
 use epochfs_protocol::peer::Ping;
 use epochfs_runtime::{Task, get_wall_time, spawn_owned};
 use epochfs_transport::TransportError;
+use epochfs_types::ServerId;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::coded_reports::CodedReports;
 use crate::detector::{Detector, ProbeResult};
 use crate::service::Service;
 use crate::space_monitor::SpaceMonitor;
@@ -26,12 +29,15 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Time between two commits of the servers' log positions. A disk that is older by less may go undetected.
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
-/// What the leader has learned from heartbeats in its term. None of it is needed for safety.
+/// What the leader has learned from the servers in its term. Losing it costs only time.
 #[derive(Default)]
 pub struct Observations {
     pub detector: Detector,
     pub traffic: Traffic,
     pub space_policy: SpacePolicy,
+    pub coded_reports: CodedReports,
+    /// The servers that are asked to send their coded reports again.
+    pub awaited_primaries: BTreeSet<ServerId>,
 }
 
 impl Observations {
@@ -66,6 +72,7 @@ impl Service {
         tokio::select! {
             biased;
             result = self.monitor_space() => result,
+            result = self.monitor_holders() => result,
             result = self.detect_failures() => result,
             result = self.commit_reports() => result,
             result = self.sample_traffic() => result,

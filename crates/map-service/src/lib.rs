@@ -5,12 +5,15 @@
 //! | `state` | The state, the commands with every safety rule, and the updates that the log carries | No |
 //! | `detector` | The leader's verdicts about which servers are down, partitioned, stalled or slow | No |
 //! | `space_monitor` | The leader's decisions to replace full servers and to change weights | No |
+//! | `coded_reports` | Each group's newest report on its coded extents, and what follows from all of them | No |
 //! | `traffic` | The leader's bandwidth samples and migration rate | No |
 //! | `status` | Health, diagnoses and `ok-to-stop` | No |
 //! | `replica` | The state's tables, and its published views | Disk |
-//! | `service`, `handlers`, `leader`, `progress`, `committer`, `backup` | Requests, timers and Raft commands | Yes |
+//! | `service`, `handlers`, `leader`, `progress`, `coding`, `committer`, `backup` | Requests, timers and Raft commands | Yes |
 
 mod backup;
+mod coded_reports;
+mod coding;
 mod committer;
 mod credentials;
 mod detector;

@@ -50,8 +50,8 @@ impl Collector for StatusCollector {
     }
 }
 
-fn list_status_gauges(status: &Status) -> [(&'static str, &'static str, u64); 12] {
-    let Status { groups, capacity, migration, .. } = status;
+fn list_status_gauges(status: &Status) -> [(&'static str, &'static str, u64); 20] {
+    let Status { groups, capacity, migration, coding, .. } = status;
     let servers = || status.servers.iter().filter(|entry| entry.server.is_in_service());
     let health = match status.health {
         Health::Ok => 0,
@@ -79,5 +79,21 @@ fn list_status_gauges(status: &Status) -> [(&'static str, &'static str, u64); 12
         ("available_bytes", "Bytes of file data that can still be written", capacity.available_bytes),
         ("migration_remaining_bytes", "Bytes that backfill has yet to copy", migration.remaining_bytes),
         ("migration_paused", "1 while the migration is paused", migration.settings.is_paused.into()),
+        ("coding_enabled", "1 while coding is on", coding.settings.is_enabled.into()),
+        (
+            "coding_width",
+            "Fragments of a new coded write; 0 if writes are replicated",
+            coding.width.unwrap_or(0) as u64,
+        ),
+        ("coded_bytes", "Bytes of file data that are stored as fragments", coding.coded_bytes),
+        ("coded_due_bytes", "Coded bytes that are due for conversion to three copies", coding.due_bytes),
+        ("coded_degraded_bytes", "Coded bytes with an unusable fragment", coding.degraded_bytes),
+        ("coded_damaged_files", "Files that have coded data with too few fragments", coding.damaged_file_count),
+        ("fragment_bytes", "Bytes of all fragments", coding.fragment_bytes),
+        (
+            "groups_unreported",
+            "Groups without a current report on their coded data",
+            coding.unreported_group_count.into(),
+        ),
     ]
 }

@@ -54,6 +54,8 @@ pub struct Service {
     pub observations: Mutex<Option<Observations>>,
     /// Makes the leader evaluate its observations before the next tick.
     pub failure_suspected: Notify,
+    /// Makes the leader look for finished drains before the next heartbeat interval.
+    pub coded_reports_received: Notify,
     pub command_queue: mpsc::Sender<QueuedCommand>,
     pub progress_queue: mpsc::Sender<QueuedProgress>,
     pub metrics: Metrics,
@@ -114,6 +116,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         endpoint: endpoint.clone(),
         observations: Mutex::default(),
         failure_suspected: Notify::new(),
+        coded_reports_received: Notify::new(),
         command_queue,
         progress_queue,
         metrics: Metrics::default(),

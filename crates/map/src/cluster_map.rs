@@ -16,9 +16,9 @@ pub enum ServerState {
     Standby,
     /// Holds its share of the groups.
     Active,
-    /// Is leaving, and is still a member, former member or proposed member of a group.
+    /// Is leaving, and is still a member, former member or proposed member of a group, or a holder of live fragments.
     Draining,
-    /// Is in no group. Its disks may be destroyed.
+    /// Is in no group, and no live descriptor names it. Its disks may be destroyed.
     Drained,
     /// Its data is permanently gone.
     Lost,

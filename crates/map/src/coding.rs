@@ -17,6 +17,8 @@ const STRIPE_INCREMENT: u64 = 0x9e37_79b9_7f4a_7c15;
 pub struct CodingSettings {
     /// Whether clients code large writes. A new cluster sets it; in an upgraded one, the operator does.
     pub is_enabled: bool,
+    /// Whether `is_enabled` has ever been set. Otherwise no group has a descriptor.
+    pub was_enabled: bool,
     /// The age at which a coded extent is converted.
     pub replicate_after: Duration,
     /// The epoch of the operator's last request to convert everything. It applies to extents with an older receipt.
@@ -25,7 +27,12 @@ pub struct CodingSettings {
 
 impl Default for CodingSettings {
     fn default() -> Self {
-        Self { is_enabled: false, replicate_after: Duration::from_secs(2 * 3600), convert_before_epoch: Epoch(0) }
+        Self {
+            is_enabled: false,
+            was_enabled: false,
+            replicate_after: Duration::from_secs(2 * 3600),
+            convert_before_epoch: Epoch(0),
+        }
     }
 }
 

@@ -46,11 +46,11 @@ pub struct GetStatus;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
-    /// Every group accepts writes, and all data has valid copies on servers that are up in three failure domains.
+    /// Every group accepts writes, and all data survives the loss of two more failure domains.
     Ok,
     /// Every group accepts reads and writes, but some data or a service tolerates fewer failures than it should.
     Degraded,
-    /// Some group does not accept writes, or some data has no copy on a server that is up.
+    /// Some group does not accept writes, or the servers that are up cannot return some data.
     Unavailable,
 }
 
@@ -103,6 +103,9 @@ pub struct ServerStatus {
     pub former_group_count: u32,
     /// Groups of which it will be a member when the migration is complete.
     pub target_group_count: u32,
+    /// Estimate of the finished part of its drain. It is 100 only when it is drained, and `None` without a drain.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub drain_percent: Option<u8>,
 }
 
 /// Number of groups in each condition. A group can be in several.
@@ -127,7 +130,7 @@ pub struct GroupCounts {
 /// Progress of backfill, for drains, rebalancing and repair together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MigrationStatus {
-    /// Whether every group is clean: `migration wait` returns.
+    /// Whether every group is clean, and no coded extent awaits a repair or a drain: `migration wait` returns.
     pub is_complete: bool,
     /// Estimate of the bytes that servers have yet to receive.
     pub remaining_bytes: u64,
@@ -209,6 +212,10 @@ pub enum DiagnosisKind {
     ServerOutOfSpace,
     /// Writes fail for lack of space.
     PoolFull,
+    /// Some coded data has a fragment that is unreachable, corrupt, or unconfirmed since its holder's restart.
+    FragmentsMissing,
+    /// Some groups have not reported on their coded data since the last failure or restart.
+    CodedDataUnconfirmed,
 }
 
 impl DiagnosisKind {
@@ -217,6 +224,7 @@ impl DiagnosisKind {
         match self {
             Self::DataUnreadable | Self::WritesBlocked | Self::MetadataUnavailable => Health::Unavailable,
             Self::CopiesMissing | Self::DomainShared | Self::CorruptExtents | Self::MemberDown => Health::Degraded,
+            Self::FragmentsMissing | Self::CodedDataUnconfirmed => Health::Degraded,
             Self::MemberFull => Health::Degraded,
             Self::MemberAwaited | Self::MapUnavailable => Health::Unavailable,
             Self::LinkFailed | Self::ClientAwaited => Health::Degraded,
@@ -364,9 +372,12 @@ pub struct ChangeReport {
     pub total_replica_count: u32,
     /// Estimate of the bytes that the change moves.
     pub move_bytes: u64,
+    /// Estimate of the coded data that gets three copies, unless it is deleted first. `move_bytes` includes the copies.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub convert_bytes: u64,
     /// Estimate of the migration's duration. `None` if the cluster has not yet measured a rate.
     pub estimated_seconds: Option<u64>,
-    /// Groups that have data whose last valid copy may be on a server that the change declares lost.
+    /// Groups that have data that may be unreadable without a server that the change declares lost.
     pub damaged_group_count: u32,
     /// Every server that has groups before or after the change.
     pub servers: Vec<ServerForecast>,

@@ -25,6 +25,7 @@ crate::define_methods! {
     281, Server: RequestInventory => Result<(), PeerRefusal>;
     380, Server: ReportCodedGroups => LeaderResponse<()>;
     480, Administrator: SetCoding => LeaderResponse<Result<(), AdminRefusal>>;
+    481, Administrator: ListDamagedCodedGroups => LeaderResponse<Vec<GroupIndex>>;
 }
 
 /// Stores the payload on its holder, and returns a receipt once it is synced.
@@ -222,7 +223,25 @@ pub struct CodingStatus {
     pub width_limit: Option<WidthLimit>,
     /// Bytes of the fragments on all servers, including those that await their release.
     pub fragment_bytes: u64,
+    /// Sum of [`CodedGroupReport::coded_bytes`].
+    pub coded_bytes: u64,
+    /// Sum of [`CodedGroupReport::due_bytes`].
+    pub due_bytes: u64,
+    /// Sum of [`CodedGroupReport::requested_bytes`].
+    pub requested_bytes: u64,
+    /// Sum of [`CodedGroupReport::degraded_bytes`].
+    pub degraded_bytes: u64,
+    /// Lower limit of the files that have an extent with too few fragments.
+    pub damaged_file_count: u64,
+    /// Groups without a report from the last failure or restart or later. The sums use their older reports.
+    pub unreported_group_count: u32,
+    /// Whether all data that was coded at the operator's last request for conversion has three copies.
+    pub is_conversion_complete: bool,
 }
+
+/// Returns, in ascending order, the groups that may have a coded extent with too few usable fragments.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListDamagedCodedGroups;
 
 impl Relayable for ReadFragment {
     fn get_fence(&self) -> &Fence {

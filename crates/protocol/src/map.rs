@@ -171,6 +171,8 @@ pub struct CodingStatistics {
     pub reserved_bytes: u64,
     /// Number of corrupt fragments that it holds now.
     pub corrupt_fragment_count: u64,
+    /// Bytes of the coded extents that it has converted as a primary, for a repair or a drain.
+    pub migrated_bytes: u64,
 }
 
 /// The reply to a [`Heartbeat`].
@@ -181,6 +183,9 @@ pub struct HeartbeatResponse {
     /// How the sender must use its remaining space.
     #[serde(with = "epochfs_types::since_v2")]
     pub space_policy: SpacePolicy,
+    /// Whether the leader lacks a current [`crate::coding::CodedGroupReport`] of a group whose primary is the sender.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub needs_coded_reports: bool,
 }
 
 /// The leader's conclusions from the space of all servers. Safety does not depend on them.

@@ -75,6 +75,7 @@ impl HeartbeatSender {
                     fragment_bytes: usage.fragment_bytes,
                     reserved_bytes: usage.reserved_bytes,
                     corrupt_fragment_count: usage.corrupt_fragment_count,
+                    migrated_bytes: 0,
                 },
                 available_bytes,
                 backfill_remaining_bytes: metrics.backfill_remaining_bytes.get().max(0) as u64,

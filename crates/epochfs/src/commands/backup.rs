@@ -96,7 +96,10 @@ fn format_restore_result(inode_count: u64, report: &MissingDataReport) -> String
     for (heading, items) in [
         ("Not restored, because their data was deleted after the backup:", Vec::from_iter(omitted)),
         ("Shortened, because their ends were discarded after the backup:", Vec::from_iter(shortened)),
-        ("Moved, because inner parts were discarded after the backup. Those parts are zeros:", Vec::from_iter(moved)),
+        (
+            "Moved, because inner parts were discarded after the backup. Those parts are zeros or unreadable:",
+            Vec::from_iter(moved),
+        ),
     ] {
         lines.extend((!items.is_empty()).then(|| heading.to_owned()));
         lines.extend(items.iter().map(|item| format!("  {item}")));

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use epochfs_admin::{CodingView, Service};
+use epochfs_protocol::admin::Status;
 use epochfs_protocol::coding::SetCoding;
 
+use super::migration::{WaitArguments, wait_for_status};
 use crate::arguments::{GlobalArguments, parse_duration};
 use crate::output::{escape_text, format_bytes, format_seconds};
 
@@ -24,7 +26,13 @@ pub enum CodingCommand {
         replicate_after: Duration,
     },
     /// Make three copies of all data that is coded now
-    Convert,
+    Convert {
+        /// Return when that data has three copies
+        #[arg(long)]
+        wait: bool,
+        #[command(flatten)]
+        limit: WaitArguments,
+    },
 }
 
 impl CodingCommand {
@@ -35,23 +43,47 @@ impl CodingCommand {
             Self::On => SetCoding { is_enabled: Some(true), ..unchanged },
             Self::Off => SetCoding { is_enabled: Some(false), ..unchanged },
             Self::Set { replicate_after } => SetCoding { replicate_after: Some(replicate_after), ..unchanged },
-            Self::Convert => SetCoding { should_convert: true, ..unchanged },
+            Self::Convert { .. } => SetCoding { should_convert: true, ..unchanged },
         };
         let admin = global.create_admin_client()?;
         if request != unchanged {
             admin.call_service(Service::Map, &request).await??;
         }
-        global.print_result(&CodingView::from(&admin.get_status().await?.coding), format_settings)
+        let status = match self {
+            Self::Convert { wait: true, limit } => {
+                let is_done = |status: &Status| Ok(status.coding.is_conversion_complete);
+                wait_for_status(global, &limit, "converting", describe_conversion, is_done).await?
+            }
+            _ => admin.get_status().await?,
+        };
+        global.print_result(&CodingView::from(&status.coding), format_settings)
     }
 }
 
 fn format_settings(coding: &CodingView) -> String {
     format!(
-        "coding:          {}\nreplicate after: {}\nfragments:       {}",
+        "coding:          {}\nreplicate after: {}\ncoded:           {}",
         describe_code(coding),
         format_seconds(coding.replicate_after_seconds),
-        format_bytes(coding.fragment_bytes)
+        describe_coded_data(coding)
     )
+}
+
+fn describe_conversion(status: &Status) -> (u64, String) {
+    let remedy = if status.migration.settings.is_paused { "; paused until `epochfs migration resume`" } else { "" };
+    (status.coding.requested_bytes, format!("{} left{remedy}", format_bytes(status.coding.requested_bytes)))
+}
+
+pub fn describe_coded_data(coding: &CodingView) -> String {
+    let [coded, fragments, due] = [coding.coded_bytes, coding.fragment_bytes, coding.due_bytes].map(format_bytes);
+    let mut text = format!("{coded} in {fragments} of fragments");
+    if coding.due_bytes > 0 {
+        text += &format!("; {due} is due for three copies");
+    }
+    if coding.unreported_group_count > 0 {
+        text += &format!("; {} groups have no current report", coding.unreported_group_count);
+    }
+    text
 }
 
 /// Says how new writes are saved, and why.

@@ -1,5 +1,6 @@
 //! `epochfs locate` and `epochfs discard-lost-data`.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -20,7 +21,7 @@ pub struct LocateArguments {
     /// Largest number of stripes to list
     #[arg(long, default_value_t = 16_384, value_parser = clap::value_parser!(u32).range(1..=1_000_000), value_name = "COUNT")]
     limit: u32,
-    /// List the files that may have data with no copy on a server that is up
+    /// List the files that may have data with no copy, or too few fragments, on servers that are up
     #[arg(long, conflicts_with_all = ["path", "offset", "limit"])]
     damaged: bool,
 }
@@ -45,8 +46,12 @@ pub async fn locate_files(global: &GlobalArguments, arguments: LocateArguments) 
 }
 
 pub async fn discard_lost_data(global: &GlobalArguments) -> Result<()> {
-    let group_count = global.create_admin_client()?.discard_lost_data().await?;
+    let admin = global.create_admin_client()?;
+    let group_count = admin.discard_lost_data().await?;
+    let has_damaged_extents = group_count == 0 && admin.get_status().await?.coding.damaged_file_count > 0;
     global.print_result(&serde_json::json!({ "group_count": group_count }), |_| match group_count {
+        0 if has_damaged_extents => "No group needs this command. Coded data with too few fragments is never discarded: \
+            delete or overwrite the files that `epochfs locate --damaged` lists.".to_owned(),
         0 => "No group has data without any copy.".to_owned(),
         _ => format!(
             "{group_count} groups continue without their older data. Delete the files that `epochfs locate --damaged` lists."
@@ -66,6 +71,14 @@ fn format_location(location: &FileLocation) -> String {
         let mut servers = stripe.servers.join(" ");
         if !stripe.former_servers.is_empty() {
             servers += &format!(" (older data on {})", stripe.former_servers.join(" "));
+        }
+        match &stripe.coded_extents {
+            None => servers += " (fragments unknown)",
+            Some(extents) if extents.is_empty() => {}
+            Some(extents) => {
+                let names = BTreeSet::from_iter(extents.iter().flat_map(|extent| &extent.holders).map(String::as_str));
+                servers += &format!(" (fragments on {})", Vec::from_iter(names).join(" "));
+            }
         }
         [stripe.index.to_string(), stripe.offset.to_string(), stripe.group.to_string(), servers]
     });
@@ -87,7 +100,7 @@ fn format_location(location: &FileLocation) -> String {
 
 fn format_damaged_files(files: &[DamagedFile]) -> String {
     if files.is_empty() {
-        return "No file has data without a copy on a server that is up.".to_owned();
+        return "No file has data without a copy, or enough fragments, on servers that are up.".to_owned();
     }
     let rows = files.iter().map(|file| {
         let down_servers: Vec<&str> = file.down_servers.iter().map(String::as_str).collect();

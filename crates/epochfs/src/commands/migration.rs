@@ -15,7 +15,7 @@ use crate::progress::Progress;
 
 #[derive(clap::Subcommand)]
 pub enum MigrationCommand {
-    /// Return when every group has three complete members and no former member
+    /// Return when every group has three complete members and no former member, and no coded data awaits a repair or a drain
     Wait(WaitArguments),
     /// Stop moving data for drains and rebalancing. Repair after a failure continues
     Pause,
@@ -99,16 +99,29 @@ pub async fn wait_with_progress(
     label: &str,
     is_done: impl Fn(&Status) -> Result<bool>,
 ) -> Result<Status> {
+    let describe_remainder = |status: &Status| {
+        let migration = MigrationView::from(&status.migration);
+        let groups_left = status.groups.total - status.groups.clean;
+        (migration.remaining_bytes, format!("{}, {groups_left} groups", describe_migration(&migration)))
+    };
+    wait_for_status(global, limit, label, describe_remainder, is_done).await
+}
+
+/// Shows the diagnoses, and the bytes and the text that `describe_remainder` returns, until `is_done` returns `true`.
+pub async fn wait_for_status(
+    global: &GlobalArguments,
+    limit: &WaitArguments,
+    label: &str,
+    describe_remainder: impl Fn(&Status) -> (u64, String),
+    is_done: impl Fn(&Status) -> Result<bool>,
+) -> Result<Status> {
     let admin = global.create_admin_client()?;
     let progress = Progress::new(label);
-    let (mut initial_moved_bytes, mut shown_diagnoses) = (None, BTreeSet::new());
+    let (mut total_bytes, mut shown_diagnoses) = (0, BTreeSet::new());
     let wait = admin.wait_for_status(|status| {
-        let migration = MigrationView::from(&status.migration);
-        let moved_bytes =
-            migration.moved_bytes.saturating_sub(*initial_moved_bytes.get_or_insert(migration.moved_bytes));
-        let groups_left = status.groups.total - status.groups.clean;
-        let message = format!("{}, {groups_left} groups", describe_migration(&migration));
-        progress.update(moved_bytes, moved_bytes + migration.remaining_bytes, message);
+        let (remaining_bytes, message) = describe_remainder(status);
+        total_bytes = remaining_bytes.max(total_bytes);
+        progress.update(total_bytes - remaining_bytes, total_bytes, message);
         for diagnosis in status.diagnoses.iter().filter(|diagnosis| diagnosis.kind != DiagnosisKind::ServerStandby) {
             if shown_diagnoses.insert((diagnosis.kind, diagnosis.server_names.clone())) {
                 progress.print_message(&escape_text(&format!("! {} {}", diagnosis.message, diagnosis.remedy)));

@@ -64,7 +64,7 @@ pub enum Command {
     Locate(locate::LocateArguments),
     /// Continue after the last copy of some data is lost. The files that `locate --damaged` lists as lost stay unreadable
     DiscardLostData,
-    /// Read all copies; exit 0 only if every extent has three equal, valid ones
+    /// Read all data; exit 0 only if every extent has three equal, valid copies, or all of its fragments
     Verify,
     /// Finish a rolling upgrade
     #[command(subcommand)]

@@ -201,12 +201,18 @@ fn format_report(report: &ChangeReport, is_dry_run: bool) -> String {
             None if is_dry_run => "; the time is unknown until the cluster has measured a rate".to_owned(),
             None => "; `epochfs status` shows the ETA".to_owned(),
         };
-        text += &format!(" To move: {} ({share} of all copies){duration}.", format_bytes(report.move_bytes));
+        let conversion = match report.convert_bytes {
+            0 => String::new(),
+            bytes => format!(", and three copies of {} of coded data unless it is deleted first", format_bytes(bytes)),
+        };
+        text +=
+            &format!(" To move: {} ({share} of all copies{conversion}){duration}.", format_bytes(report.move_bytes));
     }
     if report.damaged_group_count > 0 {
         let count = report.damaged_group_count;
         text += &format!(
-            "\n{count} groups have data with no valid copy on a server that is up. `epochfs locate --damaged` lists the files."
+            "\n{count} groups have data with no valid copy, or too few confirmed fragments, on servers that are up. \
+             `epochfs locate --damaged` lists the files."
         );
     }
     if is_dry_run {

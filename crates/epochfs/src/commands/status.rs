@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::Result;
 use epochfs_admin::{LeaderlessStatus, MigrationView, ServerView, StatusView};
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, Health};
+use epochfs_protocol::map::ServerStatistics;
 
-use super::coding::describe_code;
+use super::coding::{describe_code, describe_coded_data};
 use crate::arguments::GlobalArguments;
 use crate::output::{
     escape_text, format_bytes, format_percent, format_seconds, format_table, print_line, print_message,
@@ -69,6 +70,7 @@ fn format_status(status: &StatusView, should_list_all: bool) -> String {
             format_bytes(capacity.total_bytes)
         ),
         format!("coding:    {}", describe_code(&status.coding)),
+        format!("coded:     {}", describe_coded_data(&status.coding)),
         format!("migration: {}", describe_migration(&status.migration)),
         format!("clients:   {}", status.client_count.map_or_else(|| "unknown".to_owned(), |count| count.to_string())),
     ];
@@ -79,7 +81,7 @@ fn format_status(status: &StatusView, should_list_all: bool) -> String {
     let rows: Vec<_> = status.servers.iter().filter(is_listed).map(format_server).collect();
     let omitted_count = status.servers.len() - rows.len();
     if !rows.is_empty() {
-        let header = ["SERVER", "STATE", "RACK", "WEIGHT", "STORED", "FILL", "GROUPS", "ADDRESS"];
+        let header = ["SERVER", "STATE", "RACK", "WEIGHT", "STORED", "FRAGMENTS", "FILL", "GROUPS", "ADDRESS"];
         lines.push(format!("\n{}", format_table(header, rows)));
     }
     if omitted_count > 0 {
@@ -91,13 +93,15 @@ fn format_status(status: &StatusView, should_list_all: bool) -> String {
 fn describe_health(status: &StatusView) -> String {
     let groups = status.groups;
     match status.health {
-        Health::Ok => "ok (all data has three copies)".to_owned(),
+        Health::Ok => "ok (all data survives the loss of two more servers)".to_owned(),
         Health::Degraded if status.diagnoses.iter().any(|diagnosis| diagnosis.kind == DiagnosisKind::PoolFull) => {
             "degraded (the pool is full, and writes fail)".to_owned()
         }
-        Health::Degraded if groups.degraded == 0 => {
-            "degraded (all data has three copies, and a node needs attention)".to_owned()
-        }
+        Health::Degraded if groups.degraded == 0 && status.coding.degraded_bytes > 0 => format!(
+            "degraded (reads and writes work; {} of coded data lacks a fragment)",
+            format_bytes(status.coding.degraded_bytes)
+        ),
+        Health::Degraded if groups.degraded == 0 => "degraded (something below needs attention)".to_owned(),
         Health::Degraded => format!(
             "degraded (reads and writes work; {} of {} groups have data with fewer than three copies)",
             groups.degraded, groups.total
@@ -123,14 +127,19 @@ pub fn describe_migration(migration: &MigrationView) -> String {
 }
 
 fn describe_state(server: &ServerView) -> String {
+    let state = match server.drain_percent {
+        Some(percent @ ..100) => format!("{} {percent}%", server.state),
+        _ => server.state.to_owned(),
+    };
     match (server.down_seconds, &server.exclusion_reason) {
-        (Some(seconds), _) => format!("{}, down {}", server.state, format_seconds(seconds)),
-        (None, Some(_)) => format!("{}, excluded", server.state),
-        (None, None) => server.state.to_owned(),
+        (Some(seconds), _) => format!("{state}, down {}", format_seconds(seconds)),
+        (None, Some(_)) => format!("{state}, excluded"),
+        (None, None) => state,
     }
 }
 
-fn format_server(server: &ServerView) -> [String; 8] {
+fn format_server(server: &ServerView) -> [String; 9] {
+    let ServerStatistics { stored_bytes, coding, .. } = server.statistics;
     let groups = match (server.member_group_count, server.target_group_count) {
         (current, target) if current == target => current.to_string(),
         (current, target) => format!("{current} -> {target}"),
@@ -140,8 +149,9 @@ fn format_server(server: &ServerView) -> [String; 8] {
         describe_state(server),
         server.failure_domain.clone(),
         server.weight.to_string(),
-        format_bytes(server.statistics.stored_bytes),
-        format_percent(server.statistics.stored_bytes, server.capacity_bytes),
+        format_bytes(stored_bytes),
+        format_bytes(coding.fragment_bytes),
+        format_percent(stored_bytes + coding.fragment_bytes, server.capacity_bytes),
         groups,
         server.address.clone(),
     ]

@@ -21,7 +21,7 @@ pub async fn verify_copies(global: &GlobalArguments) -> Result<()> {
     let (problem_count, group_count) = (report.problems.len(), report.group_count);
     ensure!(
         problem_count == 0,
-        "{problem_count} of {group_count} groups do not have three equal, valid copies; see `epochfs status`"
+        "{problem_count} of {group_count} groups do not have three equal, valid copies or all fragments; see `epochfs status`"
     );
     Ok(())
 }
@@ -33,9 +33,15 @@ fn format_report(report: &VerifyReport) -> String {
     if report.problems.len() > lines.len() {
         lines.push(format!("{} more; --json lists all", report.problems.len() - lines.len()));
     }
+    if report.coded_bytes > 0 {
+        lines.push(format!(
+            "{} is coded, and has all its fragments, with valid parity.",
+            format_bytes(report.coded_bytes)
+        ));
+    }
     lines.push(format!(
         "{} in {} groups has three equal, valid copies. Extents repaired: {}.",
-        format_bytes(report.verified_bytes),
+        format_bytes(report.verified_bytes - report.coded_bytes),
         report.group_count - report.problems.len(),
         report.repaired_extent_count
     ));

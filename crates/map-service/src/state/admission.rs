@@ -8,6 +8,7 @@ use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{REPLICA_COUNT, ServerId};
 
 use super::{Change, MapState, PoolSpace};
+use crate::coded_reports::CodedSummary;
 use crate::text::{format_bytes, join_names, validate_label};
 
 const MAX_WEIGHT: u32 = 1_000_000;
@@ -21,6 +22,7 @@ impl MapState {
     pub(super) fn change_servers(
         &mut self,
         changes: &[(String, ServerChange)],
+        coded: &CodedSummary,
         mut change: Change,
     ) -> Result<ChangeReport, AdminRefusal> {
         let (mut servers, mut names) = (self.map.servers.clone(), BTreeSet::new());
@@ -31,12 +33,12 @@ impl MapState {
             self.edit_server(&mut servers, name, server_change).map_err(AdminRefusal)?;
         }
         self.check_remaining_servers(&servers).map_err(AdminRefusal)?;
-        let damaged_group_count = self.check_last_copies(changes)?;
+        let damaged_group_count = self.check_last_copies(changes, coded)?;
         let previous = self.clone();
         self.replace_servers(servers, &mut change);
         self.revoke_removed_servers(changes, &previous, &mut change);
         self.commit_change(change);
-        Ok(self.create_report(&previous, damaged_group_count))
+        Ok(self.create_report(&previous, coded, damaged_group_count))
     }
 
     fn edit_server(&self, servers: &mut ServerTable, name: &str, server_change: &ServerChange) -> Result<(), String> {
@@ -134,9 +136,12 @@ impl MapState {
         Ok(())
     }
 
-    /// Returns the mean size of one copy of a group.
-    pub(crate) fn estimate_group_bytes(&self) -> u64 {
-        PoolSpace::new(self, &[]).group_bytes
+    /// Returns an upper estimate of the coded data on the servers that were active in `previous`, and are no longer.
+    fn estimate_converted_bytes(&self, previous: &MapState) -> u64 {
+        let is_active =
+            |state: &MapState, id| state.map.servers.get(id).is_some_and(|row| row.state == ServerState::Active);
+        let server_ids = previous.map.servers.keys().filter(|id| is_active(previous, *id) && !is_active(self, *id));
+        server_ids.map(|server_id| previous.estimate_coded_bytes(*server_id)).fold(0, u64::saturating_add)
     }
 
     fn replace_servers(&mut self, servers: ServerTable, change: &mut Change) {
@@ -157,6 +162,14 @@ impl MapState {
                 format!("{:?}", server.state).to_lowercase()
             };
             change.start_epoch(format!("{} is {event}", server.name));
+            if server.state == ServerState::Active {
+                self.server_records.entry(server_id).and_modify(|record| record.departure_epoch = None);
+            } else if old_server.state == ServerState::Active {
+                self.record_departure(server_id, change);
+            }
+            if server.failure_domain != old_server.failure_domain {
+                self.require_new_reports(change);
+            }
             match (old_server.state, server.state) {
                 (ServerState::Draining, ServerState::Active) => self.restore_targets(server_id),
                 (_, ServerState::Lost) => self.forget_copies(server_id, change),
@@ -195,7 +208,7 @@ impl MapState {
         counts
     }
 
-    fn create_report(&self, previous: &MapState, damaged_group_count: u32) -> ChangeReport {
+    fn create_report(&self, previous: &MapState, coded: &CodedSummary, damaged_group_count: u32) -> ChangeReport {
         let mut gains = BTreeMap::<ServerId, u32>::new();
         for ((old, new), group) in previous.group_records.iter().zip(&self.group_records).zip(&previous.map.groups) {
             let Some((old_target, new_target)) = old.target.zip(new.target) else { continue };
@@ -206,8 +219,8 @@ impl MapState {
             let needs_copy = |id: &ServerId| !old_target.contains(id) && !has_copy(*id);
             new_target.into_iter().filter(needs_copy).for_each(|id| *gains.entry(id).or_default() += 1);
         }
-        let group_bytes = previous.estimate_group_bytes();
-        let get_bytes = |group_count: u32| group_bytes.saturating_mul(group_count.into());
+        let space = PoolSpace::new(previous, &[]);
+        let get_bytes = |group_count: u32| space.group_bytes.saturating_mul(group_count.into());
         let (old_counts, new_counts) = (previous.count_targets(), self.count_targets());
         let forecasts = previous.iter_servers().map(|(server_id, server, record)| {
             let [group_count, resulting_group_count] =
@@ -224,14 +237,20 @@ impl MapState {
         // The server that receives most finishes last.
         let rate =
             [self.migration_rate_per_server, self.map.migration.max_bytes_per_second].into_iter().flatten().min();
-        let max_gain_bytes = get_bytes(gains.values().copied().max().unwrap_or(0));
+        let convert_bytes =
+            self.estimate_converted_bytes(previous).min(coded.coded_bytes.saturating_sub(coded.migration_bytes));
+        let copy_bytes = convert_bytes.saturating_mul(REPLICA_COUNT as u64);
+        let get_move_bytes = |group_count: u32| space.replicated_group_bytes.saturating_mul(group_count.into());
+        let max_gain_bytes = get_move_bytes(gains.values().copied().max().unwrap_or(0))
+            .saturating_add(copy_bytes / new_counts.len().max(1) as u64);
         let moved_replica_count = gains.values().sum();
         ChangeReport {
             is_changed: self.map.revision != previous.map.revision,
             epoch: self.map.epoch,
             moved_replica_count,
             total_replica_count: (self.map.groups.len() * REPLICA_COUNT) as u32,
-            move_bytes: get_bytes(moved_replica_count),
+            move_bytes: get_move_bytes(moved_replica_count).saturating_add(copy_bytes),
+            convert_bytes,
             estimated_seconds: rate.map(|rate| max_gain_bytes.div_ceil(rate)).or((max_gain_bytes == 0).then_some(0)),
             damaged_group_count,
             servers: forecasts.filter(|server| server.group_count + server.resulting_group_count > 0).collect(),

@@ -1,11 +1,25 @@
-//! The settings of coded writes.
+//! The settings of coded writes, and the epochs from which the groups must have reported on their coded extents.
 
-use epochfs_map::CodingSettings;
+use std::collections::BTreeSet;
+
+use epochfs_map::{CodingSettings, ServerState};
 use epochfs_protocol::admin::AdminRefusal;
 use epochfs_protocol::coding::SetCoding;
-use epochfs_types::FeatureVersion;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
+use epochfs_types::{Epoch, FeatureVersion, GroupIndex, MAX_WIDTH, PARITY_COUNT, ServerId};
+use serde::{Deserialize, Serialize};
 
 use super::{Change, MAX_DURATION, MapState};
+use crate::coded_reports::CodedSummary;
+
+/// The work that a drain has to do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrainLoad {
+    /// Groups of which the server is a member or a former member.
+    pub group_count: u32,
+    /// Bytes of the coded extents that name the server.
+    pub coded_bytes: u64,
+}
 
 impl MapState {
     pub(super) fn set_coding(&mut self, request: SetCoding, mut change: Change) -> Result<(), AdminRefusal> {
@@ -18,6 +32,7 @@ impl MapState {
         let current = self.map.coding;
         let settings = CodingSettings {
             is_enabled: request.is_enabled.unwrap_or(current.is_enabled),
+            was_enabled: current.was_enabled || request.is_enabled == Some(true),
             replicate_after: request.replicate_after.unwrap_or(current.replicate_after),
             convert_before_epoch: if request.should_convert { change.epoch } else { current.convert_before_epoch },
         };
@@ -36,8 +51,99 @@ impl MapState {
         if request.should_convert {
             change.start_epoch("requested the conversion of all coded data".to_owned());
         }
-        self.map.coding = settings;
+        self.store_coding_settings(settings, &change);
         self.commit_change(change);
         Ok(())
+    }
+
+    /// `change` must start an epoch, unless `settings` are the current ones.
+    pub(super) fn store_coding_settings(&mut self, settings: CodingSettings, change: &Change) {
+        self.map.coding = settings;
+        self.holder_epoch = self.holder_epoch.or(settings.is_enabled.then_some(change.epoch));
+    }
+
+    /// Invalidates the reports from before the epoch that `change` starts.
+    pub(super) fn require_new_reports(&mut self, change: &Change) {
+        self.holder_epoch = self.holder_epoch.and(Some(change.epoch));
+    }
+
+    /// Records that the server ceases to be active, in the epoch that `change` starts.
+    pub(super) fn record_departure(&mut self, server_id: ServerId, change: &Change) {
+        let groups = self.map.groups.iter().filter(|group| group.iter_holders().any(|(id, _)| id == server_id));
+        let load = DrainLoad { group_count: groups.count() as u32, coded_bytes: self.estimate_coded_bytes(server_id) };
+        let departure_epoch = self.holder_epoch.and(Some(change.epoch));
+        if let Some(record) = self.server_records.get_mut(&server_id) {
+            (record.departure_epoch, record.initial_drain_load) = (departure_epoch, load);
+        }
+    }
+
+    /// Ignores a server whose drain was cancelled, and perhaps started again, since the reports were checked.
+    pub(super) fn record_unused_holders(&mut self, holders: &[(ServerId, Epoch)], change: &mut Change) {
+        for (server_id, epoch) in holders {
+            if let Some(record) = self.server_records.get_mut(server_id)
+                && (record.departure_epoch == Some(*epoch) || !is_safeguard_enabled(Safeguard::DrainReportEpoch))
+            {
+                record_coverage("map: a leaving holder is unused");
+                record.departure_epoch = None;
+                change.has_server_change = true;
+            }
+        }
+    }
+
+    /// Requires new reports after a restore. The backup does not show when servers failed or drains started.
+    pub(super) fn restore_report_epochs(&mut self, change: &Change) {
+        let may_be_coded = self.map.coding.was_enabled && is_safeguard_enabled(Safeguard::RestoreReportEpoch);
+        self.holder_epoch = may_be_coded.then_some(change.epoch);
+        for (server, record) in self.map.servers.values().zip(self.server_records.values_mut()) {
+            record.departure_epoch =
+                self.holder_epoch.filter(|_| matches!(server.state, ServerState::Draining | ServerState::Lost));
+        }
+    }
+
+    /// Returns whether a live descriptor may name a server that is not active.
+    pub fn has_leaving_holder(&self) -> bool {
+        self.server_records.values().any(|record| record.departure_epoch.is_some())
+    }
+
+    /// Returns whether the last heartbeat of any server shows a fragment or a descriptor.
+    pub fn has_coded_data(&self) -> bool {
+        let mut statistics = self.server_records.values().map(|record| record.statistics.coding);
+        statistics.any(|statistics| statistics.fragment_bytes > 0 || statistics.reserved_bytes > 0)
+    }
+
+    /// Returns whether so many holders have failed that a group without a report may have an undecodable extent.
+    pub fn may_lack_fragments(&self) -> bool {
+        let failed_holders = self.iter_servers().filter(|(_, server, record)| {
+            (server.state == ServerState::Active || record.departure_epoch.is_some())
+                && (!record.liveness.is_usable()
+                    || record.old_disk_incarnation == server.incarnation
+                    || record.statistics.coding.corrupt_fragment_count > 0)
+        });
+        failed_holders.count() > PARITY_COUNT && self.has_coded_data()
+    }
+
+    /// Returns the groups that may have an extent with too few fragments. `is_included` gets the holders that one needs.
+    pub fn list_undecodable_groups(
+        &self,
+        summary: &CodedSummary,
+        is_included: impl Fn(&[ServerId]) -> bool,
+    ) -> BTreeSet<GroupIndex> {
+        let reported_groups = summary.needed_holders.iter().filter(|(_, holder_ids)| is_included(holder_ids));
+        let mut groups = BTreeSet::from_iter(reported_groups.map(|(group, _)| *group));
+        if self.may_lack_fragments() {
+            match summary.holder_epoch == self.holder_epoch {
+                true => groups.extend(&summary.unreported_groups),
+                false => groups.extend(self.map.iter_groups().map(|(group, _)| group)),
+            }
+        }
+        groups
+    }
+
+    /// Estimates the bytes of the coded extents of which the server holds a fragment.
+    pub(super) fn estimate_coded_bytes(&self, server_id: ServerId) -> u64 {
+        let holders = self.iter_servers().filter(|(.., record)| record.statistics.coding.fragment_bytes > 0);
+        let width = BTreeSet::from_iter(holders.map(|(_, server, _)| &server.failure_domain)).len().min(MAX_WIDTH);
+        let fragment_bytes = self.server_records[&server_id].statistics.coding.fragment_bytes;
+        fragment_bytes.saturating_mul(width.saturating_sub(PARITY_COUNT) as u64)
     }
 }

@@ -8,11 +8,16 @@ use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::{ServerId, Version};
 
 use super::{Change, CopyHistory, MapState};
+use crate::coded_reports::CodedSummary;
 use crate::text::{join_arguments, join_names};
 
 impl MapState {
     /// Returns the number of groups of which `changes` may give up a last copy. Only `RemoveLastCopies` may do so.
-    pub(super) fn check_last_copies(&self, changes: &[(String, ServerChange)]) -> Result<u32, AdminRefusal> {
+    pub(super) fn check_last_copies(
+        &self,
+        changes: &[(String, ServerChange)],
+        coded: &CodedSummary,
+    ) -> Result<u32, AdminRefusal> {
         let list_ids = |kind: ServerChange| -> BTreeSet<ServerId> {
             changes
                 .iter()
@@ -21,17 +26,18 @@ impl MapState {
                 .collect()
         };
         let lost_ids = list_ids(ServerChange::RemoveLost);
-        let last_copies = self.find_last_copies(&lost_ids);
-        if last_copies.group_count == 0 || !is_safeguard_enabled(Safeguard::LastCopyCheck) {
-            return Ok(self.find_last_copies(&list_ids(ServerChange::RemoveLastCopies)).group_count);
+        let last_copies = self.find_last_copies(&lost_ids, coded);
+        if last_copies.groups.is_empty() || !is_safeguard_enabled(Safeguard::LastCopyCheck) {
+            return Ok(self.find_last_copies(&list_ids(ServerChange::RemoveLastCopies), coded).groups.len() as u32);
         }
         let lost_names = self.list_server_names(&lost_ids);
         Err(AdminRefusal(format!(
-            "cannot declare {} lost: {} groups have data with no valid copy on a server that is up, so this may give up \
-             its last copy. `epochfs locate --damaged` lists the files. Start those of {} whose disks still exist, and \
-             retry. To give up the data, run `epochfs server remove --lost --accept-data-loss {}`.",
+            "cannot declare {} lost: {} groups have data with no valid copy, or too few confirmed fragments, on \
+             servers that are up, so this may give up its last copy. `epochfs locate --damaged` lists the files. Start \
+             those of {} whose disks still exist, and retry. \
+             To give up the data, run `epochfs server remove --lost --accept-data-loss {}`.",
             join_names(&lost_names),
-            last_copies.group_count,
+            last_copies.groups.len(),
             join_names(&self.list_server_names(last_copies.other_holder_ids.iter().chain(&lost_ids))),
             join_arguments(&lost_names)
         )))
@@ -63,6 +69,7 @@ impl MapState {
         if !groups.is_empty() {
             change.start_epoch(format!("discarded the lost data of {} groups", groups.len()));
             self.mark_servers_changed(&mut change);
+            self.require_new_reports(&change);
         }
         self.commit_change(change);
         Some(groups.len() as u32)

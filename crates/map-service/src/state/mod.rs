@@ -39,7 +39,9 @@ use epochfs_protocol::map::{
 use epochfs_types::{Epoch, FeatureVersion, Incarnation, Revision, ServerId};
 use serde::{Deserialize, Serialize};
 
+use crate::coded_reports::CodedSummary;
 use change::Change;
+pub use coding::DrainLoad;
 pub use credentials::CredentialOperation;
 use redundancy::CopyHistory;
 pub use registration::validate_labels;
@@ -80,9 +82,11 @@ pub enum Operation {
     },
     EndSessions(EndSessions),
     ChangeCredentials(CredentialOperation),
-    ChangeServers(Vec<(String, ServerChange)>),
+    ChangeServers(Vec<(String, ServerChange)>, Box<CodedSummary>),
     SetMigration(SetMigration),
     SetCoding(SetCoding),
+    /// Records that no live descriptor names these servers. Each has the [`ServerRecord::departure_epoch`] that was checked.
+    RecordUnusedHolders(Vec<(ServerId, Epoch)>),
     /// Records the rate at which each receiving server was backfilled, for later estimates.
     RecordMigrationRate {
         bytes_per_second: u64,
@@ -177,6 +181,12 @@ pub struct ServerRecord {
     /// See [`RegisterServer::mount_points`].
     #[serde(with = "epochfs_types::since_v2")]
     pub mount_points: BTreeMap<String, String>,
+    /// The epoch in which the server last ceased to be active, for as long as a live descriptor may name it.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub departure_epoch: Option<Epoch>,
+    /// What the server held when it last ceased to be active.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub initial_drain_load: DrainLoad,
 }
 
 /// What the map service knows about a group, beyond its row of the map.
@@ -224,6 +234,11 @@ pub struct MapState {
     pub restored_revision: Option<Revision>,
     /// Number of [`StateUpdate`]s that changed the state. It identifies the state that the next one is based on.
     pub update_count: u64,
+    /// The last epoch in which a holder failed, returned, restarted or changed its failure domain.
+    ///
+    /// `None` if coding has never been on. Nothing then waits for reports.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub holder_epoch: Option<Epoch>,
 }
 
 impl MapState {
@@ -252,7 +267,10 @@ impl MapState {
             }
             Operation::ChangeCredentials(operation) => self.change_credentials(operation, &mut change),
             Operation::EndSessions(request) => self.end_sessions(&request, &mut change),
-            Operation::ChangeServers(changes) => return Outcome::ServersChanged(self.change_servers(&changes, change)),
+            Operation::ChangeServers(changes, coded) => {
+                return Outcome::ServersChanged(self.change_servers(&changes, &coded, change));
+            }
+            Operation::RecordUnusedHolders(holders) => self.record_unused_holders(&holders, &mut change),
             Operation::SetMigration(request) => {
                 let result = self.set_migration(&request, &mut change);
                 self.commit_change(change);
@@ -302,6 +320,11 @@ impl MapState {
     pub fn get_live_member(&self, server_id: ServerId) -> Option<Member> {
         let server = self.map.servers.get(&server_id).filter(|server| server.down_since.is_none())?;
         Some(Member { server_id, incarnation: server.incarnation })
+    }
+
+    /// Returns whether the server is in the map, and active or draining.
+    pub fn is_in_service(&self, server_id: ServerId) -> bool {
+        self.map.servers.get(&server_id).is_some_and(Server::is_in_service)
     }
 
     /// Returns whether `member` is the latest incarnation of a server in the map.

@@ -71,10 +71,11 @@ impl MapState {
         })
     }
 
-    /// Ends the drains of servers that are in no group, and forgets such servers if they are lost or superseded.
+    /// Ends the drains of servers that no group or descriptor names, and forgets them if they are lost or superseded.
     fn retire_servers(&mut self, change: &mut Change) {
         let leaving_servers = self.iter_servers().filter(|(_, server, record)| {
-            matches!(server.state, ServerState::Draining | ServerState::Lost) || record.is_superseded
+            (matches!(server.state, ServerState::Draining | ServerState::Lost) || record.is_superseded)
+                && (record.departure_epoch.is_none() || !is_safeguard_enabled(Safeguard::HolderRetirement))
         });
         let leaving_ids: Vec<_> = leaving_servers.map(|(server_id, ..)| server_id).collect();
         if leaving_ids.is_empty() {

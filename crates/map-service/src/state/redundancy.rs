@@ -8,6 +8,7 @@ use epochfs_types::{GroupIndex, ServerId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Change, MapState};
+use crate::coded_reports::CodedSummary;
 
 /// Limit on the holder sets of one group. Beyond it, sets are merged, which can only understate the copies.
 const MAX_HOLDER_SETS: usize = 16;
@@ -46,7 +47,7 @@ impl CopyHistory {
 /// The result of [`MapState::find_last_copies`].
 #[derive(Default)]
 pub(super) struct LastCopies {
-    pub group_count: u32,
+    pub groups: BTreeSet<GroupIndex>,
     /// The other servers that may have that data. Each is down or has corrupt extents.
     pub other_holder_ids: BTreeSet<ServerId>,
 }
@@ -102,11 +103,11 @@ impl MapState {
         groups.filter(|group| self.list_holder_sets(*group).iter().any(BTreeSet::is_empty)).collect()
     }
 
-    /// Finds the data of which `server_ids`, which are down, may have the last valid copy.
+    /// Finds the data of which `server_ids`, which are down, may have the last valid copy or a needed fragment.
     ///
     /// The copy of another server that is down does not count, because its disks may be gone too. Any member or former
     /// member among `server_ids` counts, because an unfinished backfill or an old disk can have more than is recorded.
-    pub(super) fn find_last_copies(&self, server_ids: &BTreeSet<ServerId>) -> LastCopies {
+    pub(super) fn find_last_copies(&self, server_ids: &BTreeSet<ServerId>, coded: &CodedSummary) -> LastCopies {
         let has_valid_copy = |server_id: &ServerId| {
             self.get_live_member(*server_id).is_some() && !self.server_records[server_id].has_corrupt_data()
         };
@@ -115,8 +116,22 @@ impl MapState {
         for (group, _) in self.map.iter_groups().filter(|(_, row)| row.iter_holders().any(|(id, _)| is_given_up(id))) {
             let mut sets = self.list_holder_sets(group);
             sets.retain(|set| !set.iter().any(has_valid_copy));
-            last_copies.group_count += u32::from(!sets.is_empty());
+            last_copies.groups.extend((!sets.is_empty()).then_some(group));
             last_copies.other_holder_ids.extend(sets.iter().flat_map(|set| set.difference(server_ids)));
+        }
+        let is_holder = |id: &ServerId| {
+            is_given_up(*id)
+                && (self.map.servers[id].state == ServerState::Active
+                    || self.server_records[id].departure_epoch.is_some())
+        };
+        if server_ids.iter().any(is_holder) && is_safeguard_enabled(Safeguard::LastFragmentCheck) {
+            for group in self.list_undecodable_groups(coded, |holder_ids| holder_ids.iter().any(is_holder)) {
+                let holder_ids = coded.needed_holders.get(&group).into_iter().flatten();
+                last_copies
+                    .other_holder_ids
+                    .extend(holder_ids.filter(|id| !server_ids.contains(id) && self.is_in_service(**id)));
+                last_copies.groups.insert(group);
+            }
         }
         last_copies
     }

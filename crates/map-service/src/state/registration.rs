@@ -1,7 +1,7 @@
 //! Incarnations, liveness, and the detection of old and empty disks.
 
 use epochfs_map::{Exclusion, Member, Server, ServerState};
-use epochfs_protocol::map::{RegisterServer, RegistrationRefusal, ServerStatistics};
+use epochfs_protocol::map::{CodingStatistics, RegisterServer, RegistrationRefusal, ServerStatistics};
 use epochfs_runtime::record_coverage;
 use epochfs_types::{Incarnation, ServerId};
 
@@ -140,12 +140,14 @@ impl MapState {
         }
         self.retired_totals.add_statistics(&record.statistics);
         let stored_bytes = record.statistics.stored_bytes;
-        let available_bytes = request.capacity_bytes.saturating_sub(stored_bytes);
-        record.statistics = ServerStatistics { stored_bytes, available_bytes, ..ServerStatistics::default() };
+        let coding = CodingStatistics { migrated_bytes: 0, ..record.statistics.coding };
+        let available_bytes = request.capacity_bytes.saturating_sub(stored_bytes).saturating_sub(coding.fragment_bytes);
+        record.statistics = ServerStatistics { stored_bytes, available_bytes, coding, ..ServerStatistics::default() };
 
         if server.is_in_service() {
             let detail = if is_old_disk { " with an old disk" } else { "" };
             change.start_epoch(format!("{} restarted{detail}", server.name));
+            self.require_new_reports(change);
         }
         if is_old_disk {
             self.forget_copies(server_id, change);
@@ -174,6 +176,7 @@ impl MapState {
             }
         }
         change.start_epoch(format!("{name} has another disk"));
+        self.record_departure(old_id, change);
     }
 
     pub(super) fn set_liveness(&mut self, member: Member, liveness: Liveness, change: &mut Change) {
@@ -186,13 +189,16 @@ impl MapState {
         if !is_current || record.liveness == liveness || server.state == ServerState::Lost {
             return;
         }
-        record.liveness = liveness;
+        let was_usable = std::mem::replace(&mut record.liveness, liveness).is_usable();
         server.down_since = (liveness == Liveness::Down).then_some(change.time);
         let start_time = server.exclusion.map_or(change.time, |exclusion| exclusion.start_time);
         let is_excluded = !matches!(liveness, Liveness::Healthy | Liveness::Full);
         server.exclusion = is_excluded.then_some(Exclusion { start_time, is_reachable: liveness.is_usable() });
         if server.is_in_service() {
             change.start_epoch(format!("{} is {}", server.name, format!("{liveness:?}").to_lowercase()));
+            if !was_usable || !liveness.is_usable() {
+                self.require_new_reports(change);
+            }
         }
         self.mark_servers_changed(change);
     }

@@ -81,6 +81,7 @@ impl MapState {
         change = Change::new(self, change.time);
         change.start_epoch("restored from a backup".to_owned());
         self.mark_servers_changed(&mut change);
+        self.restore_report_epochs(&change);
         self.merge_restored_credentials(&interim_credentials, &mut change);
         // Any group may be sealed by a proposal that the source of the map had not seen.
         self.map.groups.iter_mut().for_each(|group| group.require_new_configuration(change.revision));

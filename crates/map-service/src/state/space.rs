@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochfs_map::{Candidate, Server, ServerState, compute_pool_bytes, compute_replica_quotas, limit_weights};
 use epochfs_protocol::map::{Capacity, ServerStatistics};
-use epochfs_runtime::record_coverage;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::ServerId;
 use rustc_hash::FxHashMap;
 
@@ -27,7 +27,15 @@ const TOLERATED_GROWTHS: [u64; 3] = [2, PLANNED_GROWTH, 7];
 const QUOTA_TOLERANCE_DIVISOR: usize = 64;
 
 pub fn is_full(server: &Server, statistics: &ServerStatistics) -> bool {
-    statistics.available_bytes < server.capacity_bytes / FULL_DIVISOR
+    get_attainable_bytes(statistics) < server.capacity_bytes / FULL_DIVISOR
+}
+
+/// Returns the bytes that fit once the server's fragments are released. A write waits for that before it fails.
+///
+/// The three copies that replace the fragments are reserved, and so are part of the stored bytes already.
+fn get_attainable_bytes(statistics: &ServerStatistics) -> u64 {
+    let fragment_bytes = statistics.coding.fragment_bytes * u64::from(is_safeguard_enabled(Safeguard::FragmentSpace));
+    statistics.available_bytes.saturating_add(fragment_bytes)
 }
 
 /// The numbers of groups in which a server has each role.
@@ -43,7 +51,7 @@ struct RoleCounts {
 
 pub struct ServerSpace<'a> {
     pub server: &'a Server,
-    /// The latest ones, which `record` may not have yet.
+    /// The latest ones, which `record` may not have yet. Their available bytes include the fragments.
     pub statistics: ServerStatistics,
     pub record: &'a ServerRecord,
     counts: RoleCounts,
@@ -74,8 +82,10 @@ impl ServerSpace<'_> {
 pub struct PoolSpace<'a> {
     state: &'a MapState,
     pub servers: BTreeMap<ServerId, ServerSpace<'a>>,
-    /// The mean size of one copy of a group.
+    /// The mean size of one copy of a group, with the reservations of its coded extents.
     pub group_bytes: u64,
+    /// The part of `group_bytes` that backfill copies.
+    pub replicated_group_bytes: u64,
 }
 
 impl<'a> PoolSpace<'a> {
@@ -89,12 +99,18 @@ impl<'a> PoolSpace<'a> {
                 // The server is newer than the backup from which the map was restored.
                 statistics.available_bytes = server.capacity_bytes;
             }
-            let statistics = reports.get(&server_id).copied().unwrap_or(statistics);
+            statistics = reports.get(&server_id).copied().unwrap_or(statistics);
+            statistics.available_bytes = get_attainable_bytes(&statistics);
+            statistics.coding.fragment_bytes = 0;
             let counts = counts.get(&server_id).copied().unwrap_or_default();
             (server_id, ServerSpace { server, statistics, record, counts })
         });
         let servers: BTreeMap<_, _> = servers.collect();
-        Self { state, group_bytes: estimate_group_bytes(&servers), servers }
+        let group_bytes = estimate_group_bytes(&servers, |statistics| statistics.stored_bytes);
+        let replicated_group_bytes = estimate_group_bytes(&servers, |statistics| {
+            statistics.stored_bytes.saturating_sub(statistics.coding.reserved_bytes)
+        });
+        Self { state, group_bytes, replicated_group_bytes, servers }
     }
 
     fn get_data_bytes(&self) -> u64 {
@@ -240,12 +256,12 @@ fn count_roles(state: &MapState) -> FxHashMap<ServerId, RoleCounts> {
 }
 
 /// A server's incomplete copies count once it has reported the bytes that they lack.
-fn estimate_group_bytes(servers: &BTreeMap<ServerId, ServerSpace>) -> u64 {
+fn estimate_group_bytes(servers: &BTreeMap<ServerId, ServerSpace>, get_bytes: fn(&ServerStatistics) -> u64) -> u64 {
     let (mut bytes, mut copy_count) = (0, 0);
     for ServerSpace { statistics, counts, .. } in
         servers.values().filter(|space| space.record.liveness != Liveness::Down)
     {
-        bytes += u128::from(statistics.stored_bytes) + u128::from(statistics.backfill_remaining_bytes);
+        bytes += u128::from(get_bytes(statistics)) + u128::from(statistics.backfill_remaining_bytes);
         copy_count += u128::from(if statistics.backfill_remaining_bytes > 0 { counts.holder } else { counts.complete });
     }
     bytes.checked_div(copy_count).map_or(0, |bytes| bytes.try_into().unwrap_or(u64::MAX))

@@ -36,10 +36,8 @@ fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
     let mut diagnoses = Vec::new();
     let is_down = |entry: &ServerStatus| entry.server.is_in_service() && entry.server.down_since.is_some();
     // Recovery cannot finish by itself while a group has no readable copy or too few members.
-    let select_remedy = |recovering_remedy, blocked_remedy| match status.groups.unreadable + status.groups.unwritable {
-        0 => recovering_remedy,
-        _ => blocked_remedy,
-    };
+    let is_blocked = status.groups.unreadable + status.groups.unwritable > 0 || status.coding.damaged_file_count > 0;
+    let select_remedy = |recovering_remedy, blocked_remedy| if is_blocked { blocked_remedy } else { recovering_remedy };
     let mut check = |kind, label: &str, remedy: &str, is_affected: &dyn Fn(&ServerStatus) -> bool| {
         let server_names = list_names(status, is_affected);
         let message = format!("{label}: {}.", join_names(&server_names));

@@ -9,15 +9,17 @@ mod stores;
 
 use std::collections::BTreeMap;
 
-use epochfs_map::Group;
+use epochfs_map::{Group, ServerState};
 use epochfs_protocol::admin::{Health, MigrationStatus, ServerStatus, Status, rank_diagnoses};
 use epochfs_protocol::map::{SpacePolicy, StoreStall};
-use epochfs_types::ServerId;
+use epochfs_types::{REPLICA_COUNT, ServerId};
 
-use crate::state::{Liveness, MapState, PoolSpace};
+use crate::coded_reports::CodedSummary;
+use crate::state::{DrainLoad, Liveness, MapState, PoolSpace};
 use crate::traffic::MigrationRate;
 use availability::{GroupSummary, summarize_groups};
 pub use availability::{list_corrupt_data, list_damaged_groups};
+pub use coding::depends_on_missing_reports;
 pub use stop::check_stop;
 
 /// The figures that only the leader has.
@@ -27,6 +29,7 @@ pub struct LiveFigures {
     pub unreachable_pairs: Vec<(ServerId, ServerId)>,
     pub stalls: Vec<(ServerId, StoreStall)>,
     pub space_policy: SpacePolicy,
+    pub coded: CodedSummary,
     pub client_request_count: u64,
 }
 
@@ -34,13 +37,13 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
     let GroupSummary { counts: groups, shared_domain_count } = summarize_groups(state);
     let mut totals = state.retired_totals;
     state.server_records.values().for_each(|record| totals.add_statistics(&record.statistics));
-    let is_complete = groups.clean == groups.total;
-    let remaining_bytes = if is_complete { 0 } else { estimate_remaining_bytes(state) };
+    let (space, coded) = (PoolSpace::new(state, &[]), &live_figures.coded);
+    let is_complete = groups.clean == groups.total && coded.is_fully_redundant() && !state.has_leaving_holder();
+    let remaining_bytes = if is_complete { 0 } else { estimate_remaining_bytes(state, &space, coded) };
     let bytes_per_second = if is_complete { 0 } else { live_figures.migration_rate.bytes_per_second };
     let is_moving =
         bytes_per_second > 0 && !state.map.migration.is_paused && groups.unwritable + groups.unreadable == 0;
     let eta_seconds = if is_complete { Some(0) } else { is_moving.then(|| remaining_bytes.div_ceil(bytes_per_second)) };
-    let space = PoolSpace::new(state, &[]);
     let mut status = Status {
         epoch: state.map.epoch,
         revision: state.map.revision,
@@ -59,17 +62,19 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
         stale_request_count: totals.stale_request_count,
         client_request_count: live_figures.client_request_count,
         diagnoses: Vec::new(),
-        coding: coding::create_coding_status(state),
+        coding: coding::create_coding_status(state, coded),
     };
+    status.servers.iter_mut().for_each(|entry| entry.drain_percent = estimate_drain_percent(entry, &space, coded));
     status.diagnoses = diagnoses::list_diagnoses(state, &status, live_figures);
     status.diagnoses.extend(diagnoses::diagnose_shared_domains(&status, shared_domain_count));
     status.diagnoses.extend(stores::diagnose_stores(&space, &status, live_figures));
+    status.diagnoses.extend(coding::diagnose_coded_data(state, &status, coded));
     status.health = rank_diagnoses(&mut status.diagnoses);
     status
 }
 
-/// Adds to the servers' own figures the copies whose new servers are not members yet.
-fn estimate_remaining_bytes(state: &MapState) -> u64 {
+/// Adds to the servers' own figures the copies whose new servers are not members yet, and those of conversions.
+fn estimate_remaining_bytes(state: &MapState, space: &PoolSpace, coded: &CodedSummary) -> u64 {
     let is_waiting = |group: &Group, server_id: ServerId| {
         group.configuration.as_ref().is_some_and(|active| active.find_member(server_id).is_none())
             && group.former_members.iter().all(|former| former.server_id != server_id)
@@ -81,7 +86,28 @@ fn estimate_remaining_bytes(state: &MapState) -> u64 {
         targets.map(|(group, target)| target.iter().filter(|id| is_waiting(group, **id)).count()).sum();
     let live_servers = state.iter_servers().filter(|(_, server, _)| server.down_since.is_none());
     let backlogs = live_servers.map(|(.., record)| record.statistics.backfill_remaining_bytes);
-    backlogs.fold(state.estimate_group_bytes().saturating_mul(waiting_count as u64), u64::saturating_add)
+    let load = DrainLoad { group_count: waiting_count as u32, coded_bytes: coded.migration_bytes };
+    backlogs.fold(get_copy_bytes(load, space.replicated_group_bytes), u64::saturating_add)
+}
+
+/// Returns the bytes that other servers receive for `load`.
+fn get_copy_bytes(load: DrainLoad, group_bytes: u64) -> u64 {
+    group_bytes
+        .saturating_mul(load.group_count.into())
+        .saturating_add(load.coded_bytes.saturating_mul(REPLICA_COUNT as u64))
+}
+
+fn estimate_drain_percent(entry: &ServerStatus, space: &PoolSpace, coded: &CodedSummary) -> Option<u8> {
+    if entry.server.state != ServerState::Draining {
+        return (entry.server.state == ServerState::Drained).then_some(100);
+    }
+    let remaining_load = DrainLoad {
+        group_count: entry.member_group_count + entry.former_group_count,
+        coded_bytes: coded.inactive_holder_bytes.get(&entry.server_id).copied().unwrap_or(0),
+    };
+    let [initial_bytes, remaining_bytes] = [space.servers[&entry.server_id].record.initial_drain_load, remaining_load]
+        .map(|load| u128::from(get_copy_bytes(load, space.replicated_group_bytes.max(1))));
+    Some((100 * initial_bytes.saturating_sub(remaining_bytes)).checked_div(initial_bytes)?.min(99) as u8)
 }
 
 fn list_servers(state: &MapState) -> Vec<ServerStatus> {
@@ -102,6 +128,7 @@ fn list_servers(state: &MapState) -> Vec<ServerStatus> {
         primary_group_count: 0,
         incomplete_group_count: 0,
         former_group_count: 0,
+        drain_percent: None,
         target_group_count: target_counts.get(&server_id).copied().unwrap_or(0),
     });
     let mut statuses: BTreeMap<_, _> = statuses.map(|status| (status.server_id, status)).collect();

@@ -1,19 +1,27 @@
 //! The answer to `epochfs server ok-to-stop`.
 
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use epochfs_protocol::admin::AdminRefusal;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use epochfs_types::{REPLICA_COUNT, ServerId};
+use epochfs_types::{PARITY_COUNT, REPLICA_COUNT, ServerId};
 
+use super::coding::list_corrupt_holders;
 use super::summarize_groups;
+use crate::coded_reports::CodedSummary;
 use crate::state::{Command, Liveness, MapState, Operation};
 use crate::text::join_names;
 
 /// Succeeds if every group stays readable and writable without `names`, and has recovered from earlier failures.
 ///
 /// `silent_ids` are about to be marked down, and count as down.
-pub fn check_stop(state: &MapState, names: &[String], silent_ids: &[ServerId]) -> Result<(), AdminRefusal> {
+pub fn check_stop(
+    state: &MapState,
+    names: &[String],
+    silent_ids: &[ServerId],
+    coded: &CodedSummary,
+) -> Result<(), AdminRefusal> {
     let find_server = |name: &String| {
         state.find_server(name).ok_or_else(|| AdminRefusal(format!("no server is named {name}. See `epochfs status`.")))
     };
@@ -27,6 +35,7 @@ pub fn check_stop(state: &MapState, names: &[String], silent_ids: &[ServerId]) -
     let before = mark_servers_down(state, &other_silent_ids);
     check_availability(&mark_servers_down(&before, &server_ids))
         .and_then(|()| if is_running { check_recovery(&before, &server_ids) } else { Ok(()) })
+        .and_then(|()| check_coded_data(&before, &server_ids, coded))
         .map_err(|reason| AdminRefusal(format!("cannot stop {}: {reason}", join_names(names))))
 }
 
@@ -64,6 +73,40 @@ fn check_recovery(state: &MapState, server_ids: &[ServerId]) -> Result<(), Strin
             join_names(&corrupt_names)
         )),
     }
+}
+
+/// Fails unless every coded extent, also one that is written after this check, keeps enough fragments.
+fn check_coded_data(state: &MapState, server_ids: &[ServerId], coded: &CodedSummary) -> Result<(), String> {
+    if !state.list_undecodable_groups(coded, |_| true).is_empty() {
+        return Err("some coded data has too few confirmed fragments. See `epochfs status`.".to_owned());
+    }
+    let running_ids = server_ids.iter().filter(|server_id| state.get_live_member(**server_id).is_some());
+    let domain_count = BTreeSet::from_iter(running_ids.map(|id| &state.map.servers[id].failure_domain)).len();
+    if domain_count == 0 {
+        return Ok(());
+    }
+    if coded.holder_epoch != state.holder_epoch || !coded.is_fully_redundant() {
+        return Err(
+            "not all coded data is known to survive two losses. Run `epochfs migration wait`, and retry.".to_owned()
+        );
+    }
+    let corrupt_names =
+        state.list_server_names(list_corrupt_holders(state).iter().filter(|id| !server_ids.contains(id)));
+    if !corrupt_names.is_empty() {
+        return Err(format!(
+            "the corrupt fragments of {} are not replaced yet. See `epochfs status`.",
+            join_names(&corrupt_names)
+        ));
+    }
+    let is_coded =
+        coded.coded_bytes > 0 || state.has_coded_data() || state.map.compute_holder_placement().0.get_width().is_some();
+    if is_coded && domain_count > PARITY_COUNT && is_safeguard_enabled(Safeguard::StopDomainLimit) {
+        return Err(format!(
+            "they are in {domain_count} failure domains, and coded data survives the loss of {PARITY_COUNT}. Stop the \
+             servers of at most {PARITY_COUNT} failure domains at a time."
+        ));
+    }
+    Ok(())
 }
 
 fn mark_servers_down(state: &MapState, server_ids: &[ServerId]) -> MapState {

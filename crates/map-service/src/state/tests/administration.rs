@@ -125,7 +125,13 @@ fn only_evictions_increment_the_epoch() {
 #[test]
 fn ok_to_stop_counts_unfinished_recovery() {
     let may_stop = |cluster: &Cluster, indexes: &[u32]| {
-        check_stop(&cluster.state, &Vec::from_iter(indexes.iter().copied().map(get_name)), &[]).is_ok()
+        check_stop(
+            &cluster.state,
+            &Vec::from_iter(indexes.iter().copied().map(get_name)),
+            &[],
+            &cluster.create_coded_summary(),
+        )
+        .is_ok()
     };
     let mut cluster = Cluster::new(6, 64);
     assert_eq!(

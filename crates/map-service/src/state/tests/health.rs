@@ -18,10 +18,16 @@ impl Cluster {
     }
 
     fn may_stop(&self, indexes: &[u32]) -> bool {
-        check_stop(&self.state, &Vec::from_iter(indexes.iter().copied().map(get_name)), &[]).is_ok()
+        check_stop(
+            &self.state,
+            &Vec::from_iter(indexes.iter().copied().map(get_name)),
+            &[],
+            &self.create_coded_summary(),
+        )
+        .is_ok()
     }
 
-    fn has_diagnosis(&self, kind: DiagnosisKind) -> bool {
+    pub(super) fn has_diagnosis(&self, kind: DiagnosisKind) -> bool {
         self.get_status().diagnoses.iter().any(|diagnosis| diagnosis.kind == kind)
     }
 }
@@ -117,7 +123,7 @@ fn ok_to_stop_waits_for_a_server_that_shares_no_group() {
 #[test]
 fn ok_to_stop_refuses_a_needed_server_that_is_silent_or_marked_down() {
     let mut cluster = Cluster::new(3, 1);
-    check_stop(&cluster.state, &[get_name(0)], &[ServerId(0)]).unwrap_err();
+    check_stop(&cluster.state, &[get_name(0)], &[ServerId(0)], &cluster.create_coded_summary()).unwrap_err();
     cluster.set_liveness(&[0], Liveness::Down);
     assert!(!cluster.may_stop(&[0]));
 }

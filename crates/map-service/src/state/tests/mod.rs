@@ -1,6 +1,7 @@
 //! Tests of the state machine, driven as storage servers and operators would drive it.
 
 mod administration;
+mod coding;
 mod credentials;
 mod formats;
 mod health;
@@ -17,6 +18,7 @@ use epochfs_protocol::map::{ActivateProposals, Activation, RegisterServer, Repor
 use epochfs_types::{GroupIndex, Incarnation, ServerId, Version};
 
 use super::{Command, Liveness, MapState, Operation, Outcome, ServerReport, StateUpdate};
+use crate::coded_reports::{CodedReports, CodedSummary};
 use crate::replica::{UpdatePart, split_update};
 use crate::status::{LiveFigures, create_status};
 
@@ -28,6 +30,7 @@ const CAPACITY_BYTES: u64 = 1000 << 20;
 #[derive(Default)]
 pub(crate) struct Cluster {
     pub state: MapState,
+    coded_reports: CodedReports,
     next_start_id: u64,
     /// The entries of the first [`MAX_LOGGED_UPDATES`] updates.
     log: Vec<UpdatePart>,
@@ -122,9 +125,8 @@ impl Cluster {
 
     fn change_servers(&mut self, changes: Vec<(String, ServerChange)>) -> Result<ChangeReport, AdminRefusal> {
         let before = self.state.clone();
-        let Outcome::ServersChanged(result) = self.apply(Operation::ChangeServers(changes)) else {
-            panic!("wrong outcome")
-        };
+        let operation = Operation::ChangeServers(changes, Box::new(self.create_coded_summary()));
+        let Outcome::ServersChanged(result) = self.apply(operation) else { panic!("wrong outcome") };
         assert!(
             result.as_ref().is_ok_and(|report| report.is_changed) || self.state == before,
             "{result:?} changed the state"
@@ -193,7 +195,11 @@ impl Cluster {
     }
 
     fn get_status(&self) -> Status {
-        create_status(&self.state, &LiveFigures::default())
+        create_status(&self.state, &LiveFigures { coded: self.create_coded_summary(), ..LiveFigures::default() })
+    }
+
+    fn create_coded_summary(&self) -> CodedSummary {
+        self.coded_reports.create_summary(&self.state)
     }
 
     fn list_member_ids(&self) -> Vec<[u32; 3]> {
