@@ -29,6 +29,28 @@ pub enum Safeguard {
     ReceiptEpoch,
     /// A primary refuses the commit of a request whose fragments it may have released.
     CommitFence,
+    /// A primary copies the descriptors of its gaps before it releases, converts or reports.
+    PrimaryReadiness,
+    /// A descriptor is live until the records that supersede it are durable.
+    DurableLiveness,
+    /// A descriptor that a lost record may supersede is not live.
+    LostDescriptor,
+    /// A primary catches up to an inventory's epoch before it answers.
+    InventoryEpoch,
+    /// A holder keeps a fragment that was put or renewed since it began the inventory.
+    InventoryMark,
+    /// A holder lists a corrupt fragment until it is released.
+    CorruptFragmentListing,
+    /// A conversion first pulls the extent's range from the gaps.
+    ConversionPull,
+    /// A conversion copies only the ranges in which its extent is the newest.
+    ConversionSelection,
+    /// A fragment is unusable until its restarted holder has listed it.
+    RestartedHolder,
+    /// A report has the epoch of the server table with which its group was scanned.
+    ReportEpoch,
+    /// A write waits for the release of fragments before it is refused for lack of space.
+    ConversionBeforeNoSpace,
     /// The replicated write that replaces a coded one keeps its request ID.
     FallbackRequestId,
     /// A write is not encoded again when the width changes.

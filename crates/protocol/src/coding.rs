@@ -7,12 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_map::{CodingSettings, Member, WidthLimit};
-use epochfs_types::{Checksums, DataId, Descriptor, Epoch, FragmentKey, GroupIndex, Receipt, ServerId, Version};
+use epochfs_types::{
+    Checksums, DataId, Descriptor, Epoch, FragmentKey, GroupIndex, Incarnation, Receipt, ServerId, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::LeaderResponse;
 use crate::admin::AdminRefusal;
-use crate::peer::PeerRefusal;
+use crate::peer::{FetchPurpose, PeerRefusal};
 use crate::relay::Relayable;
 use crate::storage::{Fence, Refusal};
 
@@ -23,6 +25,7 @@ crate::define_methods! {
     183, Client: CheckFragments => Result<Vec<FragmentState>, Refusal>;
     280, Server: SubmitInventory => Result<InventoryResponse, PeerRefusal>;
     281, Server: RequestInventory => Result<(), PeerRefusal>;
+    282, Server: FetchFragment => Result<FetchedFragment, PeerRefusal>;
     380, Server: ReportCodedGroups => LeaderResponse<()>;
     480, Administrator: SetCoding => LeaderResponse<Result<(), AdminRefusal>>;
     481, Administrator: ListDamagedCodedGroups => LeaderResponse<Vec<GroupIndex>>;
@@ -126,10 +129,19 @@ pub struct SubmitInventory {
     pub holder: Member,
     /// The holder's epoch, which it has read after it began the inventory.
     pub epoch: Epoch,
-    /// Whether the holder is short of space, so that its fragments' extents should be converted.
-    pub lacks_space: bool,
+    /// Set if the holder is short of space, so that its fragments' extents should be converted.
+    pub space_need: Option<SpaceNeed>,
     /// Groups of the receiver, each with *all* fragments that the holder has of it, which may be none.
     pub groups: Vec<(GroupIndex, Vec<InventoryEntry>)>,
+}
+
+/// How urgently a holder needs the space of its fragments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SpaceNeed {
+    /// It is too full to accept puts.
+    RefusedPuts,
+    /// A write waits for space on it.
+    BlockedWrite,
 }
 
 /// One fragment of an inventory.
@@ -150,6 +162,8 @@ pub struct InventoryResponse {
     pub released_keys: Vec<FragmentKey>,
     /// The groups whose ready primary the receiver is not. The holder submits them again.
     pub unanswered_groups: Vec<GroupIndex>,
+    /// The groups with a fragment that is neither named nor offered. The holder submits them again when it is older.
+    pub groups_with_garbage: Vec<GroupIndex>,
 }
 
 /// Asks a holder to send a [`SubmitInventory`] soon. The reply does not wait for it.
@@ -157,10 +171,36 @@ pub struct InventoryResponse {
 pub struct RequestInventory {
     /// The intended receiver.
     pub server_id: ServerId,
-    /// The sender.
-    pub primary_id: ServerId,
+    /// Groups whose primary is the sender. The inventory includes those of which the holder has no fragment.
+    pub groups: Vec<GroupIndex>,
     /// The sender's epoch. The holder catches up to it, so that it knows the sender's groups.
     pub epoch: Epoch,
+}
+
+/// Like [`ReadFragment`], for a conversion.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FetchFragment {
+    /// The intended receiver.
+    pub server_id: ServerId,
+    /// The sender's epoch, to which the holder catches up.
+    pub epoch: Epoch,
+    /// The fragment.
+    pub key: FragmentKey,
+    /// Offset of the first byte within the fragment.
+    pub offset: u32,
+    /// Number of bytes, at least 1.
+    pub length: u32,
+    /// Whether the read yields to the holder's clients.
+    pub purpose: FetchPurpose,
+}
+
+/// The reply to [`FetchFragment`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchedFragment {
+    /// The holder's incarnation.
+    pub incarnation: Incarnation,
+    /// The checksums of the payload, or the reason why there is none.
+    pub result: Result<Checksums, FragmentState>,
 }
 
 /// Reports on the groups whose ready primary the sender is. The map leader keeps each group's newest report in memory.

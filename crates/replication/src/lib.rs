@@ -7,6 +7,7 @@
 //! Invariant: this crate uses no clock, random source or I/O.
 
 mod activation;
+mod coded;
 mod coded_commit;
 mod commit;
 mod history;
@@ -20,6 +21,10 @@ mod tests;
 mod version_set;
 
 pub use activation::TailTransfer;
+pub use coded::{
+    Assessment, CodedIndex, Conditions, ConversionReason, DueConversion, FragmentHealth, InventoryAnswer,
+    LiveDescriptors, Scan,
+};
 pub use commit::{Commit, CommitStep, MemberProgress};
 pub use history::Update;
 pub use ordering::{Acceptance, Assignment};

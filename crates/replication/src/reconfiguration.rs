@@ -71,6 +71,9 @@ impl Replica {
 
     /// Adopts `row`, for which [`Replica::plan_row_update`] returns `None`. A proposal in it seals this replica.
     pub fn set_row(&mut self, identity: Member, row: Group) {
+        if row.configuration.as_ref().is_none_or(|active| active.members[0] != identity) {
+            self.coded = Default::default();
+        }
         (self.identity, self.row) = (Some(identity), row);
     }
 

@@ -6,6 +6,7 @@ use epochfs_protocol::peer::FileState;
 use epochfs_types::{DataId, Epoch, RequestId, Revision, SessionId, Version, VersionRange};
 use serde::{Deserialize, Serialize};
 
+use crate::coded::CodedState;
 use crate::history::History;
 use crate::{Update, VersionSet};
 
@@ -34,6 +35,8 @@ pub struct Replica {
     /// Revision of the proposal whose coordinator this server is.
     #[serde(skip)]
     pub(crate) coordinated_revision: Option<Revision>,
+    #[serde(skip)]
+    pub(crate) coded: CodedState,
 }
 
 impl Replica {

@@ -227,6 +227,7 @@ impl Node {
                 let shutdown_request = Arc::new(Notify::new());
                 *self.shutdown_request.lock() = shutdown_request.clone();
                 let options = epochfs_storage::Options {
+                    coding_intervals: Default::default(),
                     shutdown_request,
                     name,
                     address,

@@ -140,7 +140,9 @@ impl Replicator {
         let (version, record, payload) = match assignment {
             Assignment::New(record) => {
                 commit_record(locked, record.clone(), &content)?;
-                self.node.metrics.client_written_bytes.inc_by(content.get_data_bytes());
+                if record.origin != RecordOrigin::Conversion {
+                    self.node.metrics.client_written_bytes.inc_by(content.get_data_bytes());
+                }
                 (record.extent.version, Some(record), content.get_payload())
             }
             Assignment::Existing(version) => (version, None, Bytes::new()),
@@ -249,7 +251,9 @@ impl Replicator {
 
     pub async fn handle_append(self: Arc<Self>, request: Request<Append>, responder: Responder<Append>) {
         let create_response = |is_synced| AppendResponse { is_synced, credit_bytes: self.space.get_credit_bytes() };
-        let _client_write = self.node.pacer.start_client_write(request.payload.len() as u64);
+        let is_conversion =
+            matches!(request.message.record, Some((Record { origin: RecordOrigin::Conversion, .. }, _)));
+        let _client_write = (!is_conversion).then(|| self.node.pacer.start_client_write(request.payload.len() as u64));
         let result = async {
             let position = self.accept_record(request.message, request.payload).await?;
             responder.send_progress(&Ok(create_response(false)));
@@ -292,7 +296,11 @@ impl Replicator {
 }
 
 fn commit_record(locked: &mut LockedGroup, record: Record, content: &RecordContent) -> Result<LogPosition, StoreError> {
-    let operations = content.list_operations(record.extent);
+    // A complete member lacks the extent that a conversion replaces only if it has deleted the file before the primary.
+    let is_deleted = record.origin == RecordOrigin::Conversion
+        && locked.get_gaps().is_empty()
+        && locked.extents.find_files(&[record.extent.data_id]).is_empty();
+    let operations = if is_deleted { Vec::new() } else { content.list_operations(record.extent) };
     locked.commit_update(Update::Append(record), operations)
 }
 

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::map_follower::View;
 use crate::node::{CALL_TIMEOUT, Node};
-use crate::pacer::{Fetch, Priority};
+use crate::pacer::{Activity, Fetch, Priority};
 use crate::repair::Repairer;
 use crate::space::Space;
 use crate::transfer::{ExtentFilter, Fetcher, Source, split_into_fetches};
@@ -79,7 +79,7 @@ fn keeps_write_reserve(row: &Group, view: &View, priority: Option<Priority>) -> 
     match priority {
         Some(Priority::LastCopy) => false,
         Some(Priority::Repair) | None => true,
-        Some(Priority::Migration) => row.iter_holders().any(is_excluded),
+        Some(Priority::Migration | Priority::Idle) => row.iter_holders().any(is_excluded),
     }
 }
 
@@ -163,7 +163,10 @@ impl Backfill {
             let remaining_bytes: u64 =
                 jobs.iter().map(|job| sum_payload_bytes(&job.extents) + job.unlisted_bytes).sum();
             self.node.metrics.backfill_remaining_bytes.set(remaining_bytes as i64);
-            self.node.pacer.update_schedule(!groups.is_empty() && !self.node.follower.get_view().migration.is_paused);
+            self.node.pacer.update_schedule(
+                Activity::Backfill,
+                !groups.is_empty() && !self.node.follower.get_view().migration.is_paused,
+            );
             if groups.is_empty() {
                 self.backfill_changed.notified().await;
             } else if jobs.len() == groups.len() && jobs.iter().all(Job::is_delayed) {
@@ -251,7 +254,8 @@ impl Backfill {
             let remaining_bytes = self.node.metrics.backfill_remaining_bytes.get().max(0) as u64;
             let ignores_clients = view.migration.ignores_clients || self.space.get_policy().is_migration_urgent;
             let settings = MigrationSettings { ignores_clients, ..view.migration.clone() };
-            (!round.is_over(&view, priority)).then_some((Fetch { priority, bytes, remaining_bytes }, settings))
+            (!round.is_over(&view, priority))
+                .then_some((Fetch { activity: Activity::Backfill, priority, bytes, remaining_bytes }, settings))
         };
         let (_buffer, is_urgent) = loop {
             let (fetch, settings) = observe_state()?;
@@ -275,7 +279,7 @@ impl Backfill {
         let position = has_space().then(|| self.fetcher.store_fetched_extents(sources[0].group, phase, fetched))??;
         self.node.groups.store.wait_synced(position).await.ok()?;
         disk_permit.finish();
-        self.node.pacer.record_fetched_bytes(bytes);
+        self.node.pacer.record_fetched_bytes(Activity::Backfill, bytes);
         Some(())
     }
 

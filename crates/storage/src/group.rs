@@ -6,11 +6,12 @@ use std::pin::pin;
 use epochfs_protocol::peer::Record;
 use epochfs_replication::{Phase, Replica, Update};
 use epochfs_store::{GroupGuard, GroupMetadata, LogPosition, Operation, Store, StoreError, StoredExtent};
-use epochfs_types::{DataId, Extent, GroupIndex, Version, VersionRange};
+use epochfs_types::{DataId, Extent, ExtentKind, GroupIndex, Version, VersionRange};
 use futures::future::select;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+use crate::coded::ScanRequests;
 use crate::failure_log::FailureLog;
 
 /// Number of signals that the records of all groups share while they wait for their predecessors.
@@ -44,6 +45,7 @@ pub struct Groups {
     pub store: Store<StoredReplica>,
     /// For the failures of `store`.
     pub failure_log: FailureLog,
+    pub scan_requests: ScanRequests,
     signals: Vec<Signals>,
     /// See [`Groups::get_sequence_signal`].
     sequence_signals: Vec<Notify>,
@@ -61,7 +63,13 @@ impl Groups {
     pub fn new(store: Store<StoredReplica>, group_count: u32) -> Self {
         let signals = (0..group_count).map(|_| Signals::default()).collect();
         let sequence_signals = (0..SEQUENCE_SIGNAL_COUNT).map(|_| Notify::new()).collect();
-        Self { store, failure_log: FailureLog::default(), signals, sequence_signals }
+        Self {
+            store,
+            failure_log: FailureLog::default(),
+            scan_requests: ScanRequests::default(),
+            signals,
+            sequence_signals,
+        }
     }
 
     pub fn get_group_count(&self) -> u32 {
@@ -158,6 +166,9 @@ impl LockedGroup<'_> {
     pub fn commit_update(&mut self, update: Update, mut operations: Vec<Operation>) -> Result<LogPosition, StoreError> {
         match update {
             Update::Append(Record { extent, .. }) => {
+                if extent.kind == ExtentKind::Coded && self.extents.get_coded_extent_count() == 0 {
+                    self.groups.scan_requests.request_scans([self.group]);
+                }
                 self.signal_progress();
                 self.groups.get_sequence_signal(self.group, extent.version.get_successor().sequence).notify_waiters();
             }

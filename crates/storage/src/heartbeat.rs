@@ -40,6 +40,9 @@ impl HeartbeatSender {
             let call = map_service.call_leader(&heartbeat, 2 * HEARTBEAT_INTERVAL);
             if let Ok(Ok(response)) = timeout(8 * HEARTBEAT_INTERVAL, call).await {
                 self.space.set_policy(response.space_policy);
+                if response.needs_coded_reports {
+                    self.node.groups.scan_requests.request_all_reports();
+                }
             }
             tokio::select! {
                 () = sleep_until(next_time) => {}
@@ -52,6 +55,9 @@ impl HeartbeatSender {
         let (usage, metrics) = (self.node.groups.store.get_usage(), &self.node.metrics);
         metrics.capacity_bytes.set(usage.capacity_bytes as i64);
         metrics.stored_bytes.set(usage.stored_bytes as i64);
+        metrics.fragment_bytes.set(usage.fragment_bytes as i64);
+        metrics.reserved_bytes.set(usage.reserved_bytes as i64);
+        metrics.corrupt_fragments.set(usage.corrupt_fragment_count as i64);
         let available_bytes = if self.space.has_shortage(&usage) { 0 } else { usage.attainable_bytes };
         metrics.available_bytes.set(available_bytes as i64);
         let (mut unreachable_peers, mut peer_latencies) = (Vec::new(), Vec::new());
@@ -75,7 +81,7 @@ impl HeartbeatSender {
                     fragment_bytes: usage.fragment_bytes,
                     reserved_bytes: usage.reserved_bytes,
                     corrupt_fragment_count: usage.corrupt_fragment_count,
-                    migrated_bytes: 0,
+                    migrated_bytes: metrics.migration_converted_bytes.get(),
                 },
                 available_bytes,
                 backfill_remaining_bytes: metrics.backfill_remaining_bytes.get().max(0) as u64,

@@ -23,8 +23,6 @@ use crate::window::{Epochs, Window};
 
 /// Time for which the payloads of puts may wait in the disk's queue. Each journal write waits behind them.
 const MAX_PUT_QUEUE_DELAY: Duration = Duration::from_millis(20);
-/// A holder refuses puts once its used bytes exceed this multiple of its available bytes, so at three quarters full.
-const MAX_USED_TO_AVAILABLE_RATIO: u64 = 3;
 /// Limit on the fragments of one request that are verified at the same time.
 const MAX_CONCURRENT_CHECKS: usize = 8;
 
@@ -113,8 +111,7 @@ impl Holder {
         }
         let (store, bytes) = (&self.node.groups.store, payload.len() as u64);
         let permit = self.put_window.acquire_permit(bytes, Epochs::default).await;
-        let (usage, available_bytes) = (store.get_usage(), self.space.get_available_bytes().saturating_sub(bytes));
-        if usage.stored_bytes + usage.fragment_bytes + bytes > MAX_USED_TO_AVAILABLE_RATIO * available_bytes {
+        if !self.space.has_fragment_space(bytes) {
             record_coverage("put: holder full");
             return Err(Refusal::HolderFull);
         }

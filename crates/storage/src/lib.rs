@@ -5,7 +5,7 @@
 //! | Process | `startup`, `server`, `node`, `group`, `heartbeat`, `metrics`, `failure_log` |
 //! | Map | `map_follower`, `fence` |
 //! | Writes | `write`, `record_content`, `retention`, `admission`, `window`, `append`, `peer`, `space` |
-//! | Fragments of coded writes | `holder` |
+//! | Coded writes | `holder`, `coded` |
 //! | Reads | `read`, `confirmation`, `end_offset`, `stored_files` |
 //! | Requests for other servers | `relay` |
 //! | Configuration changes | `coordinator`, `staging` |
@@ -15,6 +15,7 @@
 mod admission;
 mod append;
 mod backfill;
+mod coded;
 mod confirmation;
 mod coordinator;
 mod deletion;
@@ -50,6 +51,7 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use coded::CodingIntervals;
 use epochfs_store::StoreError;
 pub use epochfs_store::StoreOptions;
 use epochfs_transport::TransportError;
@@ -79,6 +81,8 @@ pub struct Options {
     pub memory_limit_bytes: u64,
     /// Time in which the background scrub reads all stored data once.
     pub scrub_interval: Duration,
+    /// The times that control the release of fragments.
+    pub coding_intervals: CodingIntervals,
     /// [`Notify::notify_one`] makes the server close its store, and return [`Error::Stopped`].
     pub shutdown_request: Arc<Notify>,
 }
@@ -87,10 +91,10 @@ impl Options {
     /// Returns the size of each budget for buffers.
     ///
     /// Requests from clients, records from primaries, replies to reads, fetched extents and retained payloads have one
-    /// each, and replies to backfill have half of one. Another covers the rounding of buffer sizes and the unused buffers
-    /// of the pool.
+    /// each, and conversions and replies to backfill half of one each. Another covers the rounding of buffer sizes and the
+    /// unused buffers of the pool.
     fn get_budget_bytes(&self) -> usize {
-        (self.memory_limit_bytes.saturating_sub(BASE_MEMORY_BYTES) / 13 * 2).max(2 * MAX_EXTENT_BYTES) as usize
+        (self.memory_limit_bytes.saturating_sub(BASE_MEMORY_BYTES) / 7).max(2 * MAX_EXTENT_BYTES) as usize
     }
 }
 
@@ -105,6 +109,7 @@ impl Default for Options {
             store: StoreOptions::default(),
             memory_limit_bytes: 1 << 30,
             scrub_interval: Duration::from_secs(7 * 24 * 3600),
+            coding_intervals: CodingIntervals::default(),
             shutdown_request: Arc::default(),
         }
     }

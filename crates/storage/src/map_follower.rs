@@ -55,6 +55,8 @@ pub struct GroupSets {
     pub local: BTreeSet<GroupIndex>,
     /// Groups of which it is a member, and which it does not serve.
     sealed: BTreeSet<GroupIndex>,
+    /// Groups in which it assigns versions.
+    pub primary: BTreeSet<GroupIndex>,
     /// Groups that it serves, and in which the map does not show it as complete.
     pub incomplete: BTreeSet<GroupIndex>,
 }
@@ -95,6 +97,11 @@ impl MapFollower {
     /// reached any group is published when this returns.
     pub fn has_sealed_group(&self) -> bool {
         !self.state.lock().sets.sealed.is_empty()
+    }
+
+    /// Returns the primary of the active configuration of any group, whether or not this server is a member.
+    pub fn find_primary(&self, group: GroupIndex) -> Option<ServerId> {
+        Some(self.state.lock().map.groups.get(group.to_usize())?.configuration.as_ref()?.members[0].server_id)
     }
 
     /// Returns what a client at `base_epoch` needs to reach this server's epoch.
@@ -142,6 +149,8 @@ impl MapFollower {
 struct RowEffects {
     proposals: Vec<(GroupIndex, Revision)>,
     installed_tails: Vec<GroupIndex>,
+    /// The changed groups whose primary this server is or was.
+    primary_groups: Vec<GroupIndex>,
 }
 
 /// Fetches map changes, applies them, and starts the work that they cause.
@@ -240,6 +249,7 @@ impl MapUpdater {
         for group in effects.installed_tails {
             epochfs_runtime::spawn(self.replicator.clone().save_installed_tail(group));
         }
+        self.node.groups.scan_requests.request_scans(effects.primary_groups);
         self.backfill.signal_map_change();
         Ok(())
     }
@@ -274,9 +284,11 @@ impl MapUpdater {
         let serving = locked.get_serving_configuration();
         let is_primary = locked.get_primary_configuration().is_some();
         let is_incomplete = serving.zip(member_index).is_some_and(|(active, index)| !active.is_complete[index]);
+        effects.primary_groups.extend((is_primary || sets.primary.contains(&group)).then_some(group));
         for (set, is_element) in [
             (&mut sets.local, is_named),
             (&mut sets.sealed, member_index.is_some() && serving.is_none()),
+            (&mut sets.primary, is_primary),
             (&mut sets.incomplete, is_incomplete),
         ] {
             let _ = if is_element { set.insert(group) } else { set.remove(&group) };

@@ -9,6 +9,7 @@ use epochfs_transport::{Endpoint, ServiceClient};
 use epochfs_types::SessionId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 
 use crate::group::Groups;
 use crate::map_follower::MapFollower;
@@ -32,6 +33,7 @@ const SESSION_SHARD_COUNT: usize = 64;
 /// Lock order: the follower's map, then one group, then any other lock.
 pub struct Node {
     pub identity: Member,
+    pub start_time: Instant,
     pub groups: Groups,
     pub follower: MapFollower,
     pub endpoint: Endpoint,

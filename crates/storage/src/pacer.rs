@@ -1,4 +1,4 @@
-//! Decides when backfill may use this server's disk.
+//! Decides when backfill and conversion may use this server's disk.
 //!
 //! | Clients | Migration on schedule | Repair, or migration behind its schedule |
 //! |---|---|---|
@@ -26,7 +26,7 @@ const READ_INTERVAL: Duration = Duration::from_secs(2);
 const QUEUE_DELAY_DURING_READS: Duration = Duration::from_millis(4);
 const QUEUE_DELAY_WHILE_IDLE: Duration = Duration::from_millis(20);
 /// Time after which waiting backfill looks at the load and the settings again.
-const POLL_INTERVAL: Duration = Duration::from_millis(25);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// The schedule is a straight line between these parts of the deadline. Before the first, no idle time was seen yet.
 /// After the second is slack for restarts and estimation errors.
 const SCHEDULE_FRACTIONS: (f64, f64) = (0.1, 0.8);
@@ -42,10 +42,20 @@ pub enum Priority {
     Repair,
     /// Three complete copies are up: the backfill is part of a drain or a rebalance.
     Migration,
+    /// A conversion without a deadline.
+    Idle,
 }
 
-/// One batch of extents that backfill wants to copy.
+/// The kinds of paced work. Each has its own schedule and its own window.
+#[derive(Clone, Copy)]
+pub enum Activity {
+    Backfill,
+    Conversion,
+}
+
+/// One batch of extents that is about to be copied.
 pub struct Fetch {
+    pub activity: Activity,
     pub priority: Priority,
     pub bytes: u64,
     /// Bytes that this server has yet to fetch, in all groups.
@@ -70,8 +80,8 @@ struct State {
     last_read_time: Option<Instant>,
     /// Client bytes against which backfill has not yet claimed its share.
     credit_bytes: i64,
-    /// When the current backfill started, and the bytes that it has fetched since.
-    progress: Option<(Instant, u64)>,
+    /// For each [`Activity`], when it started, and the bytes that it has fetched since.
+    progress: [Option<(Instant, u64)>; 2],
     /// The time and bytes of the last fetch under a maximum rate. The delay after it follows the current rate.
     last_fetch: Option<(Instant, u64)>,
 }
@@ -85,11 +95,11 @@ impl State {
         self.credit_bytes = (self.credit_bytes + bytes as i64).min(MAX_CREDIT_BYTES);
     }
 
-    fn is_behind_schedule(&self, remaining_bytes: u64, deadline: Duration, now: Instant) -> bool {
-        self.progress.is_some_and(|(start_time, fetched_bytes)| {
+    fn is_behind_schedule(&self, fetch: &Fetch, deadline: Duration, now: Instant) -> bool {
+        self.progress[fetch.activity as usize].is_some_and(|(start_time, fetched_bytes)| {
             let (first, last) = SCHEDULE_FRACTIONS;
             let scheduled_fraction = ((now - start_time).div_duration_f64(deadline) - first) / (last - first);
-            (fetched_bytes as f64) < scheduled_fraction * (fetched_bytes + remaining_bytes) as f64
+            (fetched_bytes as f64) < scheduled_fraction * (fetched_bytes + fetch.remaining_bytes) as f64
         })
     }
 
@@ -98,7 +108,8 @@ impl State {
         match fetch.priority {
             _ if settings.ignores_clients => Some(0),
             Priority::LastCopy => Some(1),
-            _ if self.is_behind_schedule(fetch.remaining_bytes, settings.deadline, now) => Some(2),
+            Priority::Idle => None,
+            _ if self.is_behind_schedule(fetch, settings.deadline, now) => Some(2),
             Priority::Repair => Some(10),
             Priority::Migration => None,
         }
@@ -117,7 +128,7 @@ impl State {
 
     /// Returns the time until which a pause or the maximum rate delays `fetch`, or else counts it against the rate.
     fn delay_fetch(&mut self, fetch: &Fetch, settings: &MigrationSettings, now: Instant) -> Option<Instant> {
-        if fetch.priority != Priority::Migration {
+        if fetch.priority < Priority::Migration {
             return None;
         }
         if settings.is_paused {
@@ -141,7 +152,9 @@ pub struct Pacer {
     state: Mutex<State>,
     /// Bytes that were fetched and wait for a [`DiskPermit`].
     buffer_budget: Arc<Semaphore>,
-    write_window: Window,
+    buffer_bytes: usize,
+    /// By [`Activity`].
+    write_windows: [Window; 2],
     read_window: Window,
 }
 
@@ -182,8 +195,9 @@ impl Pacer {
     /// `buffer_bytes` is at least the largest fetch.
     pub fn new(buffer_bytes: usize) -> Self {
         let buffer_budget = Arc::new(Semaphore::new(buffer_bytes));
-        let (write_window, read_window) = (Window::new(2, Duration::MAX), Window::new(1, Duration::MAX));
-        Self { state: Mutex::default(), buffer_budget, write_window, read_window }
+        let write_windows = [2, 1].map(|min_count| Window::new(min_count, Duration::MAX));
+        let read_window = Window::new(1, Duration::MAX);
+        Self { state: Mutex::default(), buffer_budget, buffer_bytes, write_windows, read_window }
     }
 
     pub fn start_client_write(&self, bytes: u64) -> ClientWrite<'_> {
@@ -204,13 +218,13 @@ impl Pacer {
     }
 
     /// Starts the schedule if `has_work` and it is not running, and otherwise ends it.
-    pub fn update_schedule(&self, has_work: bool) {
-        let progress = &mut self.state.lock().progress;
+    pub fn update_schedule(&self, activity: Activity, has_work: bool) {
+        let progress = &mut self.state.lock().progress[activity as usize];
         *progress = has_work.then(|| progress.unwrap_or((Instant::now(), 0)));
     }
 
-    pub fn record_fetched_bytes(&self, bytes: u64) {
-        if let Some((_, fetched_bytes)) = &mut self.state.lock().progress {
+    pub fn record_fetched_bytes(&self, activity: Activity, bytes: u64) {
+        if let Some((_, fetched_bytes)) = &mut self.state.lock().progress[activity as usize] {
             *fetched_bytes += bytes;
         }
     }
@@ -227,11 +241,23 @@ impl Pacer {
         self.state.lock().get_share_divisor(fetch, settings, Instant::now()).is_some()
     }
 
-    /// Returns a buffer if `fetch` may start now. Otherwise it waits until that may have changed, and returns `None`.
-    pub async fn request_fetch(&self, fetch: &Fetch, settings: &MigrationSettings) -> Option<OwnedSemaphorePermit> {
+    /// Returns whether clients write to this server, or backfill has a fetch in flight.
+    pub fn has_writes_or_backfill(&self) -> bool {
+        self.state.lock().is_busy(Instant::now()) || self.buffer_budget.available_permits() < self.buffer_bytes
+    }
+
+    /// Returns whether `fetch` may start now. If not, it first waits until that may have changed.
+    pub async fn request_start(&self, fetch: &Fetch, settings: &MigrationSettings) -> bool {
         let end_time = self.state.lock().delay_fetch(fetch, settings, Instant::now());
         if let Some(end_time) = end_time {
             sleep_until(end_time).await;
+        }
+        end_time.is_none()
+    }
+
+    /// Like [`Self::request_start`], and returns a buffer for backfill.
+    pub async fn request_fetch(&self, fetch: &Fetch, settings: &MigrationSettings) -> Option<OwnedSemaphorePermit> {
+        if !self.request_start(fetch, settings).await {
             return None;
         }
         self.buffer_budget.clone().acquire_many_owned(fetch.bytes as u32).await.ok()
@@ -242,7 +268,9 @@ impl Pacer {
         let admission = self.state.lock().admit_fetch(fetch, settings, Instant::now());
         match admission {
             Admission::Compete => Some(DiskPermit { pacer: self, permit: None }),
-            Admission::UseIdleCapacity => self.enter_window(&self.write_window, fetch.bytes).await,
+            Admission::UseIdleCapacity => {
+                self.enter_window(&self.write_windows[fetch.activity as usize], fetch.bytes).await
+            }
             Admission::Wait => {
                 sleep(POLL_INTERVAL).await;
                 None
@@ -271,13 +299,17 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    const MIGRATION: Fetch = Fetch { priority: Priority::Migration, bytes: 100, remaining_bytes: 1000 };
+    const MIGRATION: Fetch =
+        Fetch { activity: Activity::Backfill, priority: Priority::Migration, bytes: 100, remaining_bytes: 1000 };
 
     /// Returns the fetches that compete while clients write 2,000 bytes, `elapsed_time` after the backfill started.
     fn count_competing_fetches(priority: Priority, elapsed_time: Duration) -> usize {
         let start_time = Instant::now();
-        let mut state =
-            State { unsynced_write_bytes: BUSY_WRITE_BYTES, progress: Some((start_time, 0)), ..State::default() };
+        let mut state = State {
+            unsynced_write_bytes: BUSY_WRITE_BYTES,
+            progress: [Some((start_time, 0)), None],
+            ..State::default()
+        };
         state.add_credit(2000);
         let (fetch, settings) = (Fetch { priority, ..MIGRATION }, MigrationSettings::default());
         let admissions = (0..100).map(|_| state.admit_fetch(&fetch, &settings, start_time + elapsed_time));
@@ -290,6 +322,7 @@ mod tests {
         assert_eq!(count_competing_fetches(Priority::Migration, early), 0);
         assert_eq!(count_competing_fetches(Priority::Repair, early), 2);
         assert_eq!(count_competing_fetches(Priority::Migration, late), 10);
+        assert_eq!(count_competing_fetches(Priority::Idle, late), 0);
         assert_eq!(count_competing_fetches(Priority::LastCopy, early), 20);
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use crc_fast::{CrcAlgorithm, Digest};
 use epochfs_protocol::storage::{FileDigest, GroupDigest, Refusal, VerifyGroups};
-use epochfs_runtime::{get_random_u64, spawn_owned};
-use epochfs_store::PayloadLocation;
+use epochfs_runtime::{get_random_u64, record_coverage, spawn_owned};
+use epochfs_store::{FragmentError, PayloadLocation};
 use epochfs_types::{DataId, Extent, GroupIndex, MAX_FILE_SIZE_BYTES, Version};
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
@@ -17,6 +17,9 @@ use crate::repair::Repairer;
 
 /// Limit on the groups of one request that are verified at the same time.
 const MAX_CONCURRENT_GROUPS: usize = 8;
+
+/// A server holds fragments of almost all groups. They are scrubbed in this many steps.
+const FRAGMENT_STEP_COUNT: u32 = 64;
 
 /// How a group is verified.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,6 +51,22 @@ impl Scrubber {
             if let Some(group) = groups.iter().find(|group| **group >= next_group).or(groups.first()) {
                 self.clone().verify_group(*group, VerifyMode::Background).await;
                 next_group = GroupIndex(group.0 + 1);
+            }
+        }
+    }
+
+    /// Reads every fragment once per `scrub_interval`. The store marks a corrupt one, which starts an inventory.
+    pub async fn run_fragment_scrub(self: Arc<Self>, scrub_interval: Duration) {
+        let store = &self.node.groups.store;
+        for step in (0..FRAGMENT_STEP_COUNT).cycle().skip(get_random_u64() as usize % FRAGMENT_STEP_COUNT as usize) {
+            sleep(scrub_interval / FRAGMENT_STEP_COUNT).await;
+            for group in store.list_groups().into_iter().filter(|group| group.0 % FRAGMENT_STEP_COUNT == step) {
+                for fragment in store.list_fragments(group) {
+                    let _ = timeout(HOLD_TIMEOUT, self.node.pacer.wait_until_idle()).await;
+                    if store.verify_fragment(&fragment.key).await == Err(FragmentError::Corrupt) {
+                        record_coverage("scrub: corrupt fragment found");
+                    }
+                }
             }
         }
     }

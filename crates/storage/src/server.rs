@@ -16,6 +16,11 @@ use tokio::sync::Semaphore;
 use crate::Options;
 use crate::append::Replicator;
 use crate::backfill::Backfill;
+use crate::coded::conversion::Converter;
+use crate::coded::inventory::InventorySender;
+use crate::coded::listing::DescriptorLister;
+use crate::coded::release::handle_submit_inventory;
+use crate::coded::tracker::Tracker;
 use crate::confirmation::Confirmer;
 use crate::coordinator::Coordinator;
 use crate::deletion::Deleter;
@@ -53,6 +58,9 @@ pub struct Server {
     stager: Arc<Stager>,
     coordinator: Arc<Coordinator>,
     pub backfill: Arc<Backfill>,
+    lister: Arc<DescriptorLister>,
+    pub inventories: Arc<InventorySender>,
+    pub tracker: Tracker,
     pub scrubber: Arc<Scrubber>,
     pub map_updater: Arc<MapUpdater>,
     pub heartbeats: Arc<HeartbeatSender>,
@@ -80,6 +88,10 @@ impl Server {
         let stager = Stager::new(&node, &deleter, &fetcher, &repairer);
         let coordinator = Coordinator::new(&node, &repairer, &stager);
         let backfill = Backfill::new(&node, &space, &fetcher, &repairer);
+        let lister = DescriptorLister::new(&node, &fetcher);
+        let inventories = InventorySender::new(&node, &space, options.coding_intervals);
+        let converter = Converter::new(&node, &replicator, &deleter, &fetcher, &transfer_source, budget_bytes / 2);
+        let tracker = Tracker::new(&node, &deleter, &fetcher, &converter, &inventories);
         let scrubber = Scrubber::new(&node, &deleter, &repairer);
         let map_updater = MapUpdater::new(&node, &replicator, &end_offsets, &coordinator, &backfill);
         let heartbeats = HeartbeatSender::new(&node, &space);
@@ -100,6 +112,9 @@ impl Server {
             stager,
             coordinator,
             backfill,
+            lister,
+            inventories,
+            tracker,
             scrubber,
             map_updater,
             heartbeats,
@@ -124,6 +139,10 @@ impl Server {
         routes.add_handler(&self.relay, Relay::handle_relayed::<ReadFragment>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<CheckFragments>);
         routes.add_method(&self.holder, Holder::handle_check_fragments);
+        routes.add_handler(&self.transfer_source, TransferSource::handle_fetch_fragment);
+        routes.add_method(&self.lister, DescriptorLister::handle_list_descriptors);
+        routes.add_method(&self.inventories, InventorySender::handle_request_inventory);
+        routes.add_method(&self.node, handle_submit_inventory);
         routes.add_method(&self.relay, Relay::handle_probe_server);
         routes.add_method(&self.node, Node::handle_get_routing);
         routes.add_method(&self.writer, Writer::handle_truncate);

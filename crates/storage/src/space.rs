@@ -4,8 +4,8 @@
 //! it gives the primary a credit: the bytes that the primary may have in flight. All credits together fit in its
 //! reserve, however old they are. For a write above the credit, the primary first asks the member to hold the space.
 //!
-//! A write that does not fit fails only if the pool is full. Otherwise it waits for compaction, or for the map service
-//! to move groups off the full server.
+//! A write that does not fit fails only if the pool is full. Otherwise it waits for compaction, for the release
+//! of fragments, or for the map service to move groups off the full server.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -13,9 +13,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use epochfs_protocol::coding::SpaceNeed;
 use epochfs_protocol::map::SpacePolicy;
 use epochfs_protocol::peer::{HoldResponse, HoldSpace, PeerRefusal, ReleaseSpace, Shortage};
-use epochfs_runtime::{get_random_u64, record_coverage, record_measurement};
+use epochfs_runtime::{Safeguard, get_random_u64, is_safeguard_enabled, record_coverage, record_measurement};
 use epochfs_store::Usage;
 use epochfs_types::{Epoch, MAX_EXTENT_BYTES};
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ use tokio::time::Instant;
 use crate::node::{CALL_TIMEOUT, Node, create_backoff};
 use crate::peer::Peer;
 
+/// A holder refuses puts once its used bytes exceed this multiple of its available bytes, so at three quarters full.
+const MAX_USED_TO_AVAILABLE_RATIO: u64 = 3;
 /// Time after which a member forgets a hold whose release was lost.
 const HOLD_LIFETIME: Duration = Duration::from_secs(30);
 /// Time after which a [`Shortage::Temporary`] refuses a write. It exceeds [`HOLD_LIFETIME`].
@@ -102,6 +105,11 @@ impl SpaceHolds {
     }
 }
 
+fn is_below_fragment_limit(usage: &Usage, available_bytes: u64, new_bytes: u64) -> bool {
+    usage.stored_bytes + usage.fragment_bytes + new_bytes
+        <= MAX_USED_TO_AVAILABLE_RATIO * available_bytes.saturating_sub(new_bytes)
+}
+
 fn sum_bytes(holds: &BTreeMap<u64, (u64, Instant)>) -> u64 {
     holds.values().map(|(bytes, _)| bytes).sum()
 }
@@ -143,6 +151,21 @@ impl Space {
         self.node.groups.store.get_usage().available_bytes.saturating_sub(self.space_holds.get_held_bytes())
     }
 
+    /// Returns whether this holder accepts a fragment of `bytes`.
+    pub fn has_fragment_space(&self, bytes: u64) -> bool {
+        is_below_fragment_limit(&self.node.groups.store.get_usage(), self.get_available_bytes(), bytes)
+    }
+
+    /// Returns `None` unless this server has fragments, and needs their space.
+    pub fn get_fragment_space_need(&self) -> Option<SpaceNeed> {
+        let usage = Some(self.node.groups.store.get_usage()).filter(|usage| usage.fragment_bytes > 0)?;
+        if self.has_shortage(&usage) {
+            return Some(SpaceNeed::BlockedWrite);
+        }
+        // Space that compaction can free is no reason for a conversion.
+        (!is_below_fragment_limit(&usage, usage.attainable_bytes, 0)).then_some(SpaceNeed::RefusedPuts)
+    }
+
     /// Returns the bytes that each primary may have in flight. Half of the reserve is left for tails.
     pub fn get_credit_bytes(&self) -> u64 {
         let usage = self.node.groups.store.get_usage();
@@ -167,11 +190,15 @@ impl Space {
             self.node.groups.store.request_space();
             return Shortage::Temporary;
         }
+        let is_recent = self.shortage.record_write(bytes, &usage) < SHORTAGE_TIMEOUT;
+        if is_recent && usage.fragment_bytes > 0 && is_safeguard_enabled(Safeguard::ConversionBeforeNoSpace) {
+            record_coverage("write: waited for conversions");
+            return Shortage::Temporary;
+        }
         let Usage { stored_bytes, attainable_bytes, .. } = usage;
         let cause =
             format_args!("it has {bytes} bytes, and {attainable_bytes} are available beside {stored_bytes} stored");
         self.node.groups.failure_log.log_failure("accept a write", cause);
-        let is_recent = self.shortage.record_write(bytes, &usage) < SHORTAGE_TIMEOUT;
         if is_recent && self.space_policy.lock().is_shortage_temporary {
             record_coverage("write: waited for groups to leave a full server");
             return Shortage::Temporary;

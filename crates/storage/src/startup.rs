@@ -94,6 +94,7 @@ async fn run_server(
     limit_spare_buffers(budget_bytes / 2);
     let node = Arc::new(Node {
         identity: registration.member,
+        start_time: Instant::now(),
         follower: MapFollower::new(store.list_groups()),
         groups: Groups::new(store, map.group_count),
         endpoint: endpoint.clone(),
@@ -114,6 +115,9 @@ async fn run_server(
     let _backfill = spawn_owned(server.backfill.run_backfill());
     let _repairs = spawn_owned(server.repairer.run_repairs());
     let _reports = spawn_owned(server.unrepairable_reporter.report_unrepairable_data());
+    let _inventories = spawn_owned(server.inventories.send_inventories());
+    let _tracker = spawn_owned(server.tracker.track_groups(options.coding_intervals.request_interval));
+    let _fragment_scrub = spawn_owned(server.scrubber.clone().run_fragment_scrub(options.scrub_interval));
     let _scrub = spawn_owned(server.scrubber.run_scrub(options.scrub_interval));
     tokio::select! {
         error = node.groups.store.run_until_failed() => Err(error.into()),

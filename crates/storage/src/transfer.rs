@@ -11,7 +11,9 @@ use epochfs_replication::{Phase, VersionSet};
 use epochfs_runtime::{attach_permit, get_random_u64, record_coverage};
 use epochfs_store::{ExtentContent, LogPosition, NewExtent, Operation};
 use epochfs_transport::{Payload, Reply};
-use epochfs_types::{DataId, Epoch, Extent, ExtentKind, GroupIndex, MAX_EXTENT_BYTES, ServerId, compute_checksums};
+use epochfs_types::{
+    DataId, Descriptor, Epoch, Extent, ExtentKind, GroupIndex, MAX_EXTENT_BYTES, ServerId, Version, compute_checksums,
+};
 use tokio::sync::Semaphore;
 
 use crate::deletion::Deleter;
@@ -27,7 +29,6 @@ pub enum ExtentFilter {
     All,
     /// The extents that overlap these offsets of one file.
     FileRange(DataId, Range<u64>),
-    #[expect(dead_code, reason = "a primary uses it to become ready")]
     Coded,
 }
 
@@ -216,6 +217,17 @@ impl Fetcher {
             let settled_bytes: u64 = settled_pieces.map(|(piece, _)| piece.end - piece.start).sum();
             settled_bytes < extent.length && !self.deleter.is_recently_deleted(extent.data_id)
         });
+    }
+
+    /// Copies the extents in the gaps that may supersede `descriptor`, which has `version`. Returns whether it succeeded.
+    pub async fn pull_newer_extents(&self, phase: Phase, version: Version, descriptor: &Descriptor) -> bool {
+        let gaps = self.node.groups.lock(descriptor.group).list_gaps_above(version);
+        if gaps.is_empty() {
+            return true;
+        }
+        record_coverage("descriptor: range pulled from gaps");
+        let filter = ExtentFilter::FileRange(descriptor.data_id, descriptor.ranges.get_span().unwrap_or_default());
+        self.pull_extents(descriptor.group, phase, gaps, filter).await
     }
 
     /// Copies every extent of `versions` that `filter` selects. Returns whether it succeeded.

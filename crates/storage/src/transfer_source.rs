@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use epochfs_protocol::coding::{FetchFragment, FetchedFragment, FragmentState};
 use epochfs_protocol::peer::{
     ExtentList, FetchExtents, FetchPurpose, FetchedExtents, GroupFence, ListExtents, PeerRefusal,
 };
 use epochfs_runtime::attach_permit;
-use epochfs_store::StoredExtent;
+use epochfs_store::{FragmentError, StoredExtent};
 use epochfs_transport::{Request, Responder};
 use epochfs_types::{Extent, ExtentKind, MAX_EXTENT_BYTES, compute_checksums};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -108,6 +109,41 @@ impl TransferSource {
         }
         disk_permit.into_iter().for_each(DiskPermit::finish);
         Ok((parts, payloads))
+    }
+
+    pub async fn handle_fetch_fragment(
+        self: Arc<Self>,
+        request: Request<FetchFragment>,
+        responder: Responder<FetchFragment>,
+    ) {
+        match self.read_fragment(request.message).await {
+            Ok((fragment, payload, None)) => responder.send_with_payload(&Ok(fragment), payload.into()),
+            Ok((fragment, payload, Some(permit))) => {
+                responder.send_with_payload(&Ok(fragment), attach_permit(payload, permit).into())
+            }
+            Err(refusal) => responder.send(&Err(refusal)),
+        }
+    }
+
+    /// Returns the reply, its payload, and the payload's share of `backfill_reply_budget`.
+    pub async fn read_fragment(
+        &self,
+        FetchFragment { server_id, epoch, key, offset, length, purpose }: FetchFragment,
+    ) -> Result<(FetchedFragment, Bytes, Option<OwnedSemaphorePermit>), PeerRefusal> {
+        self.node.admit_peer_request(server_id, epoch, [key.group]).await?;
+        let (offset, length) = (u64::from(offset), u64::from(length));
+        let permits = timeout(HOLD_TIMEOUT, self.acquire_fetch_permits(purpose, length.min(MAX_EXTENT_BYTES))).await;
+        let (memory_permit, disk_permit) = permits.map_err(|_| PeerRefusal::Busy)?;
+        let (result, payload) = match self.node.groups.store.read_fragment(&key, offset..offset + length).await {
+            Ok((payload, checksums)) => {
+                disk_permit.into_iter().for_each(DiskPermit::finish);
+                (Ok(checksums), payload)
+            }
+            Err(FragmentError::Missing) => (Err(FragmentState::Missing), Bytes::new()),
+            Err(FragmentError::Corrupt) => (Err(FragmentState::Corrupt), Bytes::new()),
+            Err(FragmentError::InvalidRange { .. }) => return Err(PeerRefusal::Invalid),
+        };
+        Ok((FetchedFragment { incarnation: self.node.identity.incarnation, result }, payload, memory_permit))
     }
 
     /// Returns the shares of `backfill_reply_budget` and of the disk that a fetch of `bytes` needs.

@@ -200,12 +200,22 @@ impl<M: GroupMetadata> GroupGuard<'_, M> {
 
     /// Returns each descriptor of which durable extents do not supersede every byte, lowest version first.
     pub fn list_descriptors(&self) -> Vec<(Version, Arc<Descriptor>)> {
-        let mut extents = self.list_coded_extents(VersionRange::ALL, usize::MAX);
+        self.list_descriptors_within(VersionRange::ALL)
+    }
+
+    /// Like [`Self::list_descriptors`], for `versions` alone.
+    pub fn list_descriptors_within(&self, versions: VersionRange) -> Vec<(Version, Arc<Descriptor>)> {
+        let mut extents = self.list_coded_extents(versions, usize::MAX);
         extents.dedup_by_key(|stored| stored.get_extent().version);
         extents
             .iter()
             .filter_map(|stored| Some((stored.get_extent().version, stored.get_descriptor()?.clone())))
             .collect()
+    }
+
+    /// Returns the number of unreclaimed coded extents, in constant time.
+    pub fn get_coded_extent_count(&self) -> usize {
+        self.state.index.get_coded_extent_count()
     }
 
     /// Returns the files that have extents in this group, staged ones too, in ascending order.

@@ -66,6 +66,10 @@ impl ExtentIndex {
         self.extents.last().map_or(Version::ZERO, |extent| extent.get_extent().version)
     }
 
+    pub fn get_coded_extent_count(&self) -> usize {
+        self.coded_extents.len()
+    }
+
     pub fn get_stored_bytes(&self) -> u64 {
         self.stored_bytes
     }

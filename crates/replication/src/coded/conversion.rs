@@ -1,0 +1,56 @@
+//! The ordering of the replicated records that replace a coded extent.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use epochfs_instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
+use epochfs_protocol::peer::{Record, RecordOrigin};
+use epochfs_types::{Extent, ExtentKind, MAX_RANGE_COUNT, Version};
+use rangemap::RangeSet;
+
+use super::CodedIndex;
+use crate::Replica;
+
+/// The delay after an extent's first failed conversion. It doubles with each failure.
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+impl Replica {
+    /// Orders a copy of those parts of `fetched_ranges` at which the live extent with `version` is still the newest.
+    ///
+    /// Returns the record and its first [`MAX_RANGE_COUNT`] ranges, or `None` if nothing is left. The caller has pulled
+    /// the extent's range from the gaps of this configuration.
+    pub fn assign_conversion(
+        &self,
+        index: &impl CodedIndex,
+        version: Version,
+        fetched_ranges: &[Range<u64>],
+    ) -> Option<(Record, Vec<Range<u64>>)> {
+        let descriptor = self.find_live_descriptor(index, version)?;
+        let newest_ranges = RangeSet::from_iter(index.list_newest_ranges(version, &descriptor));
+        let intersections = fetched_ranges.iter().flat_map(|fetched| {
+            newest_ranges
+                .overlapping(fetched)
+                .map(|newest| newest.start.max(fetched.start)..newest.end.min(fetched.end))
+        });
+        let mut ranges = Vec::from_iter(intersections);
+        if !is_safeguard_enabled(Safeguard::ConversionSelection) {
+            ranges = fetched_ranges.to_vec();
+        } else if ranges != fetched_ranges {
+            record_coverage("conversion: superseded bytes skipped");
+        }
+        ranges.truncate(MAX_RANGE_COUNT);
+        let (offset, end) = (ranges.first()?.start, ranges.last()?.end);
+        let (version, data_id) = (self.history.log_end.get_successor(), descriptor.data_id);
+        let extent = Extent { version, data_id, offset, length: end - offset, kind: ExtentKind::Data };
+        Some((Record { extent, origin: RecordOrigin::Conversion }, ranges))
+    }
+
+    /// Delays the next attempt to convert the extent with `version`, so that it cannot starve the others.
+    pub fn record_failed_conversion(&mut self, version: Version, uptime: Duration) {
+        let state = self.coded.extents.entry(version).or_default();
+        let delay = INITIAL_RETRY_DELAY * 2u32.saturating_pow(state.failed_conversion_count);
+        state.retry_time = uptime + delay.min(MAX_RETRY_DELAY);
+        state.failed_conversion_count += 1;
+    }
+}

@@ -1,0 +1,95 @@
+//! The scan of a group's live descriptors, which yields its report and its pending work.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochfs_instrumentation::record_coverage;
+use epochfs_map::ServerState;
+use epochfs_protocol::coding::CodedGroupReport;
+use epochfs_types::{DataId, Epoch, GroupIndex, PARITY_COUNT, ServerId, Version};
+
+use super::{Conditions, ConversionReason, FragmentHealth, LiveDescriptors};
+use crate::Replica;
+
+const MAX_DAMAGED_FILE_COUNT: usize = 16;
+
+/// An extent whose conversion should start. Lower values go first; data IDs increase with the time of creation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DueConversion {
+    /// Why it is due.
+    pub reason: ConversionReason,
+    /// Its file.
+    pub data_id: DataId,
+    /// Its version.
+    pub version: Version,
+    /// Its group.
+    pub group: GroupIndex,
+    /// The length of its payload.
+    pub bytes: u64,
+}
+
+/// The result of [`Replica::scan_descriptors`].
+#[derive(Debug, Default)]
+pub struct Scan {
+    /// For the map service.
+    pub report: CodedGroupReport,
+    /// The due extents, except those that cannot be decoded, or whose retry is delayed.
+    pub conversions: Vec<DueConversion>,
+    /// The restarted holders whose inventories the primary needs.
+    pub unconfirmed_holders: BTreeSet<ServerId>,
+    /// The time after which the passage of time alone may change the result.
+    pub valid_duration: Duration,
+}
+
+impl Replica {
+    /// Assesses `descriptors`, which are all live ones of `group`, under `conditions`, whose map has `epoch`.
+    pub fn scan_descriptors(
+        &mut self,
+        (group, epoch): (GroupIndex, Epoch),
+        descriptors: &LiveDescriptors,
+        conditions: &Conditions,
+    ) -> Scan {
+        assert!(self.is_ready(), "the primary of group {group} is not ready");
+        self.coded.extents.retain(|version, _| descriptors.binary_search_by_key(version, |entry| entry.0).is_ok());
+        let report = CodedGroupReport { group, epoch, ..Default::default() };
+        let mut scan = Scan { report, valid_duration: Duration::MAX, ..Scan::default() };
+        let (mut inactive_holders, mut damaged_files) = (BTreeMap::new(), BTreeSet::new());
+        let mut needed_holders = BTreeSet::new();
+        for &(version, ref descriptor) in descriptors.iter() {
+            let assessment = self.assess_extent(version, descriptor, conditions);
+            let (report, bytes) = (&mut scan.report, descriptor.ranges.get_payload_bytes() as u64);
+            let unusable_count = assessment.count_fragments_from(FragmentHealth::Unconfirmed) as u8;
+            report.coded_bytes += bytes;
+            report.due_bytes += bytes * u64::from(assessment.reason.is_some());
+            report.requested_bytes += bytes * u64::from(conditions.coding.is_conversion_requested(descriptor));
+            report.degraded_bytes += bytes * u64::from(unusable_count > 0);
+            report.max_unusable_fragment_count = report.max_unusable_fragment_count.max(unusable_count);
+            report.has_shared_domain |= assessment.has_shared_domain;
+            if assessment.is_damaged {
+                record_coverage("report: damaged extent");
+                damaged_files.insert(descriptor.data_id);
+            }
+            for (receipt, health) in descriptor.receipts.iter().zip(&assessment.fragments) {
+                if conditions.servers.get(&receipt.server_id).is_none_or(|holder| holder.state != ServerState::Active) {
+                    *inactive_holders.entry(receipt.server_id).or_default() += bytes;
+                }
+                if *health == FragmentHealth::Unreachable && usize::from(unusable_count) > PARITY_COUNT {
+                    needed_holders.insert(receipt.server_id);
+                }
+                scan.unconfirmed_holders.extend((*health == FragmentHealth::Unconfirmed).then_some(receipt.server_id));
+            }
+            scan.valid_duration = scan.valid_duration.min(assessment.valid_duration);
+            let retry_time = self.coded.extents.get(&version).map_or(Duration::ZERO, |state| state.retry_time);
+            if retry_time > conditions.uptime {
+                scan.valid_duration = scan.valid_duration.min(retry_time - conditions.uptime);
+            } else if let Some(reason) = assessment.reason.filter(|_| assessment.may_decode() || !assessment.is_damaged)
+            {
+                scan.conversions.push(DueConversion { reason, data_id: descriptor.data_id, version, group, bytes });
+            }
+        }
+        scan.report.needed_holders = needed_holders.into_iter().collect();
+        scan.report.inactive_holders = inactive_holders.into_iter().collect();
+        scan.report.damaged_files = damaged_files.into_iter().take(MAX_DAMAGED_FILE_COUNT).collect();
+        scan
+    }
+}

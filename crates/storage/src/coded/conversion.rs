@@ -1,0 +1,232 @@
+//! Replaces coded extents with three copies, at the pace that the clients' load allows.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use epochfs_map::MigrationSettings;
+use epochfs_protocol::peer::FetchPurpose;
+use epochfs_replication::{Assessment, Assignment, CodedIndex, ConversionReason, DueConversion, Phase};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
+use epochfs_types::{Descriptor, GroupIndex, MAX_EXTENT_BYTES, REPLICA_COUNT, Version};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use super::conversion_queue::ConversionQueue;
+use super::get_conditions;
+use super::reconstruction::{DecodedRanges, HolderSource, Interruption};
+use crate::append::{Replication, Replicator};
+use crate::deletion::Deleter;
+use crate::node::{HOLD_TIMEOUT, Node};
+use crate::pacer::{Activity, Fetch, POLL_INTERVAL, Priority};
+use crate::transfer::Fetcher;
+use crate::transfer_source::TransferSource;
+
+const MAX_CONCURRENT_CONVERSIONS: usize = 8;
+/// Limit on the span of one record. A checkpoint that starts finds about three of them in each disk's queue.
+const MAX_RECORD_BYTES: u64 = 1 << 20;
+
+/// The conversion of one extent, in one phase of its group.
+struct Job {
+    group: GroupIndex,
+    phase: Phase,
+    version: Version,
+    descriptor: Arc<Descriptor>,
+}
+
+/// Runs the conversions of the groups whose primary is this server.
+pub struct Converter {
+    node: Arc<Node>,
+    replicator: Arc<Replicator>,
+    deleter: Arc<Deleter>,
+    fetcher: Arc<Fetcher>,
+    transfer_source: Arc<TransferSource>,
+    queue: Mutex<ConversionQueue>,
+    max_running_count: usize,
+}
+
+impl Converter {
+    pub fn new(
+        node: &Arc<Node>,
+        replicator: &Arc<Replicator>,
+        deleter: &Arc<Deleter>,
+        fetcher: &Arc<Fetcher>,
+        transfer_source: &Arc<TransferSource>,
+        budget_bytes: usize,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            replicator: replicator.clone(),
+            deleter: deleter.clone(),
+            fetcher: fetcher.clone(),
+            transfer_source: transfer_source.clone(),
+            queue: Mutex::default(),
+            // Each has the fragments and the payload in memory.
+            max_running_count: (budget_bytes / (2 * MAX_EXTENT_BYTES as usize)).clamp(1, MAX_CONCURRENT_CONVERSIONS),
+        })
+    }
+
+    /// Replaces the due conversions of `group`, and starts the most urgent ones.
+    pub fn set_due_conversions(self: &Arc<Self>, group: GroupIndex, conversions: Vec<DueConversion>) {
+        self.update_queue(|queue| queue.replace_group(group, conversions));
+    }
+
+    fn update_queue(self: &Arc<Self>, update: impl FnOnce(&mut ConversionQueue)) {
+        let mut queue = self.queue.lock();
+        update(&mut queue);
+        if queue.get_scheduled_bytes() == 0 {
+            self.node.pacer.update_schedule(Activity::Conversion, false);
+        }
+        while let Some(due) = queue.start_conversion(self.max_running_count) {
+            spawn(self.clone().run_conversion(due));
+        }
+    }
+
+    async fn run_conversion(self: Arc<Self>, due: DueConversion) {
+        let (DueConversion { group, version, .. }, groups) = (due, &self.node.groups);
+        let job = {
+            let locked = groups.lock(group);
+            let phase = locked.get_phase();
+            locked.find_live_descriptor(&locked, version).map(|descriptor| Job { group, phase, version, descriptor })
+        };
+        if let Some(job) = job
+            && let Some(Err(Interruption::Failed)) =
+                groups.run_in_phase(group, job.phase, self.convert_extent(&job)).await
+        {
+            record_coverage("conversion: failed");
+            self.node.metrics.failed_conversions.inc();
+            groups.lock(group).record_failed_conversion(version, self.node.start_time.elapsed());
+        }
+        self.update_queue(|queue| queue.finish_conversion(&due));
+        groups.scan_requests.request_scans([group]);
+    }
+
+    async fn convert_extent(&self, job: &Job) -> Result<(), Interruption> {
+        let assessment = self.assess_job(job)?;
+        if assessment.lacks_fragments() && !assessment.is_damaged {
+            return self.confirm_damage(job).await;
+        }
+        let purpose = self.wait_for_start(job).await?;
+        self.pull_newer_extents(job).await?;
+        let (version, descriptor, health) = (job.version, &*job.descriptor, &self.assess_job(job)?.fragments);
+        let ranges = self.node.groups.lock(job.group).list_newest_ranges(version, descriptor);
+        if ranges.is_empty() {
+            return Err(Interruption::Cancelled);
+        }
+        let (node, transfer_source, was_busy) = (&*self.node, &*self.transfer_source, AtomicBool::new(false));
+        let source = HolderSource { node, transfer_source, version, descriptor, health, purpose, was_busy };
+        let decoded = source.fetch_ranges(ranges).await?;
+        for ranges in decoded.split_into_records(MAX_RECORD_BYTES) {
+            self.save_record(job, &decoded, &ranges).await?;
+        }
+        record_coverage(match assessment.reason {
+            Some(ConversionReason::NoRedundancy | ConversionReason::Degraded) => "conversion: repaired",
+            Some(ConversionReason::BlockedWrite) => "conversion: freed space for a write",
+            Some(ConversionReason::Migration) => "conversion: migrated",
+            Some(ConversionReason::Idle) | None => "conversion: finished in idle time",
+        });
+        Ok(())
+    }
+
+    fn assess_job(&self, job: &Job) -> Result<Assessment, Interruption> {
+        let mut locked = self.node.groups.lock_in_phase(job.group, job.phase).ok_or(Interruption::Cancelled)?;
+        locked.find_live_descriptor(&locked, job.version).ok_or(Interruption::Cancelled)?;
+        let view = self.node.follower.get_view().clone();
+        Ok(locked.assess_extent(job.version, &job.descriptor, &get_conditions(&self.node, &view)))
+    }
+
+    async fn pull_newer_extents(&self, job: &Job) -> Result<(), Interruption> {
+        let is_pulled = !is_safeguard_enabled(Safeguard::ConversionPull)
+            || self.fetcher.pull_newer_extents(job.phase, job.version, &job.descriptor).await;
+        if is_pulled { Ok(()) } else { Err(Interruption::Failed) }
+    }
+
+    /// Excludes the harmless causes of missing fragments: a superseding record in a gap, and the deletion of the file.
+    async fn confirm_damage(&self, job: &Job) -> Result<(), Interruption> {
+        self.pull_newer_extents(job).await?;
+        // Without the metadata service, a false alarm is better than none.
+        let _ = timeout(HOLD_TIMEOUT, self.deleter.reconcile_files([job.descriptor.data_id].into())).await;
+        self.node.groups.lock(job.group).confirm_damage(job.version);
+        Ok(())
+    }
+
+    /// Returns what the pacer needs to know to admit `bytes` of the job now.
+    fn describe_work(&self, job: &Job, bytes: u64) -> Result<(Fetch, MigrationSettings), Interruption> {
+        let assessment = self.assess_job(job)?;
+        let reason = assessment.reason.ok_or(Interruption::Cancelled)?;
+        let mut settings = self.node.follower.get_view().migration.clone();
+        let priority = match reason {
+            ConversionReason::NoRedundancy => Priority::LastCopy,
+            ConversionReason::BlockedWrite | ConversionReason::Degraded => Priority::Repair,
+            ConversionReason::Migration => Priority::Migration,
+            ConversionReason::Idle => Priority::Idle,
+        };
+        settings.ignores_clients = assessment.blocks_write || (settings.ignores_clients && priority != Priority::Idle);
+        let queue = self.queue.lock();
+        if queue.has_more_urgent(reason) {
+            record_coverage("conversion: preempted");
+            return Err(Interruption::Cancelled);
+        }
+        // A conversion writes to three servers, so on average each server receives three times what it converts.
+        let [bytes, remaining_bytes] = [bytes, queue.get_scheduled_bytes()].map(|bytes| bytes * REPLICA_COUNT as u64);
+        self.node.pacer.update_schedule(Activity::Conversion, remaining_bytes > 0 && !settings.is_paused);
+        Ok((Fetch { activity: Activity::Conversion, priority, bytes, remaining_bytes }, settings))
+    }
+
+    /// Waits until the job may read its fragments. One that is not urgent yields to clients, and then to backfill.
+    async fn wait_for_start(&self, job: &Job) -> Result<FetchPurpose, Interruption> {
+        let pacer = &self.node.pacer;
+        loop {
+            let (fetch, settings) = self.describe_work(job, job.descriptor.ranges.get_payload_bytes() as u64)?;
+            let is_urgent = pacer.is_urgent(&fetch, &settings);
+            if !is_urgent && pacer.has_writes_or_backfill() {
+                sleep(POLL_INTERVAL).await;
+            } else if pacer.request_start(&fetch, &settings).await {
+                return Ok(if is_urgent { FetchPurpose::UrgentBackfill } else { FetchPurpose::PacedBackfill });
+            }
+        }
+    }
+
+    async fn save_record(&self, job: &Job, decoded: &DecodedRanges, ranges: &[Range<u64>]) -> Result<(), Interruption> {
+        let (fetch, disk_permit) = loop {
+            let (fetch, settings) = self.describe_work(job, sum_lengths(ranges))?;
+            if let Some(disk_permit) = self.node.pacer.request_write_permit(&fetch, &settings).await {
+                break (fetch, disk_permit);
+            }
+        };
+        let Some((replication, bytes)) = self.order_record(job, decoded, ranges)? else { return Ok(()) };
+        self.replicator.finish_replication(replication, || ()).await.map_err(|_| Interruption::Cancelled)?;
+        disk_permit.finish();
+        self.node.pacer.record_fetched_bytes(Activity::Conversion, fetch.bytes);
+        self.node.metrics.converted_bytes.inc_by(bytes);
+        if fetch.priority != Priority::Idle {
+            self.node.metrics.migration_converted_bytes.inc_by(bytes);
+        }
+        Ok(())
+    }
+
+    /// Selects the ranges and appends their record under one lock, so that no write comes between the two.
+    fn order_record(
+        &self,
+        job: &Job,
+        decoded: &DecodedRanges,
+        ranges: &[Range<u64>],
+    ) -> Result<Option<(Replication, u64)>, Interruption> {
+        let mut locked = self.node.groups.lock_in_phase(job.group, job.phase).ok_or(Interruption::Cancelled)?;
+        let Some((record, ranges)) = locked.assign_conversion(&locked, job.version, ranges) else { return Ok(None) };
+        let content = decoded.select_content(&ranges);
+        // The descriptor has reserved the space on every member.
+        match self.replicator.start_replication(job.group, &mut locked, Assignment::New(record), content, [None, None])
+        {
+            Ok(Some(replication)) => Ok(Some((replication, sum_lengths(&ranges)))),
+            Ok(None) | Err(_) => {
+                self.node.groups.store.request_space();
+                Err(Interruption::Failed)
+            }
+        }
+    }
+}
+
+fn sum_lengths(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(|range| range.end - range.start).sum()
+}

@@ -1,0 +1,246 @@
+//! Makes this server a ready primary, scans its groups' descriptors, and passes on the reports and the resulting work.
+//!
+//! One task serves all groups. It scans a group again only after the group, the servers or the settings have changed,
+//! or when a delay has ended. A group without descriptors is not polled.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_protocol::coding::{CodedGroupReport, RequestInventory};
+use epochfs_replication::{LiveDescriptors, Phase};
+use epochfs_runtime::{Safeguard, Task, is_safeguard_enabled, record_coverage, spawn, spawn_owned};
+use epochfs_types::{FeatureVersion, GroupIndex, ServerId, Version, VersionRange};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::conversion::Converter;
+use super::get_conditions;
+use super::inventory::InventorySender;
+use super::reports::ReportSender;
+use crate::deletion::Deleter;
+use crate::map_follower::View;
+use crate::node::{CALL_TIMEOUT, Node, create_backoff};
+use crate::transfer::{ExtentFilter, Fetcher};
+
+/// Time between two checks of the groups that have descriptors.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Shortest time between two passes.
+const MIN_PASS_INTERVAL: Duration = Duration::from_millis(50);
+/// After a pass, the task sleeps for this multiple of its duration, which bounds its share of a core.
+const SLEEP_FACTOR: u32 = 10;
+/// Limit on that sleep. A pass also takes long if the process is paused.
+const MAX_PASS_INTERVAL: Duration = Duration::from_secs(2);
+/// Time after which all groups are reported again, in case a report has reached only a replaced map leader.
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// Longest time for which a scan is used, in case the wall clock has jumped.
+const MAX_SCAN_AGE: Duration = Duration::from_secs(60);
+/// Time after which a restarted holder is asked again for its inventory.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
+/// Limit on the groups whose descriptors are copied at the same time.
+const MAX_CONCURRENT_PULLS: usize = 64;
+
+/// The last scan of a group.
+struct ScannedGroup {
+    /// The group's last version and its number of coded extents. One of them changes if the descriptors do.
+    fingerprint: (Version, usize),
+    view: View,
+    expiry: Instant,
+    descriptors: LiveDescriptors,
+    report: CodedGroupReport,
+}
+
+/// The state of the task that scans.
+pub struct Tracker {
+    node: Arc<Node>,
+    deleter: Arc<Deleter>,
+    fetcher: Arc<Fetcher>,
+    converter: Arc<Converter>,
+    inventories: Arc<InventorySender>,
+    reports: Arc<ReportSender>,
+    /// The ready groups that have descriptors.
+    scanned_groups: BTreeMap<GroupIndex, ScannedGroup>,
+    /// The tasks that copy the descriptors of gaps.
+    pulls: BTreeMap<GroupIndex, (Phase, Task)>,
+    pull_permits: Arc<Semaphore>,
+    /// For each holder, the groups in which it has not confirmed its fragments since its restart.
+    unconfirmed_groups: BTreeMap<ServerId, BTreeSet<GroupIndex>>,
+    /// For each holder, the groups in which it has fragments of descriptors that are no longer live.
+    releasable_groups: BTreeMap<ServerId, BTreeSet<GroupIndex>>,
+}
+
+fn has_same_conditions(first: &View, second: &View) -> bool {
+    Arc::ptr_eq(&first.servers, &second.servers)
+        && (first.coding, first.migration.repair_delay) == (second.coding, second.migration.repair_delay)
+}
+
+impl Tracker {
+    pub fn new(
+        node: &Arc<Node>,
+        deleter: &Arc<Deleter>,
+        fetcher: &Arc<Fetcher>,
+        converter: &Arc<Converter>,
+        inventories: &Arc<InventorySender>,
+    ) -> Self {
+        Self {
+            node: node.clone(),
+            deleter: deleter.clone(),
+            fetcher: fetcher.clone(),
+            converter: converter.clone(),
+            inventories: inventories.clone(),
+            reports: ReportSender::new(node),
+            scanned_groups: BTreeMap::new(),
+            pulls: BTreeMap::new(),
+            pull_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PULLS)),
+            unconfirmed_groups: BTreeMap::new(),
+            releasable_groups: BTreeMap::new(),
+        }
+    }
+
+    /// Asks for the inventories that release fragments at most once per `request_interval`.
+    pub async fn track_groups(mut self, request_interval: Duration) {
+        let node = self.node.clone();
+        node.follower.wait_for_view(|view| view.feature_version >= FeatureVersion::V2).await;
+        let _reports = spawn_owned(self.reports.clone().send_reports());
+        let (mut reported_view, mut report_time, mut request_time) = (View::default(), Instant::now(), Instant::now());
+        loop {
+            let (start_time, view) = (Instant::now(), node.follower.get_view().clone());
+            let (requested_groups, mut reports_all) = std::mem::take(&mut *node.groups.scan_requests.pending.lock());
+            reports_all |= start_time >= report_time || !has_same_conditions(&view, &reported_view);
+            let mut groups = BTreeSet::from_iter(self.scanned_groups.keys().chain(&requested_groups).copied());
+            if reports_all {
+                groups.extend(node.follower.list_groups(|sets| &sets.primary));
+                (reported_view, report_time) = (view, start_time + REPORT_INTERVAL);
+            }
+            let mut reports = Vec::new();
+            for group in groups {
+                reports.extend(self.update_group(group, requested_groups.contains(&group), reports_all));
+                tokio::task::consume_budget().await;
+            }
+            if !reports.is_empty() {
+                self.reports.submit_reports(reports);
+            }
+            self.update_metrics();
+            let unconfirmed_groups = std::mem::take(&mut self.unconfirmed_groups);
+            self.request_inventories(unconfirmed_groups);
+            if start_time >= request_time && !self.releasable_groups.is_empty() {
+                request_time = start_time + request_interval;
+                let releasable_groups = std::mem::take(&mut self.releasable_groups);
+                self.request_inventories(releasable_groups);
+            }
+            sleep((SLEEP_FACTOR * start_time.elapsed()).clamp(MIN_PASS_INTERVAL, MAX_PASS_INTERVAL)).await;
+            let is_idle = self.scanned_groups.is_empty() && self.releasable_groups.is_empty();
+            let delay = if is_idle { report_time - Instant::now() } else { POLL_INTERVAL - MIN_PASS_INTERVAL };
+            let _ = timeout(delay, node.groups.scan_requests.changed.notified()).await;
+        }
+    }
+
+    /// Scans `group` if `must_scan` or its last scan is outdated. Returns its report if it did, or if `must_report`.
+    fn update_group(&mut self, group: GroupIndex, must_scan: bool, must_report: bool) -> Option<CodedGroupReport> {
+        let node = self.node.clone();
+        let mut locked = node.groups.lock(group);
+        // Each commit checks its holders under this lock, so every later one sees this epoch.
+        let view = node.follower.get_view().clone();
+        let fingerprint = (locked.get_log_end(), locked.extents.get_coded_extent_count());
+        if let Some(scanned) = self.scanned_groups.get(&group).filter(|_| !must_scan && locked.is_ready())
+            && scanned.fingerprint == fingerprint
+            && Instant::now() < scanned.expiry
+            && (has_same_conditions(&scanned.view, &view) || !is_safeguard_enabled(Safeguard::ReportEpoch))
+        {
+            return must_report.then(|| CodedGroupReport { epoch: view.epoch, ..scanned.report.clone() });
+        }
+        let previous = self.scanned_groups.remove(&group);
+        let Some(descriptors) = locked.list_live_descriptors(&locked, VersionRange::ALL) else {
+            let phase = locked.get_primary_configuration().map(|_| locked.get_phase());
+            drop(locked);
+            self.converter.set_due_conversions(group, Vec::new());
+            self.set_pull_phase(group, phase);
+            return None;
+        };
+        let scan = locked.scan_descriptors((group, view.epoch), &descriptors, &get_conditions(&node, &view));
+        drop(locked);
+        self.set_pull_phase(group, None);
+        self.converter.set_due_conversions(group, scan.conversions);
+        if let Some(previous) = previous {
+            self.collect_releasable_groups(&previous.descriptors, &descriptors);
+        }
+        for holder_id in &scan.unconfirmed_holders {
+            self.unconfirmed_groups.entry(*holder_id).or_default().insert(group);
+        }
+        if fingerprint.1 > 0 {
+            let max_age = if scan.unconfirmed_holders.is_empty() { MAX_SCAN_AGE } else { CONFIRMATION_INTERVAL };
+            let (expiry, report) = (Instant::now() + scan.valid_duration.min(max_age), scan.report.clone());
+            self.scanned_groups.insert(group, ScannedGroup { fingerprint, view, expiry, descriptors, report });
+        }
+        Some(scan.report)
+    }
+
+    /// Holders follow the deletion log themselves, so a deleted file needs no inventory.
+    fn collect_releasable_groups(&mut self, previous: &LiveDescriptors, current: &LiveDescriptors) {
+        for (version, descriptor) in previous.iter() {
+            if current.binary_search_by_key(version, |entry| entry.0).is_err()
+                && !self.deleter.is_recently_deleted(descriptor.data_id)
+            {
+                for receipt in &descriptor.receipts {
+                    self.releasable_groups.entry(receipt.server_id).or_default().insert(descriptor.group);
+                }
+            }
+        }
+    }
+
+    /// Copies the descriptors of `group` for as long as it is in `phase`. `None` ends that.
+    fn set_pull_phase(&mut self, group: GroupIndex, phase: Option<Phase>) {
+        let Some(phase) = phase else { return drop(self.pulls.remove(&group)) };
+        if self.pulls.get(&group).is_none_or(|(pull_phase, _)| *pull_phase != phase) {
+            let pull =
+                pull_descriptors(self.node.clone(), self.fetcher.clone(), self.pull_permits.clone(), group, phase);
+            self.pulls.insert(group, (phase, spawn_owned(pull)));
+        }
+    }
+
+    /// A lost request is made up for by the next scan, or by the holder's periodic inventory.
+    fn request_inventories(&self, groups_by_holder: BTreeMap<ServerId, BTreeSet<GroupIndex>>) {
+        let view = self.node.follower.get_view().clone();
+        for (server_id, groups) in groups_by_holder.into_iter().filter(|(server_id, _)| view.is_server_up(*server_id)) {
+            let request = RequestInventory { server_id, epoch: view.epoch, groups: Vec::from_iter(groups) };
+            match self.node.peers.get_peer(server_id) {
+                Some(peer) => drop(spawn(async move { peer.control.call(&request, CALL_TIMEOUT).await })),
+                None => drop(spawn(self.inventories.clone().handle_request_inventory(request))),
+            }
+        }
+    }
+
+    fn update_metrics(&self) {
+        let sum_bytes = |get_bytes: fn(&CodedGroupReport) -> u64| {
+            self.scanned_groups.values().map(|scanned| get_bytes(&scanned.report) as i64).sum()
+        };
+        self.node.metrics.coded_bytes.set(sum_bytes(|report| report.coded_bytes));
+        self.node.metrics.degraded_coded_bytes.set(sum_bytes(|report| report.degraded_bytes));
+        self.node.metrics.conversion_remaining_bytes.set(sum_bytes(|report| report.due_bytes));
+    }
+}
+
+/// It ignores the pace of migration: a new server is a primary while it is empty, and repair must not wait for backfill.
+async fn pull_descriptors(
+    node: Arc<Node>,
+    fetcher: Arc<Fetcher>,
+    permits: Arc<Semaphore>,
+    group: GroupIndex,
+    phase: Phase,
+) {
+    let mut backoff = create_backoff();
+    loop {
+        let permit = permits.acquire().await;
+        let Some(gaps) = node.groups.lock_in_phase(group, phase).map(|locked| locked.get_gaps().clone()) else {
+            return;
+        };
+        if fetcher.pull_extents(group, phase, gaps, ExtentFilter::Coded).await {
+            break;
+        }
+        drop(permit);
+        backoff.wait_for_retry().await;
+    }
+    record_coverage("readiness: descriptors of gaps copied");
+    node.groups.lock(group).record_copied_descriptors(phase.epoch);
+    node.groups.scan_requests.request_scans([group]);
+}
