@@ -9,7 +9,7 @@ use epochfs_protocol::map::{RegisterServer, Registration, RegistrationRefusal, W
 use epochfs_runtime::{get_random_u64, limit_spare_buffers, spawn_isolated, spawn_owned};
 use epochfs_store::Store;
 use epochfs_transport::{NodeResources, ServerOptions, ServiceClient};
-use epochfs_types::{ClusterId, Incarnation, Revision};
+use epochfs_types::{ClusterId, FeatureVersion, Incarnation, Revision};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -112,6 +112,7 @@ async fn run_server(
     let server_options = ServerOptions { receive_buffer_bytes: budget_bytes, ..Default::default() };
     let _listener = endpoint.serve(listener, server.create_router(), server_options);
     let _heartbeats = spawn_isolated("heartbeat", server.heartbeats.send_heartbeats());
+    let _format_upgrade = spawn_owned(raise_store_format(node.clone()));
     let _backfill = spawn_owned(server.backfill.run_backfill());
     let _repairs = spawn_owned(server.repairer.run_repairs());
     let _reports = spawn_owned(server.unrepairable_reporter.report_unrepairable_data());
@@ -124,6 +125,14 @@ async fn run_server(
         result = spawn_owned(server.map_updater.clone().follow_map_service()) => result,
         result = spawn_owned(server.map_updater.follow_peer_maps()) => result,
         result = spawn_owned(server.deleter.run_deletion(record)) => result,
+    }
+}
+
+/// Raises the store's format version once the cluster can no longer return to the previous release.
+async fn raise_store_format(node: Arc<Node>) {
+    node.follower.wait_for_view(|view| view.feature_version >= FeatureVersion::V2).await;
+    if let Err(error) = node.groups.store.raise_format_version().await {
+        tracing::warn!(%error, "cannot raise the store's format version; the next start tries again");
     }
 }
 

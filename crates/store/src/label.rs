@@ -10,29 +10,41 @@ use crate::error::{FilePath, list_files};
 use crate::frame::{FrameFile, FrameReader};
 use crate::record::{decode_value, encode_value};
 
-/// Version of the whole stored format. It is the first value in the label, in every version.
-const FORMAT_VERSION: u32 = 1;
+/// The format version of a new store. The version is the first value in the label, in every format.
+pub(crate) const INITIAL_FORMAT_VERSION: u32 = 1;
+/// Adds the records of coded writes. Release 0.1 refuses this label, and would take those records for damage.
+const LATEST_FORMAT_VERSION: u32 = 2;
 const LABEL_NAME: &str = "label";
 const TEMPORARY_LABEL_NAME: &str = "label.new";
 const LABEL_SALT: u64 = 0;
 
 #[derive(Serialize, Deserialize)]
 struct Label {
+    format_version: u32,
     store_id: u64,
     directory_index: usize,
     /// The names that all directories had at format time. They only serve error messages.
     directory_names: Vec<String>,
 }
 
-pub(crate) fn write_labels(disks: &[Arc<dyn Disk>], store_id: u64) -> Result<(), StoreError> {
+pub(crate) fn write_labels(disks: &[Arc<dyn Disk>], store_id: u64, format_version: u32) -> Result<(), StoreError> {
     for (directory_index, disk) in disks.iter().enumerate() {
         let directory_names = disks.iter().map(|disk| disk.get_name()).collect();
         let mut file = FrameFile::create(disk, TEMPORARY_LABEL_NAME, LABEL_SALT)?;
-        file.append_frame(&encode_value(&(FORMAT_VERSION, Label { store_id, directory_index, directory_names })))?;
+        file.append_frame(&encode_value(&Label { format_version, store_id, directory_index, directory_names }))?;
         file.sync_data()?;
         file.publish_as(LABEL_NAME)?;
     }
     Ok(())
+}
+
+/// Durably gives every label the latest format version.
+pub(crate) fn raise_format_version(disks: &[Arc<dyn Disk>], store_id: u64) -> Result<(), StoreError> {
+    let labels = disks.iter().map(read_label).collect::<Result<Vec<_>, _>>()?;
+    if labels.iter().flatten().all(|label| label.format_version == LATEST_FORMAT_VERSION) {
+        return Ok(());
+    }
+    write_labels(disks, store_id, LATEST_FORMAT_VERSION)
 }
 
 /// Returns the store ID if `disks` are exactly one store's directories, in the original order.
@@ -81,11 +93,11 @@ fn read_label(disk: &Arc<dyn Disk>) -> Result<Option<Label>, StoreError> {
     let path = FilePath(&**disk, LABEL_NAME);
     let mut reader = FrameReader::open(disk, LABEL_NAME, LABEL_SALT)?;
     let mut body = reader.read_frame()?.ok_or_else(|| path.report_damage("it has no valid frame"))?;
-    let format_version: u32 = decode_value(&mut body).map_err(|reason| path.report_damage(reason))?;
-    if format_version != FORMAT_VERSION {
+    let format_version: u32 = decode_value(&mut &*body).map_err(|reason| path.report_damage(reason))?;
+    if !(INITIAL_FORMAT_VERSION..=LATEST_FORMAT_VERSION).contains(&format_version) {
         let reason = format!(
-            "has format version {format_version}, but this release reads version {FORMAT_VERSION}. Run the release \
-             that wrote it, or a later one"
+            "has format version {format_version}, but this release reads up to version {LATEST_FORMAT_VERSION}. Run \
+             the release that wrote it, or a later one"
         );
         return Err(StoreError::WrongDirectory { directory: disk.get_name(), reason });
     }

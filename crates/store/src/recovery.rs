@@ -9,7 +9,7 @@ use crate::allocator::Allocator;
 use crate::error::{FilePath, list_files, remove_file, sync_directory};
 use crate::group::GroupTable;
 use crate::journal::{self, Journal, JournalStart};
-use crate::label::{check_labels, write_labels};
+use crate::label::{INITIAL_FORMAT_VERSION, check_labels, write_labels};
 use crate::log::{Log, measure_space};
 use crate::options::Geometry;
 use crate::replay::Replay;
@@ -139,7 +139,7 @@ fn has_data(disks: &[Arc<dyn Disk>]) -> Result<bool, StoreError> {
 
 fn format_store(disks: &[Arc<dyn Disk>], store_id: u64) -> Result<(), StoreError> {
     let start = JournalStart { number: 1, position: 0 };
-    write_labels(disks, store_id)?;
+    write_labels(disks, store_id, INITIAL_FORMAT_VERSION)?;
     Journal::create(&disks[0], store_id, start)?;
     SnapshotWriter::create(&disks[0], store_id)?.finish_writing(start, Vec::new())?.publish_as(SNAPSHOT_NAME)
 }

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use crate::compaction::compact_segments;
 use crate::fragment::FragmentEvents;
 use crate::group::GroupTable;
+use crate::label::raise_format_version;
 use crate::log::{Log, Stream};
 use crate::recovery::{RecoveredStore, recover_store};
 use crate::segment::IoMode;
@@ -89,6 +90,12 @@ impl<M: GroupMetadata> Store<M> {
     /// Returns the random number that the store was formatted with.
     pub fn get_store_id(&self) -> u64 {
         self.shared.store_id
+    }
+
+    /// Marks the store as one that may have the records of coded writes, so that release 0.1 refuses it by its version.
+    pub async fn raise_format_version(&self) -> Result<(), StoreError> {
+        let shared = self.shared.clone();
+        run_blocking(move || raise_format_version(&shared.log.files.disks, shared.store_id)).await
     }
 
     /// Returns the last record that was put, which is empty after formatting.

@@ -114,6 +114,7 @@ async fn write_coded_fixture() {
     for (sequence, journal_bytes) in [(1, 1), (2, 32 * KIB)] {
         let options = StoreOptions { journal_bytes: Some(journal_bytes), ..StoreOptions::default() };
         let (store, extents) = (open_store(&disks, &options).await.unwrap(), list_coded_extents(sequence));
+        store.raise_format_version().await.unwrap();
         let content = ExtentContent::Coded(create_descriptor(&extents));
         let operations = extents.map(|extent| Operation::Put(NewExtent { extent, content: content.clone() }));
         store.lock_group(GROUP).commit(operations.into(), None).unwrap();
@@ -123,16 +124,16 @@ async fn write_coded_fixture() {
         store.release_fragments(&[create_key(0)], store.begin_inventory()).unwrap();
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }
-    save_directories("format-1-coded", &disks);
+    save_directories("format-2", &disks);
 }
 
 #[test]
-fn descriptors_and_fragments_of_format_1_are_readable() {
+fn format_2_is_readable() {
     run_simulation(0, async {
-        if should_write_fixture("format-1-coded") {
+        if should_write_fixture("format-2") {
             write_coded_fixture().await;
         }
-        let store = open_disk(&load_directory("format-1-coded", "first")).await.unwrap();
+        let store = open_disk(&load_directory("format-2", "first")).await.unwrap();
         let expected_extents = [1, 2].map(list_coded_extents);
         assert_eq!(list_extents(&store, GROUP), expected_extents.concat());
         let expected_descriptors = expected_extents.map(|extents| (extents[0].version, create_descriptor(&extents)));
