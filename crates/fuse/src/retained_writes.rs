@@ -154,12 +154,14 @@ pub struct RetainedWrites {
     entry_removed: Notify,
     /// Each read or write holds one permit. A write that leaves a block unfinished holds all.
     access_permits: Semaphore,
+    /// Each synchronous write holds a clone while it waits for its save.
+    save_token: Arc<()>,
 }
 
 impl Default for RetainedWrites {
     fn default() -> Self {
         let access_permits = Semaphore::new(ACCESS_PERMIT_COUNT as usize);
-        Self { state: Mutex::default(), entry_removed: Notify::new(), access_permits }
+        Self { state: Mutex::default(), entry_removed: Notify::new(), access_permits, save_token: Arc::default() }
     }
 }
 
@@ -179,6 +181,11 @@ impl RetainedWrites {
         let mut state = self.state.lock();
         state.entries.retain(|entry| entry.id != guard.id);
         state.entries.push(Entry { id: guard.id, tail, guard: Some(guard), is_flushing: false });
+    }
+
+    /// Keeps the timeouts from running until the result is dropped. A call cannot continue before its reply.
+    pub fn suspend_timeouts(&self) -> Arc<()> {
+        self.save_token.clone()
     }
 
     /// Makes a request at `position` fail, until its call is known to have ended.
@@ -230,10 +237,14 @@ impl RetainedWrites {
     /// A call that has neither continued nor ended after the timeout gets no further than its tail.
     pub async fn wait_for_tails_with_timeout(&self, range: &Range<u64>) {
         let ids = self.list_ids(|entry| entry.is_flushing || entry.tail.may_overlap(range));
-        let mut wait_duration = Duration::ZERO;
+        let (mut wait_duration, mut last_positions) = (Duration::ZERO, Vec::new());
         while !ids.is_empty() && tokio::time::timeout(TIMEOUT_STEP, self.wait_for_removal(&ids)).await.is_err() {
-            wait_duration += TIMEOUT_STEP;
             let State { entries, refused_positions, .. } = &mut *self.state.lock();
+            let positions =
+                Vec::from_iter(entries.iter().filter(|entry| ids.contains(&entry.id)).map(|entry| entry.tail.next));
+            let is_idle = positions == last_positions && Arc::strong_count(&self.save_token) == 1;
+            wait_duration = if is_idle { wait_duration + TIMEOUT_STEP } else { Duration::ZERO };
+            last_positions = positions;
             let expired_entries = entries
                 .iter_mut()
                 .filter(|entry| ids.contains(&entry.id) && wait_duration >= entry.tail.get_continuation_timeout());

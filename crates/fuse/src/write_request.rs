@@ -245,6 +245,7 @@ impl CallRequest {
             self.state.clear_set_id_bits_of_file(&self.file).await?;
         }
         if self.is_synchronous() {
+            let _token = self.file.get_inode().retained_writes.suspend_timeouts();
             self.file.sync().await?;
         }
         Ok(())
