@@ -12,7 +12,7 @@ use epochfs_protocol::admin::{GetMap, GetStatus, Status};
 use epochfs_protocol::metadata::{ClientStatus, ListClients};
 use epochfs_protocol::{LeaderResponse, Method, Role};
 use epochfs_transport::{Credentials, Endpoint, EndpointOptions, ServiceClient};
-use epochfs_types::{ClusterId, Version};
+use epochfs_types::{ClusterId, ServerId, Version};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, broadcast};
 
@@ -129,6 +129,11 @@ impl Cluster {
     /// Returns the node with the host name `name`.
     pub fn find_node(&self, name: &str) -> Option<Arc<Node>> {
         self.nodes.lock().iter().find(|node| *node.machine.name == *name).cloned()
+    }
+
+    /// Returns the node of `server_id`, unless its disks were erased and it has registered again or was removed.
+    pub fn find_server(&self, map: &ClusterMap, server_id: ServerId) -> Option<Arc<Node>> {
+        self.find_node(&map.servers.get(&server_id)?.name)
     }
 
     /// Returns a tick that is higher than all earlier ones.

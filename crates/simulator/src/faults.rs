@@ -11,6 +11,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use epochfs_protocol::admin::SetMigration;
+use epochfs_protocol::coding::SetCoding;
 use epochfs_runtime::spawn_owned;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -34,6 +35,10 @@ pub enum Fault {
     ChangeWeight,
     /// Stops backfill for a while.
     PauseMigration,
+    /// Turns coding off for a while, and then on.
+    ToggleCoding,
+    /// Converts all coded data to three copies.
+    ConvertCodedData,
     /// Replaces a member of a service online.
     ReplaceMember,
     /// Restarts all members of a service in any order, a minority with old disks.
@@ -87,12 +92,14 @@ pub enum Fault {
 }
 
 impl Fault {
-    /// The changes by the operator.
+    /// The changes of the membership.
     pub const CHANGES: [Self; 5] =
         [Self::AddServers, Self::DrainServers, Self::CancelDrain, Self::ChangeWeight, Self::PauseMigration];
 
     /// Everything but [`Fault::CHANGES`].
-    pub const FAILURES: [Self; 25] = [
+    pub const FAILURES: [Self; 27] = [
+        Self::ToggleCoding,
+        Self::ConvertCodedData,
         Self::ReplaceMember,
         Self::OldMembers,
         Self::ApprovedStop,
@@ -172,6 +179,8 @@ impl Injector {
             Fault::CancelDrain => self.operator.cancel_drain().await,
             Fault::ChangeWeight => self.operator.change_weight().await,
             Fault::PauseMigration => self.pause_migration().await,
+            Fault::ToggleCoding => self.toggle_coding().await,
+            Fault::ConvertCodedData => self.operator.request_conversion().await,
             Fault::ReplaceMember => self.replace_member(world.draw_option([NodeKind::Map, NodeKind::Metadata])).await,
             Fault::OldMembers => {
                 self.restart_with_old_members(world.draw_option([NodeKind::Map, NodeKind::Metadata])).await
@@ -237,6 +246,12 @@ impl Injector {
         self.operator.set_migration(&SetMigration { is_paused: Some(true), ..SetMigration::default() }).await;
         sleep(Duration::from_millis(self.cluster.world.draw_value(0..10_000))).await;
         self.operator.set_migration(&SetMigration { is_paused: Some(false), ..SetMigration::default() }).await;
+    }
+
+    async fn toggle_coding(&self) {
+        self.operator.set_coding(SetCoding { is_enabled: Some(false), ..SetCoding::default() }).await;
+        sleep(self.cluster.world.draw_duration(5000)).await;
+        self.operator.set_coding(SetCoding { is_enabled: Some(true), ..SetCoding::default() }).await;
     }
 
     /// Nodes know only the initial members, so one of those must remain.

@@ -18,6 +18,7 @@ mod reports;
 mod scenarios;
 mod settings;
 mod simulation;
+mod stored_data;
 mod workloads;
 
 pub use campaign::{Campaign, PathCounts, SAFEGUARDS, Summary};

@@ -12,6 +12,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::cluster::{Cluster, create_endpoint};
 use crate::settings::{LARGE_CAPACITY_BYTES, Settings};
+use crate::stored_data::OpenedStore;
 use crate::world::{Machine, Process};
 
 /// Time after which a service manager kills a process that it has asked to stop.
@@ -54,6 +55,8 @@ pub struct Node {
     pub has_corrupt_disk: AtomicBool,
     /// Set when a storage server has the capacity [`LARGE_CAPACITY_BYTES`].
     pub is_enlarged: AtomicBool,
+    /// The store of a storage server.
+    pub opened_store: Mutex<Option<OpenedStore>>,
     is_retired: AtomicBool,
     /// Stops the current process of a storage server.
     shutdown_request: Mutex<Arc<Notify>>,
@@ -86,6 +89,7 @@ impl Node {
             has_failing_disk: AtomicBool::new(false),
             has_corrupt_disk: AtomicBool::new(false),
             is_enlarged: AtomicBool::new(index < cluster.settings.enlarged_server_count),
+            opened_store: Mutex::default(),
             is_retired: AtomicBool::new(false),
             shutdown_request: Mutex::default(),
             hold_count: watch::Sender::new(0),
@@ -227,7 +231,7 @@ impl Node {
                 let shutdown_request = Arc::new(Notify::new());
                 *self.shutdown_request.lock() = shutdown_request.clone();
                 let options = epochfs_storage::Options {
-                    coding_intervals: Default::default(),
+                    coding_intervals: settings.coding_intervals,
                     shutdown_request,
                     name,
                     address,
@@ -238,7 +242,11 @@ impl Node {
                     memory_limit_bytes: settings.memory_limit_bytes,
                     failure_domain: Some(self.failure_domain.clone()),
                 };
-                describe_exit(epochfs_storage::run(options, resources).await)
+                let disks = self.machine.get_disks();
+                let result = epochfs_storage::run_with_store_observer(options, resources, |store| {
+                    *self.opened_store.lock() = Some(OpenedStore { store: store.clone(), disks });
+                });
+                describe_exit(result.await)
             }
             NodeKind::Client => {
                 let options = ClientOptions {
@@ -247,6 +255,8 @@ impl Node {
                     metadata_addresses,
                     write_buffer_bytes,
                     buffer_shared_writes: settings.buffer_shared_writes,
+                    min_coded_write_bytes: settings.min_coded_write_bytes,
+                    read_cache_bytes: settings.read_cache_bytes,
                     ..Default::default()
                 };
                 match Client::connect(resources.endpoint, options).await {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use epochfs_admin::are_drained;
 use epochfs_map::{ClusterMap, ServerState};
 use epochfs_protocol::admin::{ChangeReport, ChangeServers, Health, ServerChange, ServerStatus, SetMigration, Status};
+use epochfs_protocol::coding::SetCoding;
 use epochfs_protocol::raft::ChangeMembers;
 use epochfs_types::{REPLICA_COUNT, ServerId};
 use futures::FutureExt;
@@ -115,7 +116,8 @@ impl Operator {
     /// Starts `count` servers, up to a limit. They are added when they register.
     pub fn start_servers(&self, count: usize) {
         let running_count = self.cluster.list_nodes(&[NodeKind::Storage]).len();
-        for _ in 0..count.min(MAX_SERVER_COUNT.saturating_sub(running_count)) {
+        let max_count = MAX_SERVER_COUNT.max(self.cluster.settings.server_count + 2);
+        for _ in 0..count.min(max_count.saturating_sub(running_count)) {
             self.cluster.start_node(NodeKind::Storage);
         }
     }
@@ -157,6 +159,17 @@ impl Operator {
     pub async fn set_migration(&self, request: &SetMigration) {
         let _guard = self.change_lock.lock().await;
         self.cluster.call_map_service(request).await.expect("the settings are valid");
+    }
+
+    /// Changes the settings of coded writes.
+    pub async fn set_coding(&self, request: SetCoding) {
+        tracing::info!("{request:?}");
+        self.cluster.call_map_service(&request).await.expect("the settings are valid");
+    }
+
+    /// Requests three copies of all data that is coded now.
+    pub async fn request_conversion(&self) {
+        self.set_coding(SetCoding { should_convert: true, ..SetCoding::default() }).await;
     }
 
     /// Replaces a member of the service `kind` by a new node, and destroys the old one.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_protocol::admin::{ChangeServers, CheckStop, Health, ServerChange};
-use epochfs_types::REPLICA_COUNT;
+use epochfs_types::{PARITY_COUNT, REPLICA_COUNT, ServerId};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -21,7 +21,7 @@ pub async fn check_reports(cluster: Arc<Cluster>) {
         loop {
             wait().await;
             let Some(survey) = check_status(&cluster).await else { continue };
-            if !survey.list_groups_below(1, &[]).is_empty() {
+            if !survey.list_unreadable_groups(&[]).is_empty() {
                 check_damaged_files(&cluster).await;
             }
             let down_servers = survey.map.servers.values().filter(|server| server.down_since.is_some());
@@ -45,7 +45,8 @@ pub async fn check_reports(cluster: Arc<Cluster>) {
     futures::join!(check_statuses, check_stops);
 }
 
-async fn check_status(cluster: &Cluster) -> Option<DiskSurvey> {
+/// Checks the health and the group counts, unless the map changes meanwhile.
+pub async fn check_status(cluster: &Cluster) -> Option<DiskSurvey> {
     let (status, survey) = DiskSurvey::take_with(cluster, cluster.fetch_status()).await;
     let (survey, health, counts) = (survey?, status.health, status.groups);
     for (copy_count, reported_count, expected_health) in
@@ -59,12 +60,26 @@ async fn check_status(cluster: &Cluster) -> Option<DiskSurvey> {
         );
     }
     for marker in survey.markers.iter().filter(|_| health == Health::Ok) {
-        let domains =
-            BTreeSet::from_iter(survey.list_live_holders(marker, &[]).iter().map(|server| &server.failure_domain));
+        let list_domains = |server_ids: &_| {
+            BTreeSet::from_iter(survey.list_live_servers(server_ids, &[]).iter().map(|server| &server.failure_domain))
+        };
+        let domains = list_domains(&marker.holder_ids);
         assert!(
             domains.len() >= REPLICA_COUNT,
             "unreported shared domain: health is ok, but {marker:?} is only in {domains:?}"
         );
+        let redundancy = marker.compute_redundancy(|server_ids| list_domains(server_ids).len());
+        assert!(redundancy >= REPLICA_COUNT, "false health: it is ok, but {marker:?} lacks fragments");
+    }
+    // Until a group has reported from a complete primary, the map service knows only that the health is not `ok`.
+    for marker in survey.markers.iter().filter(|_| status.coding.unreported_group_count == 0) {
+        let holder_ids = &marker.fragment_holder_ids;
+        let down_count = holder_ids.len() - survey.list_live_servers(holder_ids, &[]).len();
+        let configuration = survey.map.groups[marker.group.to_usize()].configuration.as_ref();
+        let is_damaged = marker.payload_holder_ids.is_empty() && down_count > PARITY_COUNT;
+        if is_damaged && configuration.is_some_and(|active| active.is_complete[0]) {
+            assert!(health == Health::Unavailable, "unreported damage: the health is {health:?} with {marker:?}");
+        }
     }
     cluster.world.record_coverage(match health {
         Health::Ok => "check: status ok",
@@ -74,11 +89,11 @@ async fn check_status(cluster: &Cluster) -> Option<DiskSurvey> {
     Some(survey)
 }
 
-/// Checks that `locate --damaged` counts every stripe with a marker that has no copy on a server that is up.
+/// Checks that `locate --damaged` counts every stripe with a marker that the servers that are up cannot return.
 pub async fn check_damaged_files(cluster: &Cluster) {
     let admin = cluster.create_admin_client().with_timeout(Duration::from_secs(2));
     let (Ok(files), Some(survey)) = DiskSurvey::take_with(cluster, admin.list_damaged_files()).await else { return };
-    let groups = survey.list_groups_below(1, &[]);
+    let groups = survey.list_unreadable_groups(&[]);
     let stripe_count = files.iter().find(|file| file.path == MARKER_PATH).map_or(0, |file| file.damaged_stripe_count);
     assert!(
         stripe_count as usize >= groups.len(),
@@ -95,7 +110,7 @@ pub async fn request_stop(cluster: &Cluster, names: &[String]) -> bool {
     let servers = Vec::from_iter(
         survey.map.servers.values().filter(|server| server.is_in_service() && names.contains(&server.name)),
     );
-    let groups = survey.list_groups_below(1, names);
+    let groups = survey.list_unreadable_groups(names);
     assert!(servers.is_empty() || groups.is_empty(), "unsafe stop: {groups:?} have no copy without {names:?}");
     if servers.iter().any(|server| server.down_since.is_none()) {
         for marker in &survey.markers {
@@ -116,8 +131,17 @@ pub async fn remove_lost_servers(cluster: &Cluster, names: &[String], is_dry_run
     let (result, survey) = DiskSurvey::take_with(cluster, cluster.call_map_service(&request)).await;
     cluster.world.record_coverage(if result.is_ok() { "check: removal approved" } else { "check: removal refused" });
     if let Some(survey) = survey.filter(|_| result.is_ok()) {
-        for marker in survey.markers.iter().filter(|marker| survey.list_live_holders(marker, &[]).is_empty()) {
-            let mut holders = marker.holder_ids.iter().map(|server_id| &survey.map.servers[server_id]);
+        let count_live_servers = |server_ids: &_| survey.list_live_servers(server_ids, &[]).len();
+        for marker in survey.markers.iter().filter(|marker| marker.compute_redundancy(count_live_servers) == 0) {
+            let (mut needed_ids, is_coded) = (BTreeSet::new(), marker.payload_holder_ids.is_empty());
+            needed_ids.extend(&marker.payload_holder_ids);
+            if is_coded && count_live_servers(&marker.holder_ids) == 0 {
+                needed_ids.extend(&marker.holder_ids);
+            }
+            if is_coded && count_live_servers(&marker.fragment_holder_ids) + PARITY_COUNT < marker.width {
+                needed_ids.extend(&marker.fragment_holder_ids);
+            }
+            let mut holders = needed_ids.iter().map(|server_id| &survey.map.servers[server_id]);
             let is_given_up = holders.any(|server| server.is_in_service() && names.contains(&server.name));
             assert!(!is_given_up, "unsafe removal: {names:?} may have the last copy of {marker:?}");
         }
@@ -125,12 +149,13 @@ pub async fn remove_lost_servers(cluster: &Cluster, names: &[String], is_dry_run
     result.is_ok() && (is_dry_run || cluster.call_map_service(&ChangeServers { is_dry_run, ..request }).await.is_ok())
 }
 
-/// Promise 5: when the drain of `name` has finished, and no disk has been damaged, all data has three copies elsewhere.
+/// Promise 5: when the drain of `name` has finished, and no disk has been damaged, all data has three copies or all of
+/// its fragments elsewhere.
 pub async fn check_finished_drain(cluster: &Cluster, name: &str) {
     let ((), Some(survey)) = DiskSurvey::take_with(cluster, async {}).await else { return };
     for marker in survey.markers.iter().filter(|_| !cluster.has_lost_copies.load(Ordering::Relaxed)) {
-        let copy_count =
-            marker.holder_ids.iter().filter(|server_id| survey.map.servers[server_id].name != name).count();
+        let is_other_server = |server_id: &&ServerId| survey.map.servers[server_id].name != name;
+        let copy_count = marker.compute_redundancy(|server_ids| server_ids.iter().filter(is_other_server).count());
         assert!(copy_count >= REPLICA_COUNT, "early end of a drain: {name} is drained, but the copies are {marker:?}");
     }
 }

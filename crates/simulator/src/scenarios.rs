@@ -95,7 +95,10 @@ define_scenarios! {
     full_pool: |settings| (settings.server_count, settings.store.capacity_bytes) = (4, Some(SMALL_CAPACITY_BYTES)),
     hung_disk: use_large_pool,
     externally_filled_server: use_large_pool,
-    corrupting_link: use_large_pool,
+    corrupting_link: |settings| {
+        use_large_pool(settings);
+        settings.disable_coding();
+    },
     checkpoint_that_fills_the_pool: use_fillable_pool,
     unequal_servers: |settings| {
         use_fillable_pool(settings);
@@ -108,6 +111,7 @@ define_scenarios! {
         settings.store.capacity_bytes = Some(64 << 20);
     },
     corrupt_tail_on_the_coordinator: |settings| {
+        settings.disable_coding();
         (settings.server_count, settings.group_count, settings.store.capacity_bytes) = (3, 1, Some(LARGE_CAPACITY_BYTES));
     },
     reads_from_restarted_members: |settings| (settings.server_count, settings.group_count) = (3, 2),
@@ -147,7 +151,10 @@ define_scenarios! {
         (settings.stripe_size_bytes, settings.store.capacity_bytes) = (64 << 10, Some(LARGE_CAPACITY_BYTES));
     },
     approved_stops_and_removals: make_groups_idle,
-    unrepairable_block: make_groups_idle,
+    unrepairable_block: |settings| {
+        make_groups_idle(settings);
+        settings.disable_coding();
+    },
     forecast_of_a_change: |settings| {
         make_groups_idle(settings);
         (settings.group_count, settings.domain_count) = (14, None);
@@ -157,10 +164,12 @@ define_scenarios! {
         (settings.session_timeout, settings.store.capacity_bytes) = (Duration::from_secs(60), Some(LARGE_CAPACITY_BYTES));
     },
     repair_of_a_corrupt_block: |settings| {
+        settings.disable_coding();
         (settings.server_count, settings.store.capacity_bytes) = (3, Some(LARGE_CAPACITY_BYTES));
         settings.scrub_interval = Duration::from_secs(604_800);
     },
     stalled_backfill_replies: |settings| {
+        settings.disable_coding();
         (settings.server_count, settings.group_count, settings.stripe_size_bytes) = (3, 1, 256 << 10);
         (settings.memory_limit_bytes, settings.store.capacity_bytes) = (MIN_MEMORY_LIMIT_BYTES, Some(LARGE_CAPACITY_BYTES));
     },

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use epochfs_protocol::admin::SetMigration;
+use epochfs_protocol::coding::SetCoding;
+use epochfs_storage::CodingIntervals;
 use epochfs_store::StoreOptions;
 use epochfs_types::BLOCK_SIZE_BYTES;
 
 use crate::node::NodeKind;
 use crate::workloads::ActorCounts;
+use crate::workloads::markers::LONG_MARKER_BYTES;
 use crate::world::World;
 
 /// The capacity of a server in a pool that a simulation can afford to fill.
@@ -37,12 +40,16 @@ pub struct Settings {
     pub session_timeout: Duration,
     pub scrub_interval: Duration,
     pub write_buffer_bytes: u64,
+    pub read_cache_bytes: u64,
+    pub min_coded_write_bytes: u64,
     pub memory_limit_bytes: u64,
     pub buffer_shared_writes: bool,
     /// The number of failure domains. With `None`, each server is one.
     pub domain_count: Option<usize>,
     pub store: StoreOptions,
     pub migration: SetMigration,
+    pub coding: SetCoding,
+    pub coding_intervals: CodingIntervals,
     pub actor_counts: ActorCounts,
 }
 
@@ -52,7 +59,7 @@ impl Settings {
         let draw_seconds = |options: [u64; 3]| Duration::from_secs(world.draw_option(options));
         let mut settings = Self {
             service_member_count: world.draw_option([1, 1, 3, 3, 3, 5]),
-            server_count: world.draw_value(3..=7),
+            server_count: world.draw_option([3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 6, 6, 6, 7, 7, 7, 8, 9, 10, 12]),
             enlarged_server_count: 0,
             client_count: world.draw_value(2..=4),
             disk_count: world.draw_option([1, 2, 3]),
@@ -65,9 +72,11 @@ impl Settings {
             session_timeout: draw_seconds([5, 10, 60]),
             scrub_interval: draw_seconds([20, 600, 604_800]),
             write_buffer_bytes: world.draw_option([1 << 20, 64 << 20]),
+            read_cache_bytes: 256 << 20,
+            min_coded_write_bytes: world.draw_option([LONG_MARKER_BYTES, LONG_MARKER_BYTES, 20_000]),
             memory_limit_bytes: world.draw_option([MIN_MEMORY_LIMIT_BYTES, 1 << 30]),
             buffer_shared_writes: world.draw_bool(0.15),
-            domain_count: world.draw_option([None, None, None, Some(3), Some(4)]),
+            domain_count: world.draw_option([None, None, None, None, None, None, Some(3), Some(4), Some(5)]),
             store: StoreOptions {
                 capacity_bytes: Some(if world.draw_bool(0.1) { SMALL_CAPACITY_BYTES } else { LARGE_CAPACITY_BYTES }),
                 segment_bytes: Some(world.draw_option([64 << 10, 256 << 10, 1 << 20])),
@@ -81,13 +90,34 @@ impl Settings {
                 max_bytes_per_second: Some(world.draw_option([None, None, Some(1 << 20)])),
                 ..SetMigration::default()
             },
+            coding: SetCoding {
+                is_enabled: Some(world.draw_bool(0.9)),
+                replicate_after: Some(draw_seconds([2, 15, 7200])),
+                should_convert: false,
+            },
+            coding_intervals: CodingIntervals {
+                inventory_interval: draw_seconds([2, 10, 40]),
+                release_age: draw_seconds([0, 2, 20]),
+                request_interval: draw_seconds([0, 1, 10]),
+            },
             actor_counts: ActorCounts::draw(world),
         };
+        if let Some(domain_count @ 4..) = settings.domain_count
+            && world.draw_bool(0.4)
+        {
+            // Unequal domains reduce the width, mostly below its minimum.
+            settings.server_count = 2 * domain_count;
+        }
         if settings.has_small_pool() {
             // With three large servers, the pool would not be small.
             settings.enlarged_server_count = world.draw_option([0, 0, 1, 2]);
         }
         settings
+    }
+
+    /// Makes all writes replicated, until an operator's change turns coding on.
+    pub fn disable_coding(&mut self) {
+        self.coding.is_enabled = Some(false);
     }
 
     /// Returns whether the workloads or a fault can fill the pool.

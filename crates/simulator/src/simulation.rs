@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use epochfs_client::Client;
 use epochfs_client::metadata::FileType;
+use epochfs_protocol::coding::CodingStatus;
+use epochfs_protocol::map::ServerStatistics;
 use epochfs_runtime::{Safeguard, spawn_owned};
 use tokio::time::{sleep, timeout};
 
@@ -40,6 +42,7 @@ async fn run_phases(world: Arc<World>, scenario: &Scenario) {
     let _tasks = [spawn_owned(operator.clone().maintain_servers()), spawn_owned(observe_maps(cluster.clone()))];
     run_phase(&cluster, "start", async {
         operator.set_migration(&cluster.settings.migration).await;
+        operator.set_coding(cluster.settings.coding).await;
         operator.wait_until_clean().await;
         save_first_markers(&cluster).await;
     })
@@ -57,6 +60,9 @@ async fn run_phases(world: Arc<World>, scenario: &Scenario) {
     run_phase(&cluster, "comparison of the copies", compare_copies(&cluster)).await;
     run_phase(&cluster, "final reads", workloads.check_final_state()).await;
     run_phase(&cluster, "migration", operator.wait_until_clean()).await;
+    if cluster.world.draw_bool(0.25) {
+        run_phase(&cluster, "conversion", operator.provide_space(convert_all_data(&injector))).await;
+    }
     drop(copy_checks);
     if cluster.world.draw_bool(0.75) {
         run_phase(&cluster, "reads after two losses", read_after_two_losses(&cluster, &workloads)).await;
@@ -80,12 +86,23 @@ async fn read_after_two_losses(cluster: &Cluster, workloads: &Workloads) {
     workloads.check_files().await;
 }
 
+/// Converts all coded data, and waits until no fragment is left, not even of a write that was never committed.
+async fn convert_all_data(injector: &Injector) {
+    injector.operator.request_conversion().await;
+    let is_finished = |status: CodingStatus| status.is_conversion_complete && status.fragment_bytes == 0;
+    while !is_finished(injector.cluster.fetch_status().await.coding) {
+        sleep(Duration::from_secs(1)).await;
+    }
+    injector.cluster.world.record_coverage("check: all fragments released");
+}
+
 /// Deletes every file, and waits until the servers store nothing, not even what crashed clients have left.
 async fn delete_all_files(cluster: &Cluster) {
     let node = cluster.draw_node(&[NodeKind::Client]);
     let result = node.run_client(|client| async move { remove_entries(&client, "").await }).await;
     cluster.check_result(result.expect("no client crashes after the faults"));
-    while cluster.fetch_status().await.servers.iter().any(|server| server.statistics.stored_bytes > 0) {
+    let is_empty = |statistics: &ServerStatistics| statistics.stored_bytes + statistics.coding.fragment_bytes == 0;
+    while !cluster.fetch_status().await.servers.iter().all(|server| is_empty(&server.statistics)) {
         sleep(Duration::from_secs(2)).await;
     }
     cluster.world.record_coverage("check: all data reclaimed");

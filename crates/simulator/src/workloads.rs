@@ -19,7 +19,7 @@ use epochfs_runtime::{Task, spawn_owned};
 use futures::future::{BoxFuture, join_all};
 
 use crate::cluster::Cluster;
-use crate::copies::check_copies;
+use crate::copies::{check_copies, check_fragments};
 use crate::node::NodeKind;
 use crate::world::World;
 
@@ -125,10 +125,14 @@ impl Workloads {
         }
     }
 
-    /// Checks the copies of the saved writes, until the result is dropped.
-    pub fn start_copy_checks(&self) -> Task {
+    /// Checks the copies and fragments of the saved writes, until the result is dropped.
+    pub fn start_copy_checks(&self) -> [Task; 2] {
         let files = self.files.clone();
-        spawn_owned(check_copies(self.cluster.clone(), move || files.draw_saved_data()))
+        let draw_saved_data = move || files.draw_saved_data();
+        [
+            spawn_owned(check_copies(self.cluster.clone(), draw_saved_data.clone())),
+            spawn_owned(check_fragments(self.cluster.clone(), draw_saved_data)),
+        ]
     }
 
     /// Lets the actors finish their steps. Returns when every call has ended.

@@ -56,7 +56,8 @@ use epochfs_store::StoreError;
 pub use epochfs_store::StoreOptions;
 use epochfs_transport::TransportError;
 use epochfs_types::{ClusterId, MAX_EXTENT_BYTES};
-pub use startup::run;
+pub use group::StoredReplica;
+pub use startup::{run, run_with_store_observer};
 use tokio::sync::Notify;
 
 /// The part of the memory limit for the program, its threads, the map and the state of the groups.

@@ -57,11 +57,20 @@ impl ServerRecord {
 /// Runs a storage server until it is stopped, its store fails or the cluster refuses it. The caller must then end the
 /// process.
 pub async fn run(options: Options, resources: NodeResources) -> Result<Infallible, Error> {
+    run_with_store_observer(options, resources, |_| {}).await
+}
+
+/// Like [`run`], and passes the store to `observe_store` once it is open. The simulator inspects its index.
+pub async fn run_with_store_observer(
+    options: Options,
+    resources: NodeResources,
+    observe_store: impl FnOnce(&Store<StoredReplica>),
+) -> Result<Infallible, Error> {
     let (shutdown_request, mut registered_store) = (options.shutdown_request.clone(), None);
     tokio::select! {
         biased;
         () = shutdown_request.notified() => {}
-        result = run_server(options, resources, &mut registered_store) => return result,
+        result = run_server(options, resources, observe_store, &mut registered_store) => return result,
     }
     if let Some(store) = registered_store {
         store.close_with_server_record([&store.get_server_record(), SHUTDOWN_MARKER].concat()).await?;
@@ -73,11 +82,13 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
 async fn run_server(
     options: Options,
     resources: NodeResources,
+    observe_store: impl FnOnce(&Store<StoredReplica>),
     registered_store: &mut Option<Store<StoredReplica>>,
 ) -> Result<Infallible, Error> {
     let NodeResources { endpoint, listener, disks, registry } = resources;
     let mount_points = disks.iter().filter_map(|disk| Some((disk.get_name(), disk.get_mount_point()?))).collect();
     let store = Store::open(disks, options.store.clone()).await?;
+    observe_store(&store);
     let (mut record, has_stopped_cleanly) = ServerRecord::load(&store, endpoint.get_credentials().get_cluster_id())?;
     let map_service = ServiceClient::new(endpoint.clone(), options.map_addresses.clone());
     let registration =

@@ -1,0 +1,74 @@
+//! What one storage server holds, according to its disks and the index of its store.
+//!
+//! A search of the disks shows what is synced. It cannot tell a copy from a fragment, and it finds released fragments
+//! until their space is reused. The index answers those questions.
+
+use std::sync::Arc;
+
+use epochfs_runtime::MemoryDisk;
+use epochfs_storage::StoredReplica;
+use epochfs_store::Store;
+use epochfs_types::{DataId, Descriptor, FragmentKey, GroupIndex, Version};
+use memchr::memmem::Finder;
+
+use crate::node::Node;
+
+/// The store that a node has opened last. After a crash, its index stays as it was.
+pub struct OpenedStore {
+    /// The store.
+    pub store: Store<StoredReplica>,
+    /// Its disks.
+    pub disks: Vec<Arc<MemoryDisk>>,
+}
+
+/// One byte of a file.
+#[derive(Clone, Copy, Debug)]
+pub struct ByteAddress {
+    /// The group of its stripe.
+    pub group: GroupIndex,
+    /// The file's contents.
+    pub data_id: DataId,
+    /// Its file offset.
+    pub offset: u64,
+}
+
+impl Node {
+    /// Returns `None` if the disks were replaced, and have not been opened since.
+    fn get_store(&self) -> Option<Store<StoredReplica>> {
+        let (opened_store, disks) = (self.opened_store.lock(), self.machine.get_disks());
+        let opened_store = opened_store.as_ref()?;
+        let is_current = opened_store.disks.iter().zip(&disks).all(|(first, second)| Arc::ptr_eq(first, second));
+        is_current.then(|| opened_store.store.clone())
+    }
+
+    /// Returns whether the current disks have been opened.
+    pub fn has_opened_disks(&self) -> bool {
+        self.get_store().is_some()
+    }
+
+    /// Returns the version of the newest extent at `address`, and its descriptor if it is coded.
+    pub fn find_newest_extent(&self, address: ByteAddress) -> Option<(Version, Option<Arc<Descriptor>>)> {
+        let ByteAddress { group, data_id, offset } = address;
+        let (_, extent) = self.get_store()?.lock_group(group).resolve_range(data_id, offset..offset + 1).pop()?;
+        Some((extent.get_extent().version, extent.get_descriptor().cloned()))
+    }
+
+    /// Returns the newest descriptor that includes `address`, even if a record in the tail supersedes it.
+    pub fn find_descriptor(&self, ByteAddress { group, data_id, offset }: ByteAddress) -> Option<Arc<Descriptor>> {
+        let descriptors = self.get_store()?.lock_group(group).list_descriptors();
+        descriptors.into_iter().map(|(_, descriptor)| descriptor).rfind(|descriptor| {
+            descriptor.data_id == data_id && descriptor.ranges.0.iter().any(|part| part.range.contains(&offset))
+        })
+    }
+
+    /// Returns whether the fragment with `key` is stored.
+    pub fn has_fragment(&self, key: &FragmentKey) -> bool {
+        self.get_store().is_some_and(|store| store.get_fragment(key).is_some())
+    }
+
+    /// Returns whether the synced contents of a disk include `bytes`.
+    pub fn has_synced_bytes(&self, bytes: &[u8]) -> bool {
+        let finder = Finder::new(bytes);
+        self.machine.get_disks().iter().any(|disk| disk.has_durable_content(|content| finder.find(content).is_some()))
+    }
+}
