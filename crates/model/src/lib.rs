@@ -3,6 +3,8 @@
 //! The model shares no code with the servers. Each [`Action`] is one atomic step of a client, a server or the map
 //! service. A random walk checks the [`Violation`]s after every step, and can leave out any one [`Rule`].
 
+pub mod coded;
+
 mod checks;
 mod copy;
 mod map;

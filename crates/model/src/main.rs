@@ -1,9 +1,10 @@
 //! Runs random walks through the protocol model.
 
+use std::fmt::{Debug, Display};
 use std::process::ExitCode;
 
 use clap::Parser;
-use epochfs_model::{Rule, run_walks};
+use epochfs_model::{Counterexample, Rule, coded, run_walks};
 
 /// Runs random walks through the protocol model, and prints the first one that violates a property.
 #[derive(Parser)]
@@ -17,11 +18,25 @@ struct Arguments {
     /// A rule to leave out.
     #[arg(long)]
     remove_rule: Option<Rule>,
+    /// Walks through the model of coded writes instead.
+    #[arg(long, conflicts_with = "remove_rule")]
+    coded: bool,
+    /// A rule of coded writes to leave out.
+    #[arg(long, requires = "coded")]
+    remove_coded_rule: Option<coded::Rule>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, walk_count, remove_rule } = Arguments::parse();
-    match run_walks(first_seed..first_seed.saturating_add(walk_count), remove_rule) {
+    let Arguments { first_seed, walk_count, remove_rule, coded, remove_coded_rule } = Arguments::parse();
+    let seeds = first_seed..first_seed.saturating_add(walk_count);
+    match coded {
+        true => print_result(walk_count, coded::run_walks(seeds, remove_coded_rule)),
+        false => print_result(walk_count, run_walks(seeds, remove_rule)),
+    }
+}
+
+fn print_result(walk_count: u64, result: Result<impl Debug, Counterexample<impl Display, impl Debug>>) -> ExitCode {
+    match result {
         Ok(statistics) => {
             println!("no violation in {walk_count} walks: {statistics:?}");
             ExitCode::SUCCESS

@@ -61,17 +61,23 @@ pub enum Rule {
 
 /// All rules, or all but one.
 #[derive(Clone, Copy)]
-pub(crate) struct Rules {
-    pub removed_rule: Option<Rule>,
+pub struct Rules<R = Rule> {
+    pub removed_rule: Option<R>,
 }
 
-impl Rules {
-    pub fn contains(self, rule: Rule) -> bool {
+impl<R> Default for Rules<R> {
+    fn default() -> Self {
+        Self { removed_rule: None }
+    }
+}
+
+impl<R: PartialEq> Rules<R> {
+    pub fn contains(self, rule: R) -> bool {
         self.removed_rule != Some(rule)
     }
 
     /// Returns `None` if `rule` applies and `is_satisfied` is false, which disables the calling action.
-    pub fn enforce_rule(self, rule: Rule, is_satisfied: bool) -> Option<()> {
+    pub fn enforce_rule(self, rule: R, is_satisfied: bool) -> Option<()> {
         require_condition(is_satisfied || !self.contains(rule))
     }
 }

@@ -184,7 +184,7 @@ fn shuffle_servers(random: &mut SmallRng) -> Vec<usize> {
 }
 
 /// Prefers the last of `message_count` messages.
-fn choose_message(message_count: usize, random: &mut SmallRng) -> usize {
+pub(crate) fn choose_message(message_count: usize, random: &mut SmallRng) -> usize {
     let last_index = message_count.saturating_sub(1);
     if random.random() { last_index } else { random.random_range(0..=last_index) }
 }
@@ -209,13 +209,13 @@ fn generate_writes(random: &mut SmallRng) -> Vec<Write> {
 /// A walk that ends in a violation.
 #[derive(Debug, thiserror::Error)]
 #[error("seed {seed}: {violation}")]
-pub struct Counterexample {
+pub struct Counterexample<V = Violation, A = Action> {
     /// The seed that reproduces the walk.
     pub seed: u64,
     /// The violated property.
-    pub violation: Violation,
+    pub violation: V,
     /// The walk's enabled actions.
-    pub actions: Vec<Action>,
+    pub actions: Vec<A>,
 }
 
 /// Totals over walks without a violation.
@@ -254,11 +254,15 @@ pub fn run_walks(seeds: Range<u64>, removed_rule: Option<Rule>) -> Result<Statis
     Ok(statistics)
 }
 
+/// Makes other kinds of action rare or frequent in each walk, which reaches states that fixed weights do not.
+pub(crate) fn draw_distribution<G>(generators: &[(f64, G)], random: &mut SmallRng) -> WeightedIndex<f64> {
+    let weights = generators.iter().map(|(weight, _)| weight * [0.2, 1.0, 1.0, 1.0, 4.0][random.random_range(0..5)]);
+    WeightedIndex::new(weights).expect("the weights are positive")
+}
+
 fn run_walk(seed: u64, rules: Rules, actions: &mut Vec<Action>) -> Result<State, Violation> {
     let random = &mut SmallRng::seed_from_u64(seed);
-    // Each walk makes other kinds of action rare or frequent, which reaches states that fixed weights do not.
-    let weights = GENERATORS.iter().map(|(weight, _)| weight * [0.2, 1.0, 1.0, 1.0, 4.0][random.random_range(0..5)]);
-    let distribution = WeightedIndex::new(weights).expect("the weights are positive");
+    let distribution = draw_distribution(GENERATORS, random);
     let mut state = State::new(rules, generate_writes(random));
     for step in 1..=STEP_COUNT {
         let action = GENERATORS[random.sample(&distribution)].1(&state, random);
