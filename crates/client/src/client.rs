@@ -1,5 +1,6 @@
 //! The client, which replaces its session after an eviction.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochfs_data_client::{Statistics, StorageClient};
@@ -29,6 +30,8 @@ struct Shared {
     session_handle: Mutex<Option<SessionHandle>>,
     /// Held while the session is replaced or closed.
     replacement_mutex: tokio::sync::Mutex<()>,
+    /// The directories in which an evicted session had deferred removals, until a sync has reported that.
+    unsaved_directory_ids: Mutex<BTreeSet<InodeId>>,
 }
 
 impl Client {
@@ -37,7 +40,8 @@ impl Client {
         options.check_values()?;
         let resources = Arc::new(Resources::new(endpoint, options));
         let session_handle = Mutex::new(Some(Session::open(resources.clone()).await?));
-        Ok(Self { shared: Arc::new(Shared { resources, session_handle, replacement_mutex: Default::default() }) })
+        let (replacement_mutex, unsaved_directory_ids) = Default::default();
+        Ok(Self { shared: Arc::new(Shared { resources, session_handle, replacement_mutex, unsaved_directory_ids }) })
     }
 
     /// Saves the writes of all files, and ends the session. Later calls fail with [`Error::SessionEnded`].
@@ -49,6 +53,25 @@ impl Client {
             session_handle.session.close().await
         })
         .await
+    }
+
+    /// Returns when all removals of this client are durable.
+    ///
+    /// It fails once with [`Error::SessionEnded`] if an eviction may have undone a removal from `directory_id`.
+    pub async fn sync_directory(&self, directory_id: InodeId) -> Result<(), Error> {
+        let result = self.get_session().await?.session.commit_removals().await;
+        if result == Err(Error::SessionEnded) {
+            // The replacement of the session records the affected directories.
+            self.get_session().await?;
+        } else {
+            result?;
+        }
+        if self.shared.unsaved_directory_ids.lock().remove(&directory_id) { Err(Error::SessionEnded) } else { Ok(()) }
+    }
+
+    /// Returns the current session, which may have ended.
+    pub(crate) fn find_session(&self) -> Option<Arc<Session>> {
+        self.shared.session_handle.lock().as_ref().map(|handle| handle.session.clone())
     }
 
     /// Returns the epoch of the cached map. It never decreases.
@@ -95,6 +118,11 @@ impl Client {
             if self.shared.session_handle.lock().as_ref().is_some_and(is_current) {
                 record_coverage("session: replaced after an eviction");
                 tracing::warn!(session_id = %session_handle.session.id, "the session was evicted; opening a new one");
+                let directory_ids = session_handle.session.list_unsaved_directories();
+                if !directory_ids.is_empty() {
+                    tracing::warn!(?directory_ids, "the last removals from these directories may be lost");
+                    self.shared.unsaved_directory_ids.lock().extend(directory_ids);
+                }
                 let new_handle = Session::open(self.shared.resources.clone()).await?;
                 *self.shared.session_handle.lock() = Some(new_handle);
             }

@@ -21,6 +21,7 @@
 //! ```
 
 mod client;
+mod directory_cache;
 mod error;
 mod extent_map;
 mod file;
@@ -31,6 +32,7 @@ mod options;
 mod path;
 mod read_ahead;
 mod read_cache;
+mod removal_queue;
 mod request_batching;
 mod reserved_inode;
 mod resources;

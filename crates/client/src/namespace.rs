@@ -2,11 +2,12 @@
 
 use epochfs_protocol::Method;
 use epochfs_protocol::metadata::{
-    self, AttributeChanges, Attributes, DirectoryPage, EntryName, GetAttributes, GetExtendedAttribute, GetStatistics,
-    InodeId, ListExtendedAttributes, Lookup, LookupPath, LookupPromptly, MAX_EXTENDED_ATTRIBUTE_BYTES,
+    self, AttributeChanges, Attributes, DirectoryPage, EntryName, FileType, GetAttributes, GetExtendedAttribute,
+    GetStatistics, InodeId, ListExtendedAttributes, Lookup, LookupPath, LookupPromptly, MAX_EXTENDED_ATTRIBUTE_BYTES,
     MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MetadataError, MetadataResponse, Name, NewNode, Operation, Permissions,
     PromptAttributes, ReadDirectory, ReadLink, RenameMode, ResolvePath, User,
 };
+use epochfs_runtime::get_boot_time;
 use epochfs_types::FeatureVersion;
 
 use crate::session::run_to_completion;
@@ -22,23 +23,59 @@ pub(crate) fn build_entry(parent_id: InodeId, name: &[u8]) -> Result<EntryName, 
 }
 
 impl Client {
+    /// Returns the result of [`Self::lookup`] if a lease covers it. `Some(None)` is a missing entry.
+    pub fn find_leased_entry(&self, parent_id: InodeId, name: &[u8]) -> Option<Option<Attributes>> {
+        let (session, epoch) = (self.find_session()?, self.get_epoch());
+        let entry = session.read_directory_cache(|cache, now| cache.find_entry(parent_id, name, now))?;
+        Some(entry.map(|attributes| session.merge_query_reply(attributes, epoch)))
+    }
+
+    /// Returns the result of [`Self::get_attributes`] if a lease covers it.
+    pub fn find_leased_attributes(&self, inode_id: InodeId) -> Option<Attributes> {
+        let (session, epoch) = (self.find_session()?, self.get_epoch());
+        let attributes = session.read_directory_cache(|cache, now| cache.find_attributes(inode_id, now))?;
+        Some(session.merge_query_reply(attributes, epoch))
+    }
+
+    /// Returns the result of [`Self::lookup_path`] if leases cover all of it.
+    fn find_leased_path(&self, mut parent_id: InodeId, names: &[Name]) -> Option<Vec<Option<Attributes>>> {
+        let mut results = Vec::new();
+        for name in names {
+            let entry = self.find_leased_entry(parent_id, name)?;
+            results.push(entry);
+            match entry {
+                Some(directory) if directory.file_type == FileType::Directory => parent_id = directory.inode_id,
+                _ => break,
+            }
+        }
+        Some(results)
+    }
+
     /// Returns the attributes of the entry `name` of a directory.
     pub async fn lookup(&self, parent_id: InodeId, name: &[u8]) -> Result<Attributes, Error> {
+        if let Some(entry) = self.find_leased_entry(parent_id, name) {
+            return Ok(entry.ok_or(MetadataError::NotFound)?);
+        }
         let session = self.get_session().await?.session;
-        session.query_attributes(&Lookup { session_id: Some(session.id), parent_id, name: check_name(name)? }).await
+        let query = Lookup { session_id: Some(session.id), parent_id, name: check_name(name)? };
+        let (_request_guard, epoch) = (session.begin_request(), self.get_epoch());
+        Ok(session.merge_query_reply(session.query_with_leases(query).await?, epoch))
     }
 
     /// Like [`Self::lookup`], but returns the committed attributes if a writer of the file does not answer in time.
     ///
     /// Their size is at least the one that this client last learned.
     pub async fn lookup_promptly(&self, parent_id: InodeId, name: &[u8]) -> Result<PromptAttributes, Error> {
+        if let Some(entry) = self.find_leased_entry(parent_id, name) {
+            return Ok(PromptAttributes::Current(entry.ok_or(MetadataError::NotFound)?));
+        }
         let session = self.get_session().await?.session;
         if *session.feature_version.lock() < FeatureVersion::V2 {
             return self.lookup(parent_id, name).await.map(PromptAttributes::Current);
         }
         let request = LookupPromptly(Lookup { session_id: Some(session.id), parent_id, name: check_name(name)? });
         let (_request_guard, epoch) = (session.begin_request(), self.get_epoch());
-        Ok(match session.call_metadata(&request).await? {
+        Ok(match session.query_with_leases(request).await? {
             PromptAttributes::Current(attributes) => {
                 PromptAttributes::Current(session.merge_query_reply(attributes, epoch))
             }
@@ -54,17 +91,26 @@ impl Client {
     ///
     /// The results end after an entry that is not a directory, and before a file that another client is writing.
     pub async fn lookup_path(&self, start_id: InodeId, names: Vec<Name>) -> Result<Vec<Option<Attributes>>, Error> {
+        if let Some(results) = self.find_leased_path(start_id, &names) {
+            return Ok(results);
+        }
         let session = self.get_session().await?.session;
         let _request_guard = session.begin_request();
-        let results =
-            session.call_metadata(&LookupPath(ResolvePath { session_id: Some(session.id), start_id, names })).await?;
+        let results = session
+            .query_with_leases(LookupPath(ResolvePath { session_id: Some(session.id), start_id, names }))
+            .await?;
         Ok(results.into_iter().map(|result| Some(session.merge_attributes(result?))).collect())
     }
 
     /// Returns an inode's attributes. The size and times include every write that has returned, on any client.
     pub async fn get_attributes(&self, inode_id: InodeId) -> Result<Attributes, Error> {
+        if let Some(attributes) = self.find_leased_attributes(inode_id) {
+            return Ok(attributes);
+        }
         let session = self.get_session().await?.session;
-        session.query_attributes(&GetAttributes { session_id: Some(session.id), inode_id }).await
+        let query = GetAttributes { session_id: Some(session.id), inode_id };
+        let (_request_guard, epoch) = (session.begin_request(), self.get_epoch());
+        Ok(session.merge_query_reply(session.query_with_leases(query).await?, epoch))
     }
 
     /// Changes an inode's owner, mode or times.
@@ -138,6 +184,8 @@ impl Client {
     }
 
     /// Removes an entry that is not a directory.
+    ///
+    /// Every client sees that at once. In a series of removals it becomes durable later: see [`Self::sync_directory`].
     pub async fn unlink(&self, parent_id: InodeId, name: &[u8]) -> Result<(), Error> {
         self.remove_entry_as(None, parent_id, name, false).await
     }
@@ -155,8 +203,29 @@ impl Client {
         name: &[u8],
         is_directory: bool,
     ) -> Result<(), Error> {
-        let build_operation = if is_directory { Operation::RemoveDirectory } else { Operation::Unlink };
-        self.mutate(build_operation(build_entry(parent_id, name)?, user)).await
+        let entry = build_entry(parent_id, name)?;
+        if is_directory {
+            self.mutate(Operation::RemoveDirectory(entry, user)).await
+        } else if self.defer_removal(&entry, user.as_ref()).await? {
+            Ok(())
+        } else {
+            self.mutate(Operation::Unlink(entry, user)).await
+        }
+    }
+
+    /// Returns whether `entry` was removed under a removal lease.
+    async fn defer_removal(&self, entry: &EntryName, user: Option<&User>) -> Result<bool, Error> {
+        let (session, parent_id) = (self.get_session().await?.session, entry.parent_id);
+        let is_in_series = session.directories.removals.lock().extend_series(get_boot_time());
+        if !is_in_series || !session.directories.cache.lock().contains_file(entry) {
+            return Ok(false);
+        }
+        // This renews an expired lease, and reads the directory's times after a removal that was not deferred.
+        self.get_attributes(parent_id).await?;
+        if self.find_leased_attributes(parent_id).is_some() {
+            session.acquire_removal_lease(parent_id).await;
+        }
+        Ok(session.try_defer_removal(entry, user))
     }
 
     /// Renames an entry atomically.
@@ -191,7 +260,9 @@ impl Client {
         after_cookie: u64,
         max_entry_count: u32,
     ) -> Result<DirectoryPage, Error> {
-        self.query(&ReadDirectory { inode_id, after_cookie, max_entry_count }).await
+        let session = self.get_session().await?.session;
+        session.directories.cache.lock().record_listing(inode_id);
+        session.query_with_leases(ReadDirectory { inode_id, after_cookie, max_entry_count }).await
     }
 
     /// Returns the value of an extended attribute.

@@ -2,6 +2,7 @@
 
 mod background;
 mod clock;
+mod directory_leases;
 mod link_reports;
 mod requests;
 
@@ -23,6 +24,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 
 pub(crate) use self::background::SessionHandle;
 use self::clock::SessionClock;
+use self::directory_leases::DirectoryLeases;
 use self::requests::RequestTable;
 use crate::Error;
 use crate::inode::Inode;
@@ -34,7 +36,9 @@ const MAX_CONCURRENT_OPEN_COUNT: usize = SLOT_COUNT as usize / 2;
 
 pub(crate) struct Session {
     pub id: SessionId,
+    this: Weak<Self>,
     pub resources: Arc<Resources>,
+    pub directories: DirectoryLeases,
     /// Its eviction flag is the record of whether this session has ended.
     pub writer: Writer,
     clock: Mutex<SessionClock>,
@@ -85,9 +89,12 @@ impl Session {
                 result => break (sent_at, result?),
             }
         };
-        let session = Self {
+        let writer = Writer::new(resources.storage.clone(), session_id, resources.options.min_coded_write_bytes).await;
+        let session = Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            directories: DirectoryLeases::default(),
             id: session_id,
-            writer: Writer::new(resources.storage.clone(), session_id, resources.options.min_coded_write_bytes).await,
+            writer,
             resources,
             clock: Mutex::new(SessionClock::new(timeout.min(MAX_LEASE_TIME))),
             renewed: Notify::new(),
@@ -97,9 +104,9 @@ impl Session {
             open_permits: Semaphore::new(MAX_CONCURRENT_OPEN_COUNT),
             reserved_ids: ReservedIds::default(),
             inodes: Mutex::default(),
-        };
+        });
         session.record_renewal(sent_at, Duration::ZERO, service_time);
-        Ok(SessionHandle::start(Arc::new(session), cursor))
+        Ok(SessionHandle::start(session, cursor))
     }
 
     /// Saves the writes of all open files, and ends the session.
@@ -107,6 +114,7 @@ impl Session {
         let inodes = self.list_inodes();
         let sync_inode = async |inode: &Arc<Inode>| inode.sync(inode.get_error_count()).await;
         let sync_result = join_all(inodes.iter().map(sync_inode)).await.into_iter().collect();
+        let sync_result = self.commit_removals().await.and(sync_result);
         self.writer.mark_evicted();
         let has_unsaved_writes = self.list_inodes().iter().any(|inode| !inode.is_clean());
         self.resources.call_metadata(&CloseSession { session_id: self.id, has_unsaved_writes }).await?;
@@ -165,8 +173,14 @@ impl Session {
         })
     }
 
-    /// Sends `request` until it has a result or the session has ended.
+    /// Like [`Self::send_request`], after the commit of the deferred removals.
     pub async fn call_metadata<T, M: Method<Response = MetadataResponse<T>>>(&self, request: &M) -> Result<T, Error> {
+        self.order_after_removals().await?;
+        self.send_request(request).await
+    }
+
+    /// Sends `request` until it has a result or the session has ended.
+    async fn send_request<T, M: Method<Response = MetadataResponse<T>>>(&self, request: &M) -> Result<T, Error> {
         self.observe_result(self.run_until_ended(self.resources.call_metadata(request)).await?)
     }
 
@@ -176,12 +190,30 @@ impl Session {
 
     /// Applies `operation` once. It is not cancel-safe, so it must run inside [`run_to_completion`] or its own task.
     pub async fn send_mutation(&self, operation: Operation) -> Result<(Outcome, RequestGuard<'_>), Error> {
+        let changed_ids = operation.list_changed_inodes();
+        self.directories.cache.lock().begin_mutation(&changed_ids);
+        let update_cache = |operation: &Operation, result: &Result<Outcome, Error>| {
+            self.directories.cache.lock().finish_mutation(&changed_ids, operation, result);
+        };
+        if let Err(error) = self.order_after_removals().await {
+            update_cache(&operation, &Err(error.clone()));
+            return Err(error);
+        }
+        self.send_in_slot(operation, update_cache).await
+    }
+
+    async fn send_in_slot(
+        &self,
+        operation: Operation,
+        on_result: impl FnOnce(&Operation, &Result<Outcome, Error>),
+    ) -> Result<(Outcome, RequestGuard<'_>), Error> {
         let _permit = self.slot_permits.acquire().await.expect("the semaphore is never closed");
         // The ID is assigned after the slot, so it is above that of the slot's previous request.
         let slot = self.requests.lock().take_slot();
         let guard = self.begin_request();
-        let result =
-            self.call_metadata(&Mutate { session_id: self.id, slot, request_id: guard.request_id, operation }).await;
+        let request = Mutate { session_id: self.id, slot, request_id: guard.request_id, operation };
+        let result = self.send_request(&request).await;
+        on_result(&request.operation, &result);
         self.requests.lock().free_slot(slot);
         if self.resources.options.busy_poll {
             expect_more_events();

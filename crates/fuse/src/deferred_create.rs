@@ -55,6 +55,10 @@ impl DeferredCreates {
         self.0.lock().by_inode_id.contains_key(&inode_id)
     }
 
+    pub fn contains_name(&self, parent_id: InodeId, name: &[u8]) -> bool {
+        self.0.lock().by_name.contains_key(&(parent_id, name.to_vec()))
+    }
+
     /// Waits for a create of `name`. A lookup that missed the file would make the kernel drop its entry.
     pub async fn wait_for_name(&self, parent_id: InodeId, name: &[u8]) {
         let completion = self.0.lock().by_name.get(&(parent_id, name.to_vec())).cloned();

@@ -67,6 +67,9 @@ impl Filesystem for FileSystem {
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         let (thread_id, caller) = (request.pid(), request.into());
         let operation = async move |state: Arc<MountState>| {
+            if let Some(attributes) = state.find_leased_file(InodeId(inode.0), thread_id) {
+                return Ok(attributes);
+            }
             if let Some(attributes) = state.prepare_create(InodeId(inode.0), caller).await {
                 return Ok(attributes);
             }
@@ -328,9 +331,9 @@ impl Filesystem for FileSystem {
         self.run(request, reply, async |state| state.sync_all_files().await, send_ok);
     }
 
-    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        // Every change of a directory is durable when it returns.
-        reply.ok();
+    fn fsyncdir(&self, request: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        let call = async move |state: Arc<MountState>| state.client.sync_directory(InodeId(inode.0)).await;
+        self.call_client(request, reply, call, send_ok);
     }
 
     fn readdir(&self, request: &Request, inode: INodeNo, _: FileHandle, offset: u64, reply: ReplyDirectory) {

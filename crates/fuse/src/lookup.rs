@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use epochfs_client::Error;
 use epochfs_client::metadata::{Attributes, FileType, InodeId, MetadataError, PromptAttributes};
-use fuser::Errno;
+use fuser::{Errno, INodeNo};
 
 use crate::caller::{Caller, PathCall};
 use crate::convert_error;
@@ -20,8 +20,14 @@ impl MountState {
         name: &[u8],
         caller: Caller,
     ) -> Result<KernelAttributes, Errno> {
-        let call = self.inspector.find_path_call(caller.thread_id);
-        let result = match self.query_entry(parent_id, name, caller, call.as_ref()).await {
+        // Inspecting the caller costs more than a lookup under a lease.
+        let leased_entry = self.find_leased_entry(parent_id, name, caller.thread_id);
+        let call = leased_entry.is_none().then(|| self.inspector.find_path_call(caller.thread_id)).flatten();
+        let result = match leased_entry {
+            Some(entry) => entry.ok_or(MetadataError::NotFound.into()),
+            None => self.query_entry(parent_id, name, caller, call.as_ref()).await,
+        };
+        let result = match result {
             Ok(attributes) => self.clone().pin_for_repetition(parent_id, name, attributes, caller.thread_id).await,
             error => error,
         };
@@ -32,6 +38,30 @@ impl MountState {
         self.raise_size_of_cached_file(&attributes).await;
         self.predictor.record_kernel_entry(parent_id, name);
         Ok(self.publish_attributes(&attributes))
+    }
+
+    /// Returns the result of a lookup that needs neither a request nor the caller's system call.
+    fn find_leased_entry(&self, parent_id: InodeId, name: &[u8], thread_id: u32) -> Option<Option<Attributes>> {
+        if self.paths.has_results(thread_id) || self.deferred_creates.contains_name(parent_id, name) {
+            return None;
+        }
+        let Some(attributes) = self.client.find_leased_entry(parent_id, name)? else { return Some(None) };
+        let kernel_entry = self.kernel_inodes.find_entry(INodeNo(attributes.inode_id.0));
+        if kernel_entry.is_some_and(|entry| entry.parent_id != parent_id) {
+            return None;
+        }
+        self.attribute_cache.record_lookup(&attributes, thread_id);
+        Some(Some(attributes))
+    }
+
+    /// Returns the attributes of a regular file that is not open, if a lease covers them.
+    pub fn find_leased_file(&self, inode_id: InodeId, thread_id: u32) -> Option<KernelAttributes> {
+        if self.deferred_creates.contains_inode(inode_id) || self.files.find_inode(inode_id).is_some() {
+            return None;
+        }
+        let file = self.client.find_leased_attributes(inode_id).filter(|file| file.file_type == FileType::Regular)?;
+        self.attribute_cache.forget_lookup(thread_id);
+        Some(self.publish_attributes(&file))
     }
 
     async fn query_entry(

@@ -32,7 +32,10 @@ pub struct MountOptions {
     pub security_context: Option<String>,
     /// Number of threads that read requests from the kernel.
     pub thread_count: usize,
-    /// Whether two of those threads poll while creates are less than 1 ms apart. The default is true with 8 cores or more.
+    /// Whether two of those threads poll while creates are less than 1 ms apart.
+    ///
+    /// It raises the create rate of an idle node by half (`journal/mount-round-trips.md`). It is off because it takes
+    /// cores from the application. Turn it on for a node that has 8 idle cores and creates many small files.
     pub busy_poll: bool,
     /// The source that `df` and `/proc/mounts` show.
     pub source_name: String,
@@ -48,7 +51,7 @@ impl Default for MountOptions {
             no_exec: false,
             security_context: None,
             thread_count,
-            busy_poll: thread_count == MAX_THREAD_COUNT,
+            busy_poll: false,
             source_name: "epochfs".to_owned(),
         }
     }

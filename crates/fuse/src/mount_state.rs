@@ -244,7 +244,7 @@ impl MountState {
 
     /// `syncfs`. An error also stays on its descriptor, whose `close` must report it.
     pub async fn sync_all_files(&self) -> Result<(), Errno> {
-        let mut result = Ok(());
+        let mut result = self.client.sync_directory(InodeId::ROOT).await.map_err(convert_error);
         for file in self.files.list_files() {
             file.get_inode().retained_writes.wait_for_tails_with_timeout(&(0..u64::MAX)).await;
             result = result.and(file.sync().await.inspect_err(|errno| file.defer_error(*errno)));

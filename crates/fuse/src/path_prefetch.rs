@@ -64,6 +64,10 @@ impl PathPrefetcher {
         self.get_version(name).fetch_add(1, Ordering::SeqCst);
     }
 
+    pub fn has_results(&self, thread_id: u32) -> bool {
+        self.prefetches_by_thread_id.lock().contains_key(&thread_id)
+    }
+
     /// Returns the lookups to send, if the path of `call` continues after `name`.
     pub fn plan_prefetch(&self, call: PathCall, parent_id: InodeId, name: &[u8]) -> Option<Prefetch> {
         let components: Vec<_> =

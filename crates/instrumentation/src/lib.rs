@@ -121,6 +121,24 @@ pub enum Safeguard {
     SaveAnnouncement,
     /// After an invalidation, a client watches the file again before it fills its external cache.
     WatchRenewal,
+    /// A mutation waits until the read leases on its directories are returned or have expired.
+    DirectoryRecall,
+    /// A client stops using its read leases on directories when they expire.
+    DirectoryLeaseExpiry,
+    /// A new metadata leader changes no directory until its predecessor's read leases have expired.
+    LeaderGracePeriod,
+    /// The metadata leader grants no lease on what a mutation in flight changes.
+    MutationPin,
+    /// A client does not use its lease on a directory during its own mutation of it.
+    CacheSuspension,
+    /// A client ignores a grant that can predate its own change.
+    OutdatedGrantCheck,
+    /// A request waits for another session's removal lease.
+    RemovalRecall,
+    /// A client commits its deferred removals before its next request.
+    RemovalOrder,
+    /// A new metadata leader enforces the removal leases that its predecessors have granted.
+    InheritedRemovals,
 }
 
 /// The simulation's implementations of this crate's functions.

@@ -7,11 +7,12 @@ use epochfs_protocol::reclamation::{FindDeletedData, GetDeletions};
 use epochfs_protocol::{LeaderResponse, Method};
 use epochfs_runtime::expect_more_events;
 use epochfs_transport::{Request, Responder, Router};
+use epochfs_types::SessionId;
 use futures::FutureExt;
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::time::Instant;
 
-use crate::leader::{Leader, RequestError, RequestResult};
+use crate::leader::{Leader, LeaseScope, RequestError, RequestResult};
 use crate::service::Service;
 use crate::state::Applied;
 
@@ -25,6 +26,7 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     let mut routes = Routes { service, router };
     routes.add_session_methods();
     routes.add_query_methods();
+    routes.add_lease_methods();
     routes.add_backup_methods();
     routes.add_mutate_method();
     routes
@@ -89,15 +91,16 @@ impl Routes<'_> {
         self.add_method("lookup_promptly", |leader, request: LookupPromptly| async move {
             leader.lookup_promptly(request.0).await
         });
-        self.add_method("lookup_path", |leader, request: LookupPath| async move {
-            leader.query_state(|state| state.lookup_path(&request.0)).await
-        });
+        self.add_method(
+            "lookup_path",
+            |leader, request: LookupPath| async move { leader.lookup_path(request.0).await },
+        );
         self.add_method("get_attributes", |leader, request: GetAttributes| async move {
             leader.get_attributes(request).await
         });
         self.add_method("get_statistics", |leader, _: GetStatistics| async move { leader.get_statistics().await });
         self.add_method("read_directory", |leader, request: ReadDirectory| async move {
-            leader.query_state(|state| state.read_directory(&request)).await
+            leader.read_directory(None, request).await
         });
         self.add_method("read_link", |leader, request: ReadLink| async move {
             leader.query_state(|state| state.read_link(request.inode_id)).await
@@ -120,6 +123,59 @@ impl Routes<'_> {
             "prepare_data_loss",
             |leader, _: PrepareDataLoss| async move { leader.prepare_data_loss().await },
         );
+    }
+
+    fn add_lease_methods(&mut self) {
+        self.add_leased_query(
+            "lookup",
+            |query: &Lookup| LeaseScope::Path(query.parent_id, vec![query.name.clone()]),
+            |leader, _, query| async move { leader.lookup(query).await },
+        );
+        self.add_leased_query(
+            "lookup_promptly",
+            |LookupPromptly(query)| LeaseScope::Path(query.parent_id, vec![query.name.clone()]),
+            |leader, _, query: LookupPromptly| async move { leader.lookup_promptly(query.0).await },
+        );
+        self.add_leased_query(
+            "lookup_path",
+            |LookupPath(query)| LeaseScope::Path(query.start_id, query.names.clone()),
+            |leader, _, query: LookupPath| async move { leader.lookup_path(query.0).await },
+        );
+        self.add_leased_query(
+            "get_attributes",
+            |query: &GetAttributes| LeaseScope::Path(query.inode_id, Vec::new()),
+            |leader, _, query| async move { leader.get_attributes(query).await },
+        );
+        self.add_leased_query(
+            "read_directory",
+            |query: &ReadDirectory| LeaseScope::Page(query.clone()),
+            |leader, session_id, query| async move { leader.read_directory(Some(session_id), query).await },
+        );
+        self.add_method(
+            "confirm_recalls",
+            |leader, request: ConfirmRecalls| async move { leader.confirm_recalls(request) },
+        );
+    }
+
+    /// Adds the form of a query that also grants leases. `handler` must confirm the leadership.
+    fn add_leased_query<M, T, F>(
+        &mut self,
+        name: &'static str,
+        get_scope: fn(&M) -> LeaseScope,
+        handler: fn(Arc<Leader>, SessionId, M) -> F,
+    ) where
+        WithLeases<M>: Method<Response = LeasedResponse<T>>,
+        M: Send + 'static,
+        T: Send + 'static,
+        F: Future<Output = RequestResult<T>> + Send + 'static,
+    {
+        self.add_method(name, move |leader, WithLeases { session_id, cursor, query }| async move {
+            let scope = get_scope(&query);
+            match separate_refusal(handler(leader.clone(), session_id, query).await)? {
+                Err(error) if error != MetadataError::NotFound => Err(error.into()),
+                result => Ok((result, leader.grant_leases(session_id, cursor, &scope)?)),
+            }
+        });
     }
 
     fn add_backup_methods(&mut self) {

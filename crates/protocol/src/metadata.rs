@@ -64,6 +64,7 @@
 
 mod administration;
 mod attributes;
+mod directory_leases;
 mod error;
 mod invalidation;
 mod links;
@@ -78,6 +79,7 @@ use std::time::Duration;
 
 pub use administration::*;
 pub use attributes::*;
+pub use directory_leases::*;
 pub use error::MetadataError;
 pub use invalidation::*;
 pub use links::*;
@@ -92,6 +94,9 @@ use crate::LeaderResponse;
 
 /// The response of a metadata method.
 pub type MetadataResponse<T> = LeaderResponse<Result<T, MetadataError>>;
+
+/// The response to a [`WithLeases`]. The lookup of a missing name can get leases too.
+pub type LeasedResponse<T> = MetadataResponse<(Result<T, MetadataError>, LeaseGrant)>;
 
 crate::define_methods! {
     500, Client: OpenSession => MetadataResponse<SessionGrant>;
@@ -126,6 +131,12 @@ crate::define_methods! {
     560, Client: AnnounceChanges => MetadataResponse<()>;
     561, Client: WatchFile => MetadataResponse<StableSize>;
     562, Client: ConfirmInvalidation => MetadataResponse<()>;
+    580, Client: WithLeases<Lookup> => LeasedResponse<Attributes>;
+    581, Client: WithLeases<LookupPromptly> => LeasedResponse<PromptAttributes>;
+    582, Client: WithLeases<LookupPath> => LeasedResponse<Vec<Option<Attributes>>>;
+    583, Client: WithLeases<GetAttributes> => LeasedResponse<Attributes>;
+    584, Client: WithLeases<ReadDirectory> => LeasedResponse<DirectoryPage>;
+    585, Client: ConfirmRecalls => MetadataResponse<()>;
 }
 
 /// Longest time for which the leader holds a request that waits for an event.

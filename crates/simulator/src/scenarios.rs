@@ -1,6 +1,7 @@
 //! The sequences of faults that a simulation can run. All have the same load and the same checks.
 
 mod administration;
+mod directory_leases;
 mod fetches;
 mod invalidations;
 mod leases;
@@ -23,6 +24,7 @@ use futures::future::{BoxFuture, join, join_all};
 use tokio::time::sleep;
 
 use self::administration::{approved_stops_and_removals, forecast_of_a_change, make_groups_idle, unrepairable_block};
+use self::directory_leases::{directory_leases_during_faults, paused_directory_lease_holders};
 use self::fetches::{repair_of_a_corrupt_block, stalled_backfill_replies};
 use self::invalidations::saves_beside_external_caches;
 use self::leases::{eviction_of_a_waiting_open, size_during_a_lease_handover};
@@ -143,6 +145,8 @@ define_scenarios! {
         (settings.client_count, settings.session_timeout) = (3, Duration::from_secs(60));
         settings.store.capacity_bytes = Some(LARGE_CAPACITY_BYTES);
     },
+    directory_leases_during_faults: directory_leases::adjust_settings,
+    paused_directory_lease_holders: directory_leases::adjust_settings,
     interrupted_opens: |settings| {
         (settings.actor_counts.handovers, settings.session_timeout) = (2, Duration::from_secs(5));
     },

@@ -1,6 +1,7 @@
 //! Programs that use the file system through the client library, and check what it returns.
 
 mod appends;
+mod directories;
 mod files;
 mod handovers;
 mod locks;
@@ -37,6 +38,7 @@ trait Workload: Send + Sync {
 pub struct ActorCounts {
     pub files: usize,
     pub appends: usize,
+    pub directories: usize,
     pub handovers: usize,
     pub locks: usize,
     pub markers: usize,
@@ -52,6 +54,7 @@ impl ActorCounts {
         Self {
             files: world.draw_value(2..=4),
             appends: draw_count(2),
+            directories: draw_count(3),
             handovers: draw_count(2),
             locks: draw_count(2),
             markers: 1,
@@ -89,6 +92,7 @@ impl Workloads {
         };
         this.add_workload(files, counts.files);
         this.add_workload(Arc::new(appends::AppendWorkload::new(cluster)), counts.appends);
+        this.add_workload(Arc::new(directories::DirectoryWorkload::new(cluster)), counts.directories);
         this.add_actors(counts.handovers, move || handovers.clone().run_step());
         this.add_workload(Arc::new(locks::LockWorkload::new(cluster)), counts.locks);
         this.add_workload(Arc::new(markers::MarkerWorkload(cluster.clone())), counts.markers);

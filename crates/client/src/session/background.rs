@@ -90,6 +90,7 @@ impl Session {
                     }
                     cursor = renewal.cursor;
                     *self.feature_version.lock() = renewal.feature_version;
+                    self.apply_directory_recalls(&renewal.notifications);
                     for notification in renewal.notifications {
                         spawn(self.clone().handle_notification(notification));
                     }
@@ -185,6 +186,12 @@ impl Session {
                     written_size,
                 })
                 .await
+            }
+            // `apply_directory_recalls` has handled it.
+            Notification::RecallDirectory { .. } => Ok(()),
+            Notification::RecallRemovalLease { inode_id } => {
+                self.directories.removals.lock().record_recall(inode_id);
+                Ok(())
             }
             Notification::LeaseAvailable { inode_id, handle_id } => {
                 tokio::time::sleep(UPGRADE_DELAY).await;

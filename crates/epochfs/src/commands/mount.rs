@@ -54,8 +54,11 @@ pub struct MountArguments {
     /// other clients see them later than MPI-IO and HDF5 expect
     #[arg(long)]
     buffer_shared_writes: bool,
-    /// Never poll. Consecutive creates get slower, and no longer occupy up to three cores
-    #[arg(long)]
+    /// Poll during consecutive creates. They get faster on an idle node, and occupy up to three cores
+    #[arg(long, overrides_with = "no_busy_poll")]
+    busy_poll: bool,
+    /// Never poll, which is the default
+    #[arg(long, hide = true)]
     no_busy_poll: bool,
     /// Serve Prometheus metrics on this address [default: process.metrics_address of the configuration file]
     #[arg(long, value_name = "HOST:PORT")]
@@ -89,7 +92,7 @@ pub fn run_mount(global: &GlobalArguments, arguments: MountArguments) -> Result<
         ..Default::default()
     };
     options.allow_other |= arguments.allow_other;
-    options.busy_poll &= !arguments.no_busy_poll;
+    options.busy_poll = arguments.busy_poll;
     let result = run_async(thread_count, serve_mount(&arguments, &config, &mount_point, &options, is_daemon));
     result.inspect_err(|error| {
         if is_daemon {
@@ -201,7 +204,7 @@ impl MountArguments {
         let name = self.name.clone().unwrap_or_else(|| format!("{host}:{}", mount_point.display()));
         let mut options = config.create_client_options(name);
         options.buffer_shared_writes = self.buffer_shared_writes;
-        options.busy_poll = !self.no_busy_poll;
+        options.busy_poll = self.busy_poll;
         options.write_buffer_bytes = self.write_buffer.map_or(options.write_buffer_bytes, |size| size.0);
         options.read_cache_bytes = self.read_cache.map_or_else(compute_default_read_cache_bytes, |size| size.0);
         options

@@ -40,6 +40,7 @@ const FORWARDED_OPTIONS: &[&str] = &[
     "write_buffer",
     "read_cache",
     "buffer_shared_writes",
+    "busy_poll",
     "no_busy_poll",
     "metrics_address",
     "connect_timeout",

@@ -7,6 +7,7 @@ mod creates;
 mod deleted_inodes;
 mod directory;
 mod directory_exchanges;
+mod directory_leases;
 mod failures;
 mod file_operations;
 mod kernel_size;

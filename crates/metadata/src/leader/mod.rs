@@ -6,7 +6,9 @@
 mod awaited_reports;
 mod backup;
 mod data_loss;
+mod directory_leases;
 mod invalidations;
+mod lease_table;
 mod links;
 mod notifier;
 mod proposer;
@@ -24,6 +26,7 @@ mod upgrade;
 use std::sync::Arc;
 
 use backup::OpenBackup;
+pub use directory_leases::LeaseScope;
 use epochfs_protocol::NotLeader;
 use epochfs_protocol::metadata::{MetadataError, Timestamp};
 use epochfs_runtime::get_random_u64;
@@ -122,6 +125,7 @@ impl Leader {
         }
         self.propose_small(Change::Configure { settings, name_hash: NameHash::new(get_random_u64()) }).await?;
         self.load_range_holders()?;
+        self.load_removable_files()?;
         let _publication = Publication(&self.service);
         *self.service.leader.write() = Some(self.clone());
         tracing::info!(term = self.term, "serving as the metadata leader");

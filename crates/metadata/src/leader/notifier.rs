@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use epochfs_protocol::metadata::{MAX_LEASE_TIME, MetadataError, Notification, NotificationCursor};
+use epochfs_protocol::metadata::{
+    DIRECTORY_LEASE_TIME, MAX_LEASE_TIME, MetadataError, Notification, NotificationCursor,
+};
 use epochfs_runtime::get_random_u64;
-use epochfs_types::SessionId;
+use epochfs_types::{FeatureVersion, SessionId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::invalidations::Invalidations;
+use super::lease_table::LeaseTable;
 use super::topics::Topics;
 use crate::state::{Event, SessionPhase, State, Topic};
 
@@ -42,6 +45,8 @@ pub struct Notifier {
     pub topics: Topics,
     pub invalidations: Invalidations,
     pub leader_id: u64,
+    /// No other lock is taken while it is held.
+    leases: Mutex<LeaseTable>,
     /// The sessions that can still be renewed.
     links: Mutex<BTreeMap<SessionId, SessionLink>>,
 }
@@ -52,16 +57,32 @@ impl Notifier {
         let links = state
             .list_sessions(SessionPhase::Active)
             .map(|(session_id, timeout)| (session_id, SessionLink::new(timeout)));
+        let may_have_readers = state.get_feature_version() >= FeatureVersion::V2
+            && state.list_sessions(SessionPhase::Active).next().is_some();
+        let grace_period = if may_have_readers { DIRECTORY_LEASE_TIME } else { Duration::ZERO };
+        let leader_id = get_random_u64();
         let notifier = Self {
             topics: Topics::default(),
             invalidations: Invalidations::default(),
-            leader_id: get_random_u64(),
+            leader_id,
+            leases: Mutex::new(LeaseTable::new(leader_id, Instant::now() + grace_period)),
             links: Mutex::new(links.collect()),
         };
         notifier.handle_events(
             state.list_recalls().into_iter().map(|(session_id, recall)| Event::Notify(session_id, recall)),
         );
         notifier
+    }
+
+    /// Calls `update` with the table of directory leases and the current time, and delivers the resulting events.
+    pub(super) fn update_leases<T>(&self, update: impl FnOnce(&mut LeaseTable, Instant) -> T) -> T {
+        let mut table = self.leases.lock();
+        let (value, events) = (update(&mut table, Instant::now()), table.take_events());
+        drop(table);
+        if !events.is_empty() {
+            self.handle_events(events);
+        }
+        value
     }
 
     pub fn handle_events(&self, events: impl IntoIterator<Item = Event>) {
@@ -71,6 +92,10 @@ impl Notifier {
             Event::FileClosed(inode_id, session_id) => {
                 self.invalidations.remove_session(inode_id, session_id);
                 None
+            }
+            Event::RemovalHolderChanged(inode_id, holder_id) => {
+                self.leases.lock().set_removal_holder(inode_id, holder_id);
+                Some(Topic::Directory(inode_id))
             }
             Event::Notify(session_id, notification) => {
                 let is_hint = matches!(notification, Notification::LeaseAvailable { .. });
@@ -87,6 +112,7 @@ impl Notifier {
             }
             Event::SessionEnded(session_id) => {
                 links.remove(&session_id);
+                self.leases.lock().remove_session(session_id);
                 Some(Topic::Notifications(session_id))
             }
         }));

@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, oneshot};
 
+use super::directory_leases::TicketGuard;
 use super::{Leader, RequestError, RequestResult};
 use crate::state::{Applied, Change, ChangeResult, Command};
 
@@ -44,10 +45,24 @@ impl Proposal {
 impl Leader {
     /// Commits and applies `change`, whose encoding has at most `size_bytes`.
     pub(super) async fn propose(&self, change: Change, size_bytes: usize) -> RequestResult<Applied> {
+        self.propose_with_ticket(change, size_bytes, None).await
+    }
+
+    /// Like [`Self::propose`], and finishes the ticket when `change` is applied, also if the caller has gone by then.
+    pub(super) async fn propose_with_ticket(
+        &self,
+        change: Change,
+        size_bytes: usize,
+        ticket: Option<TicketGuard<'_>>,
+    ) -> RequestResult<Applied> {
         let (result_sender, result_receiver) = oneshot::channel();
-        // Sending fails if the request has timed out.
-        let proposal = Proposal::new(change, size_bytes, |result| drop(result_sender.send(result)));
-        self.proposals.send(proposal).await.map_err(|_| RequestError::NotLeader)?;
+        let permit = self.proposals.reserve().await.map_err(|_| RequestError::NotLeader)?;
+        let completion = ticket.map(TicketGuard::into_completion);
+        permit.send(Proposal::new(change, size_bytes, |result| {
+            completion.into_iter().for_each(|finish_ticket| finish_ticket());
+            // Sending fails if the request has timed out.
+            drop(result_sender.send(result));
+        }));
         Ok(result_receiver.await.map_err(|_| RequestError::NotLeader)??)
     }
 

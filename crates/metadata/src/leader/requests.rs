@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    Attributes, GetAttributes, LockStatus, Lookup, MetadataError, Mutate, Operation, Outcome, PromptAttributes,
-    ResolvePath, ResolvedPath, Statistics, WaitForLock,
+    Attributes, DirectoryPage, GetAttributes, LockStatus, Lookup, MetadataError, Mutate, Operation, Outcome,
+    PromptAttributes, ReadDirectory, ResolvePath, ResolvedPath, Statistics, WaitForLock,
 };
 use epochfs_types::{FeatureVersion, SessionId};
 use tokio::time::{Instant, timeout_at};
 
+use super::directory_leases::TicketGuard;
 use super::proposer::Proposal;
 use super::{Leader, RequestError, RequestResult};
 use crate::state::{Applied, Change, ChangeResult, EndOffset, SizeSource, Topic, check_request_limits};
@@ -32,9 +33,15 @@ impl Leader {
                 *last_stamp = self.exchange_stamps(inode_id, informed_id).await?.max(*last_stamp);
                 stamp_exchange = Some((inode_id, informed_id));
             }
+            _ if !self.is_supported(&request.operation) => {
+                return Err(MetadataError::Invalid("removal leases need feature version 2".to_owned()).into());
+            }
             _ => {}
         }
-        let applied = self.propose(self.create_change(request, end_offset), size_bytes).await?;
+        let ticket = self.begin_change(&request)?;
+        self.resolve_conflicts(|| self.find_conflict(&request, &ticket).map_or(Ok(()), Err)).await;
+        let change = self.create_change(request, end_offset);
+        let applied = self.propose_with_ticket(change, size_bytes, Some(ticket)).await?;
         if let Some((inode_id, informed_id)) = stamp_exchange {
             self.exchange_stamps(inode_id, informed_id).await?;
         }
@@ -52,15 +59,27 @@ impl Leader {
         let may_wait = match request.operation {
             Operation::Resize { .. } => true,
             Operation::SetAttributes { changes, .. } => changes.concerns_writers(),
-            _ => false,
+            ref operation => !self.is_supported(operation),
         };
         let (false, Ok(size_bytes), Ok(permit)) =
             (may_wait, check_request_limits(&request), self.proposals.try_reserve())
         else {
             return Some((request, context));
         };
-        permit.send(Proposal::new(self.create_change(request, None), size_bytes, |result| on_result(context, result)));
+        let ticket = self.begin_change(&request).ok().filter(|ticket| self.find_conflict(&request, ticket).is_none());
+        let Some(finish_ticket) = ticket.map(TicketGuard::into_completion) else { return Some((request, context)) };
+        permit.send(Proposal::new(self.create_change(request, None), size_bytes, |result| {
+            finish_ticket();
+            on_result(context, result);
+        }));
         None
+    }
+
+    /// Returns whether every member can decode `operation`.
+    fn is_supported(&self, operation: &Operation) -> bool {
+        use Operation::{AcquireRemovalLease, CommitRemovals, ReturnRemovalLease};
+        !matches!(operation, AcquireRemovalLease(_) | CommitRemovals(_) | ReturnRemovalLease(_))
+            || self.get_feature_version() >= FeatureVersion::V2
     }
 
     /// A refusal for lack of space goes through the log too, because an earlier attempt may have taken effect.
@@ -102,7 +121,7 @@ impl Leader {
     }
 
     pub async fn get_attributes(self: &Arc<Self>, request: GetAttributes) -> RequestResult<Attributes> {
-        self.confirm_leadership().await?;
+        self.query_path_state(request.session_id, (request.inode_id, &[]), |_| Ok(())).await?;
         self.get_current_attributes(request.inode_id, request.session_id).await
     }
 
@@ -115,10 +134,12 @@ impl Leader {
         self.confirm_leadership().await?;
         let mut is_overdue = false;
         loop {
-            let (attributes, source) = self.read_state(|state| {
-                let attributes = state.resolve_path(request.parent_id, &names)?.attributes;
-                Ok((attributes, state.get_size_source(attributes.inode_id, session_id)))
-            })?;
+            let (attributes, source) = self
+                .read_path_state(session_id, (request.parent_id, &names), |state| {
+                    let attributes = state.resolve_path(request.parent_id, &names)?.attributes;
+                    Ok((attributes, state.get_size_source(attributes.inode_id, session_id)))
+                })
+                .await?;
             if source == SizeSource::Committed {
                 return Ok(PromptAttributes::Current(attributes));
             } else if is_overdue {
@@ -140,10 +161,12 @@ impl Leader {
         }
         self.confirm_leadership().await?;
         loop {
-            let (path, is_current) = self.read_state(|state| {
-                let path = state.resolve_path(request.start_id, &request.names)?;
-                Ok((path, state.is_size_committed(path.attributes.inode_id, request.session_id)))
-            })?;
+            let (path, is_current) = self
+                .read_path_state(request.session_id, (request.start_id, &request.names), |state| {
+                    let path = state.resolve_path(request.start_id, &request.names)?;
+                    Ok((path, state.is_size_committed(path.attributes.inode_id, request.session_id)))
+                })
+                .await?;
             if is_current {
                 return Ok(path);
             }
@@ -153,6 +176,22 @@ impl Leader {
                 result => return Ok(ResolvedPath { attributes: result?, ..path }),
             }
         }
+    }
+
+    pub async fn lookup_path(&self, request: ResolvePath) -> RequestResult<Vec<Option<Attributes>>> {
+        if request.names.len() > MAX_PATH_NAME_COUNT {
+            return Err(MetadataError::NameTooLong.into());
+        }
+        let path = (request.start_id, request.names.as_slice());
+        self.query_path_state(request.session_id, path, |state| state.lookup_path(&request)).await
+    }
+
+    pub async fn read_directory(
+        &self,
+        session_id: Option<SessionId>,
+        request: ReadDirectory,
+    ) -> RequestResult<DirectoryPage> {
+        self.query_path_state(session_id, (request.inode_id, &[]), |state| state.read_directory(&request)).await
     }
 
     pub async fn wait_for_lock(&self, request: WaitForLock) -> RequestResult<LockStatus> {

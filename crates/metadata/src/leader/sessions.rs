@@ -100,6 +100,7 @@ impl Leader {
                 self.notifier.renew_all_sessions();
             }
             self.open_backup.close_if_idle();
+            self.notifier.update_leases(|table, now| table.sweep_directories(now));
             self.link_reports.remove_expired_reports();
             let session_ids = self.notifier.expire_sessions(check_time);
             if let Some(first_session_id) = session_ids.first() {

@@ -114,6 +114,8 @@ pub enum Applied {
 pub enum Topic {
     /// The file's leases or its pending repair changed.
     File(InodeId),
+    /// The directory's recalled read leases, or its removal lease, were returned.
+    Directory(InodeId),
     /// A queued lock of the session was granted or removed, it lost a `Range` lease, or its phase changed.
     Session(SessionId),
     /// A session has a new notification.
@@ -135,4 +137,6 @@ pub enum Event {
     SessionEnded(SessionId),
     /// The session has no handle of the file any more.
     FileClosed(InodeId, SessionId),
+    /// The directory's removal lease has this holder now.
+    RemovalHolderChanged(InodeId, Option<SessionId>),
 }

@@ -30,6 +30,8 @@ pub enum RowKind {
     Holder = 8,
     /// Inode, 0: `FileStatus`, unless it is the default.
     FileStatus = 9,
+    /// Directory, 0: the `SessionId` of the holder.
+    RemovalLease = 10,
 }
 
 impl RowKind {

@@ -18,6 +18,7 @@ mod namespace;
 mod open_file;
 mod permissions;
 mod queries;
+mod removal_leases;
 mod rename;
 mod repairs;
 mod restored_files;
@@ -127,6 +128,7 @@ pub struct State {
     open_files: FxHashMap<InodeId, OpenFile>,
     files_to_repair: repairs::RepairQueues,
     files_with_queued_locks: BTreeSet<InodeId>,
+    removal_leases: BTreeMap<InodeId, SessionId>,
     events: Vec<Event>,
 }
 
@@ -137,6 +139,7 @@ impl State {
         state.rows.feature_version = state.header.feature_version;
         state.load_sessions()?;
         state.load_open_files()?;
+        state.load_removal_leases()?;
         Ok(state)
     }
 

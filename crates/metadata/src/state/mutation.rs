@@ -1,8 +1,8 @@
 //! Exactly-once execution of clients' requests.
 
 use epochfs_protocol::metadata::{
-    MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MAX_USER_LIST_LENGTH, MetadataError, Mutate,
-    NewNode, Operation, Outcome, SLOT_COUNT, User,
+    MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MAX_REMOVAL_BATCH_COUNT, MAX_USER_LIST_LENGTH,
+    MetadataError, Mutate, NewNode, Operation, Outcome, SLOT_COUNT, User,
 };
 use epochfs_types::{RequestId, SessionId};
 
@@ -55,6 +55,16 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
             check_name(name)? + check_length(value, MAX_EXTENDED_ATTRIBUTE_BYTES, MetadataError::ValueTooLarge)?
         }
         Operation::RemoveExtendedAttribute { name, .. } => check_name(name)?,
+        Operation::CommitRemovals(removals) if removals.len() > MAX_REMOVAL_BATCH_COUNT => {
+            let message =
+                format!("the request has {} removals; the limit is {MAX_REMOVAL_BATCH_COUNT}", removals.len());
+            return Err(MetadataError::Invalid(message));
+        }
+        Operation::CommitRemovals(removals) => {
+            const FIXED_REMOVAL_BYTES: usize = 22;
+            let name_bytes: Result<usize, _> = removals.iter().map(|removal| check_name(&removal.entry.name)).sum();
+            name_bytes? + removals.len() * FIXED_REMOVAL_BYTES
+        }
         _ => 0,
     };
     Ok(FIXED_FIELD_BYTES + variable_bytes)
@@ -143,6 +153,12 @@ impl State {
             }
             Operation::SetLock { inode_id, lock, is_blocking } => {
                 self.set_lock(caller, inode_id, lock, is_blocking).map(Outcome::Lock)
+            }
+            Operation::AcquireRemovalLease(inode_id) => finish(self.acquire_removal_lease(inode_id, session_id)),
+            Operation::CommitRemovals(removals) => finish(self.commit_removals(&removals, session_id)),
+            Operation::ReturnRemovalLease(inode_id) => {
+                self.return_removal_lease(inode_id, session_id);
+                Ok(Outcome::Done)
             }
             Operation::CancelLock { inode_id, lock_request_id } => {
                 self.cancel_lock(inode_id, session_id, lock_request_id).map(Outcome::Lock)

@@ -3,13 +3,13 @@
 use epochfs_protocol::map::Capacity;
 use epochfs_protocol::metadata::FileType;
 use epochfs_protocol::metadata::{
-    Attributes, DirectoryEntry, DirectoryPage, EntryName, FileCursor, FilePage, InodeId, ListedFile,
+    Attributes, DirectoryEntry, DirectoryPage, EntryName, FileCursor, FilePage, InodeId, LeasedEntry, ListedFile,
     MAX_PAGE_ENTRY_COUNT, MetadataError, Name, ReadDirectory, ResolvePath, ResolvedPath, Statistics,
 };
 use epochfs_types::Epoch;
 
 use super::inode::Body;
-use super::{Failure, State, StateResult};
+use super::{Failure, State, StateResult, split_failure};
 
 /// A page of files ends once its paths have this many bytes.
 const MAX_PAGE_PATH_BYTES: usize = 1 << 20;
@@ -56,7 +56,7 @@ impl State {
         Ok(self.build_attributes(inode_id, &self.get_inode(inode_id)?))
     }
 
-    pub(super) fn get_parent_and_name(&self, directory_id: InodeId) -> StateResult<(InodeId, Name)> {
+    pub fn get_parent_and_name(&self, directory_id: InodeId) -> StateResult<(InodeId, Name)> {
         match self.get_inode(directory_id)?.body {
             Body::Directory { parent_id, name } => Ok((parent_id, name)),
             _ => Err(MetadataError::NotDirectory.into()),
@@ -110,6 +110,40 @@ impl State {
             }
         }
         Ok(path)
+    }
+
+    /// Returns `start_id` and the inodes of `names`, as far as they exist.
+    pub fn list_path_inodes(&self, start_id: InodeId, names: &[Name]) -> StateResult<Vec<InodeId>> {
+        let mut inode_ids = vec![start_id];
+        for (index, name) in names.iter().enumerate() {
+            let Ok(attributes) = split_failure(self.lookup(inode_ids[index], name))? else { break };
+            inode_ids.push(attributes.inode_id);
+        }
+        Ok(inode_ids)
+    }
+
+    /// Returns the inodes of all entries of a directory that are not directories.
+    pub fn list_entry_inodes(&self, directory_id: InodeId) -> StateResult<Vec<InodeId>> {
+        let directory = split_failure(self.get_directory(directory_id))?;
+        let Ok(directory) = directory else { return Ok(Vec::new()) };
+        let (mut inode_ids, mut subdirectory_count) = (Vec::new(), directory.link_count - 2);
+        for scanned in self.scan_entries(directory_id, 0, directory_id, directory.size as usize)? {
+            match subdirectory_count > 0 && self.get_inode(scanned.entry.inode_id)?.is_directory() {
+                true => subdirectory_count -= 1,
+                false => inode_ids.push(scanned.entry.inode_id),
+            }
+        }
+        Ok(inode_ids)
+    }
+
+    /// Returns what a lease on a directory can cover of the entry that has the committed `attributes`.
+    pub fn build_leased_entry(&self, attributes: Attributes) -> LeasedEntry {
+        let status = self.get_status(attributes.inode_id);
+        let is_changing = attributes.has_writers || status.needs_repair() || status.has_deferred_trim;
+        match attributes.file_type == FileType::Directory || attributes.link_count != 1 || is_changing {
+            true => LeasedEntry::Inode(attributes.inode_id),
+            false => LeasedEntry::File(attributes),
+        }
     }
 
     /// Returns one page of a directory.

@@ -3,7 +3,7 @@
 use epochfs_types::{Epoch, RequestId, SessionId};
 use serde::{Deserialize, Serialize};
 
-use super::{Attributes, FileType, InodeId, Lock, LockStatus, Name, SizeCommit, Timestamp, User};
+use super::{Attributes, FileType, InodeId, Lock, LockStatus, Name, Removal, SizeCommit, Timestamp, User};
 
 /// Applies `operation` exactly once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,6 +194,12 @@ pub enum Operation {
         /// Request ID of the `SetLock`.
         lock_request_id: RequestId,
     },
+    /// Gives the session the removal lease of a directory, until it returns it or ends.
+    AcquireRemovalLease(InodeId),
+    /// Applies removals in their order. The session has the removal leases of their directories.
+    CommitRemovals(Vec<Removal>),
+    /// Ends a removal lease. The removals in its directory are committed.
+    ReturnRemovalLease(InodeId),
 }
 
 /// The result of an [`Operation`].

@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochfs_types::{Epoch, FeatureVersion, RequestId, SessionId};
 use serde::{Deserialize, Serialize};
 
-use super::{Growth, InodeId, SizeCommit, StableSize, Timestamp};
+use super::{Growth, InodeId, RecallCursor, SizeCommit, StableSize, Timestamp};
 
 /// Starts a session. The reply counts as its first renewal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +144,18 @@ pub enum Notification {
         growth: Option<Growth>,
         /// Identifies the notification.
         query_id: u64,
+    },
+    /// The client must stop using its read lease on a directory, and then send [`super::ConfirmRecalls`].
+    RecallDirectory {
+        /// The directory.
+        inode_id: InodeId,
+        /// The position after this recall.
+        cursor: RecallCursor,
+    },
+    /// The client must commit its deferred removals, and then send `ReturnRemovalLease`.
+    RecallRemovalLease {
+        /// The directory.
+        inode_id: InodeId,
     },
 }
 

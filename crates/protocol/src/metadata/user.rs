@@ -35,6 +35,14 @@ impl User {
         Self { user_id, group_ids: None, owner_override_ids: Vec::new(), mode_override_ids: Vec::new() }
     }
 
+    /// Returns false if the sticky bit of `directory` protects its entry for an inode of `owner_id`.
+    pub fn may_remove(&self, directory: Permissions, owner_id: u32) -> bool {
+        const STICKY: u16 = 0o1000;
+        directory.mode & STICKY == 0
+            || [0, directory.user_id, owner_id].contains(&self.user_id)
+            || self.owner_override_ids.iter().any(|ids| ids.contains(&owner_id))
+    }
+
     /// Returns whether the mode of an inode, or a capability, grants all of `access_bits`.
     pub fn may_access(&self, Permissions { mode, user_id, group_id }: Permissions, access_bits: u16) -> bool {
         let granted_bits = match &self.group_ids {

@@ -1,0 +1,131 @@
+//! Names and attributes that a mount caches, and removals that it defers, under directory leases.
+
+use std::fs::{self, File, Permissions};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::directory::SharedDirectory;
+use crate::support::{Signal, TestCluster};
+
+/// It exceeds the time after a change for which other mounts get no lease.
+const CONTENTION_TIME: Duration = Duration::from_millis(300);
+const FILE_COUNT: usize = 400;
+
+/// Returns the name, size, mode and link count of each entry, like `ls -l`.
+fn list_attributes(path: &Path) -> Vec<(String, u64, u32, u64)> {
+    let mut entries = Vec::from_iter(fs::read_dir(path).unwrap().map(Result::unwrap).map(|entry| {
+        let metadata = entry.path().symlink_metadata().unwrap();
+        (entry.file_name().into_string().unwrap(), metadata.len(), metadata.mode(), metadata.nlink())
+    }));
+    entries.sort();
+    entries
+}
+
+fn count_metadata_requests(cluster: &TestCluster) -> usize {
+    let members = cluster.list_nodes().into_iter().filter(|node| node.name.starts_with("metadata"));
+    let metrics = String::from_iter(members.map(|node| cluster.fetch_metrics(&node.name)));
+    let lines = metrics.lines().filter(|line| line.contains("metadata_request_duration_seconds_count"));
+    let lines = lines.filter(|line| !line.contains("poll_session") && !line.contains("get_deletions"));
+    lines.map(|line| line.rsplit(' ').next().unwrap().parse::<usize>().unwrap()).sum()
+}
+
+/// Starts a cluster with two mounts, and creates `FILE_COUNT` files through mount 0.
+fn create_files() -> (Arc<TestCluster>, SharedDirectory) {
+    let cluster = Arc::new(TestCluster::start(3, 2));
+    let directory = SharedDirectory::create_on(cluster.clone());
+    (0..FILE_COUNT).for_each(|index| drop(directory.open_file(0, &index.to_string())));
+    std::thread::sleep(CONTENTION_TIME);
+    (cluster, directory)
+}
+
+fn remove_files(directory: &SharedDirectory, mount_index: usize) {
+    for (name, ..) in list_attributes(&directory.get_path(mount_index, "")) {
+        fs::remove_file(directory.get_path(mount_index, &name)).unwrap();
+    }
+}
+
+#[test]
+fn every_kind_of_change_is_visible_on_a_mount_that_has_listed_the_directory() {
+    for reader_index in [0, 1] {
+        let directory = SharedDirectory::create();
+        let get_path = |name| directory.get_path(0, name);
+        fs::create_dir(get_path("subdirectory")).unwrap();
+        let changes: [&dyn Fn() -> std::io::Result<Option<File>>; 8] = [
+            &|| File::create(get_path("file")).map(|_| None),
+            &|| fs::set_permissions(get_path("file"), Permissions::from_mode(0o600)).map(|()| None),
+            &|| {
+                File::options()
+                    .append(true)
+                    .open(get_path("file"))
+                    .and_then(|mut file| file.write(b"unsaved").map(|_| Some(file)))
+            },
+            &|| fs::hard_link(get_path("file"), get_path("subdirectory/link")).map(|()| None),
+            &|| fs::remove_file(get_path("subdirectory/link")).map(|()| None),
+            &|| fs::rename(get_path("file"), get_path("renamed")).map(|()| None),
+            &|| fs::remove_file(get_path("renamed")).map(|()| None),
+            &|| fs::remove_dir(get_path("subdirectory")).map(|()| None),
+        ];
+        let read_state = |mount_index| {
+            ["file", "renamed", "subdirectory"].map(|name| {
+                let metadata = directory.get_path(mount_index, name).metadata().ok()?;
+                Some(metadata.is_file().then(|| (metadata.len(), metadata.mode(), metadata.nlink())))
+            })
+        };
+        for (index, change) in changes.iter().enumerate() {
+            std::thread::sleep(CONTENTION_TIME);
+            list_attributes(&directory.get_path(reader_index, ""));
+            let old_state = read_state(reader_index);
+            let _open_file = change().unwrap();
+            let new_state = read_state(reader_index);
+            assert_ne!(new_state, old_state, "change {index}");
+            assert_eq!(new_state, read_state(2), "change {index}");
+        }
+    }
+}
+
+#[test]
+fn listing_and_removing_files_needs_no_request_per_file() {
+    let (cluster, directory) = create_files();
+    let (open_file, initial_count) =
+        (File::open(directory.get_path(0, "99")).unwrap(), count_metadata_requests(&cluster));
+    assert!(initial_count >= FILE_COUNT);
+    remove_files(&directory, 1);
+    assert_eq!(open_file.metadata().unwrap().nlink(), 0);
+    assert_eq!(list_attributes(&directory.get_path(0, "")), []);
+    let request_count = count_metadata_requests(&cluster) - initial_count;
+    assert!(request_count < FILE_COUNT, "{FILE_COUNT} files took {request_count} requests");
+}
+
+#[test]
+fn stopped_mount_that_has_listed_a_directory_does_not_block_its_changes() {
+    let (cluster, directory) = create_files();
+    let count_sessions = || cluster.run_json(&["client", "list"]).to_string().matches("session_id").count();
+    let session_count = count_sessions();
+    list_attributes(&directory.get_path(1, ""));
+    cluster.send_signal("mount-1", Signal::STOP);
+    fs::rename(directory.get_path(0, "0"), directory.get_path(0, "new")).unwrap();
+    assert_eq!((session_count, count_sessions()), (2, 2), "the rename has waited for an eviction");
+    cluster.send_signal("mount-1", Signal::CONT);
+    assert_eq!(["0", "new"].map(|name| directory.get_path(1, name).exists()), [false, true]);
+}
+
+#[test]
+fn removals_of_a_stopped_mount_are_neither_invisible_nor_lost() {
+    let (cluster, directory) = create_files();
+    let process_id = rustix::process::Pid::from_raw(cluster.get_node("mount-1").pid.unwrap()).unwrap();
+    remove_files(&directory, 1);
+    rustix::process::kill_process(process_id, Signal::STOP).unwrap();
+    std::thread::scope(|scope| {
+        let lookup = scope.spawn(|| directory.get_path(0, "99").metadata().map(drop).map_err(|error| error.kind()));
+        let create = scope.spawn(|| File::create_new(directory.get_path(0, "98")));
+        std::thread::sleep(Duration::from_secs(3));
+        cluster.send_signal("mount-1", Signal::CONT);
+        assert_eq!(lookup.join().unwrap(), Err(ErrorKind::NotFound));
+        create.join().unwrap().unwrap();
+    });
+    File::open(directory.get_path(1, "")).unwrap().sync_all().unwrap();
+    assert_eq!(Vec::from_iter(list_attributes(&directory.get_path(1, "")).into_iter().map(|entry| entry.0)), ["98"]);
+}

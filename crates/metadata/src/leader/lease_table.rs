@@ -1,0 +1,321 @@
+//! The leader's state machine of directory leases. It has no clock and no I/O.
+//!
+//! Invariant: from the moment at which a [`Ticket`] has no [`Conflict`] until it is finished, no other session can use
+//! a lease on what its mutation changes.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use epochfs_protocol::metadata::{DIRECTORY_LEASE_TIME, InodeId, LeaseGrant, Notification, RecallCursor};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
+use epochfs_types::SessionId;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tokio::time::Instant;
+
+use crate::state::{Event, Topic};
+
+/// A directory is not leased for this long after another session's change, so concurrent creates need no recalls.
+const CONTENTION_TIME: Duration = Duration::from_millis(250);
+/// The leases on a directory are recalled this long after its last grant, which frees their memory on both sides.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Upper limit of the leased directories and files. At the limit, all read leases are recalled.
+const MAX_INODE_COUNT: usize = 4 << 20;
+const MAX_REPLY_RECALL_COUNT: usize = 4096;
+
+struct SessionLeases {
+    /// The session uses no read lease after this time, unless it has applied all recalls so far.
+    expiry_time: Instant,
+    recall_count: u64,
+    /// The directories of the last recalls.
+    unconfirmed_ids: VecDeque<InodeId>,
+}
+
+#[derive(Default)]
+struct DirectoryLeases {
+    reader_ids: BTreeSet<SessionId>,
+    /// The unconfirmed recalls, each with its sequence number and the time at which its lease expires.
+    recalls: BTreeMap<SessionId, (u64, Instant)>,
+    /// The latest of those times.
+    recall_deadline: Option<Instant>,
+    removal_holder_id: Option<SessionId>,
+    is_removal_lease_recalled: bool,
+    /// The files whose attributes a lease has covered.
+    file_ids: Vec<InodeId>,
+    last_grant_time: Option<Instant>,
+}
+
+struct RecentChange {
+    session_id: SessionId,
+    time: Instant,
+    /// Time of the last change by any other session.
+    other_time: Option<Instant>,
+}
+
+/// What may not be leased while a mutation is in flight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Pin {
+    Inode(InodeId),
+    /// An earlier mutation in flight can give the name in a `rename` or `rmdir` to any subdirectory.
+    Subdirectories(InodeId),
+}
+
+/// A mutation that is waiting or in flight. It must be passed to [`LeaseTable::finish_change`].
+#[derive(Debug, Default)]
+pub struct Ticket {
+    session_id: SessionId,
+    pins: SmallVec<[Pin; 2]>,
+}
+
+/// The reason why a request must wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conflict {
+    /// Read leases on the inode can be in use until this time.
+    Readers(InodeId, Instant),
+    /// Another session has the removal lease of the directory.
+    Removals(InodeId),
+}
+
+pub struct LeaseTable {
+    leader_id: u64,
+    /// The read leases of earlier leaders have expired at this time.
+    grace_deadline: Instant,
+    sessions: FxHashMap<SessionId, SessionLeases>,
+    directories: BTreeMap<InodeId, DirectoryLeases>,
+    /// The directory through which each file was last leased.
+    parent_ids: FxHashMap<InodeId, InodeId>,
+    pin_counts: FxHashMap<Pin, usize>,
+    recent_changes: FxHashMap<InodeId, RecentChange>,
+    events: Vec<Event>,
+}
+
+impl LeaseTable {
+    pub fn new(leader_id: u64, grace_deadline: Instant) -> Self {
+        let (sessions, directories, parent_ids, pin_counts, recent_changes, events) = Default::default();
+        Self { leader_id, grace_deadline, sessions, directories, parent_ids, pin_counts, recent_changes, events }
+    }
+
+    /// Returns the notifications and wake-ups since the last call.
+    pub fn take_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Extends the session's read leases, and returns a grant without directories.
+    pub fn renew_leases(&mut self, session_id: SessionId, now: Instant) -> LeaseGrant {
+        let new_session = SessionLeases { expiry_time: now, recall_count: 0, unconfirmed_ids: VecDeque::new() };
+        let session = self.sessions.entry(session_id).or_insert(new_session);
+        session.expiry_time = now + DIRECTORY_LEASE_TIME;
+        let skipped_count = session.unconfirmed_ids.len().saturating_sub(MAX_REPLY_RECALL_COUNT);
+        LeaseGrant {
+            cursor: RecallCursor { leader_id: self.leader_id, sequence: session.recall_count },
+            recalled_ids: session.unconfirmed_ids.range(skipped_count..).copied().collect(),
+            directories: Vec::new(),
+        }
+    }
+
+    fn is_pinned(&self, pin: Pin) -> bool {
+        self.pin_counts.contains_key(&pin) && is_safeguard_enabled(Safeguard::MutationPin)
+    }
+
+    fn is_full(&self) -> bool {
+        self.directories.len() + self.parent_ids.len() >= MAX_INODE_COUNT
+    }
+
+    /// Returns whether the inode is being changed, or another session has just changed it.
+    pub fn is_contended(&self, session_id: SessionId, inode_id: InodeId, now: Instant) -> bool {
+        let change_time = self
+            .recent_changes
+            .get(&inode_id)
+            .and_then(|change| if change.session_id == session_id { change.other_time } else { Some(change.time) });
+        self.is_pinned(Pin::Inode(inode_id)) || change_time.is_some_and(|time| now < time + CONTENTION_TIME)
+    }
+
+    pub fn is_reader(&self, session_id: SessionId, directory_id: InodeId) -> bool {
+        self.directories.get(&directory_id).is_some_and(|directory| directory.reader_ids.contains(&session_id))
+    }
+
+    pub fn has_made_last_change(&self, session_id: SessionId, directory_id: InodeId) -> bool {
+        self.recent_changes.get(&directory_id).is_some_and(|change| change.session_id == session_id)
+    }
+
+    /// Returns whether the session gets the read lease on `directory_id`, which is an entry of `parent_id`.
+    pub fn grant_directory(
+        &mut self,
+        session_id: SessionId,
+        directory_id: InodeId,
+        parent_id: InodeId,
+        now: Instant,
+    ) -> bool {
+        let may_be_replaced = directory_id != parent_id && self.is_pinned(Pin::Subdirectories(parent_id));
+        if may_be_replaced || self.is_full() || self.is_contended(session_id, directory_id, now) {
+            return false;
+        }
+        let directory = self.directories.entry(directory_id).or_default();
+        let is_granted = directory.removal_holder_id.is_none_or(|holder_id| holder_id == session_id);
+        if is_granted {
+            directory.reader_ids.insert(session_id);
+            directory.last_grant_time = Some(now);
+        }
+        is_granted
+    }
+
+    /// Returns whether the leases on `directory_id` now cover the attributes of `file_id`, whose only name is in it.
+    pub fn cover_file(&mut self, directory_id: InodeId, file_id: InodeId) -> bool {
+        let is_covered = !self.is_pinned(Pin::Inode(file_id));
+        if is_covered && self.parent_ids.insert(file_id, directory_id) != Some(directory_id) {
+            self.directories.entry(directory_id).or_default().file_ids.push(file_id);
+        }
+        is_covered
+    }
+
+    /// Returns the directory whose leases cover `inode_id`, or else `inode_id`.
+    fn get_covering_id(&self, inode_id: InodeId) -> InodeId {
+        self.parent_ids.get(&inode_id).copied().unwrap_or(inode_id)
+    }
+
+    /// Recalls the leases that conflict with a mutation, and grants no new ones until it is finished.
+    ///
+    /// `replaced_entries` has the parent of each name in a `rename` or `rmdir`, with the subdirectory of that name.
+    pub fn begin_change(
+        &mut self,
+        session_id: SessionId,
+        changed_ids: &[InodeId],
+        replaced_entries: &[(InodeId, Option<InodeId>)],
+        now: Instant,
+    ) -> Ticket {
+        let mut pins = SmallVec::new();
+        for &inode_id in changed_ids {
+            let covering_id = self.get_covering_id(inode_id);
+            pins.push(Pin::Inode(inode_id));
+            pins.extend((covering_id != inode_id).then_some(Pin::Inode(covering_id)));
+            self.record_change(session_id, covering_id, now);
+            self.recall_readers(covering_id, Some(session_id), now);
+        }
+        for &(parent_id, subdirectory_id) in replaced_entries {
+            pins.push(Pin::Subdirectories(parent_id));
+            if let Some(subdirectory_id) = subdirectory_id {
+                pins.push(Pin::Inode(subdirectory_id));
+                self.recall_readers(subdirectory_id, None, now);
+            }
+        }
+        pins.iter().for_each(|pin| *self.pin_counts.entry(*pin).or_default() += 1);
+        Ticket { session_id, pins }
+    }
+
+    /// Call it when the mutation has been applied, or will never be proposed.
+    pub fn finish_change(&mut self, ticket: Ticket) {
+        for pin in ticket.pins {
+            if let Entry::Occupied(mut count) = self.pin_counts.entry(pin) {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.remove();
+                }
+            }
+        }
+    }
+
+    fn record_change(&mut self, session_id: SessionId, inode_id: InodeId, time: Instant) {
+        let change = self.recent_changes.entry(inode_id).or_insert(RecentChange { session_id, time, other_time: None });
+        let other_time = if change.session_id == session_id { change.other_time } else { Some(change.time) };
+        *change = RecentChange { session_id, time, other_time };
+    }
+
+    fn recall_readers(&mut self, inode_id: InodeId, exempt_id: Option<SessionId>, now: Instant) {
+        let Some(directory) = self.directories.get_mut(&inode_id) else { return };
+        for session_id in directory.reader_ids.extract_if(.., |session_id| Some(*session_id) != exempt_id) {
+            let Some(session) = self.sessions.get_mut(&session_id) else { continue };
+            session.recall_count += 1;
+            session.unconfirmed_ids.push_back(inode_id);
+            if now < session.expiry_time {
+                directory.recalls.insert(session_id, (session.recall_count, session.expiry_time));
+                directory.recall_deadline = directory.recall_deadline.max(Some(session.expiry_time));
+            }
+            let cursor = RecallCursor { leader_id: self.leader_id, sequence: session.recall_count };
+            self.events.push(Event::Notify(session_id, Notification::RecallDirectory { inode_id, cursor }));
+        }
+    }
+
+    pub fn confirm_recalls(&mut self, session_id: SessionId, cursor: RecallCursor) {
+        let Some(session) = self.sessions.get_mut(&session_id).filter(|_| cursor.leader_id == self.leader_id) else {
+            return;
+        };
+        let remaining_count = session.recall_count.saturating_sub(cursor.sequence) as usize;
+        for inode_id in session.unconfirmed_ids.drain(..session.unconfirmed_ids.len().saturating_sub(remaining_count)) {
+            if let Some(DirectoryLeases { recalls, .. }) = self.directories.get_mut(&inode_id)
+                && recalls.get(&session_id).is_some_and(|(sequence, _)| *sequence <= cursor.sequence)
+            {
+                recalls.remove(&session_id);
+                self.events.extend(recalls.is_empty().then_some(Event::Changed(Topic::Directory(inode_id))));
+            }
+        }
+    }
+
+    /// Returns what keeps the mutation of `ticket` from being proposed, and recalls a removal lease that does.
+    pub fn find_conflict(&mut self, ticket: &Ticket, now: Instant) -> Option<Conflict> {
+        let inode_ids = || ticket.pins.iter().filter_map(|pin| if let Pin::Inode(id) = pin { Some(*id) } else { None });
+        // A session defers removals only under its read lease, so none can follow the second check.
+        (inode_ids().find_map(|inode_id| self.find_reader_conflict(inode_id, now)))
+            .or_else(|| inode_ids().find_map(|inode_id| self.find_removal_conflict(Some(ticket.session_id), inode_id)))
+    }
+
+    fn find_reader_conflict(&self, inode_id: InodeId, now: Instant) -> Option<Conflict> {
+        if now < self.grace_deadline && is_safeguard_enabled(Safeguard::LeaderGracePeriod) {
+            return Some(Conflict::Readers(inode_id, self.grace_deadline));
+        }
+        let directory = self.directories.get(&inode_id).filter(|directory| !directory.recalls.is_empty())?;
+        let deadline = directory.recall_deadline.filter(|deadline| now < *deadline)?;
+        is_safeguard_enabled(Safeguard::DirectoryRecall).then_some(Conflict::Readers(inode_id, deadline))
+    }
+
+    /// Recalls the removal lease that covers `inode_id`, if a session other than `session_id` has it.
+    pub fn find_removal_conflict(&mut self, session_id: Option<SessionId>, inode_id: InodeId) -> Option<Conflict> {
+        let inode_id = self.get_covering_id(inode_id);
+        let directory = self.directories.get_mut(&inode_id)?;
+        let holder_id = directory.removal_holder_id.filter(|holder_id| Some(*holder_id) != session_id)?;
+        if !std::mem::replace(&mut directory.is_removal_lease_recalled, true) {
+            self.events.push(Event::Notify(holder_id, Notification::RecallRemovalLease { inode_id }));
+        }
+        is_safeguard_enabled(Safeguard::RemovalRecall).then_some(Conflict::Removals(inode_id))
+    }
+
+    /// Follows the replicated state.
+    pub fn set_removal_holder(&mut self, directory_id: InodeId, holder_id: Option<SessionId>) {
+        let directory = self.directories.entry(directory_id).or_default();
+        (directory.removal_holder_id, directory.is_removal_lease_recalled) = (holder_id, false);
+    }
+
+    /// Call it when a session has ended. Its client uses no lease any more.
+    pub fn remove_session(&mut self, session_id: SessionId) {
+        self.confirm_recalls(session_id, RecallCursor { leader_id: self.leader_id, sequence: u64::MAX });
+        self.sessions.remove(&session_id);
+    }
+
+    /// Recalls idle read leases, and forgets the directories that have no lease.
+    pub fn sweep_directories(&mut self, now: Instant) {
+        self.recent_changes.retain(|_, change| now < change.time + CONTENTION_TIME);
+        let (is_full, mut idle_ids) = (self.is_full(), Vec::new());
+        self.directories.retain(|directory_id, directory| {
+            directory.recalls.retain(|_, (_, expiry_time)| now < *expiry_time);
+            if directory.removal_holder_id.is_some() || !directory.recalls.is_empty() {
+                return true;
+            }
+            if directory.reader_ids.is_empty() {
+                for file_id in &directory.file_ids {
+                    if self.parent_ids.get(file_id) == Some(directory_id) {
+                        self.parent_ids.remove(file_id);
+                    }
+                }
+                return false;
+            }
+            if is_full || directory.last_grant_time.is_none_or(|time| time + IDLE_TIMEOUT <= now) {
+                idle_ids.push(*directory_id);
+            }
+            true
+        });
+        idle_ids.into_iter().for_each(|directory_id| self.recall_readers(directory_id, None, now));
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,79 @@
+use super::*;
+
+const READER: SessionId = SessionId(1);
+const WRITER: SessionId = SessionId(2);
+const DIRECTORY: InodeId = InodeId(10);
+const FILE: InodeId = InodeId(11);
+
+/// Returns a table in which `READER` has just leased `DIRECTORY` with `FILE`.
+fn create_table() -> (LeaseTable, Instant) {
+    let now = Instant::now();
+    let mut table = LeaseTable::new(7, now);
+    table.renew_leases(READER, now);
+    assert!(table.grant_directory(READER, DIRECTORY, InodeId::ROOT, now) && table.cover_file(DIRECTORY, FILE));
+    (table, now)
+}
+
+#[test]
+fn change_of_a_covered_file_waits_for_a_confirmation_to_this_leader() {
+    let (mut table, now) = create_table();
+    let ticket = table.begin_change(WRITER, &[FILE], &[], now);
+    let cursor = RecallCursor { leader_id: 7, sequence: 1 };
+    let recall = Notification::RecallDirectory { inode_id: DIRECTORY, cursor };
+    assert_eq!(table.take_events(), [Event::Notify(READER, recall)]);
+    table.confirm_recalls(READER, RecallCursor { leader_id: 8, ..cursor });
+    assert_eq!(table.find_conflict(&ticket, now), Some(Conflict::Readers(DIRECTORY, now + DIRECTORY_LEASE_TIME)));
+    table.confirm_recalls(READER, cursor);
+    assert_eq!(table.find_conflict(&ticket, now), None);
+}
+
+#[test]
+fn renewal_carries_the_recall_and_does_not_extend_the_wait() {
+    let (mut table, now) = create_table();
+    let ticket = table.begin_change(WRITER, &[DIRECTORY], &[], now);
+    assert_eq!(table.renew_leases(READER, now + DIRECTORY_LEASE_TIME / 2).recalled_ids, [DIRECTORY]);
+    assert_eq!(table.find_conflict(&ticket, now + DIRECTORY_LEASE_TIME), None);
+}
+
+#[test]
+fn directory_is_not_leased_during_a_change_or_directly_after_that_of_another_session() {
+    let (mut table, now) = create_table();
+    let ticket = table.begin_change(WRITER, &[DIRECTORY], &[(DIRECTORY, None)], now);
+    assert!(!table.grant_directory(WRITER, DIRECTORY, InodeId::ROOT, now));
+    assert!(!table.grant_directory(READER, InodeId(12), DIRECTORY, now));
+    table.finish_change(ticket);
+    assert!(table.grant_directory(WRITER, DIRECTORY, InodeId::ROOT, now));
+    assert!(!table.grant_directory(READER, DIRECTORY, InodeId::ROOT, now));
+    assert!(table.grant_directory(READER, DIRECTORY, InodeId::ROOT, now + CONTENTION_TIME));
+}
+
+#[test]
+fn own_lease_is_recalled_only_for_a_directory_that_is_found_by_name() {
+    let (mut table, now) = create_table();
+    let ticket = table.begin_change(READER, &[DIRECTORY], &[], now);
+    assert_eq!(table.find_conflict(&ticket, now), None);
+    let ticket = table.begin_change(READER, &[InodeId::ROOT], &[(InodeId::ROOT, Some(DIRECTORY))], now);
+    assert!(table.find_conflict(&ticket, now).is_some());
+}
+
+#[test]
+fn removal_lease_covers_its_files_and_does_not_expire() {
+    let (mut table, now) = create_table();
+    table.set_removal_holder(DIRECTORY, Some(READER));
+    assert!(!table.grant_directory(WRITER, DIRECTORY, InodeId::ROOT, now));
+    let (ticket, later) = (table.begin_change(WRITER, &[FILE], &[], now), now + 2 * IDLE_TIMEOUT);
+    table.sweep_directories(later);
+    assert_eq!(table.find_removal_conflict(Some(READER), FILE), None);
+    assert_eq!(table.find_removal_conflict(None, FILE), Some(Conflict::Removals(DIRECTORY)));
+    assert_eq!(table.find_conflict(&ticket, later), Some(Conflict::Removals(DIRECTORY)));
+    table.set_removal_holder(DIRECTORY, None);
+    assert_eq!(table.find_conflict(&ticket, later), None);
+}
+
+#[test]
+fn idle_directory_is_recalled_and_forgotten() {
+    let (mut table, now) = create_table();
+    (0..2).for_each(|_| table.sweep_directories(now + IDLE_TIMEOUT));
+    assert!(table.directories.is_empty() && table.parent_ids.is_empty());
+    assert_eq!(table.renew_leases(READER, now + IDLE_TIMEOUT).recalled_ids, [DIRECTORY]);
+}

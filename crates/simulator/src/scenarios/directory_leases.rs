@@ -1,0 +1,93 @@
+//! Holders of directory leases are paused and cut off, and the metadata leader changes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_client::OpenOptions;
+use epochfs_client::metadata::InodeId;
+use futures::future::join;
+use tokio::time::{Instant, sleep};
+
+use super::{FAULT_PERIOD, run_without_error};
+use crate::faults::{Fault, Injector};
+use crate::node::{Node, NodeKind};
+use crate::settings::Settings;
+use crate::workloads::ActorCounts;
+
+const FILE_COUNT: usize = 12;
+const PAUSE_TIME: Duration = Duration::from_secs(30);
+const MAX_CREATE_TIME: Duration = Duration::from_secs(2);
+
+pub(super) fn adjust_settings(settings: &mut Settings) {
+    (settings.client_count, settings.session_timeout) = (3, Duration::from_secs(60));
+    settings.actor_counts = ActorCounts { files: 1, markers: 1, directories: 6, ..ActorCounts::default() };
+}
+
+pub(super) async fn directory_leases_during_faults(injector: Arc<Injector>) {
+    let (cluster, world) = (&injector.cluster, &injector.cluster.world);
+    let interrupt_nodes = async {
+        for _ in 0..15 {
+            sleep(world.draw_duration(3000)).await;
+            let nodes = [cluster.draw_node(&[world.draw_option([NodeKind::Client, NodeKind::Metadata])])];
+            let duration = world.draw_duration(4000);
+            match world.draw_value(0..3) {
+                0 => injector.pause_node(&nodes[0], duration).await,
+                1 => injector.isolate_nodes(&nodes, &NodeKind::ALL, sleep(duration)).await,
+                _ => injector.power_off_nodes(&cluster.list_nodes(&[NodeKind::Metadata]), Duration::ZERO).await,
+            }
+        }
+    };
+    join(interrupt_nodes, injector.inject_faults(&[Fault::PacketDelay, Fault::BrokenConnections], FAULT_PERIOD)).await;
+}
+
+/// Creates and lists a directory of files, and returns its ID and that of its last file.
+async fn fill_directory(node: &Node, path: &'static str) -> (InodeId, InodeId) {
+    run_without_error(node, |client| async move {
+        let directory_id = client.create_directories(path).await?.inode_id;
+        for index in 1..=FILE_COUNT {
+            client.open_path(&format!("{path}/{index}"), OpenOptions::CREATE).await?.close().await?;
+        }
+        client.list_path(path).await?;
+        Ok((directory_id, client.lookup(directory_id, FILE_COUNT.to_string().as_bytes()).await?.inode_id))
+    })
+    .await
+}
+
+/// A paused reader hardly delays a create. The deferred removals of a paused client are visible and are not lost, also
+/// if the leader changes meanwhile.
+pub(super) async fn paused_directory_lease_holders(injector: Arc<Injector>) {
+    let (cluster, world) = (&injector.cluster, &injector.cluster.world);
+    let [holder, other] = world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let (directory_id, _) = fill_directory(&holder, "/listed").await;
+    let create = run_without_error(&other, |client| async move {
+        let start_time = Instant::now();
+        client.open_path("/listed/new", OpenOptions::CREATE).await?;
+        assert!(start_time.elapsed() < MAX_CREATE_TIME, "a paused reader has delayed a create");
+        Ok(())
+    });
+    join(injector.pause_node(&holder, 2 * MAX_CREATE_TIME), create).await;
+    run_without_error(&holder, |client| async move { client.lookup(directory_id, b"new").await }).await;
+
+    let (directory_id, file_id) = fill_directory(&holder, "/removed").await;
+    run_without_error(&holder, |client| async move {
+        for index in 1..=FILE_COUNT {
+            client.unlink(directory_id, index.to_string().as_bytes()).await?;
+        }
+        Ok(())
+    })
+    .await;
+    let check_removals = async {
+        if world.draw_bool(0.5) {
+            injector.power_off_nodes(&cluster.list_nodes(&[NodeKind::Metadata]), Duration::ZERO).await;
+        }
+        run_without_error(&other, |client| async move {
+            let (file, entries) = join(client.get_attributes(file_id), client.list_path("/removed")).await;
+            assert_eq!(file.map_err(|error| error.get_errno()), Err(libc::ESTALE), "a removed file exists");
+            assert_eq!(entries?, [], "removed names exist");
+            Ok(())
+        })
+        .await;
+    };
+    join(injector.pause_node(&holder, PAUSE_TIME), check_removals).await;
+    run_without_error(&holder, |client| async move { client.sync_directory(directory_id).await }).await;
+}
