@@ -1,5 +1,6 @@
 //! Tests of whole clusters: real processes, sockets, files and mounts, driven as an operator drives them.
 
+mod coded_space;
 mod credentials;
 mod cycle;
 mod deployment;
