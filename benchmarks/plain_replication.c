@@ -1,5 +1,7 @@
 // The traffic of a checkpoint on plain TCP streams, without a protocol, checksums or FUSE.
 // A writer sends to every server, and a server forwards what it gets from writers to the next two servers.
+// With write-coded, the traffic is that of 8+2 fragments: a writer sends 10/8 of its data, spread evenly over its
+// streams, and no server forwards anything. No parity is computed.
 // Build: cc -O2 -pthread -o plain_replication plain_replication.c
 #define _GNU_SOURCE
 #include <err.h>
@@ -15,13 +17,15 @@
 #include <unistd.h>
 
 enum { MIB = 1 << 20, COPY_COUNT = 3, MAX_STREAM_COUNT = 1024, BUFFER_BYTES = 256 << 10 };
+enum { DATA_FRAGMENT_COUNT = 8, FRAGMENT_COUNT = 10 };
 // The first byte of a stream.
-enum { FROM_WRITER = 'w', FROM_SERVER = 's' };
+enum { FROM_WRITER = 'w', FROM_CODING_WRITER = 'c', FROM_SERVER = 's' };
 
 static char **addresses;
 static const char *directory;
 static int server_count, own_index;
 static long mib_per_stream;
+static bool is_coded;
 
 static void write_all(int descriptor, const char *data, size_t length) {
     for (ssize_t written_length; length > 0; data += written_length, length -= written_length)
@@ -106,8 +110,9 @@ static void *send_stream(void *stream_index) {
     char buffer[BUFFER_BYTES];
     unsigned seed = (long)stream_index;
     for (size_t index = 0; index < sizeof buffer; index++) buffer[index] = rand_r(&seed);
-    int output = open_stream((long)stream_index, FROM_WRITER);
-    for (long index = 0; index < mib_per_stream * (MIB / BUFFER_BYTES); index++) write_all(output, buffer, sizeof buffer);
+    int output = open_stream((long)stream_index, is_coded ? FROM_CODING_WRITER : FROM_WRITER);
+    long buffer_count = mib_per_stream * (is_coded ? MIB / DATA_FRAGMENT_COUNT * FRAGMENT_COUNT : MIB) / BUFFER_BYTES;
+    for (long index = 0; index < buffer_count; index++) write_all(output, buffer, sizeof buffer);
     finish_stream(output);
     return NULL;
 }
@@ -132,16 +137,19 @@ int main(int argc, char **argv) {
     addresses = argv + 4;
     server_count = argc - 4;
     int number = server_count >= COPY_COUNT ? atoi(argv[2]) : -1;
+    is_coded = server_count >= FRAGMENT_COUNT && number >= FRAGMENT_COUNT && !strcmp(argv[1], "write-coded");
     if (number >= 0 && number < server_count && !strcmp(argv[1], "serve")) {
         own_index = number;
         directory = strcmp(argv[3], "-") ? argv[3] : NULL;
         serve_streams();
-    } else if (number > 0 && number <= MAX_STREAM_COUNT && !strcmp(argv[1], "write") && (mib_per_stream = atol(argv[3])) > 0) {
+    } else if (number > 0 && number <= MAX_STREAM_COUNT && (is_coded || !strcmp(argv[1], "write")) &&
+               (mib_per_stream = atol(argv[3])) > 0) {
         send_streams(number);
     } else {
         errx(2, "usage, with the HOST:PORT of all servers, at least three:\n"
                 "  plain_replication serve SERVER_INDEX DIRECTORY|- HOST:PORT...   ('-' discards the data)\n"
-                "  plain_replication write STREAM_COUNT MIB_PER_STREAM HOST:PORT...");
+                "  plain_replication write STREAM_COUNT MIB_PER_STREAM HOST:PORT...\n"
+                "  plain_replication write-coded STREAM_COUNT MIB_PER_STREAM HOST:PORT...   (at least 10 streams and servers)");
     }
     return 0;
 }

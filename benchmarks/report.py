@@ -12,14 +12,20 @@ import matplotlib
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-REPLICA_COUNT = 3
-PEERS = ("cephfs", "moosefs", "glusterfs")
+STORED_BYTES_PER_BYTE = {"three copies": 3, "8+2 fragments": 1.25}
+PEERS = ("cephfs", "cephfs-coded", "moosefs", "glusterfs", "glusterfs-coded")
 SYSTEM_COLORS = {
     "epochfs": "#0b63ce",
+    "epochfs-encrypted": "#0b63ce",
+    "epochfs-unencrypted": "#0b63ce",
     "baseline": "#9cc3f0",
+    "baseline-encrypted": "#9cc3f0",
+    "baseline-unencrypted": "#9cc3f0",
     "cephfs": "#555555",
+    "cephfs-coded": "#555555",
     "moosefs": "#909090",
     "glusterfs": "#c4c4c4",
+    "glusterfs-coded": "#c4c4c4",
 }
 
 # The values of all runs, by system, workload and metric.
@@ -133,10 +139,10 @@ def print_roofline(storage: str, samples: Samples) -> None:
     write_rates = [median(samples["roofline", name, "mib_per_s"]) for name in workloads if "storage-write" in name]
     own_values = ROWS[0].get_values(samples, "epochfs")
     if write_rates and own_values:
-        limit = max(write_rates) / REPLICA_COUNT
-        print(
-            f"The write limit for three copies is {limit:,.0f} MiB/s; epochfs reaches {median(own_values) / limit:.0%}.\n"
-        )
+        for layout, factor in STORED_BYTES_PER_BYTE.items():
+            limit = max(write_rates) / factor
+            fraction = median(own_values) / limit
+            print(f"The write limit for {layout} is {limit:,.0f} MiB/s; epochfs reaches {fraction:.0%}.\n")
 
 
 def draw_bars(axes: Axes, row: Row, samples: Samples) -> None:

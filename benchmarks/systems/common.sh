@@ -9,6 +9,8 @@ export server_gib=${SERVER_GIB:-6}
 # Address of the monitor or master. It exists only inside the cluster's network namespace.
 service_address=192.168.213.1
 servers_per_addition=1
+# Number of servers that store a piece of data. Three copies are the case of one data fragment.
+group_width=$((${DATA_FRAGMENT_COUNT:-1} + 2))
 
 exit_with_error() { echo "${0##*/}: $*" >&2; exit 1; }
 
@@ -78,7 +80,8 @@ create_cluster() {
         esac
         shift 2 || exit_with_usage
     done
-    [[ $server_count =~ ^[0-9]+$ && $server_count -ge 3 ]] || exit_with_error "--servers must be at least 3, got '$server_count'"
+    [[ $server_count =~ ^[0-9]+$ && $server_count -ge $group_width ]] ||
+        exit_with_error "--servers must be at least $group_width, got '$server_count'"
     [[ $mount_count =~ ^[0-9]+$ && $mount_count -ge 1 ]] || exit_with_error "--mounts must be at least 1, got '$mount_count'"
     [[ ! -e $state_directory ]] || exit_with_error "STATE_DIRECTORY $state_directory already exists"
     mkdir -p "$state_directory"/{pids,logs,run}
