@@ -3,7 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
+
+/// A write below this length is copied to the end of the buffer before it.
+const MAX_MERGED_WRITE_BYTES: usize = 4 << 10;
+/// Upper limit of the length of such a buffer.
+const MAX_MERGED_EXTENT_BYTES: usize = 64 << 10;
 
 /// Disjoint buffers by file offset. An insertion replaces the bytes that it overlaps, without copying any.
 #[derive(Debug, Default)]
@@ -37,10 +42,6 @@ pub fn get_total_length(chunks: &[Bytes]) -> u64 {
 }
 
 impl ExtentMap {
-    pub fn is_empty(&self) -> bool {
-        self.extents.is_empty()
-    }
-
     /// Stores `data`, which must not be empty, at `offset`.
     pub fn insert_extent(&mut self, offset: u64, data: Bytes) {
         let end = offset + data.len() as u64;
@@ -75,10 +76,47 @@ impl ExtentMap {
         }
     }
 
-    /// Returns the distance from the first byte to the end of the last.
-    pub fn get_span_bytes(&self) -> u64 {
+    /// Copies `chunks` to the end of the buffer before `offset`, and returns `true`, if both are small and adjacent.
+    pub fn extend_small_extent(&mut self, offset: u64, chunks: &[Bytes]) -> bool {
+        let length = get_total_length(chunks) as usize;
+        let Some((start, data)) = self.extents.range_mut(..offset + length as u64).next_back() else { return false };
+        let new_length = data.len() + length;
+        if start + data.len() as u64 != offset
+            || length >= MAX_MERGED_WRITE_BYTES
+            || new_length > MAX_MERGED_EXTENT_BYTES
+        {
+            return false;
+        }
+        let copy_bytes = |bytes: &[u8]| {
+            let mut buffer = BytesMut::with_capacity(new_length.next_power_of_two());
+            buffer.extend_from_slice(bytes);
+            buffer
+        };
+        let mut buffer = match std::mem::take(data).try_into_mut() {
+            Ok(buffer) if buffer.capacity() >= new_length => buffer,
+            Ok(buffer) => copy_bytes(&buffer),
+            Err(shared_bytes) => copy_bytes(&shared_bytes),
+        };
+        chunks.iter().for_each(|chunk| buffer.extend_from_slice(chunk));
+        *data = buffer.freeze();
+        true
+    }
+
+    /// Removes and returns the bytes before `offset`.
+    pub fn take_prefix(&mut self, offset: u64) -> Self {
+        let mut suffix = self.extents.split_off(&offset);
+        if let Some((start, data)) = self.extents.iter_mut().next_back()
+            && start + data.len() as u64 > offset
+        {
+            suffix.insert(offset, data.split_off((offset - start) as usize));
+        }
+        std::mem::replace(self, Self { extents: suffix })
+    }
+
+    /// Returns the offsets from the first byte to the last.
+    pub fn get_span(&self) -> Range<u64> {
         let ends = self.extents.first_key_value().zip(self.extents.last_key_value());
-        ends.map_or(0, |((start, _), (last_offset, last_data))| last_offset + last_data.len() as u64 - start)
+        ends.map_or(0..0, |((start, _), (last_offset, last_data))| *start..last_offset + last_data.len() as u64)
     }
 
     /// Returns the total length of the buffers.
@@ -122,14 +160,20 @@ mod tests {
         fn runs_hold_the_last_write_of_each_byte(
             writes in prop::collection::vec((0..60usize, 1..20usize), 0..30),
             (start, length) in (0..60u64, 1..80u64),
+            cut_offset in 0..80u64,
         ) {
             let (mut map, mut model) = (ExtentMap::default(), vec![None; 140]);
             for (index, (offset, length)) in writes.into_iter().enumerate() {
                 let data = Bytes::from_iter((0..length).map(|position| (index * 20 + position) as u8));
                 model.splice(offset..offset + length, data.iter().copied().map(Some));
-                map.insert_extent(offset as u64, data);
+                if !map.extend_small_extent(offset as u64, std::slice::from_ref(&data)) {
+                    map.insert_extent(offset as u64, data);
+                }
             }
+            let prefix = map.take_prefix(cut_offset);
+            prop_assert!(prefix.get_span().end <= cut_offset && map.extents.keys().all(|offset| *offset >= cut_offset));
             let mut copy = ExtentMap::default();
+            copy.insert_from(&prefix, &(start..start + length));
             copy.insert_from(&map, &(start..start + length));
             let mut actual_bytes = vec![None; length as usize];
             for (range, chunks) in copy.into_runs() {

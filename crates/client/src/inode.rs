@@ -3,6 +3,7 @@
 mod attributes;
 mod buffer;
 mod extension;
+mod fetch;
 mod growth;
 mod invalidation;
 mod lease;
@@ -21,6 +22,7 @@ mod write_fence;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::{Attributes, Contents, GetAttributes, InodeId, Lease, SizeCommit};
@@ -39,6 +41,7 @@ use self::ranges::Claims;
 use self::size::SizeState;
 use crate::Error;
 use crate::session::Session;
+use crate::write_budget::FlushTimer;
 
 /// Lock order: a handle's mutex, `recall_gate`, `append_mutex`, `gate`, `commit_mutex`, `state`, and last the read cache.
 pub(crate) struct Inode {
@@ -54,6 +57,8 @@ pub(crate) struct Inode {
     /// The lowest index of a write that has not finished.
     unfinished_write_index: watch::Sender<u64>,
     locks: LockState,
+    /// Whether the last cached read found a coded extent, so that descriptors are worth caching.
+    was_last_read_coded: Arc<AtomicBool>,
     state: Mutex<State>,
 }
 
@@ -67,7 +72,7 @@ struct State {
     buffer: WriteBuffer,
     /// The result of the latest truncation that the service has announced.
     write_fence: Option<Contents>,
-    has_flush_timer: bool,
+    flush_timer: Option<FlushTimer>,
     /// Number of times that the service has announced a change of the attributes.
     attribute_change_count: u64,
     /// Number of writes that failed after they had returned to the application.
@@ -85,7 +90,7 @@ impl Inode {
             invalidation: InvalidationState::default(),
             buffer: WriteBuffer::default(),
             write_fence: None,
-            has_flush_timer: false,
+            flush_timer: None,
             attribute_change_count: 0,
             error_count: 0,
             last_error: None,
@@ -99,6 +104,7 @@ impl Inode {
             append_mutex: Default::default(),
             unfinished_write_index: watch::Sender::default(),
             locks: LockState::default(),
+            was_last_read_coded: Arc::default(),
             state: Mutex::new(state),
         }
     }
@@ -133,7 +139,7 @@ impl Inode {
     }
 
     pub fn discard_cached_data(&self) {
-        self.session.resources.read_cache.lock_entries().invalidate_range(self.id, 0..u64::MAX);
+        self.session.resources.read_cache.invalidate_range(self.id, 0..u64::MAX);
     }
 
     /// Returns the current size.

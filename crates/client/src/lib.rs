@@ -38,6 +38,8 @@ mod reserved_inode;
 mod resources;
 mod session;
 mod stride;
+mod unsent_writes;
+mod write_budget;
 mod write_pattern;
 
 pub use client::Client;

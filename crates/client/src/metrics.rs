@@ -34,6 +34,11 @@ impl Collector for ClientCollector {
             ("client_stale_refusals", "Requests that were refused for an old epoch", statistics.stale_refusal_count),
             ("client_resent_writes", "Attempts of writes after their first", statistics.resent_write_count),
             ("client_resent_bytes", "Payload bytes that were sent again", statistics.resent_bytes),
+            (
+                "client_replaced_connections",
+                "Slow connections that were replaced",
+                statistics.replaced_connection_count,
+            ),
             ("client_map_service_requests", "Requests to the map service", statistics.map_service_request_count),
         ];
         for (name, help, value) in counters {
@@ -41,14 +46,9 @@ impl Collector for ClientCollector {
                 .encode_descriptor(name, help, None, MetricType::Counter)?
                 .encode_counter::<NoLabelSet, _, u64>(&value, None)?;
         }
-        let available_bytes = resources.write_budget.available_permits() as u64;
         let gauges = [
             ("client_epoch", "Epoch of the cached map", resources.storage.get_epoch().0),
-            (
-                "client_unsaved_bytes",
-                "Used part of the write buffer",
-                resources.options.write_buffer_bytes - available_bytes,
-            ),
+            ("client_unsaved_bytes", "Used part of the write buffer", resources.write_budget.get_unsaved_bytes()),
         ];
         for (name, help, value) in gauges {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;

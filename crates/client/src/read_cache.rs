@@ -1,11 +1,13 @@
-//! The file data that a client keeps under leases, with least-recently-used eviction.
+//! The file data and descriptors that a client keeps under leases, with least-recently-used eviction.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use epochfs_data_client::CodedLocations;
 use epochfs_protocol::metadata::InodeId;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use futures::future::{BoxFuture, Shared};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -16,12 +18,18 @@ const ENTRY_OVERHEAD_BYTES: u64 = 512;
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
 /// Several streams share `MAX_WINDOW_BYTES` down to this. More data in flight only leaves the processor's caches.
 const MIN_SHARED_WINDOW_BYTES: u64 = 4 << 20;
+/// The cached descriptors cover up to this many times the bytes of the cached data. One for 4 MiB takes about 1 KiB.
+const LOCATION_CAPACITY_FACTOR: u64 = 32;
 
 /// A read, which its first poll starts. It is aborted when its last clone is dropped.
 pub(crate) type Fetch = Shared<BoxFuture<'static, Result<Arc<[Bytes]>, Error>>>;
+/// Like a [`Fetch`], for the coded extents of a range.
+pub(crate) type LocationFetch = Shared<BoxFuture<'static, Arc<CodedLocations>>>;
 
+/// Lock order: `entries`, and then `locations`.
 pub(crate) struct ReadCache<T = Fetch> {
     entries: Mutex<Entries<T>>,
+    locations: Mutex<Entries<LocationFetch>>,
     capacity_bytes: u64,
     /// Each open file that prefetches holds a clone, so the reference count is the number of such files.
     prefetch_token: Arc<()>,
@@ -41,12 +49,28 @@ pub(crate) struct Entries<T> {
     available_bytes: i64,
 }
 
-impl<T> ReadCache<T> {
+impl<T: Clone> ReadCache<T> {
     pub fn new(capacity_bytes: u64) -> Self {
-        let (by_offset, by_use_index) = Default::default();
-        let available_bytes = i64::try_from(capacity_bytes).unwrap_or(i64::MAX);
-        let entries = Mutex::new(Entries { by_offset, by_use_index, next_use_index: 0, available_bytes });
-        Self { entries, capacity_bytes, prefetch_token: Arc::default() }
+        let locations = Mutex::new(Entries::new(capacity_bytes.saturating_mul(LOCATION_CAPACITY_FACTOR)));
+        Self {
+            entries: Mutex::new(Entries::new(capacity_bytes)),
+            locations,
+            capacity_bytes,
+            prefetch_token: Arc::default(),
+        }
+    }
+
+    /// Removes the data and the descriptors that overlap `range`.
+    pub fn invalidate_range(&self, inode_id: InodeId, range: Range<u64>) {
+        let mut entries = self.lock_entries();
+        entries.invalidate_range(inode_id, range.clone());
+        if is_safeguard_enabled(Safeguard::DescriptorCacheScope) {
+            self.lock_locations().invalidate_range(inode_id, range);
+        }
+    }
+
+    pub fn lock_locations(&self) -> MutexGuard<'_, Entries<LocationFetch>> {
+        self.locations.lock()
     }
 
     pub fn lock_entries(&self) -> MutexGuard<'_, Entries<T>> {
@@ -66,6 +90,12 @@ impl<T> ReadCache<T> {
 }
 
 impl<T: Clone> Entries<T> {
+    fn new(capacity_bytes: u64) -> Self {
+        let (by_offset, by_use_index) = Default::default();
+        let available_bytes = i64::try_from(capacity_bytes).unwrap_or(i64::MAX);
+        Self { by_offset, by_use_index, next_use_index: 0, available_bytes }
+    }
+
     /// Returns the entries that overlap `range`, in order, and marks them as used.
     pub fn use_range(&mut self, inode_id: InodeId, range: Range<u64>) -> Vec<(u64, T)> {
         let entry_ranges = Vec::from_iter(self.list_ranges(inode_id, range));

@@ -16,13 +16,13 @@ const MIN_SEPARATE_BYTES: u64 = 256 << 10;
 const MIN_CHUNK_BYTES: u64 = 16 << 10;
 
 /// Returns the requests that write `dirty`. Short runs in one stripe share a request, and no request ends inside the
-/// block of a run.
-pub(crate) fn build_requests(layout: Layout, dirty: ExtentMap) -> Vec<WriteData> {
+/// block of a run. With `is_coded`, long runs share one too, because each alone might be too short to be coded.
+pub(crate) fn build_requests(layout: Layout, dirty: ExtentMap, is_coded: bool) -> Vec<WriteData> {
     let mut batches: Vec<(Vec<Range<u64>>, Vec<Bytes>)> = Vec::new();
     for (run, run_chunks) in dirty.into_runs() {
         for piece in split_into_requests(layout, run.clone()) {
             let piece_chunks = slice_chunks(run.start, &run_chunks, &piece);
-            match batches.last_mut().filter(|(ranges, _)| can_join(layout, ranges, &piece)) {
+            match batches.last_mut().filter(|(ranges, _)| can_join(layout, ranges, &piece, is_coded)) {
                 Some((ranges, chunks)) => {
                     record_coverage("write: range added to a request");
                     ranges.push(piece);
@@ -38,8 +38,8 @@ pub(crate) fn build_requests(layout: Layout, dirty: ExtentMap) -> Vec<WriteData>
         .collect()
 }
 
-fn can_join(layout: Layout, ranges: &[Range<u64>], piece: &Range<u64>) -> bool {
-    let is_short = |range: &Range<u64>| range.end - range.start < MIN_SEPARATE_BYTES;
+fn can_join(layout: Layout, ranges: &[Range<u64>], piece: &Range<u64>, is_coded: bool) -> bool {
+    let is_short = |range: &Range<u64>| is_coded || range.end - range.start < MIN_SEPARATE_BYTES;
     ranges.len() < MAX_RANGE_COUNT
         && is_short(&ranges[0])
         && is_short(piece)
@@ -67,7 +67,8 @@ mod tests {
     fn list_requests(writes: impl IntoIterator<Item = (u64, u64)>) -> Vec<Vec<u64>> {
         let mut dirty = ExtentMap::default();
         writes.into_iter().for_each(|(offset, length)| dirty.insert_extent(offset, vec![1; length as usize].into()));
-        let requests = build_requests(Layout { data_id: DataId(1), stripe_size_bytes: STRIPE_BYTES as u32 }, dirty);
+        let requests =
+            build_requests(Layout { data_id: DataId(1), stripe_size_bytes: STRIPE_BYTES as u32 }, dirty, false);
         requests.iter().map(|data| data.get_ranges().iter().map(|range| range.start).collect()).collect()
     }
 

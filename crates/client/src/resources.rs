@@ -8,9 +8,10 @@ use epochfs_protocol::metadata::{ATTEMPT_TIMEOUT, InodeId, MetadataError, Metada
 use epochfs_runtime::{Task, get_random_u64, get_read_executor, spawn_owned};
 use epochfs_transport::{Endpoint, ServiceClient};
 use epochfs_types::BLOCK_SIZE_BYTES;
-use tokio::sync::{Semaphore, broadcast};
+use tokio::sync::broadcast;
 
 use crate::read_cache::ReadCache;
+use crate::write_budget::WriteBudget;
 use crate::{ClientOptions, Error, ExternalCache};
 
 const LEASE_LOSS_QUEUE_LENGTH: usize = 256;
@@ -21,8 +22,7 @@ pub(crate) struct Resources {
     metadata: ServiceClient,
     _connection_task: Task,
     pub storage: StorageClient,
-    /// One permit for each byte of the write buffer.
-    pub write_budget: Arc<Semaphore>,
+    pub write_budget: WriteBudget,
     pub read_cache: ReadCache,
     pub lease_losses: broadcast::Sender<InodeId>,
     pub external_cache: OnceLock<Arc<dyn ExternalCache>>,
@@ -37,7 +37,7 @@ impl Resources {
             _connection_task: spawn_owned(metadata.clone().maintain_standby_connections()),
             metadata,
             storage: StorageClient::new(endpoint, options.map_addresses.clone()),
-            write_budget: Arc::new(Semaphore::new((options.write_buffer_bytes as usize).min(Semaphore::MAX_PERMITS))),
+            write_budget: WriteBudget::new(options.write_buffer_bytes),
             read_cache: ReadCache::new(options.read_cache_bytes),
             lease_losses: broadcast::Sender::new(LEASE_LOSS_QUEUE_LENGTH),
             external_cache: OnceLock::new(),

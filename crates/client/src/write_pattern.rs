@@ -30,6 +30,11 @@ pub(crate) struct WritePattern {
 }
 
 impl WritePattern {
+    /// Returns the end of the last write, or 0.
+    pub fn get_end_offset(&self) -> u64 {
+        self.strides.run.end
+    }
+
     /// Records a write of `range`, which is not empty, and returns the pattern to claim if no claim covers it.
     pub fn record_write(&mut self, range: Range<u64>) -> RangePattern {
         self.write_count += 1;

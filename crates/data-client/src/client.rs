@@ -11,12 +11,12 @@ use epochfs_runtime::{Backoff, Task, spawn_owned};
 use epochfs_transport::{Endpoint, Payload, Reply, TransportError};
 use epochfs_types::{Epoch, GroupIndex, ServerId, SessionId};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout};
 
 use crate::Statistics;
 use crate::error::Failure;
 use crate::file_size::SizeQueries;
+use crate::lane_monitor::LaneMonitor;
 use crate::link::LinkCall;
 use crate::link_monitor::LinkMonitor;
 use crate::load::ServerLoad;
@@ -42,7 +42,7 @@ pub struct StorageClient {
 pub(crate) struct Shared {
     endpoint: Endpoint,
     pub routing: Arc<Routing>,
-    loads: Mutex<FxHashMap<ServerId, Arc<ServerLoad>>>,
+    pub lanes: Arc<LaneMonitor>,
     pub links: Arc<LinkMonitor>,
     pub size_queries: SizeQueries,
     /// Held by the one read that has just been repeated at another member. When all clients read at once, every server
@@ -50,7 +50,9 @@ pub(crate) struct Shared {
     pub hedge_turn: tokio::sync::Mutex<()>,
     /// The last time at which a read began to decode because a holder was slow.
     pub last_decoding_hedge_time: Mutex<Option<Instant>>,
-    _tasks: [Task; 2],
+    /// The last time at which a read needed parity.
+    pub last_recovery_time: Mutex<Option<Instant>>,
+    _tasks: [Task; 3],
 }
 
 /// The receiver of one attempt, and the map from which it was chosen.
@@ -73,20 +75,19 @@ impl StorageClient {
         let (task_routing, task_endpoint) = (routing.clone(), endpoint.clone());
         let refresh_task = spawn_owned(async move { task_routing.run_refresh(task_endpoint, map_addresses).await });
         let links = Arc::new(LinkMonitor::new(endpoint.clone(), routing.clone()));
-        let _tasks = [refresh_task, spawn_owned(links.clone().run_checks())];
-        let (loads, size_queries, hedge_turn, last_decoding_hedge_time) = Default::default();
-        Self {
-            shared: Arc::new(Shared {
-                endpoint,
-                routing,
-                loads,
-                links,
-                size_queries,
-                hedge_turn,
-                last_decoding_hedge_time,
-                _tasks,
-            }),
-        }
+        let lanes = Arc::new(LaneMonitor::new(endpoint.clone(), routing.clone(), links.clone()));
+        let shared = Shared {
+            _tasks: [refresh_task, spawn_owned(links.clone().run_checks()), spawn_owned(lanes.clone().run_checks())],
+            endpoint,
+            routing,
+            lanes,
+            links,
+            size_queries: Default::default(),
+            hedge_turn: Default::default(),
+            last_decoding_hedge_time: Mutex::default(),
+            last_recovery_time: Mutex::default(),
+        };
+        Self { shared: Arc::new(shared) }
     }
 
     /// Returns the epoch of the cached map. It never decreases.
@@ -118,7 +119,7 @@ impl StorageClient {
     }
 
     pub(crate) fn get_load(&self, server_id: ServerId) -> Arc<ServerLoad> {
-        self.shared.loads.lock().entry(server_id).or_default().clone()
+        self.shared.lanes.get_load(server_id)
     }
 
     /// Returns whether the direct path to `server_id` has failed.

@@ -49,6 +49,8 @@ pub enum CodedReadError {
 pub(crate) enum Failure {
     Refused(Refusal),
     Transport(TransportError),
+    /// The request was sent on a retired connection, and must be repeated at once on the new one.
+    SlowConnection,
 }
 
 impl Failure {
@@ -65,7 +67,7 @@ impl Failure {
                 Err(DataError::Rejected(refusal.to_string()))
             }
             Self::Transport(error) if error.is_permanent() => Err(DataError::Rejected(error.to_string())),
-            Self::Refused(_) | Self::Transport(_) => Ok(()),
+            Self::Refused(_) | Self::Transport(_) | Self::SlowConnection => Ok(()),
         }
     }
 }
@@ -75,6 +77,7 @@ impl std::fmt::Display for Failure {
         match self {
             Self::Refused(refusal) => refusal.fmt(formatter),
             Self::Transport(error) => error.fmt(formatter),
+            Self::SlowConnection => formatter.write_str("the connection is slow"),
         }
     }
 }

@@ -10,6 +10,8 @@
 mod client;
 mod error;
 mod file_size;
+mod lane;
+mod lane_monitor;
 mod link;
 mod link_monitor;
 mod load;
@@ -21,7 +23,10 @@ mod write;
 
 pub use client::StorageClient;
 pub use error::{CodedReadError, DataError};
-pub use read::{FragmentSource, ReadResult, Reader, concatenate_chunks, decode_ranges, split_into_requests};
+pub use read::{
+    CodedLocations, FragmentSource, ReadResult, Reader, concatenate_chunks, decode_ranges, get_request_window,
+    split_into_requests,
+};
 pub use statistics::Statistics;
 pub use truncation::Truncation;
 pub use write::{WriteData, WriteEvent, WriteTarget, Writer};

@@ -166,6 +166,14 @@ pub(crate) struct LinkCall<M> {
 }
 
 impl<M: Relayable> LinkCall<M> {
+    /// See [`Call::withdraw_request`].
+    pub fn withdraw_request(&mut self) -> bool {
+        match &mut self.call {
+            Either::Left(call) => call.withdraw_request(),
+            Either::Right(call) => call.withdraw_request(),
+        }
+    }
+
     /// Waits for the next reply. It fails when the link changes its relay, so that the retry takes the new path.
     pub async fn receive_reply(&mut self) -> Result<Reply<M::Response>, TransportError> {
         let next_reply = match &mut self.call {

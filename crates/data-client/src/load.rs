@@ -1,18 +1,18 @@
 //! The bytes that a client has in flight to each server, and their distribution over connections.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::Instant;
 
+use crate::lane::Lane;
+
 /// Upper limit of the connections to one server that carry writes.
-const LANE_COUNT: usize = 4;
-/// A read on a lane of writes would wait until the server has received the payloads before it.
-const READ_LANE: usize = LANE_COUNT;
-/// Puts have their own lane, so that commits do not wait behind them.
-const PUT_LANE: usize = LANE_COUNT + 1;
+const WRITE_LANE_COUNT: u8 = 4;
+const LANE_COUNT: usize = WRITE_LANE_COUNT as usize + 2;
 /// A further connection is used only while the earlier ones have this much in flight, so light clients need one.
 const LANE_SPILL_BYTES: u64 = 4 << 20;
 /// Upper limit of the unacknowledged payload bytes to one server. An epoch change wastes at most these.
@@ -28,12 +28,33 @@ const BACKFILL_MEMORY: Duration = Duration::from_secs(10);
 /// Time for which readers decode instead of asking a holder that was silent.
 const SLOW_HOLDER_MEMORY: Duration = Duration::from_secs(2);
 
+/// What a lane carries.
+#[derive(Clone, Copy)]
+pub(crate) enum LaneKind {
+    /// Replicated writes, commits and renewals.
+    Write,
+    /// A read on another lane would wait until the server has received the payloads before it.
+    Read,
+    /// Fragments, behind which commits must not wait.
+    Put,
+}
+
+impl LaneKind {
+    pub fn get_lanes(self) -> Range<u8> {
+        match self {
+            Self::Write => 0..WRITE_LANE_COUNT,
+            Self::Read => WRITE_LANE_COUNT..WRITE_LANE_COUNT + 1,
+            Self::Put => WRITE_LANE_COUNT + 1..WRITE_LANE_COUNT + 2,
+        }
+    }
+}
+
 /// The requests in flight to one server.
 pub(crate) struct ServerLoad {
-    lane_bytes: Mutex<[u64; LANE_COUNT + 2]>,
+    lanes: Mutex<[Lane; LANE_COUNT]>,
+    /// Publishes [`Lane::get_repeated_indexes`].
+    repeated_indexes: watch::Sender<[Range<u64>; LANE_COUNT]>,
     put_window: Arc<Semaphore>,
-    /// The time of the last reply to a put, or of the first put after an idle time.
-    put_progress_time: Mutex<Option<Instant>>,
     /// Whether its last fragment read was answered, and when that became known.
     last_fragment_read: Mutex<Option<(bool, Instant)>>,
     write_window: Arc<Semaphore>,
@@ -46,15 +67,16 @@ pub(crate) struct ServerLoad {
 pub(crate) struct LaneReservation {
     load: Arc<ServerLoad>,
     pub lane: u8,
-    byte_count: u64,
+    request_index: u64,
+    pub is_answered: bool,
 }
 
 impl Default for ServerLoad {
     fn default() -> Self {
         Self {
-            lane_bytes: Mutex::default(),
+            lanes: Mutex::new(std::array::from_fn(|_| Lane::new(Instant::now()))),
+            repeated_indexes: watch::Sender::default(),
             put_window: Arc::new(Semaphore::new(PUT_WINDOW_BYTES)),
-            put_progress_time: Mutex::default(),
             last_fragment_read: Mutex::default(),
             write_window: Arc::new(Semaphore::new(WRITE_WINDOW_BYTES)),
             truncation_window: Arc::new(Semaphore::new(TRUNCATION_WINDOW_RECORD_COUNT)),
@@ -67,7 +89,8 @@ impl ServerLoad {
     /// Returns the bytes that a read would compete with.
     pub fn estimate_load_bytes(&self) -> u64 {
         let is_backfilling = self.backfill_time.lock().is_some_and(|time| time.elapsed() < BACKFILL_MEMORY);
-        self.lane_bytes.lock().iter().sum::<u64>() + u64::from(is_backfilling) * BACKFILL_LOAD_BYTES
+        self.lanes.lock().iter().map(Lane::get_backlog_bytes).sum::<u64>()
+            + u64::from(is_backfilling) * BACKFILL_LOAD_BYTES
     }
 
     pub fn record_backfill_state(&self, is_backfilling: bool) {
@@ -92,27 +115,14 @@ impl ServerLoad {
             .is_some_and(|(is_answered, time)| !is_answered && time.elapsed() < SLOW_HOLDER_MEMORY)
     }
 
-    pub fn record_put_reply(&self) {
-        *self.put_progress_time.lock() = Some(Instant::now());
-    }
-
     /// Returns the time since which puts have waited without any reply.
     pub fn get_put_silence_start_time(&self) -> Option<Instant> {
-        let has_puts = self.lane_bytes.lock()[PUT_LANE] > 0;
-        self.put_progress_time.lock().filter(|_| has_puts)
+        self.lanes.lock()[usize::from(LaneKind::Put.get_lanes().start)].get_silence_start_time()
     }
 
     /// Waits, in call order, until a fragment of `byte_count` bytes fits in the window.
     pub async fn acquire_put_window(&self, byte_count: u64) -> OwnedSemaphorePermit {
         self.put_window.clone().acquire_many_owned(byte_count as u32).await.expect("the window is never closed")
-    }
-
-    /// Returns the connection for a put of `byte_count` bytes.
-    pub fn reserve_put_lane(self: &Arc<Self>, byte_count: u64) -> LaneReservation {
-        if self.get_put_silence_start_time().is_none() {
-            self.record_put_reply();
-        }
-        self.reserve_chosen_lane(byte_count, |_| PUT_LANE)
     }
 
     /// Waits, in call order, until a payload of `byte_count` bytes fits in the window.
@@ -125,33 +135,51 @@ impl ServerLoad {
         self.truncation_window.clone().acquire_many_owned(group_count as u32).await.expect("the window is never closed")
     }
 
-    /// Chooses the connection for a write of `byte_count` bytes.
-    pub fn reserve_lane(self: &Arc<Self>, byte_count: u64) -> LaneReservation {
-        self.reserve_chosen_lane(byte_count, |lane_bytes| {
-            (0..LANE_COUNT).min_by_key(|lane| lane_bytes[*lane] / LANE_SPILL_BYTES).unwrap_or(0)
-        })
+    /// Chooses the connection for a request that transfers `byte_count` bytes.
+    pub fn reserve_lane(self: &Arc<Self>, kind: LaneKind, byte_count: u64) -> LaneReservation {
+        let mut lanes = self.lanes.lock();
+        let get_rank = |lane: &u8| lanes[usize::from(*lane)].get_backlog_bytes() / LANE_SPILL_BYTES;
+        let lane = kind.get_lanes().min_by_key(get_rank).expect("every kind has a lane");
+        let request_index = lanes[usize::from(lane)].add_request(byte_count, Instant::now());
+        LaneReservation { load: self.clone(), lane, request_index, is_answered: false }
     }
 
-    /// Returns the connection for a read of `byte_count` bytes.
-    pub fn reserve_read_lane(self: &Arc<Self>, byte_count: u64) -> LaneReservation {
-        self.reserve_chosen_lane(byte_count, |_| READ_LANE)
+    /// Returns whether a lane of writes or puts needs the checks of `lane_monitor`.
+    pub fn needs_checks(&self) -> bool {
+        let lanes = self.lanes.lock();
+        LaneKind::Write.get_lanes().chain(LaneKind::Put.get_lanes()).any(|lane| lanes[usize::from(lane)].needs_checks())
     }
 
-    fn reserve_chosen_lane(
-        self: &Arc<Self>,
-        byte_count: u64,
-        choose_lane: impl FnOnce(&[u64]) -> usize,
-    ) -> LaneReservation {
-        let mut lane_bytes = self.lane_bytes.lock();
-        let lane = choose_lane(&*lane_bytes);
-        lane_bytes[lane] += byte_count;
-        LaneReservation { load: self.clone(), lane: lane as u8, byte_count }
+    /// Applies `update`, and wakes the requests that it has moved.
+    pub fn update_lane<T>(&self, lane: u8, update: impl FnOnce(&mut Lane) -> T) -> T {
+        let state = &mut self.lanes.lock()[usize::from(lane)];
+        let old_indexes = state.get_repeated_indexes();
+        let result = update(state);
+        if state.get_repeated_indexes() != old_indexes {
+            self.repeated_indexes.send_modify(|indexes| indexes[usize::from(lane)] = state.get_repeated_indexes());
+        }
+        result
+    }
+}
+
+impl LaneReservation {
+    /// Returns `true` once the request must be repeated. Unless `is_retired`, it returns `false` at the retirement.
+    pub async fn wait_for_move(&self, is_retired: bool) -> bool {
+        let (lane, index) = (usize::from(self.lane), self.request_index);
+        let mut receiver = self.load.repeated_indexes.subscribe();
+        let indexes =
+            receiver.wait_for(|indexes| index < indexes[lane].end && (!is_retired || index >= indexes[lane].start));
+        indexes.await.expect("self keeps the sender")[lane].contains(&index)
     }
 }
 
 impl Drop for LaneReservation {
     fn drop(&mut self) {
-        self.load.lane_bytes.lock()[usize::from(self.lane)] -= self.byte_count;
+        self.load.lanes.lock()[usize::from(self.lane)].remove_request(
+            self.request_index,
+            self.is_answered,
+            Instant::now(),
+        );
     }
 }
 
@@ -162,10 +190,10 @@ mod tests {
     #[test]
     fn second_lane_is_used_only_under_load() {
         let load = Arc::new(ServerLoad::default());
-        let reservations: Vec<_> = (0..3).map(|_| load.reserve_lane(LANE_SPILL_BYTES / 2)).collect();
+        let reservations: Vec<_> = (0..3).map(|_| load.reserve_lane(LaneKind::Write, LANE_SPILL_BYTES / 2)).collect();
         assert_eq!(Vec::from_iter(reservations.iter().map(|reservation| reservation.lane)), [0, 0, 1]);
-        assert_eq!(usize::from(load.reserve_read_lane(1).lane), READ_LANE);
+        assert_eq!(load.reserve_lane(LaneKind::Read, 1).lane, WRITE_LANE_COUNT);
         drop(reservations);
-        assert_eq!((load.estimate_load_bytes(), load.reserve_lane(1).lane), (0, 0));
+        assert_eq!((load.estimate_load_bytes(), load.reserve_lane(LaneKind::Write, 1).lane), (0, 0));
     }
 }

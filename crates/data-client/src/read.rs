@@ -3,6 +3,7 @@
 mod decoder;
 mod decoding;
 mod fragments;
+mod locations;
 mod selection;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -21,11 +22,12 @@ use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
 pub use self::decoding::{FragmentSource, concatenate_chunks, decode_ranges};
+pub use self::locations::CodedLocations;
 use self::selection::{Piece, Selection};
 use crate::client::{Destination, REPLY_TIMEOUT, create_backoff};
 use crate::error::Failure;
 use crate::link::LinkCall;
-use crate::load::LaneReservation;
+use crate::load::{LaneKind, LaneReservation};
 use crate::{CodedReadError, DataError, StorageClient};
 
 /// A read without a reply for this long is also sent to the next member, once it has the client's `hedge_turn`.
@@ -61,13 +63,18 @@ impl ReadResult {
     }
 }
 
+/// Returns the longest range around `offset` that one request can carry.
+pub fn get_request_window(layout: Layout, offset: u64) -> Range<u64> {
+    let stripe = layout.get_stripe_range(offset);
+    let start = offset - (offset - stripe.start) % MAX_EXTENT_BYTES;
+    start..stripe.end.min(start + MAX_EXTENT_BYTES)
+}
+
 /// Splits `range` at block boundaries into ranges that one request can carry.
 pub fn split_into_requests(layout: Layout, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     let mut start = range.start;
     std::iter::from_fn(move || {
-        let stripe = layout.get_stripe_range(start);
-        let extent_end = start - (start - stripe.start) % MAX_EXTENT_BYTES + MAX_EXTENT_BYTES;
-        let piece = start..range.end.min(stripe.end).min(extent_end);
+        let piece = start..range.end.min(get_request_window(layout, start).end);
         start = piece.end;
         (!piece.is_empty()).then_some(piece)
     })
@@ -100,7 +107,7 @@ impl ReadTarget {
 /// The reason why trying the members of one configuration, and then the holders, has no result.
 enum RoundFailure {
     Permanent(DataError),
-    /// The fragments of a selected extent may have been released.
+    /// The configuration has changed, or the fragments of a selected extent may have been released.
     Outdated,
     Unavailable,
     Unreachable,
@@ -135,19 +142,13 @@ impl StorageClient {
     }
 
     async fn read_target(&self, target: ReadTarget) -> Result<ReadResult, DataError> {
-        let group = target.layout.get_group(target.offset, self.get_routing(Epoch(0)).await.routes.len() as u32);
         let mut backoff = create_backoff();
         let (mut unreadable_round_count, mut deadline) = (0, None);
         let mut failures = DecodingFailures::default();
         while unreadable_round_count < MAX_UNREADABLE_ROUND_COUNT {
-            let (map, route) = self.wait_for_route(group).await;
             let mut target = target;
             target.reader.saved_generation.take_if(|_| failures.needs_confirmation);
-            let selection = tokio::select! {
-                biased;
-                selection = self.read_from_members(&map, route, target) => selection,
-                () = self.wait_for_route_change(group, route) => continue,
-            };
+            let (epoch, selection) = self.select_extents(target).await;
             // A group with too few members may answer only under the lease.
             failures.needs_confirmation = false;
             match async { self.complete_selection(selection?, target, &mut failures).await }.await {
@@ -163,9 +164,20 @@ impl StorageClient {
                 }
                 Err(RoundFailure::Unavailable) => {}
             }
-            self.wait_before_retry(map.epoch, &mut backoff).await;
+            self.wait_before_retry(epoch, &mut backoff).await;
         }
         Err(DataError::Unreadable)
+    }
+
+    /// Tries the members of the group's current configuration. It also returns the epoch that it used.
+    async fn select_extents(&self, target: ReadTarget) -> (Epoch, Result<Selection, RoundFailure>) {
+        let group = target.layout.get_group(target.offset, self.get_routing(Epoch(0)).await.routes.len() as u32);
+        let (map, route) = self.wait_for_route(group).await;
+        tokio::select! {
+            biased;
+            selection = self.read_from_members(&map, route, target) => (map.epoch, selection),
+            () = self.wait_for_route_change(group, route) => (map.epoch, Err(RoundFailure::Outdated)),
+        }
     }
 
     /// Adds the bytes of the coded extents to `selection`. After a failure, the whole read must be repeated.
@@ -273,7 +285,7 @@ impl StorageClient {
         let request =
             Read { fence, layout, offset, length: length as u32, may_redirect, omit_payload, saved_generation };
         let load = self.get_load(destination.server_id);
-        let reservation = load.reserve_read_lane(length);
+        let reservation = load.reserve_lane(LaneKind::Read, length);
         let mut call = self.start_read_call(destination, &reservation, &request)?;
         let Reply { response, payload } = self.receive_reply(&mut call, REPLY_TIMEOUT).await?;
         load.record_backfill_state(response.is_backfilling);

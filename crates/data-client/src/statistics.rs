@@ -11,6 +11,8 @@ pub struct Statistics {
     pub resent_write_count: u64,
     /// Payload bytes of those attempts, and of repeated puts.
     pub resent_bytes: u64,
+    /// Connections that were replaced because they were far slower than the others.
+    pub replaced_connection_count: u64,
     /// Requests for the routing map that went to the map service instead of a storage server.
     pub map_service_request_count: u64,
     /// Bytes that were saved.

@@ -25,6 +25,7 @@ use self::ordering::{Footprint, WriteOrder};
 use self::retry::{Retry, RetryState};
 use crate::client::{Destination, REPLY_TIMEOUT, create_backoff};
 use crate::error::Failure;
+use crate::load::LaneKind;
 use crate::routing::get_route;
 use crate::{DataError, StorageClient};
 
@@ -111,6 +112,11 @@ impl Writer {
             (task.observer)(WriteEvent::Finished(result));
             send_start_signals(writer.shared.order.lock().remove_write(request_id));
         });
+    }
+
+    /// Returns whether a write of `payload_bytes` that is not shared would be coded now.
+    pub fn is_coded_length(&self, payload_bytes: u64) -> bool {
+        self.shared.is_coded_length(payload_bytes)
     }
 
     /// Returns the ranges of the [`WriteData::Zeros`] writes that clear `range`: at most one for each group.
@@ -321,21 +327,17 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
             (None, Some(descriptor)) => (WriteContent::Coded(Arc::new(descriptor)), Payload::default()),
             (None, None) => (self.write.content.clone(), self.write.chunks.iter().cloned().collect()),
         };
-        let (server_id, payload_bytes) = (route.members[0], payload.len() as u64);
-        let load = client.get_load(server_id);
-        let window = load.acquire_write_window(payload_bytes).await;
-        let relay_window = client.shared.links.get_link(server_id).acquire_relay_window(payload_bytes).await;
-        let reservation = load.reserve_lane(payload_bytes);
-        let mut call = {
+        let server_id = route.members[0];
+        let window = client.get_load(server_id).acquire_write_window(payload.len() as u64).await;
+        let (shared, group) = (self.shared, self.write.group);
+        let build_request = |destination: Destination<'_>| {
             // The epoch may have risen during the wait for the window. The map must still name this primary.
-            let map = client.shared.routing.get_map();
-            if get_route(&map, self.write.group) != Some(route) {
+            if get_route(destination.map, group) != Some(route) {
                 return Err(Failure::Refused(Refusal::Unavailable));
             }
-            let destination = Destination { map: &map, server_id };
-            let fence = destination.build_fence(Some(self.shared.session_id));
-            let lowest_unsaved_request_id = self.shared.order.lock().get_lowest_unsaved_request_id();
-            let request = Write {
+            let fence = destination.build_fence(Some(shared.session_id));
+            let lowest_unsaved_request_id = shared.order.lock().get_lowest_unsaved_request_id();
+            Ok(Write {
                 fence,
                 request_id,
                 lowest_unsaved_request_id,
@@ -343,12 +345,11 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
                 generation,
                 shared_write_time,
                 offset,
-                content,
-            };
-            client.start_call(destination, reservation.lane, &request, payload)?
+                content: content.clone(),
+            })
         };
-        let mut stage = client.receive_reply(&mut call, REPLY_TIMEOUT).await?.response;
-        drop((window, relay_window, reservation));
+        let (mut stage, mut call) = client.send_on_lane((server_id, LaneKind::Write), payload, build_request).await?;
+        drop(window);
         self.record_acknowledgement();
         while stage != WriteStage::Saved {
             stage = client.receive_reply(&mut call, REPLY_TIMEOUT).await?.response;

@@ -61,6 +61,8 @@ pub enum Safeguard {
     WholeReadRetry,
     /// The repetition of such a read is confirmed, also under a lease.
     ConfirmedReadRetry,
+    /// A client discards its cached descriptors whenever it discards the cached data of their range.
+    DescriptorCacheScope,
     /// A former member is released only when three members are complete.
     ReleaseRule,
     /// The status counts the copies of data that was written before a group's last release.

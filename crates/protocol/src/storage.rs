@@ -172,7 +172,7 @@ pub struct Read {
     pub length: u32,
     /// Whether the member may answer with [`Refusal::Redirect`].
     pub may_redirect: bool,
-    /// Whether the reply has no payload, because the sender only looks for holes.
+    /// Whether the reply has no payload, because the sender only looks for holes or coded extents.
     pub omit_payload: bool,
     /// The file's generation, if every returned write to it is saved: the sender's lease excludes other writers, and it
     /// has no unsaved write. The fence's epoch is then at least that of every save.
@@ -193,7 +193,7 @@ pub struct ReadResponse {
     /// Number of bytes of the range that lie outside holes.
     #[serde(with = "epochfs_types::since_v2")]
     pub stored_bytes: u64,
-    /// The parts of the range that the reader must fetch from holders. It is empty with [`Read::omit_payload`].
+    /// The parts of the range that the reader must fetch from holders.
     ///
     /// The payload omits their ranges: it is the concatenation of all other bytes, and `checksums` treats it as
     /// contiguous from the read's offset.

@@ -157,7 +157,7 @@ impl Reader {
         }
         let (selection, data) = result.ok_or(Refusal::Unavailable)??;
         self.node.metrics.client_read_bytes.inc_by(data.len() as u64);
-        let coded_extents = if read.omit_payload { Vec::new() } else { selection.list_coded_extents() };
+        let coded_extents = selection.list_coded_extents();
         let response = ReadResponse {
             checksums: match coded_extents.is_empty() {
                 true => selection.collect_checksums(read.offset, &data),

@@ -87,11 +87,19 @@ impl ConnectionState {
         Ok(call_id)
     }
 
+    /// Removes the request from the outbox, and returns whether it was still there.
+    fn remove_unsent_request(&self, call_id: u64) -> bool {
+        let is_unsent = self.outbox.remove_request(call_id).is_some();
+        if is_unsent {
+            let mut table = self.table.lock();
+            table.unanswered_count = table.unanswered_count.saturating_sub(1);
+        }
+        is_unsent
+    }
+
     fn abandon_call(&self, call_id: u64) {
-        let unsent_frame = self.outbox.remove_request(call_id);
-        let mut table = self.table.lock();
-        table.unanswered_count = table.unanswered_count.saturating_sub(unsent_frame.is_some().into());
-        table.calls.remove(&call_id);
+        self.remove_unsent_request(call_id);
+        self.table.lock().calls.remove(&call_id);
     }
 
     fn poll_reply(&self, call_id: u64, context: &Context<'_>) -> Poll<Result<ReceivedFrame, TransportError>> {
@@ -251,6 +259,11 @@ impl Channel {
         Ok(reply.response)
     }
 
+    /// Makes the next call open a new connection. The current one is closed when its calls have been dropped.
+    pub fn retire_connection(&self) {
+        self.0.connection.lock().take();
+    }
+
     /// Starts to open the connection if there is none, so that a later call needs no handshake.
     pub(crate) fn open_connection(&self) {
         let mut current_connection = self.0.connection.lock();
@@ -318,6 +331,11 @@ impl<M: Method> Call<M> {
     /// After the final reply it returns [`TransportError::Abandoned`].
     pub async fn receive_reply(&mut self) -> Result<Reply<M::Response>, TransportError> {
         poll_fn(|context| self.poll_reply(context)).await
+    }
+
+    /// Cancels the request if none of it has been sent, and returns whether it did. The call must then be dropped.
+    pub fn withdraw_request(&mut self) -> bool {
+        self.state.as_ref().is_ok_and(|(connection, call_id)| connection.state.remove_unsent_request(*call_id))
     }
 
     /// The polling form of [`Self::receive_reply`].

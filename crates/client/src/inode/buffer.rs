@@ -6,20 +6,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use epochfs_data_client::WriteData;
 use epochfs_types::Epoch;
-use tokio::sync::OwnedSemaphorePermit;
 
 use crate::extent_map::{ExtentMap, slice_chunks};
-
-/// Buffered writes are sent once they use this much of the write buffer.
-const FLUSH_THRESHOLD_BYTES: usize = 1 << 20;
-/// The threshold for writes that cover less than half of their span, and so need several requests.
-const SCATTERED_FLUSH_THRESHOLD_BYTES: usize = 4 << 20;
+use crate::unsent_writes::UnsentWrites;
 
 /// The writes that were buffered and not sent, and those that were sent and have not finished.
 #[derive(Default)]
 pub(super) struct WriteBuffer {
-    dirty: ExtentMap,
-    dirty_permit: Option<OwnedSemaphorePermit>,
+    pub unsent: UnsentWrites,
     /// By write index: the client's epoch at the start, and the data unless reads can get it from the servers.
     in_flight: BTreeMap<u64, (Epoch, Option<WriteData>)>,
     next_write_index: u64,
@@ -29,27 +23,11 @@ pub(super) struct WriteBuffer {
 }
 
 impl WriteBuffer {
-    /// Buffers `chunks` at `range`, and returns whether enough has accumulated to send it.
-    pub fn add_dirty(&mut self, range: Range<u64>, chunks: &[Bytes], permit: OwnedSemaphorePermit) -> bool {
-        self.dirty.insert_chunks(range.start, chunks, &range);
+    /// Adds a new buffered write to the overlays of the running reads.
+    pub fn update_overlays(&mut self, offset: u64, chunks: &[Bytes]) {
         for (read_range, overlay) in self.overlays.values_mut() {
-            overlay.insert_chunks(range.start, chunks, read_range);
+            overlay.insert_chunks(offset, chunks, read_range);
         }
-        let dirty_permit = match &mut self.dirty_permit {
-            Some(dirty_permit) => {
-                dirty_permit.merge(permit);
-                dirty_permit
-            }
-            None => self.dirty_permit.insert(permit),
-        };
-        let used_bytes = dirty_permit.num_permits();
-        let is_scattered = self.dirty.get_span_bytes() / 2 > used_bytes as u64;
-        used_bytes >= if is_scattered { SCATTERED_FLUSH_THRESHOLD_BYTES } else { FLUSH_THRESHOLD_BYTES }
-    }
-
-    /// Removes the buffered writes, and returns them with their share of the write buffer.
-    pub fn take_dirty(&mut self) -> Option<(ExtentMap, OwnedSemaphorePermit)> {
-        Some((std::mem::take(&mut self.dirty), self.dirty_permit.take()?))
     }
 
     /// Records that a write was sent, and returns its index.
@@ -78,7 +56,7 @@ impl WriteBuffer {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.dirty.is_empty() && self.in_flight.is_empty()
+        self.unsent.is_empty() && self.in_flight.is_empty()
     }
 
     /// Starts an overlay of the unsaved bytes in `range`, unless they cover all of it and can be returned as they are.
@@ -89,7 +67,7 @@ impl WriteBuffer {
         for data in self.in_flight.values().filter_map(|(_, data)| data.as_ref()) {
             insert_write(&mut overlay, data, &range);
         }
-        overlay.insert_from(&self.dirty, &range);
+        self.unsent.copy_range(&range, &mut overlay);
         if overlay.get_byte_count() == range.end - range.start {
             return Ok(overlay.into_chunks());
         }
@@ -117,15 +95,19 @@ fn insert_write(overlay: &mut ExtentMap, data: &WriteData, read_range: &Range<u6
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use tokio::sync::Semaphore;
+    use epochfs_map::Layout;
+    use epochfs_types::DataId;
+    use futures::FutureExt;
 
     use super::*;
+    use crate::write_budget::WriteBudget;
 
     fn add_dirty(buffer: &mut WriteBuffer, offset: u64, text: &'static str) {
-        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-        buffer.add_dirty(offset..offset + text.len() as u64, &[text.into()], permit);
+        let (budget, length, chunks) = (WriteBudget::new(1 << 20), text.len() as u64, [text.into()]);
+        let share = budget.mark_unsent(budget.reserve_share(length).now_or_never().unwrap());
+        let layout = Layout { data_id: DataId(1), stripe_size_bytes: 1 << 20 };
+        buffer.update_overlays(offset, &chunks);
+        assert!(buffer.unsent.add_write((layout, 0), (offset..offset + length, &chunks), share, &budget).is_empty());
     }
 
     fn begin_write(buffer: &mut WriteBuffer, bounds: &[(u64, u64)], texts: &[&'static str]) -> u64 {
@@ -134,23 +116,6 @@ mod tests {
             Epoch(1),
             Some(WriteData::Chunks { ranges, chunks: texts.iter().copied().map(Bytes::from).collect() }),
         )
-    }
-
-    #[test]
-    fn scattered_writes_accumulate_longer_than_adjacent_ones() {
-        let count_writes_until_flush = |stride_bytes: u64| {
-            let (mut buffer, data) = (WriteBuffer::default(), Bytes::from(vec![1; 1 << 16]));
-            let budget = Arc::new(Semaphore::new(1 << 30));
-            (1..).find(|index| {
-                let permit = budget.clone().try_acquire_many_owned(1 << 16).unwrap();
-                buffer.add_dirty(
-                    index * stride_bytes..index * stride_bytes + (1 << 16),
-                    std::slice::from_ref(&data),
-                    permit,
-                )
-            })
-        };
-        assert_eq!([1 << 16, 1 << 18].map(count_writes_until_flush), [Some(16), Some(64)]);
     }
 
     #[test]
@@ -169,7 +134,7 @@ mod tests {
         let read_index = buffer.begin_read(0..4).unwrap_err();
         buffer.finish_write(write_index);
         add_dirty(&mut buffer, 1, "bbbb");
-        buffer.take_dirty();
+        buffer.unsent.take_all();
         assert!(buffer.is_empty());
         assert_eq!(buffer.finish_read(read_index).into_chunks().concat(), b"abbb");
     }

@@ -7,17 +7,14 @@ use bytes::Bytes;
 use epochfs_data_client::{DataError, ReadResult, Reader, split_into_requests};
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::Lease;
-use epochfs_runtime::{record_coverage, start_task};
-use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use epochfs_runtime::record_coverage;
+use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Inode, split_range};
+use super::Inode;
 use crate::Error;
 use crate::extent_map::{ExtentMap, get_total_length, slice_chunks};
-use crate::read_ahead::{PREFETCH_UNIT_BYTES, ReadPlan};
-use crate::read_cache::{Entries, Fetch};
+use crate::read_ahead::ReadPlan;
 
-/// Cached ranges are aligned to this, so that tiny reads do not each need a request.
-const CACHE_ALIGNMENT_BYTES: u64 = 4096;
 /// Upper limit of the requests that one uncached read has in flight.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 16;
 
@@ -85,56 +82,6 @@ impl Inode {
         Ok(extents)
     }
 
-    /// Requests what the cache lacks of `range` and of the read-ahead window, and returns the entries of `range`.
-    fn start_fetches(&self, layout: Layout, size: u64, range: &Range<u64>, plan: &ReadPlan) -> Vec<(u64, Fetch)> {
-        let window = range.start..range.end.max(plan.prefetch_end);
-        let aligned_window =
-            window.start - window.start % CACHE_ALIGNMENT_BYTES..window.end.next_multiple_of(CACHE_ALIGNMENT_BYTES);
-        let reader = self.get_reader();
-        let mut entries = self.session.resources.read_cache.lock_entries();
-        let mut gaps = entries.list_gaps(self.id, aligned_window.start..aligned_window.end.min(size));
-        // The alignment only widens a request that is needed anyway.
-        gaps.retain(|gap| gap.start < window.end && gap.end > window.start);
-        let mut new_fetches = self.fill_gaps(&mut entries, layout, reader, gaps);
-        for record in plan.records.iter().filter(|record| record.start < size) {
-            let gaps = entries.list_gaps(self.id, record.start..record.end.min(size));
-            new_fetches.extend(self.fill_gaps(&mut entries, layout, reader, gaps));
-        }
-        let fetches = entries.use_range(self.id, range.clone());
-        if plan.is_scan {
-            entries.remove_consumed(self.id, range.clone());
-        }
-        entries.evict_excess();
-        drop(entries);
-        new_fetches.into_iter().for_each(|fetch| drop(fetch.now_or_never()));
-        fetches
-    }
-
-    /// Returns the new entries, which have not been started.
-    fn fill_gaps(
-        &self,
-        entries: &mut Entries<Fetch>,
-        layout: Layout,
-        reader: Reader,
-        gaps: Vec<Range<u64>>,
-    ) -> Vec<Fetch> {
-        let insert_fetch = |piece: Range<u64>| {
-            let (session, request_range) = (self.session.clone(), piece.clone());
-            let read = async move {
-                let result = session.resources.storage.read(layout, request_range, reader).await;
-                Ok(session.observe_result(result)?.chunks.into())
-            };
-            let fetch = future::lazy(move |_| start_task(read)).flatten().boxed().shared();
-            entries.insert_entry(self.id, piece, fetch.clone());
-            fetch
-        };
-        gaps.into_iter()
-            .flat_map(|gap| split_into_requests(layout, gap))
-            .flat_map(split_into_fetches)
-            .map(insert_fetch)
-            .collect()
-    }
-
     /// Reads while other clients may write, extend or shrink the file.
     ///
     /// A hole counts as zeros only if the file was known to extend beyond it *before* the read, and at the read's epoch.
@@ -183,11 +130,6 @@ impl Inode {
         let reads = stream::iter(split_into_requests(layout, range)).map(read_piece);
         self.session.observe_result(reads.buffered(MAX_CONCURRENT_REQUEST_COUNT).try_collect().await)
     }
-}
-
-/// Splits a long request, so that the members of its group send the parts in parallel.
-fn split_into_fetches(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    split_range(range, PREFETCH_UNIT_BYTES)
 }
 
 /// Returns the offset up to which `results`, which start at `offset`, hold file data or holes inside the file.

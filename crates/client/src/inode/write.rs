@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_data_client::{DataError, WriteData, WriteEvent, WriteTarget, split_into_requests};
@@ -20,12 +19,9 @@ use crate::Error;
 use crate::extent_map::{get_total_length, slice_chunks};
 use crate::request_batching::build_requests;
 use crate::session::run_to_completion;
+use crate::unsent_writes::Batch;
+use crate::write_budget::{FLUSH_CHECK_INTERVAL, WRITE_OVERHEAD_BYTES};
 use crate::write_pattern::WritePattern;
-
-/// Longest time for which a write stays buffered.
-const FLUSH_DELAY: Duration = Duration::from_millis(100);
-/// The share of the write buffer that each write takes besides its data, which limits the number of tiny writes.
-const WRITE_OVERHEAD_BYTES: u64 = 512;
 
 /// How a request has ended.
 enum WriteOutcome {
@@ -80,10 +76,10 @@ impl Inode {
             return Ok(());
         }
         let starts_beyond_end = offset > self.get_latest_size() && self.check_errors(known_error_count).is_ok();
-        let (prediction, is_sparse) = {
+        let (previous_end_offset, prediction, is_sparse) = {
             let mut pattern = pattern.lock();
             pattern.is_sparse |= starts_beyond_end;
-            (pattern.record_write(range.clone()), pattern.is_sparse)
+            (pattern.get_end_offset(), pattern.record_write(range.clone()), pattern.is_sparse)
         };
         let predecessors = (!is_sparse).then_some(Predecessors { known_error_count, query_epoch: None });
         loop {
@@ -94,7 +90,7 @@ impl Inode {
                 Lease::Uncached | Lease::Read if !self.session.resources.options.buffer_shared_writes => {
                     return self.write_unbuffered(offset, chunks, predecessors).await;
                 }
-                _ => return self.write_buffered(offset, chunks).await,
+                _ => return self.write_buffered(offset, chunks, previous_end_offset).await,
             }
             let is_claim_worthwhile = pattern.lock().record_claim();
             if !is_claim_worthwhile || !self.claim_ranges(prediction, range.end).await? {
@@ -151,7 +147,7 @@ impl Inode {
             let predecessors = Some(Predecessors { known_error_count: self.get_error_count(), query_epoch });
             let (contents, size) = self.resolve_size().await?;
             if self.get_lease() == Lease::Exclusive {
-                return self.write_buffered(size, chunks).await.map(|()| size);
+                return self.write_buffered(size, chunks, size).await.map(|()| size);
             }
             let mut pieces = self.split_into_pieces(size, chunks)?;
             let piece_count = pieces.len();
@@ -178,53 +174,67 @@ impl Inode {
         split_range(range, self.session.resources.get_segment_bytes()).filter(|part| !part.is_empty())
     }
 
-    /// Waits for the share of the write buffer that a write of `range` needs.
-    async fn reserve_buffer(self: &Arc<Self>, range: &Range<u64>) -> OwnedSemaphorePermit {
+    /// `previous_end_offset` is the end of the same open file's previous write.
+    async fn write_buffered(
+        self: &Arc<Self>,
+        offset: u64,
+        chunks: &[Bytes],
+        mut previous_end_offset: u64,
+    ) -> Result<(), Error> {
         let budget = &self.session.resources.write_budget;
-        let byte_count = (range.end - range.start + WRITE_OVERHEAD_BYTES) as u32;
-        if let Ok(permit) = budget.clone().try_acquire_many_owned(byte_count) {
-            return permit;
-        }
-        self.flush_dirty(&mut self.state.lock());
-        budget.clone().acquire_many_owned(byte_count).await.expect("the budget is never closed")
-    }
-
-    async fn write_buffered(self: &Arc<Self>, offset: u64, chunks: &[Bytes]) -> Result<(), Error> {
         for segment in self.split_into_segments(get_write_range(offset, chunks)?) {
-            let permit = self.reserve_buffer(&segment).await;
+            let length = segment.end - segment.start;
+            let permit = budget.reserve_share(length).await;
             self.session.wait_valid().await?;
             let (segment_chunks, time) = (slice_chunks(offset, chunks, &segment), self.session.estimate_service_time());
             let mut state = self.state.lock();
             let (contents, durability) = (state.size.bounds.contents, get_durability(state.lease));
             state.size.record_end_offset(contents, segment.end, durability);
-            state.size.record_change(segment.end - segment.start, time);
-            if state.buffer.add_dirty(segment, &segment_chunks, permit) {
-                self.flush_dirty(&mut state);
-            } else if !std::mem::replace(&mut state.has_flush_timer, true) {
-                self.start_flush_timer();
+            state.size.record_change(length, time);
+            state.buffer.update_overlays(segment.start, &segment_chunks);
+            let position = (contents.layout, std::mem::replace(&mut previous_end_offset, segment.end));
+            for batch in
+                state.buffer.unsent.add_write(position, (segment, &segment_chunks), budget.mark_unsent(permit), budget)
+            {
+                self.send_batch(&mut state, batch);
             }
+            if state.flush_timer.is_none() && !state.buffer.unsent.is_empty() {
+                self.start_flush_timer(&mut state);
+            }
+            state.flush_timer.iter_mut().for_each(|timer| timer.record_write(length));
         }
         Ok(())
     }
 
-    fn start_flush_timer(self: &Arc<Self>) {
+    fn start_flush_timer(self: &Arc<Self>, state: &mut State) {
+        state.flush_timer = Some(Default::default());
         let inode = Arc::downgrade(self);
         spawn(async move {
-            tokio::time::sleep(FLUSH_DELAY).await;
-            if let Some(inode) = inode.upgrade() {
-                let mut state = inode.state.lock();
-                state.has_flush_timer = false;
-                inode.flush_dirty(&mut state);
+            loop {
+                tokio::time::sleep(FLUSH_CHECK_INTERVAL).await;
+                let Some(inode) = inode.upgrade() else { return };
+                let (mut state, budget) = (inode.state.lock(), &inode.session.resources.write_budget);
+                let is_empty = state.buffer.unsent.is_empty();
+                if state.flush_timer.take_if(|timer| is_empty || timer.check_expiry(budget)).is_some() {
+                    return inode.flush_dirty(&mut state);
+                }
             }
         });
     }
 
-    /// Sends the buffered writes.
+    /// Sends all buffered writes.
     pub(super) fn flush_dirty(self: &Arc<Self>, state: &mut State) {
-        let Some((dirty, mut permit)) = state.buffer.take_dirty() else { return };
+        for batch in state.buffer.unsent.take_all() {
+            self.send_batch(state, batch);
+        }
+    }
+
+    fn send_batch(self: &Arc<Self>, state: &mut State, Batch { extents, mut permit }: Batch) {
         let target = build_target(state.size.bounds.contents, state, state.size.get_last_change_time());
         let epoch = self.session.resources.storage.get_epoch();
-        for data in build_requests(target.layout, dirty) {
+        let is_coded =
+            target.shared_write_time.is_none() && self.session.writer.is_coded_length(extents.get_byte_count());
+        for data in build_requests(target.layout, extents, is_coded) {
             let share: u64 = data.get_ranges().iter().map(|range| range.end - range.start + WRITE_OVERHEAD_BYTES).sum();
             let mut request_permit = permit.split(permit.num_permits().min(share as usize));
             let (write_index, span) = (state.buffer.begin_write(epoch, Some(data.clone())), data.get_span());
@@ -280,7 +290,7 @@ impl Inode {
             let piece_count = 1 + later_pieces.iter().take_while(|piece| piece.end <= known_size).count();
             let mut acknowledgements = Vec::new();
             for piece in &pieces[..piece_count] {
-                let permit = self.reserve_buffer(piece).await;
+                let permit = self.session.resources.write_budget.reserve_share(piece.end - piece.start).await;
                 let data =
                     WriteData::Chunks { ranges: vec![piece.clone()], chunks: slice_chunks(offset, chunks, piece) };
                 acknowledgements.push(self.write_through(contents, data, Some(permit), predecessors));
@@ -352,7 +362,7 @@ impl Inode {
         state.buffer.finish_write(write_index);
         // Reads stop overlaying the write now, and the cache may hold older bytes.
         if state.lease >= Lease::Read {
-            self.session.resources.read_cache.lock_entries().invalidate_range(self.id, range.clone());
+            self.session.resources.read_cache.invalidate_range(self.id, range.clone());
         }
         match outcome {
             WriteOutcome::Saved(contents) => state.size.record_end_offset(contents, range.end, Durability::Stable),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochfs_client::{Client, ClientOptions, File};
 use epochfs_protocol::admin::{ChangeServers, ServerChange};
+use epochfs_protocol::coding::SetCoding;
 use epochfs_protocol::metadata::{ATTEMPT_TIMEOUT, EvictClient, ListClients};
 use epochfs_protocol::{LeaderResponse, Method, Role};
 use epochfs_runtime::{DirectoryDisk, Disk, Task, listen, spawn_owned};
@@ -170,6 +171,13 @@ impl Cluster {
 
     pub async fn connect_with_options(&self, options: ClientOptions) -> Client {
         Client::connect(self.create_endpoint(Role::Client), options).await.unwrap()
+    }
+
+    /// Returns a client that codes all buffered writes of at least 4 KiB.
+    pub async fn connect_coding_client(&self) -> Client {
+        let request = SetCoding { is_enabled: Some(true), ..Default::default() };
+        self.call_service(&self.options.map_addresses, &request).await.unwrap();
+        self.connect_with_options(ClientOptions { min_coded_write_bytes: 4096, ..self.options.clone() }).await
     }
 
     pub async fn drain_server(&self, name: &str) {

@@ -52,7 +52,7 @@ async fn apply_random_operation(file: &File, model: &mut Vec<u8>, random: &mut S
 }
 
 /// Lets `clients` take turns on one file, which each closes and opens again at random.
-async fn check_against_model(cluster: &Cluster, clients: &[Client], needs_sync_between_clients: bool) {
+pub async fn check_against_model(cluster: &Cluster, clients: &[Client], needs_sync_between_clients: bool) {
     let (mut random, mut model) = (SmallRng::seed_from_u64(clients.len() as u64), Vec::new());
     let mut files = Vec::from_iter(clients.iter().map(|_| None));
     for turn in 0..60 {

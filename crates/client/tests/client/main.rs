@@ -1,6 +1,7 @@
 //! Tests of the client library against a cluster in the same process.
 
 mod cluster;
+mod coding;
 mod data;
 mod invalidations;
 mod locks;

@@ -193,16 +193,33 @@ impl Decoder {
     pub fn assemble_ranges(&mut self) -> Result<Option<Vec<Vec<Bytes>>>, CodedReadError> {
         while let Some(needed_parts) = self.collect_needed_parts() {
             match self.targets.iter().map(|target| self.assemble_target(target, &needed_parts)).collect() {
-                Ok(chunks) => return Ok(Some(chunks)),
+                Ok(range_chunks) => return Ok(Some(self.release_unused_bytes(range_chunks))),
                 Err(corrupt_indexes) => self.discard_corrupt_parts(corrupt_indexes)?,
             }
         }
         Ok(None)
     }
 
+    /// Copies a result that is less than half of the buffers that it would keep, because caches count only its length.
+    fn release_unused_bytes(&self, range_chunks: Vec<Vec<Bytes>>) -> Vec<Vec<Bytes>> {
+        let recovered_bytes = self.get_recovery_range().len();
+        let needed_sources = self.sources.iter().filter(|source| source.needed_range.is_some());
+        let buffer_bytes: usize =
+            needed_sources.map(|source| source.part.as_ref().map_or(recovered_bytes, |part| part.data.len())).sum();
+        if range_chunks.iter().flatten().map(Bytes::len).sum::<usize>() >= buffer_bytes / 2 {
+            return range_chunks;
+        }
+        range_chunks.iter().map(|chunks| vec![chunks.concat().into()]).collect()
+    }
+
+    /// Returns the offsets that enclose all missing ranges.
+    fn get_recovery_range(&self) -> Range<usize> {
+        enclose_ranges(self.sources.iter().map(Source::get_missing_range)).unwrap_or_default()
+    }
+
     /// Returns the needed range of each fragment, and recovers those that were not received.
     fn collect_needed_parts(&self) -> Option<Vec<Bytes>> {
-        let recovery_range = enclose_ranges(self.sources.iter().map(Source::get_missing_range)).unwrap_or_default();
+        let recovery_range = self.get_recovery_range();
         let mut recovered_parts = Vec::new().into_iter();
         if !recovery_range.is_empty() {
             let inputs = Vec::from_iter(self.sources.iter().map(|source| source.get_bytes(&recovery_range)));

@@ -14,12 +14,20 @@ use tokio::time::{Instant, sleep};
 use super::decoding::{FragmentSource, decode_ranges, reject_descriptor};
 use crate::client::{Destination, REPLY_TIMEOUT};
 use crate::error::Failure;
+use crate::load::LaneKind;
 use crate::{CodedReadError, DataError, StorageClient};
 
 /// After this time without a reply, a read decodes from other fragments, if [`Holders::wait_for_hedge`] allows it.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// Time after a read that needed parity for which further ones are expected.
+const RECOVERY_MEMORY: Duration = Duration::from_secs(5);
 
 impl StorageClient {
+    /// Returns whether a recent read has needed parity.
+    pub fn has_recently_decoded(&self) -> bool {
+        self.shared.last_recovery_time.lock().is_some_and(|time| time.elapsed() < RECOVERY_MEMORY)
+    }
+
     /// Calls [`decode_ranges`] with this client's connections. It repeats a request only after a refusal of its epoch.
     pub async fn read_coded_ranges(
         &self,
@@ -78,6 +86,7 @@ impl FragmentSource for Holders<'_> {
     }
 
     fn record_recovery(&self, awaited_indexes: &[usize]) {
+        *self.client.shared.last_recovery_time.lock() = Some(Instant::now());
         self.client.update_statistics(|statistics| statistics.decoded_read_count += 1);
         for index in awaited_indexes.iter().filter(|_| self.start_time.elapsed() >= HEDGE_DELAY) {
             self.client.get_load(self.descriptor.receipts[*index].server_id).record_unanswered_read(self.start_time);
@@ -88,7 +97,7 @@ impl FragmentSource for Holders<'_> {
         let Self { client, descriptor, session_id, .. } = *self;
         let (key, receipt) = (descriptor.get_fragment_key(index), descriptor.receipts[index]);
         let (offset, length, load) = (range.start as u32, range.len() as u32, client.get_load(receipt.server_id));
-        let reservation = load.reserve_read_lane(length.into());
+        let reservation = load.reserve_lane(LaneKind::Read, length.into());
         loop {
             let map = client.get_routing(receipt.epoch).await;
             if !map.servers.contains_key(&receipt.server_id) {

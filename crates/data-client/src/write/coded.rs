@@ -54,6 +54,8 @@ pub(super) struct CodedWrite {
     fragments: Arc<[EncodedFragment]>,
     holder_ids: Vec<ServerId>,
     states: Vec<PutState>,
+    /// The epoch of the group's configuration, below which the primary refuses receipts.
+    route_epoch: Epoch,
     has_used_spare: bool,
     refusal_count: u32,
 }
@@ -78,6 +80,7 @@ impl CodedWrite {
             fragments,
             states: holder_ids.iter().map(|_| PutState::Unsent).collect(),
             holder_ids,
+            route_epoch: Epoch(0),
             has_used_spare: false,
             refusal_count: 0,
         })
@@ -150,14 +153,14 @@ impl CodedWrite {
 
     /// Replaces the holders and expires the receipts that are unsuitable in `map`. Returns its epoch.
     fn apply_map(&mut self, map: &RoutingMap) -> Result<Epoch, CodingError> {
-        let route_epoch = get_route(map, self.descriptor.group).map_or(Epoch(0), |route| route.epoch);
+        self.route_epoch = get_route(map, self.descriptor.group).map_or(Epoch(0), |route| route.epoch);
         for index in 0..self.states.len() {
             if !map.placement.is_eligible(self.holder_ids[index]) {
                 record_coverage("coded write: holder became ineligible");
                 self.replace_holder(index)?;
             }
             match self.states[index] {
-                PutState::Stored(receipt) if receipt.epoch < route_epoch => self.states[index] = PutState::Expired,
+                PutState::Stored(receipt) => self.record_receipt(index, receipt),
                 // Without a spare, the put takes the link's relay.
                 PutState::Unsent
                     if self.client.is_cut_off(self.holder_ids[index]) && self.find_spare(index).is_some() =>
@@ -171,10 +174,15 @@ impl CodedWrite {
         Ok(map.epoch)
     }
 
+    fn record_receipt(&mut self, index: usize, receipt: Receipt) {
+        self.states[index] =
+            if receipt.epoch < self.route_epoch { PutState::Expired } else { PutState::Stored(receipt) };
+    }
+
     fn apply_result(&mut self, index: usize, result: Result<Receipt, Failure>) -> Result<(), CodingError> {
         match result {
             Ok(receipt) => {
-                self.states[index] = PutState::Stored(receipt);
+                self.record_receipt(index, receipt);
                 Ok(())
             }
             Err(Failure::Refused(Refusal::Evicted)) => Err(CodingError::Failed(DataError::Evicted)),

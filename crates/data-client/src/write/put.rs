@@ -7,8 +7,8 @@ use epochfs_transport::Payload;
 use epochfs_types::{FragmentKey, Receipt, ServerId};
 
 use crate::StorageClient;
-use crate::client::{Destination, REPLY_TIMEOUT};
 use crate::error::Failure;
+use crate::load::LaneKind;
 
 /// One fragment and its holder.
 pub(super) struct Put<'a> {
@@ -28,6 +28,7 @@ impl Put<'_> {
                 Err(Failure::Refused(Refusal::StaleEpoch { .. })) => has_payload = false,
                 Err(Failure::Refused(Refusal::FragmentMissing)) if !has_payload && !is_renewal => has_payload = true,
                 Err(Failure::Transport(_)) if !has_reconnected => (has_payload, has_reconnected) = (false, true),
+                Err(Failure::SlowConnection) => {}
                 result => return result,
             }
             if has_payload {
@@ -43,20 +44,12 @@ impl Put<'_> {
             true => (fragment.checksums.clone(), Payload::from_iter(fragment.chunks.iter().cloned())),
             false => Default::default(),
         };
-        let (load, payload_bytes) = (client.get_load(server_id), payload.len() as u64);
-        let _window = load.acquire_put_window(payload_bytes).await;
-        let _relay_window = client.shared.links.get_link(server_id).acquire_relay_window(payload_bytes).await;
+        let _window = client.get_load(server_id).acquire_put_window(payload.len() as u64).await;
         // A renewal must not wait behind payloads, or its epoch could be stale again.
-        let reservation = if has_payload { load.reserve_put_lane(payload_bytes) } else { load.reserve_lane(0) };
-        let mut call = {
-            let destination = Destination { map: &client.shared.routing.get_map(), server_id };
-            let request = PutFragment { fence: destination.build_fence(Some(key.session_id)), key, checksums };
-            client.start_call(destination, reservation.lane, &request, payload)?
-        };
-        let result = client.receive_reply(&mut call, REPLY_TIMEOUT).await;
-        if !matches!(result, Err(Failure::Transport(_))) {
-            load.record_put_reply();
-        }
-        Ok(result?.response)
+        let kind = if has_payload { LaneKind::Put } else { LaneKind::Write };
+        let result = client.send_on_lane((server_id, kind), payload, |destination| {
+            Ok(PutFragment { fence: destination.build_fence(Some(key.session_id)), key, checksums: checksums.clone() })
+        });
+        Ok(result.await?.0)
     }
 }

@@ -70,6 +70,11 @@ impl RetryState {
                 self.record_interruption();
                 return Ok(Retry::Immediately);
             }
+            // The primary may have the write, and wait for another member.
+            (Failure::SlowConnection, Knowledge::Absent) => {
+                self.knowledge = Knowledge::Uncertain;
+                return Ok(Retry::Immediately);
+            }
             (Failure::Refused(Refusal::WriteLost), Knowledge::Acknowledged) if self.is_shared => {
                 record_coverage("write: lost shared write reported");
                 return Err(DataError::WriteLost);

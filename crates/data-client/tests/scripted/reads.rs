@@ -13,7 +13,7 @@ fn start_read(servers: &Servers) -> Task<Result<ReadResult, DataError>> {
     spawn_owned(async move { client.read(LAYOUT, 0..DATA.len() as u64, Default::default()).await })
 }
 
-fn create_response() -> ReadResponse {
+pub fn create_response() -> ReadResponse {
     ReadResponse {
         coded_extents: Vec::new(),
         checksums: compute_checksums(0, DATA),

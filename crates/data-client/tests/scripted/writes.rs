@@ -5,7 +5,7 @@ use tokio::sync::mpsc;
 
 use crate::servers::{LAYOUT, Servers, receive_next};
 
-type Events = mpsc::UnboundedReceiver<WriteEvent>;
+pub type Events = mpsc::UnboundedReceiver<WriteEvent>;
 
 async fn start_writer() -> (Servers, Writer) {
     let servers = Servers::start().await;
@@ -13,15 +13,18 @@ async fn start_writer() -> (Servers, Writer) {
     (servers, writer)
 }
 
-fn start_write(writer: &Writer, is_shared: bool, offset: u64, text: &'static str) -> Events {
-    let (sender, events) = mpsc::unbounded_channel();
-    let target = WriteTarget {
+pub fn create_target(is_shared: bool) -> WriteTarget {
+    WriteTarget {
         layout: LAYOUT,
         generation: Generation(0),
         minimum_generation: Generation(0),
         shared_write_time: is_shared.then(Default::default),
         confirmed_epoch: None,
-    };
+    }
+}
+
+pub fn start_write(writer: &Writer, is_shared: bool, offset: u64, text: &'static str) -> Events {
+    let ((sender, events), target) = (mpsc::unbounded_channel(), create_target(is_shared));
     let range = offset..offset + text.len() as u64;
     writer.start_write(target, WriteData::Chunks { ranges: vec![range], chunks: vec![text.into()] }, move |event| {
         drop(sender.send(event))
@@ -29,7 +32,7 @@ fn start_write(writer: &Writer, is_shared: bool, offset: u64, text: &'static str
     events
 }
 
-async fn receive_result(events: &mut Events) -> Result<(), DataError> {
+pub async fn receive_result(events: &mut Events) -> Result<(), DataError> {
     loop {
         if let WriteEvent::Finished(result) = receive_next(events).await {
             return result;

@@ -1,0 +1,131 @@
+//! The requests that fill the read cache.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use epochfs_data_client::{Reader, get_request_window, split_into_requests};
+use epochfs_map::Layout;
+use epochfs_runtime::start_task;
+use epochfs_types::MAX_EXTENT_BYTES;
+use futures::FutureExt;
+use futures::future::{self, BoxFuture, Shared};
+
+use super::{Inode, split_range};
+use crate::read_ahead::{PREFETCH_UNIT_BYTES, ReadPlan};
+use crate::read_cache::{Entries, Fetch, LocationFetch};
+
+/// Cached ranges are aligned to this, so that tiny reads do not each need a request.
+const CACHE_ALIGNMENT_BYTES: u64 = 4096;
+
+/// What the fetches of one read have in common.
+#[derive(Clone, Copy)]
+struct FetchSettings {
+    layout: Layout,
+    size: u64,
+    reader: Reader,
+    /// Upper limit of the length of a fetch.
+    unit_bytes: u64,
+}
+
+/// Returns a future whose first poll starts `request` as a task.
+fn share_request<T: Clone + Send + Sync + 'static>(
+    request: impl Future<Output = T> + Send + 'static,
+) -> Shared<BoxFuture<'static, T>> {
+    future::lazy(move |_| start_task(request)).flatten().boxed().shared()
+}
+
+impl Inode {
+    /// Requests what the cache lacks of `range` and of the read-ahead window, and returns the entries of `range`.
+    pub(super) fn start_fetches(
+        &self,
+        layout: Layout,
+        size: u64,
+        range: &Range<u64>,
+        plan: &ReadPlan,
+    ) -> Vec<(u64, Fetch)> {
+        let mut window = range.start..range.end.max(plan.prefetch_end.min(size));
+        // The members of a group send the parts of a long request in parallel.
+        let mut settings = FetchSettings { layout, size, reader: self.get_reader(), unit_bytes: PREFETCH_UNIT_BYTES };
+        if self.should_fetch_whole_extents(range, &window) {
+            (window.end, settings.unit_bytes) = (get_request_window(layout, window.end - 1).end, MAX_EXTENT_BYTES);
+        }
+        let aligned_window =
+            window.start - window.start % CACHE_ALIGNMENT_BYTES..window.end.next_multiple_of(CACHE_ALIGNMENT_BYTES);
+        let mut entries = self.session.resources.read_cache.lock_entries();
+        let mut gaps = entries.list_gaps(self.id, aligned_window.start..aligned_window.end.min(size));
+        // The alignment only widens a request that is needed anyway.
+        gaps.retain(|gap| gap.start < window.end && gap.end > window.start);
+        let mut new_fetches = self.fill_gaps(&mut entries, settings, gaps);
+        for record in plan.records.iter().filter(|record| record.start < size) {
+            let gaps = entries.list_gaps(self.id, record.start..record.end.min(size));
+            new_fetches.extend(self.fill_gaps(&mut entries, settings, gaps));
+        }
+        let fetches = entries.use_range(self.id, range.clone());
+        if plan.is_scan {
+            entries.remove_consumed(self.id, range.clone());
+        }
+        entries.evict_excess();
+        drop(entries);
+        new_fetches.into_iter().for_each(|fetch| drop(fetch.now_or_never()));
+        fetches
+    }
+
+    /// Returns whether a read of `range`, with the read-ahead `window`, belongs to a stream that may need parity.
+    ///
+    /// Decoding one fragment reads as many bytes as decoding its whole extent.
+    fn should_fetch_whole_extents(&self, range: &Range<u64>, window: &Range<u64>) -> bool {
+        let resources = &self.session.resources;
+        window.end - window.start >= PREFETCH_UNIT_BYTES
+            && (range.start == 0 || window.end > range.end && self.was_last_read_coded.load(Relaxed))
+            && resources.read_cache.get_max_window_bytes() >= MAX_EXTENT_BYTES
+            && resources.storage.has_recently_decoded()
+    }
+
+    /// Returns the new entries, which have not been started.
+    fn fill_gaps(&self, entries: &mut Entries<Fetch>, settings: FetchSettings, gaps: Vec<Range<u64>>) -> Vec<Fetch> {
+        let insert_fetch = |piece: Range<u64>| {
+            let fetch = self.create_fetch(settings, piece.clone());
+            entries.insert_entry(self.id, piece, fetch.clone());
+            fetch
+        };
+        let requests = gaps.into_iter().flat_map(|gap| split_into_requests(settings.layout, gap));
+        requests.flat_map(|request| split_range(request, settings.unit_bytes)).map(insert_fetch).collect()
+    }
+
+    /// The cache's entries must stay locked until they have the result, so that an invalidation finds it.
+    fn create_fetch(&self, settings: FetchSettings, range: Range<u64>) -> Fetch {
+        let (session, was_last_read_coded) = (self.session.clone(), self.was_last_read_coded.clone());
+        let locations = was_last_read_coded.load(Relaxed).then(|| self.find_or_insert_locations(settings, &range));
+        share_request(async move {
+            let (storage, FetchSettings { layout, reader, .. }) = (&session.resources.storage, settings);
+            if let Some(locations) = locations
+                && let Some(chunks) = storage.read_located(&*locations.await, &range, reader.session_id).await
+            {
+                return Ok(chunks.into());
+            }
+            let result = session.observe_result(storage.read(layout, range, reader).await)?;
+            was_last_read_coded.store(result.is_coded, Relaxed);
+            Ok(result.chunks.into())
+        })
+    }
+
+    /// Returns the coded extents around `range`. They spare the later reads there the round trip to a member.
+    fn find_or_insert_locations(&self, settings: FetchSettings, range: &Range<u64>) -> LocationFetch {
+        let FetchSettings { layout, size, reader, .. } = settings;
+        let mut entries = self.session.resources.read_cache.lock_locations();
+        if entries.list_gaps(self.id, range.clone()).is_empty()
+            && let Some((_, locations)) = entries.use_range(self.id, range.clone()).pop()
+        {
+            return locations;
+        }
+        let (session, Range { start, end }) = (self.session.clone(), get_request_window(layout, range.start));
+        let locations = share_request(async move {
+            Arc::new(session.resources.storage.locate_coded_extents(layout, start..end.min(size), reader).await)
+        });
+        entries.invalidate_range(self.id, start..end);
+        entries.insert_entry(self.id, start..end.min(size), locations.clone());
+        entries.evict_excess();
+        locations
+    }
+}

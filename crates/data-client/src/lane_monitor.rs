@@ -1,0 +1,173 @@
+//! Finds the connection that is far slower than the client's others, and moves its requests to a new one.
+//!
+//! After packet losses, TCP can stay at a small fraction of the available rate. See `journal/slow-connections.md`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use epochfs_protocol::relay::Relayable;
+use epochfs_protocol::storage::Refusal;
+use epochfs_runtime::record_coverage;
+use epochfs_transport::{Endpoint, Payload};
+use epochfs_types::ServerId;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use crate::StorageClient;
+use crate::client::{Destination, REPLY_TIMEOUT};
+use crate::error::Failure;
+use crate::lane::Lane;
+use crate::link::LinkCall;
+use crate::link_monitor::LinkMonitor;
+use crate::load::{LaneKind, ServerLoad};
+use crate::routing::Routing;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A connection is retired if the median of the other lanes of its kind is this many times as fast.
+const MAX_RATE_RATIO: u64 = 3;
+/// Lanes without a request for this long do not count toward the median.
+const USAGE_MEMORY: Duration = Duration::from_secs(10);
+/// A client retires at most one connection of each kind in this time.
+const MIN_RETIREMENT_INTERVAL: Duration = Duration::from_millis(200);
+/// Trials may repeat one in this many of the payload bytes that were answered.
+const TRIAL_CREDIT_DIVISOR: u64 = 64;
+/// Each check adds this credit too, for a client whose only requests are on a slow connection.
+const TRIAL_CREDIT_BYTES_PER_CHECK: u64 = 2 << 10;
+const MAX_TRIAL_CREDIT_BYTES: i64 = 1 << 20;
+
+/// The lanes of one client.
+pub(crate) struct LaneMonitor {
+    endpoint: Endpoint,
+    routing: Arc<Routing>,
+    links: Arc<LinkMonitor>,
+    loads: Mutex<BTreeMap<ServerId, Arc<ServerLoad>>>,
+    /// Is signalled when a lane may have begun to need checks. An idle client has no timer.
+    backlog_grew: Notify,
+    /// Payload bytes since the last check.
+    answered_bytes: AtomicU64,
+}
+
+type Loads = [(ServerId, Arc<ServerLoad>)];
+
+impl LaneMonitor {
+    pub fn new(endpoint: Endpoint, routing: Arc<Routing>, links: Arc<LinkMonitor>) -> Self {
+        let (loads, backlog_grew, answered_bytes) = Default::default();
+        Self { endpoint, routing, links, loads, backlog_grew, answered_bytes }
+    }
+
+    pub fn get_load(&self, server_id: ServerId) -> Arc<ServerLoad> {
+        self.loads.lock().entry(server_id).or_default().clone()
+    }
+
+    pub async fn run_checks(self: Arc<Self>) {
+        let mut kinds = [LaneKind::Write, LaneKind::Put].map(|kind| (kind, Instant::now()));
+        let mut credit_bytes = MAX_TRIAL_CREDIT_BYTES;
+        loop {
+            let mut loads = Vec::from_iter(self.loads.lock().clone());
+            if !loads.iter().any(|(_, load)| load.needs_checks()) {
+                self.backlog_grew.notified().await;
+            }
+            sleep(CHECK_INTERVAL).await;
+            // A relay's connection carries the requests for several servers.
+            loads.retain(|(server_id, _)| self.links.get_link(*server_id).get_relay_id().is_none());
+            let earned_bytes =
+                self.answered_bytes.swap(0, Relaxed) / TRIAL_CREDIT_DIVISOR + TRIAL_CREDIT_BYTES_PER_CHECK;
+            credit_bytes = MAX_TRIAL_CREDIT_BYTES.min(credit_bytes + earned_bytes as i64);
+            let now = Instant::now();
+            for (kind, next_retirement_time) in &mut kinds {
+                repeat_requests(&loads, *kind, &mut credit_bytes, now);
+                if let Some((server_id, lane)) =
+                    find_slow_lane(&loads, *kind, now).filter(|_| now >= *next_retirement_time)
+                {
+                    self.retire_connection(server_id, lane, now);
+                    *next_retirement_time = now + MIN_RETIREMENT_INTERVAL;
+                }
+            }
+        }
+    }
+
+    fn retire_connection(&self, server_id: ServerId, lane: u8, now: Instant) {
+        record_coverage("lane: connection retired");
+        tracing::debug!(%server_id, lane, "replacing a slow connection");
+        self.routing.statistics.lock().replaced_connection_count += 1;
+        let address = self.routing.get_map().servers.get(&server_id).map(|server| server.address.clone());
+        self.get_load(server_id).update_lane(lane, |state| {
+            address.iter().for_each(|address| self.endpoint.get_channel(address, lane).retire_connection());
+            state.retire_connection(now);
+        });
+    }
+}
+
+fn repeat_requests(loads: &Loads, kind: LaneKind, credit_bytes: &mut i64, now: Instant) {
+    let mut update_lane = |lane: &mut Lane| {
+        if lane.repeat_overtaken_requests(now) {
+            record_coverage("lane: connection overtaken");
+            *credit_bytes = MAX_TRIAL_CREDIT_BYTES;
+        } else if *credit_bytes > 0 {
+            *credit_bytes -= lane.start_trial() as i64;
+        }
+    };
+    for (_, load) in loads {
+        kind.get_lanes().for_each(|lane| load.update_lane(lane, &mut update_lane));
+    }
+}
+
+/// Returns the slowest lane that may be retired, if it is far slower than the others of `kind`.
+fn find_slow_lane(loads: &Loads, kind: LaneKind, now: Instant) -> Option<(ServerId, u8)> {
+    let sample_lane =
+        |lane: &mut Lane| lane.was_used(USAGE_MEMORY, now).then(|| (lane.sample_rate(now), lane.may_retire(now)));
+    let mut samples = Vec::new();
+    for (server_id, load) in loads {
+        samples
+            .extend(kind.get_lanes().filter_map(|lane| Some((load.update_lane(lane, sample_lane)?, *server_id, lane))));
+    }
+    samples.sort_unstable();
+    let ((rate, _), server_id, lane) = samples.remove(samples.iter().position(|((_, may_retire), ..)| *may_retire)?);
+    let median_rate = samples.get(samples.len() / 2).map_or(u64::MAX, |((rate, _), ..)| *rate);
+    (rate < median_rate / MAX_RATE_RATIO).then_some((server_id, lane))
+}
+
+impl StorageClient {
+    /// Sends a request on a lane of `kind`, and returns its first response. The caller holds the lane's window.
+    ///
+    /// If the connection is retired before the request has left the client, it is built again and sent on the new one.
+    pub(crate) async fn send_on_lane<T, M: Relayable<Response = Result<T, Refusal>>>(
+        &self,
+        (server_id, kind): (ServerId, LaneKind),
+        payload: Payload,
+        build_request: impl Fn(Destination<'_>) -> Result<M, Failure>,
+    ) -> Result<(T, LinkCall<M>), Failure> {
+        let (monitor, load, payload_bytes) = (&self.shared.lanes, self.get_load(server_id), payload.len() as u64);
+        let _relay_window = self.shared.links.get_link(server_id).acquire_relay_window(payload_bytes).await;
+        loop {
+            let mut reservation = load.reserve_lane(kind, payload_bytes);
+            if load.needs_checks() {
+                monitor.backlog_grew.notify_one();
+            }
+            let mut call = {
+                let destination = Destination { map: &self.shared.routing.get_map(), server_id };
+                self.start_call(destination, reservation.lane, &build_request(destination)?, payload.clone())?
+            };
+            let mut is_retired = false;
+            while !(is_retired && call.withdraw_request()) {
+                tokio::select! {
+                    biased;
+                    result = self.receive_reply(&mut call, REPLY_TIMEOUT) => {
+                        reservation.is_answered = !matches!(result, Err(Failure::Transport(_)));
+                        let response = result?.response;
+                        monitor.answered_bytes.fetch_add(payload_bytes, Relaxed);
+                        return Ok((response, call));
+                    }
+                    must_repeat = reservation.wait_for_move(is_retired) => if must_repeat {
+                        return Err(Failure::SlowConnection);
+                    }
+                }
+                is_retired = true;
+            }
+        }
+    }
+}
