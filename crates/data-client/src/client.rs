@@ -11,7 +11,7 @@ use epochfs_runtime::{Backoff, Task, spawn_owned};
 use epochfs_transport::{Endpoint, Payload, Reply, TransportError};
 use epochfs_types::{Epoch, GroupIndex, ServerId, SessionId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::Statistics;
 use crate::error::Failure;
@@ -20,6 +20,7 @@ use crate::lane_monitor::LaneMonitor;
 use crate::link::LinkCall;
 use crate::link_monitor::LinkMonitor;
 use crate::load::ServerLoad;
+use crate::read::FragmentReadHistory;
 use crate::routing::{Routing, get_route};
 
 /// A request without a reply for this long starts polls for a newer map, because its server may have been replaced.
@@ -48,10 +49,7 @@ pub(crate) struct Shared {
     /// Held by the one read that has just been repeated at another member. When all clients read at once, every server
     /// has a long queue, and repeating all reads would multiply the load.
     pub hedge_turn: tokio::sync::Mutex<()>,
-    /// The last time at which a read began to decode because a holder was slow.
-    pub last_decoding_hedge_time: Mutex<Option<Instant>>,
-    /// The last time at which a read needed parity.
-    pub last_recovery_time: Mutex<Option<Instant>>,
+    pub fragment_reads: Mutex<FragmentReadHistory>,
     _tasks: [Task; 3],
 }
 
@@ -84,8 +82,7 @@ impl StorageClient {
             links,
             size_queries: Default::default(),
             hedge_turn: Default::default(),
-            last_decoding_hedge_time: Mutex::default(),
-            last_recovery_time: Mutex::default(),
+            fragment_reads: Mutex::default(),
         };
         Self { shared: Arc::new(shared) }
     }

@@ -3,6 +3,7 @@
 mod decoder;
 mod decoding;
 mod fragments;
+mod history;
 mod locations;
 mod selection;
 
@@ -22,6 +23,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
 pub use self::decoding::{FragmentSource, concatenate_chunks, decode_ranges};
+pub(crate) use self::history::FragmentReadHistory;
 pub use self::locations::CodedLocations;
 use self::selection::{Piece, Selection};
 use crate::client::{Destination, REPLY_TIMEOUT, create_backoff};

@@ -1,7 +1,6 @@
 //! Reads of coded extents from their holders.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_codec::Geometry;
@@ -12,20 +11,16 @@ use epochfs_types::{Checksums, Descriptor, SessionId, compute_checksums};
 use tokio::time::{Instant, sleep};
 
 use super::decoding::{FragmentSource, decode_ranges, reject_descriptor};
+use super::history::MIN_HEDGE_DELAY;
 use crate::client::{Destination, REPLY_TIMEOUT};
 use crate::error::Failure;
 use crate::load::LaneKind;
 use crate::{CodedReadError, DataError, StorageClient};
 
-/// After this time without a reply, a read decodes from other fragments, if [`Holders::wait_for_hedge`] allows it.
-const HEDGE_DELAY: Duration = Duration::from_millis(250);
-/// Time after a read that needed parity for which further ones are expected.
-const RECOVERY_MEMORY: Duration = Duration::from_secs(5);
-
 impl StorageClient {
     /// Returns whether a recent read has needed parity.
     pub fn has_recently_decoded(&self) -> bool {
-        self.shared.last_recovery_time.lock().is_some_and(|time| time.elapsed() < RECOVERY_MEMORY)
+        self.shared.fragment_reads.lock().has_recent_recovery(Instant::now())
     }
 
     /// Calls [`decode_ranges`] with this client's connections. It repeats a request only after a refusal of its epoch.
@@ -69,26 +64,22 @@ impl FragmentSource for Holders<'_> {
             || self.client.get_load(server_id).is_slow_holder()
     }
 
-    /// Decoding reads up to k times the bytes, and in a busy pool every holder is slow. One read at a time therefore
-    /// tries it, and the others follow only if that one has found their holders silent.
+    /// One read at a time hedges. The others follow once it has found their holders silent.
     async fn wait_for_hedge(&self, awaited_indexes: &[usize]) {
         loop {
-            sleep(HEDGE_DELAY).await;
-            if awaited_indexes.iter().all(|index| self.should_avoid(*index)) {
-                return;
-            }
-            let mut last_time = self.client.shared.last_decoding_hedge_time.lock();
-            if last_time.is_none_or(|time| time.elapsed() >= HEDGE_DELAY) {
-                *last_time = Some(Instant::now());
+            sleep(MIN_HEDGE_DELAY).await;
+            if awaited_indexes.iter().all(|index| self.should_avoid(*index))
+                || self.client.shared.fragment_reads.lock().try_start_hedge(self.start_time, Instant::now())
+            {
                 return;
             }
         }
     }
 
     fn record_recovery(&self, awaited_indexes: &[usize]) {
-        *self.client.shared.last_recovery_time.lock() = Some(Instant::now());
+        self.client.shared.fragment_reads.lock().record_recovery(Instant::now());
         self.client.update_statistics(|statistics| statistics.decoded_read_count += 1);
-        for index in awaited_indexes.iter().filter(|_| self.start_time.elapsed() >= HEDGE_DELAY) {
+        for index in awaited_indexes.iter().filter(|_| self.start_time.elapsed() >= MIN_HEDGE_DELAY) {
             self.client.get_load(self.descriptor.receipts[*index].server_id).record_unanswered_read(self.start_time);
         }
     }
@@ -97,7 +88,7 @@ impl FragmentSource for Holders<'_> {
         let Self { client, descriptor, session_id, .. } = *self;
         let (key, receipt) = (descriptor.get_fragment_key(index), descriptor.receipts[index]);
         let (offset, length, load) = (range.start as u32, range.len() as u32, client.get_load(receipt.server_id));
-        let reservation = load.reserve_lane(LaneKind::Read, length.into());
+        let (reservation, start_time) = (load.reserve_lane(LaneKind::Read, length.into()), Instant::now());
         loop {
             let map = client.get_routing(receipt.epoch).await;
             if !map.servers.contains_key(&receipt.server_id) {
@@ -110,6 +101,7 @@ impl FragmentSource for Holders<'_> {
             match async { client.receive_reply(&mut call?, REPLY_TIMEOUT).await }.await {
                 Ok(Reply { response: checksums, payload: data }) if data.len() == range.len() => {
                     load.record_fragment_reply();
+                    client.shared.fragment_reads.lock().record_latency(start_time.elapsed());
                     return Ok((data, checksums));
                 }
                 Err(Failure::Refused(Refusal::StaleEpoch { .. })) => {}
