@@ -217,10 +217,8 @@ impl Service {
         let (outcome, current_epoch) = if request.is_dry_run {
             self.node.confirm_leadership().await?;
             let mut state = self.get_view().state.clone();
-            let server_count = state.map.servers.values().filter(|server| server.is_in_service()).count();
-            let write_rate =
-                self.access_observations(|observations| observations.traffic.estimate_server_rate(server_count))?;
-            state.migration_rate_per_server = state.migration_rate_per_server.or(write_rate);
+            state.migration_rate_per_server =
+                self.access_observations(|observations| observations.traffic.estimate_server_rate(&state))?;
             let epoch = state.map.epoch;
             (run_blocking(move || state.apply_command(command)).await, Some(epoch))
         } else {

@@ -145,7 +145,8 @@ impl Service {
             sleep(SAMPLE_INTERVAL).await;
             let view = self.get_view();
             let finished_rate = self.access_observations(|observations| {
-                observations.traffic.take_sample(&view.state, get_wall_time(), start_time.elapsed())
+                let coded_bytes = observations.coded_reports.create_summary(&view.state).migration_bytes;
+                observations.traffic.take_sample(&view.state, coded_bytes, get_wall_time(), start_time.elapsed())
             })?;
             if let Some(bytes_per_second) = finished_rate {
                 self.commit_operation(Operation::RecordMigrationRate { bytes_per_second }).await?;

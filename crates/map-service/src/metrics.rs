@@ -40,7 +40,7 @@ impl Collector for StatusCollector {
         ];
         if let Ok(status) = service.create_status() {
             gauges.extend(list_status_gauges(&status));
-            let help = "Bytes received by backfill since the cluster was formatted";
+            let help = "Bytes that drains, rebalancing and repair have copied since the cluster was formatted";
             let descriptor = encoder.encode_descriptor("migration_moved_bytes", help, None, MetricType::Counter)?;
             ConstCounter::new(status.migration.moved_bytes).encode(descriptor)?;
         }

@@ -134,7 +134,7 @@ pub struct MigrationStatus {
     pub is_complete: bool,
     /// Estimate of the bytes that servers have yet to receive.
     pub remaining_bytes: u64,
-    /// Bytes that servers have received by backfill since the cluster was formatted.
+    /// Bytes that servers have received by backfill, and by conversions for repairs and drains, since the cluster was formatted.
     pub moved_bytes: u64,
     /// Mean rate of the current migration.
     pub bytes_per_second: u64,

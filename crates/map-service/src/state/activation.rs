@@ -5,9 +5,18 @@ use epochfs_protocol::map::{ActivateProposals, Activation, ReportComplete};
 use epochfs_runtime::record_coverage;
 use epochfs_types::Version;
 
-use super::{Change, MapState};
+use super::{Change, MAX_EPOCH_RECORDS, MapState};
+
+const ACTIVATION_PREFIX: &str = "activated ";
+/// Limit on the activations among the epoch records. A migration has so many that they would displace all other causes.
+const MAX_ACTIVATION_RECORDS: usize = MAX_EPOCH_RECORDS / 2;
 
 impl MapState {
+    pub(super) fn can_record_activation(&self) -> bool {
+        let records = self.epoch_records.iter().filter(|record| record.description.starts_with(ACTIVATION_PREFIX));
+        records.count() < MAX_ACTIVATION_RECORDS
+    }
+
     pub(super) fn activate_proposals(&mut self, requests: &[ActivateProposals], change: &mut Change) {
         let mut activated_count = 0;
         for request in requests {
@@ -28,7 +37,8 @@ impl MapState {
             }
         }
         if activated_count > 0 {
-            change.start_epoch(format!("activated {activated_count} groups"));
+            change.start_epoch(format!("{ACTIVATION_PREFIX}{activated_count} groups"));
+            change.is_activation = true;
         }
     }
 

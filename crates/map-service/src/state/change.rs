@@ -19,6 +19,8 @@ pub(super) struct Change {
     pub has_server_change: bool,
     /// Groups that must be reconciled in any case.
     pub groups: Vec<GroupIndex>,
+    /// Whether the epoch only activates groups.
+    pub is_activation: bool,
     epoch_causes: Vec<String>,
 }
 
@@ -31,6 +33,7 @@ impl Change {
             is_revision_used: false,
             has_server_change: false,
             groups: Vec::new(),
+            is_activation: false,
             epoch_causes: Vec::new(),
         }
     }

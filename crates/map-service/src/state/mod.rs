@@ -36,7 +36,7 @@ use epochfs_protocol::map::{
     ActivateProposals, EndSessions, RegisterServer, Registration, RegistrationRefusal, ReportComplete,
     ReportCorruptTail, ReportUnrepairableData, ServerStatistics,
 };
-use epochfs_types::{Epoch, FeatureVersion, Incarnation, Revision, ServerId};
+use epochfs_types::{Epoch, FeatureVersion, Incarnation, REPLICA_COUNT, Revision, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::coded_reports::CodedSummary;
@@ -53,6 +53,13 @@ pub use update::StateUpdate;
 const MAX_EPOCH_RECORDS: usize = 256;
 /// Upper limit of each duration that an operator sets.
 const MAX_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// Returns the bytes that the server has received by backfill, and the copies that its conversions have made.
+pub fn get_moved_bytes(statistics: &ServerStatistics) -> u64 {
+    statistics
+        .backfill_moved_bytes
+        .saturating_add(statistics.coding.migrated_bytes.saturating_mul(REPLICA_COUNT as u64))
+}
 
 pub fn has_unrepaired_extents(statistics: &ServerStatistics) -> bool {
     statistics.corrupt_extent_count > statistics.repaired_extent_count
@@ -87,7 +94,7 @@ pub enum Operation {
     SetCoding(SetCoding),
     /// Records that no live descriptor names these servers. Each has the [`ServerRecord::departure_epoch`] that was checked.
     RecordUnusedHolders(Vec<(ServerId, Epoch)>),
-    /// Records the rate at which each receiving server was backfilled, for later estimates.
+    /// Records the highest rate at which a server has received data without clients or a limit, for later estimates.
     RecordMigrationRate {
         bytes_per_second: u64,
     },
@@ -211,7 +218,7 @@ pub struct Totals {
 
 impl Totals {
     pub fn add_statistics(&mut self, statistics: &ServerStatistics) {
-        self.moved_bytes = self.moved_bytes.saturating_add(statistics.backfill_moved_bytes);
+        self.moved_bytes = self.moved_bytes.saturating_add(get_moved_bytes(statistics));
         self.stale_request_count = self.stale_request_count.saturating_add(statistics.stale_request_count);
     }
 }
@@ -394,7 +401,9 @@ impl MapState {
         }
         if let Some(description) = change.describe_epoch() {
             self.map.epoch = change.epoch;
-            self.epoch_records.push_back(EpochRecord { epoch: change.epoch, time: change.time, description });
+            if !change.is_activation || self.can_record_activation() {
+                self.epoch_records.push_back(EpochRecord { epoch: change.epoch, time: change.time, description });
+            }
             self.epoch_records.drain(..self.epoch_records.len().saturating_sub(MAX_EPOCH_RECORDS));
         }
     }

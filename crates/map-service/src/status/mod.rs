@@ -40,10 +40,11 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
     let (space, coded) = (PoolSpace::new(state, &[]), &live_figures.coded);
     let is_complete = groups.clean == groups.total && coded.is_fully_redundant() && !state.has_leaving_holder();
     let remaining_bytes = if is_complete { 0 } else { estimate_remaining_bytes(state, &space, coded) };
-    let bytes_per_second = if is_complete { 0 } else { live_figures.migration_rate.bytes_per_second };
+    let bytes_per_second = if is_complete { 0 } else { live_figures.migration_rate.get_bytes_per_second() };
     let is_moving =
-        bytes_per_second > 0 && !state.map.migration.is_paused && groups.unwritable + groups.unreadable == 0;
-    let eta_seconds = if is_complete { Some(0) } else { is_moving.then(|| remaining_bytes.div_ceil(bytes_per_second)) };
+        !state.map.migration.is_paused && groups.unwritable + groups.unreadable == 0 && coded.damaged_files.is_empty();
+    let eta_seconds = live_figures.migration_rate.estimate_seconds(remaining_bytes, &list_backlogs(state));
+    let eta_seconds = if is_complete { Some(0) } else { eta_seconds.filter(|_| is_moving) };
     let mut status = Status {
         epoch: state.map.epoch,
         revision: state.map.revision,
@@ -73,6 +74,13 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
     status
 }
 
+/// Returns the servers that are up and have data to receive, each with its bytes.
+fn list_backlogs(state: &MapState) -> Vec<(ServerId, u64)> {
+    let live_servers = state.iter_servers().filter(|(_, server, _)| server.down_since.is_none());
+    let backlogs = live_servers.map(|(server_id, _, record)| (server_id, record.statistics.backfill_remaining_bytes));
+    backlogs.filter(|(_, bytes)| *bytes > 0).collect()
+}
+
 /// Adds to the servers' own figures the copies whose new servers are not members yet, and those of conversions.
 fn estimate_remaining_bytes(state: &MapState, space: &PoolSpace, coded: &CodedSummary) -> u64 {
     let is_waiting = |group: &Group, server_id: ServerId| {
@@ -84,9 +92,8 @@ fn estimate_remaining_bytes(state: &MapState, space: &PoolSpace, coded: &CodedSu
         state.map.groups.iter().zip(&state.group_records).filter_map(|(group, record)| Some((group, record.target?)));
     let waiting_count: usize =
         targets.map(|(group, target)| target.iter().filter(|id| is_waiting(group, **id)).count()).sum();
-    let live_servers = state.iter_servers().filter(|(_, server, _)| server.down_since.is_none());
-    let backlogs = live_servers.map(|(.., record)| record.statistics.backfill_remaining_bytes);
     let load = DrainLoad { group_count: waiting_count as u32, coded_bytes: coded.migration_bytes };
+    let backlogs = list_backlogs(state).into_iter().map(|(_, bytes)| bytes);
     backlogs.fold(get_copy_bytes(load, space.replicated_group_bytes), u64::saturating_add)
 }
 
