@@ -223,7 +223,7 @@ impl AdminClient {
             ensure!(
                 files.generations.len() <= ExistingFiles::MAX_GENERATION_COUNT,
                 "more than {} files that have been shrunk are open for writing without a lease; stop their programs, \
-                 or use `epochfs client evict`",
+                 or evict their clients, which `epochfs client list` shows",
                 ExistingFiles::MAX_GENERATION_COUNT
             );
             if let Some(group_count) = self.call_service(Service::Map, &DiscardLostData { epoch, files }).await? {

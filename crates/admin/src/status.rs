@@ -11,7 +11,7 @@ use epochfs_protocol::metadata::ClientStatus;
 use serde::Serialize;
 
 use crate::connectivity::diagnose_connectivity;
-use crate::{AdminClient, CodingView, MemberView, Service};
+use crate::{AdminClient, CodingView, MemberView, Service, are_drained};
 
 /// Longer than an election. The status of the storage servers is useful without the metadata service too.
 const METADATA_TIMEOUT: Duration = Duration::from_secs(5);
@@ -59,6 +59,8 @@ pub struct ServerView {
     pub former_group_count: u32,
     pub target_group_count: u32,
     pub drain_percent: Option<u8>,
+    /// Whether it is drained, and so are the disks that it had before.
+    pub is_removable: bool,
 }
 
 /// Progress and pace of the migration. See [`MigrationStatus`] for the fields.
@@ -163,6 +165,9 @@ pub(crate) fn get_name_sort_key(name: &str) -> (String, usize, String) {
 impl From<&Status> for StatusView {
     fn from(status: &Status) -> Self {
         let mut servers: Vec<_> = status.servers.iter().map(ServerView::from).collect();
+        for server in servers.iter_mut().filter(|server| server.drain_percent.is_some()) {
+            server.is_removable = are_drained(status, std::slice::from_ref(&server.name)).unwrap_or(false);
+        }
         servers.sort_by_cached_key(|server| get_name_sort_key(&server.name));
         Self {
             epoch: status.epoch.0,
@@ -225,6 +230,7 @@ impl From<&ServerStatus> for ServerView {
             former_group_count: status.former_group_count,
             target_group_count: status.target_group_count,
             drain_percent: status.drain_percent,
+            is_removable: false,
         }
     }
 }

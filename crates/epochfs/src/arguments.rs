@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use epochfs_admin::AdminClient;
+use epochfs_admin::{AdminClient, ConfigOption};
 use epochfs_config::{ADMIN_CONFIG_NAME, Config};
 use serde::Serialize;
 
@@ -45,6 +45,18 @@ impl GlobalArguments {
     pub fn create_admin_client(&self) -> Result<AdminClient> {
         let config = Config::load(&self.get_config_path(ADMIN_CONFIG_NAME)?)?;
         Ok(AdminClient::new(&config)?.with_timeout(self.request_timeout))
+    }
+
+    /// Returns the option that a suggested command needs, if the environment does not select this cluster.
+    pub fn get_config_option(&self) -> ConfigOption {
+        let path =
+            self.config.as_ref().filter(|path| std::env::var_os("EPOCHFS_CONFIG").is_none_or(|value| **path != value));
+        path.and_then(|path| std::path::absolute(path).ok()).map(|path| ConfigOption::new(&path)).unwrap_or_default()
+    }
+
+    /// Like [`Self::print_result`], for a text that can suggest commands.
+    pub fn print_advice<T: Serialize>(&self, value: &T, format_text: impl FnOnce(&T) -> String) -> Result<()> {
+        self.print_result(value, |value| self.get_config_option().complete_commands(&format_text(value)))
     }
 
     /// Prints `value` as JSON with `--json`, and otherwise the text that `format_text` returns.

@@ -26,16 +26,24 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    let mut config_option = epochfs_admin::ConfigOption::default();
     let result = if commands::mount_helper::is_invoked_as_helper() {
         commands::mount_helper::run_helper()
     } else {
         let Arguments { global, command } = Arguments::parse();
+        // The file of a node or a mount has no administrator's credential.
+        if !matches!(command, commands::Command::Serve(_) | commands::Command::Mount(_)) {
+            config_option = global.get_config_option();
+        }
         command.run(&global)
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            output::print_message(format_args!("error: {}", output::format_error(&error)));
+            output::print_message(format_args!(
+                "error: {}",
+                config_option.complete_commands(&output::format_error(&error))
+            ));
             ExitCode::FAILURE
         }
     }

@@ -8,9 +8,12 @@
  * @typedef {{message: string, remedy: string}} Diagnosis
  * @typedef {{is_complete: boolean, is_paused: boolean, remaining_bytes: number, eta_seconds: number?}} Migration
  * @typedef {{name: string, state: string, is_up: boolean, exclusion_reason: string?, failure_domain: string,
- *   member_group_count: number, target_group_count: number, stored_bytes: number, capacity_bytes: number}} Server
- * @typedef {{health: keyof typeof HEALTH_LABELS, epoch: number, capacity: {available_bytes: number, total_bytes: number},
- *   client_count: number?, migration: Migration, diagnoses: Diagnosis[], servers: Server[]}} Status
+ *   member_group_count: number, target_group_count: number, stored_bytes: number, capacity_bytes: number,
+ *   coding: {fragment_bytes: number}, drain_percent: number?, removal_command: string?}} Server
+ * @typedef {{is_enabled: boolean, code: string?, width_limit: string?, coded_bytes: number,
+ *   replicate_after_seconds: number}} Coding
+ * @typedef {{health: keyof typeof HEALTH_MEANINGS, epoch: number, capacity: {available_bytes: number, total_bytes: number},
+ *   client_count: number?, migration: Migration, coding: Coding, diagnoses: Diagnosis[], servers: Server[]}} Status
  * @typedef {Node | string} Content
  */
 
@@ -19,9 +22,29 @@ const REFRESH_MILLISECONDS = 1000;
 const REQUEST_TIMEOUT_SECONDS = 9;
 const SERIES = { write: "Client writes", read: "Client reads", migration: "Migration" };
 const SERIES_KEYS = /** @type {SeriesKey[]} */ (Object.keys(SERIES));
-const HEALTH_LABELS = { ok: "ok: all data has three copies", degraded: "degraded", unavailable: "unavailable" };
+const HEALTH_MEANINGS = {
+  ok: "All data survives the loss of two more servers.",
+  degraded: "No data is known to be unreadable, but some survives fewer than two more losses, or a node needs attention.",
+  unavailable: "Some reads or writes wait or fail.",
+  unknown: "",
+};
+const COLLATOR = new Intl.Collator("en", { numeric: true });
+/** @type {Map<string, (server: Server) => string | number>} Each column's sort key. */
+const SERVER_COLUMNS = new Map();
+SERVER_COLUMNS.set("Name", (server) => server.name)
+  .set("State", getStateRank)
+  .set("Rack", (server) => server.failure_domain)
+  .set("Groups", (server) => server.member_group_count)
+  .set("Stored", (server) => server.stored_bytes)
+  .set("Fragments", (server) => server.coding.fragment_bytes)
+  .set("Fill", getFill);
 const MARGIN = { left: 84, right: 8, top: 12, bottom: 24 };
 const GRID_STEP_COUNT = 4;
+
+// The table's `filter`, `sort` and `order` are in the URL's fragment, so that a reload or a link keeps them.
+const tableSettings = new URLSearchParams(location.hash.slice(1));
+/** @type {Server[]} */
+let servers = [];
 
 /** @param {string} id */
 function getElement(id) {
@@ -80,10 +103,32 @@ function describeMigration(migration) {
   return `${formatBytes(migration.remaining_bytes)} left, ${migration.is_paused ? "paused" : `ETA ${eta}`}`;
 }
 
-/** @param {string} className @param {string} label */
-function renderHealth(className, label) {
-  getElement("health").className = `badge ${className}`;
-  setChildren("health", label);
+/** @param {Status["health"]} health */
+function renderHealth(health) {
+  getElement("health").className = `badge ${health}`;
+  setChildren("health", health);
+  setChildren("health-meaning", HEALTH_MEANINGS[health]);
+}
+
+/** @param {Coding} coding */
+function renderCoding(coding) {
+  const state = coding.code ?? (coding.is_enabled ? "suspended" : "off");
+  setChildren("coding", `${state}, ${formatBytes(coding.coded_bytes)} coded`);
+  const age = `three copies after ${formatDuration(coding.replicate_after_seconds)}`;
+  setChildren("coding-note", [coding.width_limit, (coding.code || coding.coded_bytes) && age].filter(Boolean).join("; "));
+}
+
+/** @param {Server} server */
+function createDrainItem({ name, state, drain_percent, removal_command }) {
+  const title = createElement("strong", {}, name);
+  if (removal_command) {
+    const verdict = createElement("span", { class: "ok" }, "Drained. Its disks may be destroyed.");
+    return createElement("li", {}, title, verdict, " Stop it, and run ", createElement("code", {}, removal_command));
+  }
+  if (state === "drained") return createElement("li", {}, title, "Keep the disks that it had before: they are still draining.");
+  const progress = createElement("progress", { max: 100, "aria-label": "Drain" });
+  if (drain_percent !== null) progress.setAttribute("value", String(drain_percent));
+  return createElement("li", {}, title, progress, `${drain_percent === null ? "Draining" : `${drain_percent}%`}. Keep its disks.`);
 }
 
 /** @param {Diagnosis} diagnosis */
@@ -93,23 +138,90 @@ function createNotice({ message, remedy }) {
 
 /** @param {Status} status */
 function renderSummary(status) {
-  renderHealth(status.health, HEALTH_LABELS[status.health]);
+  renderHealth(status.health);
+  renderCoding(status.coding);
   setChildren("epoch", String(status.epoch));
   setChildren("capacity", `${formatBytes(status.capacity.available_bytes)} of ${formatBytes(status.capacity.total_bytes)}`);
   setChildren("clients", String(status.client_count ?? "unknown"));
   setChildren("migration", describeMigration(status.migration));
   setChildren("diagnoses", ...status.diagnoses.map(createNotice));
+  const leavingServers = status.servers.filter((server) => ["draining", "drained"].includes(server.state));
+  setChildren("drains", ...leavingServers.map(createDrainItem));
+  getElement("drain-section").hidden = leavingServers.length === 0;
+}
+
+/** @param {Server} server */
+function getCondition(server) {
+  return !server.is_up ? "down" : server.exclusion_reason ? "excluded" : null;
+}
+
+/** @param {Server} server */
+function describeState(server) {
+  return [server.state, getCondition(server)].filter(Boolean).join(", ");
+}
+
+/** Orders the servers that need attention first. @param {Server} server */
+function getStateRank(server) {
+  return ["down", "lost", "excluded", "draining", "drained", "standby", "active"].indexOf(getCondition(server) ?? server.state);
+}
+
+/** @param {Server} server */
+function getFill(server) {
+  return (server.stored_bytes + server.coding.fragment_bytes) / Math.max(server.capacity_bytes, 1);
 }
 
 /** @param {Server} server */
 function createServerRow(server) {
-  const condition = !server.is_up ? "down" : server.exclusion_reason ? "excluded" : null;
-  const state = createElement("span", { class: condition ?? server.state }, [server.state, condition].filter(Boolean).join(", "));
+  const state = createElement("span", { class: getCondition(server) ?? server.state }, describeState(server));
   const groups = [...new Set([server.member_group_count, server.target_group_count])].join(" → ");
-  const fill = server.stored_bytes / Math.max(server.capacity_bytes, 1);
+  const sizes = [server.stored_bytes, server.coding.fragment_bytes].map(formatBytes);
+  const fill = getFill(server);
   const meter = createElement("meter", { value: fill, low: 0.8, high: 0.9, optimum: 0, "aria-label": "Fill" });
-  const fillCell = [meter, `${(100 * fill).toFixed(1)}%`];
-  return createRow(server.name, state, server.failure_domain, groups, formatBytes(server.stored_bytes), fillCell);
+  return createRow(server.name, state, server.failure_domain, groups, ...sizes, [meter, `${(100 * fill).toFixed(1)}%`]);
+}
+
+function getSortOrder() {
+  return { title: tableSettings.get("sort") ?? "State", isDescending: tableSettings.get("order") === "descending" };
+}
+
+function renderServers() {
+  const words = (tableSettings.get("filter") ?? "").toLowerCase().split(" ");
+  const matches = servers.filter((server) => {
+    const text = `${server.name} ${describeState(server)} ${server.failure_domain}`.toLowerCase();
+    return words.every((word) => text.includes(word));
+  });
+  const { title, isDescending } = getSortOrder();
+  const getKey = SERVER_COLUMNS.get(title) ?? getStateRank;
+  matches.sort((first, second) => {
+    const [left, right] = (isDescending ? [second, first] : [first, second]).map(getKey);
+    return typeof left === "number" ? left - Number(right) : COLLATOR.compare(left, String(right));
+  });
+  setChildren("servers", ...matches.map(createServerRow));
+  setChildren("server-count", `${matches.length} of ${servers.length}`);
+  for (const cell of getElement("server-columns").children) {
+    cell.ariaSort = cell.textContent !== title ? null : isDescending ? "descending" : "ascending";
+  }
+}
+
+/** @param {Record<string, string>} settings */
+function updateTableSettings(settings) {
+  Object.entries(settings).forEach(([name, value]) => tableSettings.set(name, value));
+  renderServers();
+  history.replaceState(null, "", `#${tableSettings}`);
+}
+
+function initializeServerTable() {
+  const filter = /** @type {HTMLInputElement} */ (getElement("filter"));
+  filter.value = tableSettings.get("filter") ?? "";
+  filter.addEventListener("input", () => updateTableSettings({ filter: filter.value }));
+  for (const title of SERVER_COLUMNS.keys()) {
+    const button = createElement("button", { type: "button", title: `Sort by ${title.toLowerCase()}` }, title);
+    button.addEventListener("click", () => {
+      const current = getSortOrder();
+      updateTableSettings({ sort: title, order: current.title === title && !current.isDescending ? "descending" : "ascending" });
+    });
+    getElement("server-columns").append(createElement("th", {}, button));
+  }
 }
 
 /** @param {Sample[]} samples */
@@ -157,13 +269,15 @@ async function refreshPage() {
     /** @type {{status: Status, epochs: EpochRecord[], samples: Sample[]}} */
     const { status, epochs, samples } = await response.json();
     renderSummary(status);
-    setChildren("servers", ...status.servers.map(createServerRow));
-    const epochRows = epochs.map(({ epoch, time, description }) => createRow(String(epoch), formatTime(time), description));
+    servers = status.servers;
+    renderServers();
+    const events = epochs.filter(({ description }) => !/^activated \d+ groups$/.test(description));
+    const epochRows = events.map(({ epoch, time, description }) => createRow(String(epoch), formatTime(time), description));
     setChildren("epochs", ...epochRows.reverse());
     renderChart(samples);
   } catch (error) {
     errorMessage = `The figures below are out of date: ${describeError(error)}`;
-    renderHealth("unavailable", "unknown");
+    renderHealth("unknown");
   }
   setChildren("error", errorMessage);
   getElement("error").hidden = !errorMessage;
@@ -171,4 +285,5 @@ async function refreshPage() {
   setTimeout(refreshPage, REFRESH_MILLISECONDS);
 }
 
+initializeServerTable();
 refreshPage();

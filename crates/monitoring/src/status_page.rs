@@ -12,7 +12,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
-use epochfs_admin::{AdminClient, Service};
+use epochfs_admin::{AdminClient, ConfigOption, Service};
 use epochfs_protocol::admin::GetHistory;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -27,12 +27,14 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none
 
 struct OverviewCache {
     admin: AdminClient,
+    config_option: ConfigOption,
     latest: Mutex<Option<(Instant, Result<Value, String>)>>,
 }
 
 /// Serves the page until the future is dropped.
-pub async fn serve_status_page(listener: TcpListener, admin: AdminClient) -> Result<()> {
-    let cache = Arc::new(OverviewCache { admin: admin.with_timeout(REQUEST_TIMEOUT), latest: Mutex::new(None) });
+pub async fn serve_status_page(listener: TcpListener, admin: AdminClient, config_option: ConfigOption) -> Result<()> {
+    let cache =
+        Arc::new(OverviewCache { admin: admin.with_timeout(REQUEST_TIMEOUT), config_option, latest: Mutex::new(None) });
     let router = Router::new()
         .route("/", serve_file("text/html; charset=utf-8", include_str!("../page/index.html")))
         .route("/style.css", serve_file("text/css", include_str!("../page/style.css")))
@@ -67,15 +69,23 @@ async fn get_overview(State(cache): State<Arc<OverviewCache>>) -> Result<Json<Va
     let result = match &*latest {
         Some((time, result)) if time.elapsed() < CACHE_DURATION => result.clone(),
         _ => {
-            let result = fetch_overview(&cache.admin).await.map_err(|error| format!("{error:#}"));
+            let result = fetch_overview(&cache.admin, &cache.config_option).await.map_err(|error| format!("{error:#}"));
             latest.insert((Instant::now(), result)).1.clone()
         }
     };
     result.map(Json).map_err(|message| (StatusCode::SERVICE_UNAVAILABLE, message))
 }
 
-async fn fetch_overview(admin: &AdminClient) -> Result<Value> {
-    let (status, history) = tokio::try_join!(admin.get_full_status(), admin.call_service(Service::Map, &GetHistory))?;
+async fn fetch_overview(admin: &AdminClient, config_option: &ConfigOption) -> Result<Value> {
+    let (mut status, history) =
+        tokio::try_join!(admin.get_full_status(), admin.call_service(Service::Map, &GetHistory))?;
+    let remedies = status.diagnoses.iter_mut().map(|diagnosis| &mut diagnosis.remedy);
+    remedies.chain(&mut status.coding.width_limit).for_each(|text| *text = config_option.complete_commands(text));
+    let mut status_json = json!(status);
+    for (index, server) in status.servers.iter().enumerate() {
+        let command = server.is_removable.then(|| config_option.format_removal_command(&server.name));
+        status_json["servers"][index]["removal_command"] = json!(command);
+    }
     let get_unix_seconds = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
     let epochs = history.epochs.iter().map(|record| {
         json!({ "epoch": record.epoch, "time": get_unix_seconds(record.time), "description": record.description })
@@ -88,5 +98,5 @@ async fn fetch_overview(admin: &AdminClient) -> Result<Value> {
             "migration": sample.migration_bytes_per_second,
         })
     });
-    Ok(json!({ "status": status, "epochs": epochs.collect::<Value>(), "samples": samples.collect::<Value>() }))
+    Ok(json!({ "status": status_json, "epochs": epochs.collect::<Value>(), "samples": samples.collect::<Value>() }))
 }

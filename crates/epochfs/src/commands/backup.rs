@@ -69,7 +69,7 @@ impl RestoreCommand {
                     .with_context(|| format!("cannot restore {}", file.display()))?;
                 let inode_count = client.call_metadata(&GetStatistics).await?.inode_count;
                 let result = json!({ "inode_count": inode_count, "missing_data": report });
-                global.print_result(&result, |_| format_restore_result(inode_count, &report))
+                global.print_result(&result, |_| format_restore_result(global, inode_count, &report))
             }
             Self::Map { file } => {
                 let epoch =
@@ -86,10 +86,10 @@ impl RestoreCommand {
     }
 }
 
-fn format_restore_result(inode_count: u64, report: &MissingDataReport) -> String {
-    let mut lines = vec![format!(
+fn format_restore_result(global: &GlobalArguments, inode_count: u64, report: &MissingDataReport) -> String {
+    let mut lines = vec![global.get_config_option().complete_commands(&format!(
         "The namespace has {inode_count} inodes. The contents of newer files stay on the servers until `epochfs restore release-data`."
-    )];
+    ))];
     let omitted = report.omitted_paths.iter().map(|path| path.escape_debug().to_string());
     let shortened = report.shortened_sizes.iter().map(|(path, size)| format!("{} ({size} bytes)", path.escape_debug()));
     let moved = report.quarantine_paths.iter().map(|(path, target)| format!("{} -> {target}", path.escape_debug()));

@@ -56,7 +56,7 @@ impl CodingCommand {
             }
             _ => admin.get_status().await?,
         };
-        global.print_result(&CodingView::from(&status.coding), format_settings)
+        global.print_advice(&CodingView::from(&status.coding), format_settings)
     }
 }
 

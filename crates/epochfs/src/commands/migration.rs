@@ -124,7 +124,8 @@ pub async fn wait_for_status(
         progress.update(total_bytes - remaining_bytes, total_bytes, message);
         for diagnosis in status.diagnoses.iter().filter(|diagnosis| diagnosis.kind != DiagnosisKind::ServerStandby) {
             if shown_diagnoses.insert((diagnosis.kind, diagnosis.server_names.clone())) {
-                progress.print_message(&escape_text(&format!("! {} {}", diagnosis.message, diagnosis.remedy)));
+                let remedy = global.get_config_option().complete_commands(&diagnosis.remedy);
+                progress.print_message(&escape_text(&format!("! {} {remedy}", diagnosis.message)));
             }
         }
         is_done(status)

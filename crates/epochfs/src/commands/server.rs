@@ -129,7 +129,7 @@ impl ServerCommand {
             Self::ContinueWithout { names } => {
                 let request = ContinueWithoutServers { names };
                 let report = global.create_admin_client()?.call_service(Service::Map, &request).await??;
-                global.print_result(&report, |report| format_continuation(report, &request.names.join(", ")))
+                global.print_advice(&report, |report| format_continuation(report, &request.names.join(", ")))
             }
             Self::Set { target, weight, rack } => {
                 target.apply_change(global, ServerChange::Configure { weight, failure_domain: rack }, &[]).await
@@ -150,14 +150,14 @@ impl ChangeArguments {
         let drains = drain_names.iter().map(|name| (name.clone(), ServerChange::Drain));
         let changes = self.names.iter().map(|name| (name.clone(), change.clone())).chain(drains).collect();
         let report = global.create_admin_client()?.change_servers(changes, self.dry_run).await?;
-        global.print_result(&report, |report| format_report(report, self.dry_run))
+        global.print_advice(&report, |report| format_report(report, self.dry_run))
     }
 }
 
 async fn check_stop(global: &GlobalArguments, names: Vec<String>) -> Result<()> {
     let verdict = global.create_admin_client()?.call_service(Service::Map, &CheckStop { names: names.clone() }).await?;
     let result = serde_json::json!({ "is_ok_to_stop": verdict.is_ok(), "reason": verdict.as_ref().err() });
-    global.print_result(&result, |_| match verdict {
+    global.print_advice(&result, |_| match verdict {
         Ok(()) => format!("Stopping {} now keeps all data readable and writable.", names.join(", ")),
         Err(_) => String::new(),
     })?;
@@ -197,7 +197,9 @@ fn format_report(report: &ChangeReport, is_dry_run: bool) -> String {
     if report.move_bytes > 0 {
         let share = format_percent(report.moved_replica_count.into(), report.total_replica_count.into());
         let duration = match report.estimated_seconds {
-            Some(seconds) => format!(", in about {}", format_seconds(seconds.max(1))),
+            Some(seconds) => {
+                format!(", in about {} plus the time for which clients write", format_seconds(seconds.max(1)))
+            }
             None if is_dry_run => "; the time is unknown until the cluster has measured a rate".to_owned(),
             None => "; `epochfs status` shows the ETA".to_owned(),
         };

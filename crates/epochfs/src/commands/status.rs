@@ -33,17 +33,19 @@ pub async fn show_status(global: &GlobalArguments, arguments: StatusArguments) -
     let admin = global.create_admin_client()?;
     if !arguments.watch {
         return match admin.get_full_status().await {
-            Ok(status) => global.print_result(&status, |status| format_status(status, arguments.all)),
-            Err(error) => global.print_result(&error.downcast()?, format_leaderless_status),
+            Ok(status) => global.print_advice(&status, |status| format_status(status, arguments.all)),
+            Err(error) => global.print_advice(&error.downcast()?, format_leaderless_status),
         };
     }
     let prefix = if std::io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
+    let print_text =
+        |text: String| print_line(format_args!("{prefix}{}\n", global.get_config_option().complete_commands(&text)));
     loop {
         match admin.get_full_status().await.map_err(anyhow::Error::downcast::<LeaderlessStatus>) {
             Ok(status) if global.json => print_line(serde_json::to_string(&status)?)?,
-            Ok(status) => print_line(format_args!("{prefix}{}\n", format_status(&status, arguments.all)))?,
+            Ok(status) => print_text(format_status(&status, arguments.all))?,
             Err(Ok(status)) if global.json => print_line(serde_json::to_string(&status)?)?,
-            Err(Ok(status)) => print_line(format_args!("{prefix}{}\n", format_leaderless_status(&status)))?,
+            Err(Ok(status)) => print_text(format_leaderless_status(&status))?,
             Err(Err(error)) => print_message(format_args!("error: {error:#}")),
         }
         tokio::time::sleep(WATCH_INTERVAL).await;

@@ -21,7 +21,7 @@ impl UpgradeCommand {
             Self::Status => client.get_upgrade_status().await?,
             Self::Finish => client.finish_upgrade().await?,
         };
-        global.print_result(&status, format_status)
+        global.print_advice(&status, format_status)
     }
 }
 

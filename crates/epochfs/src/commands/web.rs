@@ -24,5 +24,5 @@ pub async fn serve_page(global: &GlobalArguments, arguments: WebArguments) -> Re
         ));
     }
     print_line(format_args!("http://{}/", arguments.listen))?;
-    epochfs_monitoring::serve_status_page(listener, admin).await
+    epochfs_monitoring::serve_status_page(listener, admin, global.get_config_option()).await
 }

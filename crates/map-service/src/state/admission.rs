@@ -9,7 +9,7 @@ use epochfs_types::{REPLICA_COUNT, ServerId};
 
 use super::{Change, MapState, PoolSpace};
 use crate::coded_reports::CodedSummary;
-use crate::text::{format_bytes, join_names, validate_label};
+use crate::text::{format_bytes, join_arguments, join_names, validate_label};
 
 const MAX_WEIGHT: u32 = 1_000_000;
 /// A change may fill a server to this percentage. The rest absorbs the differences between the groups' sizes.
@@ -51,7 +51,7 @@ impl MapState {
                 _ => Err(format!("no server is named {name}. Start it first, or see `epochfs status` for the names.")),
             };
         };
-        let is_up = server.down_since.is_none();
+        let (is_up, argument) = (server.down_since.is_none(), join_arguments(std::slice::from_ref(&server.name)));
         match (server_change, server.state) {
             (Remove | RemoveLost | RemoveLastCopies, Lost)
             | (Add | CancelDrain, Active)
@@ -64,7 +64,9 @@ impl MapState {
             (Add | CancelDrain, _) if self.server_records[&server_id].is_superseded => {
                 return Err(format!("server {name} is a replaced disk. To use it again, start a server on it."));
             }
-            (CancelDrain, Standby) => return Err(format!("server {name} was never added. Run `epochfs server add`.")),
+            (CancelDrain, Standby) => {
+                return Err(format!("server {name} was never added. Run `epochfs server add {argument}`."));
+            }
             (Add | CancelDrain, Standby | Drained) if !is_up => {
                 return Err(format!("server {name} is down. Start it, and retry."));
             }
@@ -74,8 +76,8 @@ impl MapState {
             (Remove | RemoveLost | RemoveLastCopies, Standby | Drained) => _ = servers.remove(&server_id),
             (Remove, _) => {
                 return Err(format!(
-                    "server {name} holds data. Run `epochfs server drain --wait` first, or, if its disks are gone for \
-                     good, `epochfs server remove --lost`."
+                    "server {name} holds data. Run `epochfs server drain --wait {argument}` first, or, if its disks are gone for \
+                     good, `epochfs server remove --lost {argument}`."
                 ));
             }
             (RemoveLost | RemoveLastCopies, _) if is_up => {

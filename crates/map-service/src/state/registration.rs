@@ -65,7 +65,7 @@ impl MapState {
             return Err(format!(
                 "the store of {name} (incarnation {stored_incarnation}) is not in the map: it was removed or declared \
                  lost. To join as a new server, start with empty data directories. If instead the map service has lost its \
-                 state, keep them, and run `epochfs restore map` first."
+                 state, keep them, and run `epochfs restore map FILE` first."
             ));
         }
         if known_id.is_none() && self.map.servers.len() >= MAX_SERVER_COUNT {

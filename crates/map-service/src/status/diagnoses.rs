@@ -109,9 +109,10 @@ fn diagnose_unreadable_data(state: &MapState, status: &Status) -> Option<Diagnos
             "List the affected files with `epochfs locate --damaged`, then run `epochfs discard-lost-data`.".to_owned()
         }
         false => format!(
-            "Start {} with their original disks. `epochfs locate --damaged` lists the files. Only for those whose disks \
-             are gone, run `epochfs server remove --lost NAME...`.",
-            join_names(&server_names)
+            "Start {} with their original disks. `epochfs locate --damaged` lists the files. Only if all those disks \
+             are gone, run `epochfs server remove --lost --dry-run {}`, which says how to give up the data.",
+            join_names(&server_names),
+            join_arguments(&server_names)
         ),
     };
     let message = format!("{group_count} groups have unreadable data; in {lost_count} of them no copy is left.");

@@ -1,8 +1,10 @@
 //! The figures of the demo.
 
+use epochfs_admin::CodingView;
 use epochfs_bench::{Pattern, PhaseReport};
 use serde::Serialize;
 
+use crate::commands::coding::describe_coded_data;
 use crate::output::{format_bytes, format_table};
 
 #[derive(Serialize)]
@@ -15,6 +17,8 @@ pub struct TimedCheckpoint {
 #[derive(Serialize)]
 pub struct DemoReport {
     pub checkpoint_bytes: u64,
+    /// The state of coded writes after the checkpoints of `before_change`.
+    pub coding: CodingView,
     pub before_change: Vec<TimedCheckpoint>,
     pub during_change: Vec<TimedCheckpoint>,
     /// From the first `server add` until the migration was complete.
@@ -50,6 +54,11 @@ pub fn format_report(report: &DemoReport) -> String {
     let title = format!("CHECKPOINT OF {}", format_bytes(report.checkpoint_bytes));
     let lines = [
         format!("\n{}\n", format_table([&title, "BEFORE THE CHANGE", "DURING THE CHANGE"], rows)),
+        format!(
+            "coded before the change: {}, as {}",
+            describe_coded_data(&report.coding),
+            report.coding.code.as_deref().unwrap_or("three copies")
+        ),
         format!("change (add 2, drain 1): {:.1} s", report.change_seconds),
         format!(
             "epochs passed:           {}, while one client was paused for {:.0} s",

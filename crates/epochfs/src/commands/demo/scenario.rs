@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use epochfs_admin::{AdminClient, are_drained};
+use epochfs_admin::{AdminClient, CodingView, are_drained};
 use epochfs_bench::{Checkpoint, Operation, Pattern, Runner, Target};
 use epochfs_local::{LocalCluster, Signal};
 use epochfs_protocol::admin::ServerChange;
@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 
 use super::report::{DemoReport, TimedCheckpoint};
 use crate::commands::bench::run_with_progress;
+use crate::commands::coding::describe_coded_data;
 use crate::output::{format_bytes, print_message};
 use crate::progress::Progress;
 
@@ -80,7 +81,13 @@ impl<'a> Scenario<'a> {
             checkpoints.push(checkpoint);
             before_change.push(timed);
         }
+        tokio::time::sleep(COMPUTE_DURATION).await;
         let initial_status = self.admin.get_status().await?;
+        let coding = CodingView::from(&initial_status.coding);
+        print_message(format_args!(
+            "Coded: {}. A drain converts what it affects to three copies",
+            describe_coded_data(&coding)
+        ));
 
         let paused_checkpoint = Checkpoint::generate(
             Pattern::FilePerProcess,
@@ -106,6 +113,7 @@ impl<'a> Scenario<'a> {
         let status = self.admin.get_status().await?;
         Ok(DemoReport {
             checkpoint_bytes: paused_checkpoint.get_total_bytes(),
+            coding,
             before_change,
             during_change,
             change_seconds: change_duration.as_secs_f64(),
@@ -232,14 +240,14 @@ impl<'a> Scenario<'a> {
     }
 
     async fn verify_everything(&self, checkpoints: &[Checkpoint]) -> Result<()> {
-        print_message("Reading every byte through another client, and comparing the three copies");
+        print_message("Reading every byte through another client, and checking all copies and fragments");
         for checkpoint in checkpoints {
             self.verify_checkpoint(*checkpoint).await?;
         }
         let problems = self.admin.verify_copies(|_, _| {}).await?.problems;
         ensure!(
             problems.is_empty(),
-            "{} groups lack three equal copies; the first: {}",
+            "{} groups lack three equal copies or a fragment; the first: {}",
             problems.len(),
             problems[0].message
         );
