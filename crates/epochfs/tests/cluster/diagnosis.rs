@@ -123,10 +123,34 @@ fn status_reports_services_that_lack_members() {
     let output = cluster.run_command(&["status", "--request-timeout", "1s"]);
     assert_contains(&output, "health:    unavailable");
     assert_contains(&output, "do not answer: map-0, map-1, map-4");
+    let status = cluster.run_json(&["status", "--request-timeout", "1s"]);
+    for pointer in ["/epoch", "/migration/remaining_bytes", "/migration/moved_bytes", "/migration/eta_seconds"] {
+        assert_eq!(status.pointer(pointer), Some(&Value::Null), "{pointer}");
+    }
+    assert_eq!(status["servers"], Value::Array(Vec::new()));
     ["map-2", "map-3"].iter().for_each(|name| cluster.kill_node(name));
     assert_contains(&cluster.run_refused(&["status", "--request-timeout", "1s"]), "no leader of the map service");
     cluster.run_local("up", &[]);
     wait_until("the cluster has recovered", || cluster.get_status()["health"] == "ok");
+}
+
+#[test]
+fn suggested_commands_work_as_printed() {
+    let cluster = TestCluster::start(3, 0);
+    cluster.run_local("add-server", &["--standby"]);
+    let create_with_option = |arguments: &[&str]| {
+        let mut command = create_command(arguments);
+        command.arg("--config").arg(cluster.get_directory().join("admin.toml"));
+        command
+    };
+    let run_suggestion = |text: String| {
+        let script = format!(r#"epochfs() {{ "$0" "$@"; }}; {}"#, text.split('`').nth(1).unwrap());
+        expect_success(Command::new("sh").args(["-c", &script, EXECUTABLE]).env_remove("EPOCHFS_CONFIG"));
+        cluster.get_server_status("storage-3")
+    };
+    assert_eq!(run_suggestion(expect_success(&mut create_with_option(&["status"])))["state"], "active");
+    let server = run_suggestion(expect_failure(&mut create_with_option(&["server", "remove", "storage-3"])));
+    assert_eq!((&server["drain_percent"], &server["is_removable"]), (&100.into(), &true.into()));
 }
 
 #[test]

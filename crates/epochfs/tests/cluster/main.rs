@@ -1,6 +1,7 @@
 //! Tests of whole clusters: real processes, sockets, files and mounts, driven as an operator drives them.
 
 mod coded_space;
+mod coding;
 mod credentials;
 mod cycle;
 mod deployment;

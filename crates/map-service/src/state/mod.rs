@@ -26,7 +26,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-use epochfs_map::{ClusterMap, Group, GroupPlacement, Member, MigrationSettings, Server};
+use epochfs_map::{ClusterMap, CodingSettings, Group, GroupPlacement, Member, MigrationSettings, Server};
 use epochfs_protocol::admin::{
     AdminRefusal, ChangeReport, ContinuationReport, ContinueWithoutServers, DiscardLostData, EpochRecord, ServerChange,
     SetMigration,
@@ -345,6 +345,10 @@ impl MapState {
             self.map.groups = vec![group; group_count as usize];
             self.group_records = vec![GroupRecord::default(); group_count as usize];
             self.map.feature_version = FeatureVersion::LATEST;
+            self.store_coding_settings(
+                CodingSettings { is_enabled: true, was_enabled: true, ..self.map.coding },
+                change,
+            );
             change.start_epoch(format!("formatted {group_count} groups"));
         }
     }

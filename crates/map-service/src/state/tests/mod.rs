@@ -41,10 +41,17 @@ pub(crate) fn get_name(index: u32) -> String {
 }
 
 impl Cluster {
-    /// Returns a cluster whose groups all have three complete members. Server `i` has ID `i`.
-    pub fn new(server_count: u32, group_count: u32) -> Self {
+    /// Returns a cluster without servers in which coding has never been on, as after an upgrade.
+    fn format_without_coding(group_count: u32) -> Self {
         let mut cluster = Self::default();
         cluster.apply(Operation::Format { group_count });
+        (cluster.state.map.coding, cluster.state.holder_epoch) = Default::default();
+        cluster
+    }
+
+    /// Returns a cluster without coding whose groups all have three complete members. Server `i` has ID `i`.
+    pub fn new(server_count: u32, group_count: u32) -> Self {
+        let mut cluster = Self::format_without_coding(group_count);
         cluster.add_servers(0..server_count, 0..0).unwrap();
         cluster.finish_migration();
         cluster

@@ -18,8 +18,7 @@ struct Pool {
 
 impl Pool {
     fn new(capacities_mib: &[u64]) -> Self {
-        let mut cluster = Cluster::default();
-        cluster.apply(Operation::Format { group_count: GROUP_COUNT });
+        let mut cluster = Cluster::format_without_coding(GROUP_COUNT);
         for (index, capacity_mib) in (0..).zip(capacities_mib) {
             let request = cluster.create_registration(index);
             cluster.register(RegisterServer { capacity_bytes: capacity_mib * MIB, ..request }).unwrap();
