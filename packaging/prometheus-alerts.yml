@@ -38,6 +38,27 @@ groups:
         annotations:
           summary: "{{ $value }} groups have data with fewer than three copies."
           remedy: "`epochfs status` shows the repair's progress, or why it is stalled."
+      - alert: EpochfsCodedDataUnreadable
+        expr: epochfs_map_coded_damaged_files > 0 and epochfs_raft_is_leader == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "At least {{ $value }} files have coded data with too few fragments."
+          remedy: Restart the servers that `epochfs status` names. `epochfs locate --damaged` lists the files.
+      - alert: EpochfsCodedDataDegraded
+        expr: epochfs_map_coded_degraded_bytes + epochfs_map_groups_unreported > 0 and epochfs_raft_is_leader == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: Some coded data is not known to survive two more losses.
+          remedy: "`epochfs status` shows the repair's progress, or why it is stalled."
+      - alert: EpochfsCodingSuspended
+        expr: epochfs_map_coding_enabled == 1 and epochfs_map_coding_width == 0 and epochfs_raft_is_leader == 1
+        for: 30m
+        labels: { severity: info }
+        annotations:
+          summary: Coding is on, but new writes get three copies, so checkpoints are slower.
+          remedy: "`epochfs coding show` says which failure domains limit the width."
       - alert: EpochfsNodeDown
         expr: up{job="epochfs"} == 0
         for: 5m
