@@ -60,3 +60,18 @@ The test passed on 32 cores at first, and failed when pinned to 2. With 64 MiB l
 directory grew steadily from 131 to 402 MiB over 18 cycles. Nothing leaked: the store's pool of free segments was creeping
 towards its limit of 1 GiB, as each reused file grew to a full segment. The store now removes the pool after 15 s without
 a write, and the unchanged test passes. An uninterrupted loop can still fill the pool to its limit.
+
+## Estimates of a change
+
+A dry run said 58 minutes for a change of 27 s, and an ETA said 9 s with 44 s to go. The code had two causes for each kind of
+error. The dry run reused the mean rate of the last migration, even a limited one, or the peak rate of light writes. The ETA
+divided the sum of the backlogs by the sum of the rates, also across a change of the limit.
+
+Measured on 12 servers with disks of 20 MiB/s and 1.5 GiB of coded data, in seconds:
+
+| Change | Dry run from the peak sample; actual | From the mean of unthrottled samples; actual |
+|---|---|---|
+RESULTS
+
+The peak of one server's one-second samples is mostly noise. A drain's percentage first counted the groups that had left the
+server. It jumped to 80% at once, because empty groups leave first. It now counts bytes.

@@ -36,6 +36,17 @@ pub struct MigrationRate {
 }
 
 impl MigrationRate {
+    fn add_sample(&mut self, increases: &BTreeMap<ServerId, Increase>, duration: Duration) {
+        self.active_time += duration;
+        self.idle_time += duration;
+        for (server_id, increase) in increases.iter().filter(|(_, increase)| increase.moved_bytes > 0) {
+            self.idle_time = Duration::ZERO;
+            self.moved_bytes = self.moved_bytes.saturating_add(increase.moved_bytes);
+            let bytes = self.backfill_bytes.entry(*server_id).or_default();
+            *bytes = bytes.saturating_add(increase.backfill_bytes);
+        }
+    }
+
     /// Returns the mean rate of all servers together.
     pub fn get_bytes_per_second(&self) -> u64 {
         compute_rate(self.moved_bytes, self.active_time)
@@ -71,8 +82,8 @@ pub struct Traffic {
     migration: MigrationRate,
     /// The settings at the last sample.
     settings: MigrationSettings,
-    /// The highest rate of one server in the current migration, while neither clients nor a limit held it back.
-    peak_server_rate: u64,
+    /// The samples of the current migration in which neither clients nor a limit held it back.
+    unthrottled: MigrationRate,
     samples: VecDeque<BandwidthSample>,
 }
 
@@ -120,8 +131,7 @@ impl Traffic {
 
         let settings = &state.map.migration;
         if settings.max_bytes_per_second.is_none() && moved_bytes >= MIN_MEASURED_BYTES.max(written_bytes) {
-            let rates = increases.values().map(|increase| compute_rate(increase.moved_bytes, duration));
-            self.peak_server_rate = rates.fold(self.peak_server_rate, u64::max);
+            self.unthrottled.add_sample(&increases, duration);
         }
         let is_finished = remaining_bytes == 0 && moved_bytes == 0;
         // A change can start in mid-checkpoint. That first wait says nothing about the rate of the rest.
@@ -130,18 +140,14 @@ impl Traffic {
             self.migration = MigrationRate::default();
         }
         if moved_bytes > 0 || (remaining_bytes > 0 && !settings.is_paused) {
-            let migration = &mut self.migration;
-            migration.active_time += duration;
-            migration.idle_time = if moved_bytes > 0 { Duration::ZERO } else { migration.idle_time + duration };
-            migration.moved_bytes = migration.moved_bytes.saturating_add(moved_bytes);
-            for (server_id, increase) in increases.iter().filter(|(_, increase)| increase.backfill_bytes > 0) {
-                let bytes = migration.backfill_bytes.entry(*server_id).or_default();
-                *bytes = bytes.saturating_add(increase.backfill_bytes);
-            }
+            self.migration.add_sample(&increases, duration);
         }
-        let peak_rate = is_finished.then(|| std::mem::take(&mut self.peak_server_rate)).filter(|rate| *rate > 0)?;
-        // A migration that is shorter than a sample understates the rate.
-        Some(peak_rate.max(state.migration_rate_per_server.unwrap_or(0) / 4 * 3))
+        let finished = is_finished.then(|| std::mem::take(&mut self.unthrottled))?;
+        // Conversions write to all servers.
+        let mean_bytes = finished.moved_bytes.checked_div(self.latest_statistics.len() as u64)?;
+        let rate = compute_rate(finished.backfill_bytes.into_values().fold(mean_bytes, u64::max), finished.active_time);
+        // A migration that lasts few samples understates the rate.
+        (rate > 0).then(|| rate.max(state.migration_rate_per_server.unwrap_or(0) / 2))
     }
 
     pub fn get_migration_rate(&self) -> MigrationRate {
@@ -158,7 +164,8 @@ impl Traffic {
         let server_count = state.map.servers.values().filter(|server| server.is_in_service()).count();
         // Light writes show the clients' demand, and not the servers' limit.
         let write_rate = stored_rate.checked_div(server_count as u64).filter(|rate| *rate >= MIN_MEASURED_BYTES);
-        state.migration_rate_per_server.max(write_rate)
+        // A migration also reads each byte from a disk.
+        state.migration_rate_per_server.max(write_rate.map(|rate| rate / 2))
     }
 
     pub fn list_samples(&self) -> Vec<BandwidthSample> {

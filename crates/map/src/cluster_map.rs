@@ -217,7 +217,12 @@ impl ClusterMap {
             let members = configuration.members.map(|member| member.server_id);
             Some((index, Route { epoch: configuration.epoch, members }))
         });
-        let servers = self.servers.iter().map(|(server_id, server)| {
+        // A client does not wait for the fragments of a server that its map lacks.
+        let is_member = |id| {
+            self.groups.iter().flat_map(|group| &group.configuration).any(|active| active.find_member(id).is_some())
+        };
+        let servers = self.servers.iter().filter(|(id, server)| server.state != ServerState::Lost || is_member(**id));
+        let servers = servers.map(|(server_id, server)| {
             let (name, address) = (server.name.clone(), server.address.clone());
             (*server_id, RoutingServer { name, address, is_up: server.down_since.is_none() })
         });

@@ -79,12 +79,15 @@ fn coded_data_survives_a_drained_server_and_two_more_losses() {
     let cluster = TestCluster::start(6, 2);
     let data = write_coded_file(&cluster);
     wait_until("the dry run counts the conversion", || {
-        cluster.run_json(&["server", "drain", "storage-0", "--dry-run"])["convert_bytes"] == FILE_BYTES
+        cluster.run_json(&["server", "drain", "storage-0", "--dry-run"])["move_bytes"] == 3 * FILE_BYTES
     });
     cluster.run_command(&["migration", "pause"]);
     cluster.run_refused(&["server", "drain", "storage-0", "--wait", "--timeout", "2s"]);
     cluster.run_command(&["migration", "resume"]);
     cluster.run_command(&["server", "drain", "storage-0", "--wait"]);
+    wait_until("the predicted bytes are counted", || {
+        cluster.get_status()["migration"]["moved_bytes"] == 3 * FILE_BYTES
+    });
     kill_servers(&cluster, &["storage-0", "storage-1", "storage-2"]);
     assert_file_equals(&cluster.get_mount_point(1).join("coded"), &data);
 }

@@ -48,6 +48,7 @@ fn exactly_one_of_two_racing_drains_is_accepted() {
 #[test]
 fn dry_run_predicts_the_moved_bytes_and_changes_nothing() {
     let cluster = TestCluster::start(4, 0);
+    cluster.run_command(&["coding", "off"]);
     Checkpoint::new(1, 256 * MIB).write(&cluster);
     assert_eq!(cluster.run_local("add-server", &["--standby"]), "storage-4\n");
     wait_until("the servers have reported their usage", || crate::space::sum_stored_bytes(&cluster) == 3 * 256 * MIB);

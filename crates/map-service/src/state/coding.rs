@@ -7,19 +7,9 @@ use epochfs_protocol::admin::AdminRefusal;
 use epochfs_protocol::coding::SetCoding;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::{Epoch, FeatureVersion, GroupIndex, MAX_WIDTH, PARITY_COUNT, ServerId};
-use serde::{Deserialize, Serialize};
 
 use super::{Change, MAX_DURATION, MapState};
 use crate::coded_reports::CodedSummary;
-
-/// The work that a drain has to do.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DrainLoad {
-    /// Groups of which the server is a member or a former member.
-    pub group_count: u32,
-    /// Bytes of the coded extents that name the server.
-    pub coded_bytes: u64,
-}
 
 impl MapState {
     pub(super) fn set_coding(&mut self, request: SetCoding, mut change: Change) -> Result<(), AdminRefusal> {
@@ -69,11 +59,10 @@ impl MapState {
 
     /// Records that the server ceases to be active, in the epoch that `change` starts.
     pub(super) fn record_departure(&mut self, server_id: ServerId, change: &Change) {
-        let groups = self.map.groups.iter().filter(|group| group.iter_holders().any(|(id, _)| id == server_id));
-        let load = DrainLoad { group_count: groups.count() as u32, coded_bytes: self.estimate_coded_bytes(server_id) };
+        let moved_bytes = Some(self.compute_totals().moved_bytes);
         let departure_epoch = self.holder_epoch.and(Some(change.epoch));
         if let Some(record) = self.server_records.get_mut(&server_id) {
-            (record.departure_epoch, record.initial_drain_load) = (departure_epoch, load);
+            (record.departure_epoch, record.moved_bytes_at_departure) = (departure_epoch, moved_bytes);
         }
     }
 

@@ -41,7 +41,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::coded_reports::CodedSummary;
 use change::Change;
-pub use coding::DrainLoad;
 pub use credentials::CredentialOperation;
 use redundancy::CopyHistory;
 pub use registration::validate_labels;
@@ -94,7 +93,7 @@ pub enum Operation {
     SetCoding(SetCoding),
     /// Records that no live descriptor names these servers. Each has the [`ServerRecord::departure_epoch`] that was checked.
     RecordUnusedHolders(Vec<(ServerId, Epoch)>),
-    /// Records the highest rate at which a server has received data without clients or a limit, for later estimates.
+    /// Records the rate at which the busiest server has received data without clients or a limit, for later estimates.
     RecordMigrationRate {
         bytes_per_second: u64,
     },
@@ -191,9 +190,9 @@ pub struct ServerRecord {
     /// The epoch in which the server last ceased to be active, for as long as a live descriptor may name it.
     #[serde(with = "epochfs_types::since_v2")]
     pub departure_epoch: Option<Epoch>,
-    /// What the server held when it last ceased to be active.
+    /// The cluster's [`Totals::moved_bytes`] when the server last ceased to be active.
     #[serde(with = "epochfs_types::since_v2")]
-    pub initial_drain_load: DrainLoad,
+    pub moved_bytes_at_departure: Option<u64>,
 }
 
 /// What the map service knows about a group, beyond its row of the map.
@@ -312,6 +311,13 @@ impl MapState {
     /// Returns every server's ID, row and record.
     pub fn iter_servers(&self) -> impl Iterator<Item = (ServerId, &Server, &ServerRecord)> {
         self.map.servers.iter().zip(self.server_records.values()).map(|((id, server), record)| (*id, server, record))
+    }
+
+    /// Returns the counters of all incarnations, ended or current.
+    pub fn compute_totals(&self) -> Totals {
+        let mut totals = self.retired_totals;
+        self.server_records.values().for_each(|record| totals.add_statistics(&record.statistics));
+        totals
     }
 
     pub fn find_server(&self, name: &str) -> Option<ServerId> {

@@ -15,7 +15,7 @@ use epochfs_protocol::map::{SpacePolicy, StoreStall};
 use epochfs_types::{REPLICA_COUNT, ServerId};
 
 use crate::coded_reports::CodedSummary;
-use crate::state::{DrainLoad, Liveness, MapState, PoolSpace};
+use crate::state::{Liveness, MapState, PoolSpace};
 use crate::traffic::MigrationRate;
 use availability::{GroupSummary, summarize_groups};
 pub use availability::{list_corrupt_data, list_damaged_groups};
@@ -35,8 +35,7 @@ pub struct LiveFigures {
 
 pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
     let GroupSummary { counts: groups, shared_domain_count } = summarize_groups(state);
-    let mut totals = state.retired_totals;
-    state.server_records.values().for_each(|record| totals.add_statistics(&record.statistics));
+    let totals = state.compute_totals();
     let (space, coded) = (PoolSpace::new(state, &[]), &live_figures.coded);
     let is_complete = groups.clean == groups.total && coded.is_fully_redundant() && !state.has_leaving_holder();
     let remaining_bytes = if is_complete { 0 } else { estimate_remaining_bytes(state, &space, coded) };
@@ -65,7 +64,9 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
         diagnoses: Vec::new(),
         coding: coding::create_coding_status(state, coded),
     };
-    status.servers.iter_mut().for_each(|entry| entry.drain_percent = estimate_drain_percent(entry, &space, coded));
+    for entry in &mut status.servers {
+        entry.drain_percent = estimate_drain_percent(state, entry.server_id, &status.migration);
+    }
     status.diagnoses = diagnoses::list_diagnoses(state, &status, live_figures);
     status.diagnoses.extend(diagnoses::diagnose_shared_domains(&status, shared_domain_count));
     status.diagnoses.extend(stores::diagnose_stores(&space, &status, live_figures));
@@ -92,29 +93,22 @@ fn estimate_remaining_bytes(state: &MapState, space: &PoolSpace, coded: &CodedSu
         state.map.groups.iter().zip(&state.group_records).filter_map(|(group, record)| Some((group, record.target?)));
     let waiting_count: usize =
         targets.map(|(group, target)| target.iter().filter(|id| is_waiting(group, **id)).count()).sum();
-    let load = DrainLoad { group_count: waiting_count as u32, coded_bytes: coded.migration_bytes };
+    let waiting_bytes = space.replicated_group_bytes.saturating_mul(waiting_count as u64);
+    let conversion_bytes = coded.migration_bytes.saturating_mul(REPLICA_COUNT as u64);
     let backlogs = list_backlogs(state).into_iter().map(|(_, bytes)| bytes);
-    backlogs.fold(get_copy_bytes(load, space.replicated_group_bytes), u64::saturating_add)
+    backlogs.fold(waiting_bytes.saturating_add(conversion_bytes), u64::saturating_add)
 }
 
-/// Returns the bytes that other servers receive for `load`.
-fn get_copy_bytes(load: DrainLoad, group_bytes: u64) -> u64 {
-    group_bytes
-        .saturating_mul(load.group_count.into())
-        .saturating_add(load.coded_bytes.saturating_mul(REPLICA_COUNT as u64))
-}
-
-fn estimate_drain_percent(entry: &ServerStatus, space: &PoolSpace, coded: &CodedSummary) -> Option<u8> {
-    if entry.server.state != ServerState::Draining {
-        return (entry.server.state == ServerState::Drained).then_some(100);
+/// Concurrent changes share the receivers and finish together, so a drain advances as the whole migration does.
+fn estimate_drain_percent(state: &MapState, server_id: ServerId, migration: &MigrationStatus) -> Option<u8> {
+    match state.map.servers[&server_id].state {
+        ServerState::Draining => {
+            let initial_bytes = state.server_records[&server_id].moved_bytes_at_departure?;
+            let moved_bytes = u128::from(migration.moved_bytes.saturating_sub(initial_bytes));
+            Some((100 * moved_bytes / (moved_bytes + u128::from(migration.remaining_bytes) + 1)) as u8)
+        }
+        server_state => (server_state == ServerState::Drained).then_some(100),
     }
-    let remaining_load = DrainLoad {
-        group_count: entry.member_group_count + entry.former_group_count,
-        coded_bytes: coded.inactive_holder_bytes.get(&entry.server_id).copied().unwrap_or(0),
-    };
-    let [initial_bytes, remaining_bytes] = [space.servers[&entry.server_id].record.initial_drain_load, remaining_load]
-        .map(|load| u128::from(get_copy_bytes(load, space.replicated_group_bytes.max(1))));
-    Some((100 * initial_bytes.saturating_sub(remaining_bytes)).checked_div(initial_bytes)?.min(99) as u8)
 }
 
 fn list_servers(state: &MapState) -> Vec<ServerStatus> {
