@@ -71,7 +71,11 @@ Measured on 12 servers with disks of 20 MiB/s and 1.5 GiB of coded data, in seco
 
 | Change | Dry run from the peak sample; actual | From the mean of unthrottled samples; actual |
 |---|---|---|
-RESULTS
+| First drain, estimated from the checkpoint's peak rate (now half of it) | 16; 31 | 28; 31 |
+| Add one server | 9; 19 | 24; 20 |
+| Second drain | 4; 13 | 6; 11 |
+
+Each is one run of a development build on a busy machine, polled every 2 s.
 
 The peak of one server's one-second samples is mostly noise. A drain's percentage first counted the groups that had left the
 server. It jumped to 80% at once, because empty groups leave first. It now counts bytes.

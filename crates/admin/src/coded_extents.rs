@@ -208,3 +208,61 @@ impl AdminClient {
         )
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::SystemTime;
+
+    use epochfs_map::{Server, ServerState};
+    use epochfs_types::{Descriptor, Epoch, Incarnation, PayloadRanges, Receipt, Version};
+
+    use super::*;
+
+    /// Returns whether a 2+2 extent is damaged, and whether it has a deleted fragment. Only holder 0 has restarted.
+    fn assess_extent(states: [Option<FragmentState>; 4]) -> Option<(bool, bool)> {
+        let create_server = |index: u32| Server {
+            store_id: index.into(),
+            name: index.to_string(),
+            address: String::new(),
+            failure_domain: index.to_string(),
+            weight: 1,
+            capacity_bytes: 0,
+            state: ServerState::Active,
+            incarnation: Incarnation(if index == 0 { 2 } else { 1 }),
+            down_since: None,
+            exclusion: None,
+        };
+        let map = ClusterMap {
+            servers: (0..4).map(|index| (ServerId(index), create_server(index))).collect(),
+            ..Default::default()
+        };
+        let create_receipt =
+            |index| Receipt { server_id: ServerId(index), incarnation: Incarnation(1), epoch: Epoch(1) };
+        let descriptor = Arc::new(Descriptor {
+            group: GroupIndex(0),
+            data_id: Default::default(),
+            session_id: Default::default(),
+            request_id: Default::default(),
+            ranges: PayloadRanges::from_contiguous(0, &[7]),
+            receipts: (0..4).map(create_receipt).collect(),
+            commit_time: SystemTime::UNIX_EPOCH,
+        });
+        let states =
+            descriptor.iter_fragments().zip(states).filter_map(|((key, _), state)| Some((key, state?))).collect();
+        let extent =
+            CodedExtent { version: Version::ZERO, ranges: Vec::from_iter(descriptor.ranges.get_span()), descriptor };
+        DegradedExtent::new(&map, extent, &states)
+            .map(|degraded| (degraded.is_damaged(), degraded.has_deleted_fragment))
+    }
+
+    #[test]
+    fn fragment_counts_as_deleted_only_if_its_holder_has_not_restarted() {
+        let [valid, corrupt, missing] =
+            [FragmentState::Valid, FragmentState::Corrupt, FragmentState::Missing].map(Some);
+        assert_eq!(assess_extent([valid; 4]), None);
+        assert_eq!(assess_extent([missing, corrupt, valid, valid]), Some((false, false)));
+        assert_eq!(assess_extent([valid, missing, valid, valid]), Some((false, true)));
+        assert_eq!(assess_extent([missing, corrupt, None, valid]), Some((true, false)));
+    }
+}

@@ -231,7 +231,7 @@ mod tests {
         run_second(&mut traffic, &cluster, &[61], &[900]);
         assert_eq!(traffic.get_migration_rate().get_bytes_per_second(), MB);
 
-        for (client_written_bytes, expected_rate) in [(20 * MB, None), (920 * MB, Some(90 * MB))] {
+        for (client_written_bytes, expected_rate) in [(20 * MB, None), (920 * MB, Some(45 * MB))] {
             traffic.record_statistics(
                 cluster.get_member(0),
                 ServerStatistics { client_written_bytes, ..Default::default() },
