@@ -233,7 +233,10 @@ impl Service {
         // In a rolling restart, the previous server has stopped just before this request. The detector must notice.
         tokio::time::sleep(2 * SILENT_TIME).await;
         self.node.confirm_leadership().await?;
-        let (view, coded) = self.wait_for_coded_reports(true).await?;
+        // While a group recovers, it may be unable to report, and no running server may stop in any case.
+        let is_recovered =
+            |state: &MapState| state.map.groups.iter().all(|group| state.has_three_complete_members(group));
+        let (view, coded) = self.wait_for_coded_reports(is_recovered(&self.get_view().state)).await?;
         let silent_ids = self.access_observations(|observations| observations.detector.list_silent_servers())?;
         Ok(run_blocking(move || status::check_stop(&view.state, &names, &silent_ids, &coded)).await)
     }

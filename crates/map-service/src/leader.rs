@@ -50,22 +50,22 @@ impl Observations {
 }
 
 impl Service {
-    pub async fn lead_when_elected(self: &Arc<Self>, group_count: u32) -> Infallible {
+    pub async fn lead_when_elected(self: &Arc<Self>, format: &Operation) -> Infallible {
         let mut leadership = self.node.watch_leadership();
         loop {
             let is_leader = leadership.borrow_and_update().is_some();
             tokio::select! {
                 biased;
                 _ = leadership.changed() => {}
-                _ = self.lead_term(group_count), if is_leader => sleep(TICK_INTERVAL).await,
+                _ = self.lead_term(format), if is_leader => sleep(TICK_INTERVAL).await,
             }
             *self.observations.lock() = None;
         }
     }
 
-    async fn lead_term(self: &Arc<Self>, group_count: u32) -> LeaderResponse<Infallible> {
+    async fn lead_term(self: &Arc<Self>, format: &Operation) -> LeaderResponse<Infallible> {
         if self.get_view().state.map.groups.is_empty() {
-            self.commit_operation(Operation::Format { group_count }).await?;
+            self.commit_operation(format.clone()).await?;
         }
         tracing::info!(epoch = %self.get_view().state.map.epoch, "this member leads the map service");
         *self.observations.lock() = Some(Observations::default());

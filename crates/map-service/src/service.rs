@@ -25,11 +25,13 @@ pub struct Options {
     pub raft: epochfs_raft::Options,
     /// Number of placement groups, from 1 to 65,536. It is used only when the cluster is formatted.
     pub group_count: u32,
+    /// Whether the cluster is formatted with coding on. Tests turn it off to get the state of an upgraded cluster.
+    pub is_coding_enabled: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { raft: epochfs_raft::Options::default(), group_count: 16_384 }
+        Self { raft: epochfs_raft::Options::default(), group_count: 16_384, is_coding_enabled: true }
     }
 }
 
@@ -126,10 +128,11 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let _listener = endpoint.serve(listener, router, ServerOptions::default());
     let _commands = spawn_owned(service.clone().commit_queued_commands(queued_commands));
     let _progress = spawn_owned(service.clone().commit_progress(queued_progress));
+    let format = Operation::Format { group_count: options.group_count, is_coding_enabled: options.is_coding_enabled };
     tokio::select! {
         biased;
         error = service.node.run_until_failed() => Err(error.into()),
         never = service.follow_feature_version() => match never {},
-        never = service.lead_when_elected(options.group_count) => match never {},
+        never = service.lead_when_elected(&format) => match never {},
     }
 }

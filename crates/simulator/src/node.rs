@@ -213,7 +213,7 @@ impl Node {
         };
         match self.kind {
             NodeKind::Map => {
-                let options = epochfs_map_service::Options { raft, group_count };
+                let options = epochfs_map_service::Options { raft, group_count, is_coding_enabled: false };
                 describe_exit(epochfs_map_service::run(options, resources).await)
             }
             NodeKind::Metadata => {

@@ -102,8 +102,11 @@ impl Cluster {
         let (map_address, map_resources) = cluster.create_resources("map").await;
         let (metadata_address, mut metadata_resources) = cluster.create_resources("metadata").await;
         metadata_resources.disks = metadata_resources.disks.into_iter().map(wrap_disk).collect();
-        let map_options =
-            epochfs_map_service::Options { raft: build_raft_options(&map_address), group_count: GROUP_COUNT };
+        let map_options = epochfs_map_service::Options {
+            raft: build_raft_options(&map_address),
+            group_count: GROUP_COUNT,
+            is_coding_enabled: false,
+        };
         cluster.spawn_node(epochfs_map_service::run(map_options, map_resources));
         let metadata_options = epochfs_metadata::Options {
             raft: build_raft_options(&metadata_address),

@@ -79,6 +79,7 @@ pub enum Operation {
     /// Creates the group table, unless it exists.
     Format {
         group_count: u32,
+        is_coding_enabled: bool,
     },
     Register(RegisterServer),
     SetLiveness(Vec<(Member, Liveness)>),
@@ -257,7 +258,9 @@ impl MapState {
         }
         let mut change = Change::new(self, time);
         match operation {
-            Operation::Format { group_count } => self.format_groups(group_count, &mut change),
+            Operation::Format { group_count, is_coding_enabled } => {
+                self.format_groups(group_count, is_coding_enabled, &mut change)
+            }
             Operation::Register(request) => {
                 let result = self.register_server(request, &mut change);
                 self.commit_change(change);
@@ -345,14 +348,14 @@ impl MapState {
         self.map.servers.get(&member.server_id).is_some_and(|server| server.incarnation == member.incarnation)
     }
 
-    fn format_groups(&mut self, group_count: u32, change: &mut Change) {
+    fn format_groups(&mut self, group_count: u32, is_coding_enabled: bool, change: &mut Change) {
         if self.map.groups.is_empty() {
             let group = Group { changed_revision: change.revision, ..Group::default() };
             self.map.groups = vec![group; group_count as usize];
             self.group_records = vec![GroupRecord::default(); group_count as usize];
             self.map.feature_version = FeatureVersion::LATEST;
             self.store_coding_settings(
-                CodingSettings { is_enabled: true, was_enabled: true, ..self.map.coding },
+                CodingSettings { is_enabled: is_coding_enabled, was_enabled: is_coding_enabled, ..self.map.coding },
                 change,
             );
             change.start_epoch(format!("formatted {group_count} groups"));

@@ -44,8 +44,7 @@ impl Cluster {
     /// Returns a cluster without servers in which coding has never been on, as after an upgrade.
     fn format_without_coding(group_count: u32) -> Self {
         let mut cluster = Self::default();
-        cluster.apply(Operation::Format { group_count });
-        (cluster.state.map.coding, cluster.state.holder_epoch) = Default::default();
+        cluster.apply(Operation::Format { group_count, is_coding_enabled: false });
         cluster
     }
 
