@@ -10,6 +10,7 @@ use epochfs_protocol::metadata::{
     MAX_NAME_BYTES, Name, Operation, Outcome, RecallCursor, Timestamp,
 };
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
+use epochfs_types::{BLOCK_SIZE_BYTES, Epoch};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Error;
@@ -24,6 +25,8 @@ const MIN_PREFETCH_MISS_COUNT: u64 = 8;
 const ENTRIES_PER_MISS: u64 = 32;
 /// A client that has listed a directory probably uses all of it.
 const LISTED_ENTRIES_PER_MISS: u64 = 1024;
+/// A retention lease costs two commits, so the first small files of a directory are opened without one.
+const MIN_RETENTION_OPEN_COUNT: u64 = 2;
 
 #[derive(Default)]
 struct Directory {
@@ -34,6 +37,7 @@ struct Directory {
     entries: FxHashMap<Name, InodeId>,
     missing_names: FxHashSet<Name>,
     miss_count: u64,
+    small_open_count: u64,
 }
 
 /// The state of the cache before a query was sent.
@@ -51,6 +55,7 @@ pub(crate) struct DirectoryCache {
     cursor: RecallCursor,
     leader_change_count: u64,
     expiry_time: Duration,
+    minimum_epoch: Epoch,
     directories: FxHashMap<InodeId, Directory>,
     /// Each file with its directory, which has an entry for it.
     files: FxHashMap<InodeId, (InodeId, Attributes)>,
@@ -84,9 +89,34 @@ impl DirectoryCache {
         inode_id.is_some_and(|inode_id| self.files.contains_key(inode_id))
     }
 
+    /// Returns the directory whose lease covers `inode_id`, if that is a regular file of at most one block.
+    pub fn find_small_file_parent(&self, inode_id: InodeId) -> Option<InodeId> {
+        let (parent_id, attributes) = self.files.get(&inode_id)?;
+        (attributes.contents.is_some() && attributes.size <= BLOCK_SIZE_BYTES).then_some(*parent_id)
+    }
+
+    /// Counts a read-only open, and returns the file's directory if that is worth a retention lease.
+    pub fn record_open(&mut self, inode_id: InodeId) -> Option<InodeId> {
+        let parent_id = self.find_small_file_parent(inode_id)?;
+        let directory = self.directories.get_mut(&parent_id)?;
+        directory.small_open_count += 1;
+        (directory.small_open_count >= MIN_RETENTION_OPEN_COUNT).then_some(parent_id)
+    }
+
+    /// Returns the epoch that a read of a covered file needs.
+    pub fn get_minimum_epoch(&self) -> Epoch {
+        self.minimum_epoch
+    }
+
+    pub fn has_expired(&self, now: Duration) -> bool {
+        now >= self.expiry_time
+    }
+
     fn is_usable(&self, inode_id: InodeId, now: Duration) -> bool {
-        (now < self.expiry_time || !is_safeguard_enabled(Safeguard::DirectoryLeaseExpiry))
-            && !(self.mutation_counts.contains_key(&inode_id) && is_safeguard_enabled(Safeguard::CacheSuspension))
+        let is_expired = self.has_expired(now) && is_safeguard_enabled(Safeguard::DirectoryLeaseExpiry);
+        let is_suspended =
+            self.mutation_counts.contains_key(&inode_id) && is_safeguard_enabled(Safeguard::CacheSuspension);
+        !is_expired && !is_suspended
     }
 
     /// Returns the current attributes of `inode_id`, if they are known.
@@ -119,6 +149,7 @@ impl DirectoryCache {
             return;
         }
         self.apply_recalls(grant.cursor, &grant.recalled_ids);
+        self.minimum_epoch = self.minimum_epoch.max(grant.minimum_epoch);
         // The margin allows for a leader's clock that runs up to 1% faster than this one.
         self.expiry_time = self.expiry_time.max(start.time + DIRECTORY_LEASE_TIME - DIRECTORY_LEASE_TIME / 100);
         // Otherwise a recall has overtaken the grant.

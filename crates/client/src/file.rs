@@ -6,10 +6,13 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use epochfs_map::Layout;
-use epochfs_protocol::metadata::{Access, Attributes, HeldLock, InodeId, Lease, Lock, MetadataError, Operation};
+use epochfs_protocol::metadata::{
+    Access, Attributes, HeldLock, InodeId, Lease, Lock, LockMode, MetadataError, Operation,
+};
 use epochfs_types::{MAX_FILE_SIZE_BYTES, RequestId};
 use parking_lot::Mutex;
 
+use crate::deferred_open::DeferredOpen;
 use crate::inode::Inode;
 use crate::read_ahead::ReadAhead;
 use crate::session::{SessionHandle, run_to_completion};
@@ -23,8 +26,9 @@ use crate::{Error, LeaseHold, OpenOptions, get_total_length};
 pub struct File {
     session_handle: SessionHandle,
     inode: Arc<Inode>,
-    /// `None` once the handle is being closed.
+    /// `None` once the handle is being closed, and if `deferred_open` is responsible for it.
     handle_id: Option<RequestId>,
+    deferred_open: Option<DeferredOpen>,
     is_writable: bool,
     /// The inode's error count at the open. Every sync after a later error fails, because a write is lost.
     initial_error_count: u64,
@@ -41,6 +45,43 @@ fn check_range(offset: u64, length: u64) -> Result<Range<u64>, Error> {
 }
 
 impl File {
+    fn new(session_handle: SessionHandle, inode: Arc<Inode>, handle_id: Option<RequestId>, is_writable: bool) -> Self {
+        let initial_error_count = inode.get_error_count();
+        Self {
+            session_handle,
+            inode,
+            handle_id,
+            deferred_open: None,
+            is_writable,
+            initial_error_count,
+            reported_error_count: AtomicU64::new(initial_error_count),
+            read_ahead: Mutex::default(),
+            prefetch_token: OnceLock::new(),
+            write_pattern: Mutex::default(),
+        }
+    }
+
+    /// Opens a file for reading without a request, if the leases of its directory permit that.
+    pub(crate) async fn open_without_handle(session_handle: &SessionHandle, inode_id: InodeId) -> Option<Self> {
+        let session = &session_handle.session;
+        let epoch = session.resources.storage.get_epoch();
+        let (attributes, lease_guard) = session.permit_deferred_open(inode_id).await?;
+        let contents = attributes.contents?;
+        let inode = session.find_or_insert_inode(inode_id, || Inode::new(session.clone(), inode_id, contents));
+        session.merge_query_reply(attributes, epoch);
+        let mut file = Self::new(session_handle.clone(), inode.clone(), None, false);
+        file.deferred_open = Some(DeferredOpen::start(session_handle.clone(), inode, attributes, lease_guard));
+        Some(file)
+    }
+
+    /// Returns the inode once this file has its handle.
+    async fn acquire_handle(&self) -> Result<&Arc<Inode>, Error> {
+        if let Some(deferred_open) = &self.deferred_open {
+            deferred_open.acquire_handle().await?;
+        }
+        Ok(&self.inode)
+    }
+
     /// Sends `operation`, which is an open with `options`.
     pub(crate) async fn open(
         session_handle: SessionHandle,
@@ -50,22 +91,11 @@ impl File {
         run_to_completion(async move {
             let has_write_handle = options.get_access() != Access::Read;
             let (inode, mut opened) = Inode::open_handle(&session_handle.session, operation, has_write_handle).await?;
-            let initial_error_count = inode.get_error_count();
-            let file = Self {
-                session_handle,
-                inode,
-                handle_id: Some(opened.handle_id),
-                is_writable: options.write,
-                initial_error_count,
-                reported_error_count: AtomicU64::new(initial_error_count),
-                read_ahead: Mutex::default(),
-                prefetch_token: OnceLock::new(),
-                write_pattern: Mutex::default(),
-            };
+            let file = Self::new(session_handle, inode, Some(opened.handle_id), options.write);
             // An earlier loss must not discard this file's writes.
             file.inode.trim_lost_writes().await?;
             if opened.needs_truncation {
-                file.inode.resize(0, false, initial_error_count).await?;
+                file.inode.resize(0, false, file.initial_error_count).await?;
                 file.inode.announce_save().await?;
                 opened.attributes = file.inode.merge_attributes(opened.attributes);
             }
@@ -102,7 +132,7 @@ impl File {
     /// Call it before each read into the [`crate::ExternalCache`]. Only the first call after an invalidation sends a
     /// request.
     pub async fn watch_data(&self) -> Result<(), Error> {
-        self.inode.watch_data().await
+        self.acquire_handle().await?.watch_data().await
     }
 
     /// Returns whether no other client can change the file before [`crate::Client::subscribe_lease_losses`] reports it.
@@ -146,6 +176,14 @@ impl File {
         if range.is_empty() || enclosing_range.is_empty() {
             return Ok(Vec::new());
         }
+        if self.deferred_open.is_some()
+            && let Some(data) = self.session_handle.session.read_leased_file(self.inode.id).await
+        {
+            let [start, end] =
+                [enclosing_range.start, enclosing_range.end].map(|offset| data.len().min(offset as usize));
+            return Ok(Vec::from_iter((start < end).then(|| data.slice(start..end))));
+        }
+        self.acquire_handle().await?;
         let cache = &self.session_handle.session.resources.read_cache;
         let mut plan = self.read_ahead.lock().plan_read(range.clone(), call_bytes, cache.get_max_window_bytes());
         plan.is_scan &= enclosing_range.end == range.end;
@@ -205,6 +243,9 @@ impl File {
 
     /// Saves the writes like [`Self::sync`], and closes the file.
     pub async fn close(mut self) -> Result<(), Error> {
+        if let Some(deferred_open) = self.deferred_open.take() {
+            self.handle_id = deferred_open.into_used_handle().await;
+        }
         let Some(handle_id) = self.handle_id.take() else { return Ok(()) };
         run_to_completion(async move {
             let file = self;
@@ -215,21 +256,28 @@ impl File {
 
     /// Returns the current size.
     pub async fn get_size(&self) -> Result<u64, Error> {
-        self.inode.get_size().await
+        let session = &self.session_handle.session;
+        if self.deferred_open.is_some()
+            && let Some(attributes) =
+                session.read_directory_cache(|cache, now| cache.find_attributes(self.inode.id, now))
+        {
+            return Ok(attributes.size);
+        }
+        self.acquire_handle().await?.get_size().await
     }
 
     /// `SEEK_DATA`: returns the first offset from `offset` on that may hold data, or `None` if there is none.
     ///
     /// It recognizes a hole that extends to the end of a stripe. Other holes count as data.
     pub async fn seek_data(&self, offset: u64) -> Result<Option<u64>, Error> {
-        self.inode.seek_data(offset).await
+        self.acquire_handle().await?.seek_data(offset).await
     }
 
     /// `SEEK_HOLE`: returns the first offset from `offset` on that [`Self::seek_data`] takes for a hole, or the size.
     ///
     /// It returns `None` if `offset` is not below the size.
     pub async fn seek_hole(&self, offset: u64) -> Result<Option<u64>, Error> {
-        self.inode.seek_hole(offset).await
+        self.acquire_handle().await?.seek_hole(offset).await
     }
 
     /// Shrinks the file, or extends it with a hole.
@@ -275,12 +323,15 @@ impl File {
                 "first_offset {first_offset} is above last_offset {last_offset}"
             )));
         }
+        if lock.mode != LockMode::Unlocked {
+            self.acquire_handle().await?;
+        }
         self.inode.set_lock(lock, should_wait, interrupt).await
     }
 
     /// Returns a lock of another owner that conflicts with `lock`.
     pub async fn test_lock(&self, lock: Lock) -> Result<Option<Lock>, Error> {
-        Ok(self.inode.test_lock(lock).await?.map(|HeldLock { lock, .. }| lock))
+        Ok(self.acquire_handle().await?.test_lock(lock).await?.map(|HeldLock { lock, .. }| lock))
     }
 
     async fn resize(&self, size: u64, is_grow_only: bool) -> Result<(), Error> {

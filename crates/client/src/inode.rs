@@ -81,7 +81,7 @@ struct State {
 }
 
 impl Inode {
-    fn new(session: Arc<Session>, id: InodeId, contents: Contents) -> Self {
+    pub fn new(session: Arc<Session>, id: InodeId, contents: Contents) -> Self {
         let state = State {
             handles: BTreeMap::new(),
             lease: Lease::Uncached,

@@ -21,6 +21,7 @@
 //! ```
 
 mod client;
+mod deferred_open;
 mod directory_cache;
 mod error;
 mod extent_map;
@@ -37,6 +38,7 @@ mod request_batching;
 mod reserved_inode;
 mod resources;
 mod session;
+mod small_file_cache;
 mod stride;
 mod unsent_writes;
 mod write_budget;

@@ -2,10 +2,10 @@
 
 use epochfs_protocol::Method;
 use epochfs_protocol::metadata::{
-    self, AttributeChanges, Attributes, DirectoryPage, EntryName, FileType, GetAttributes, GetExtendedAttribute,
-    GetStatistics, InodeId, ListExtendedAttributes, Lookup, LookupPath, LookupPromptly, MAX_EXTENDED_ATTRIBUTE_BYTES,
-    MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MetadataError, MetadataResponse, Name, NewNode, Operation, Permissions,
-    PromptAttributes, ReadDirectory, ReadLink, RenameMode, ResolvePath, User,
+    self, Access, AttributeChanges, Attributes, DirectoryPage, EntryName, FileType, GetAttributes,
+    GetExtendedAttribute, GetStatistics, InodeId, ListExtendedAttributes, Lookup, LookupPath, LookupPromptly,
+    MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MetadataError, MetadataResponse, Name,
+    NewNode, Operation, Permissions, PromptAttributes, ReadDirectory, ReadLink, RenameMode, ResolvePath, User,
 };
 use epochfs_runtime::get_boot_time;
 use epochfs_types::FeatureVersion;
@@ -169,8 +169,14 @@ impl Client {
 
     /// Opens a regular file.
     pub async fn open_inode(&self, inode_id: InodeId, options: OpenOptions) -> Result<File, Error> {
-        let operation = Operation::Open { inode_id, access: options.get_access() };
-        Ok(File::open(self.get_session().await?, operation, options).await?.0)
+        let (session_handle, access) = (self.get_session().await?, options.get_access());
+        if access == Access::Read
+            && let Some(file) = File::open_without_handle(&session_handle, inode_id).await
+        {
+            return Ok(file);
+        }
+        let operation = Operation::Open { inode_id, access };
+        Ok(File::open(session_handle, operation, options).await?.0)
     }
 
     /// Returns a symbolic link's target.

@@ -5,6 +5,7 @@ mod clock;
 mod directory_leases;
 mod link_reports;
 mod requests;
+mod retention_leases;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};

@@ -141,6 +141,10 @@ pub enum Safeguard {
     RemovalOrder,
     /// A new metadata leader enforces the removal leases that its predecessors have granted.
     InheritedRemovals,
+    /// A file that leaves a directory is not deleted until the retention leases of that have ended.
+    FileRetention,
+    /// A client gets the handles of its open files before it confirms the recall of a directory.
+    DeferredOpenRecall,
 }
 
 /// The simulation's implementations of this crate's functions.

@@ -43,6 +43,8 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::RemovalRecall,
     Safeguard::RemovalOrder,
     Safeguard::InheritedRemovals,
+    Safeguard::FileRetention,
+    Safeguard::DeferredOpenRecall,
     Safeguard::PredecessorCheck,
     Safeguard::StripeEndSave,
     Safeguard::MemberWait,

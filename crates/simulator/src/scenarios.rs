@@ -24,9 +24,9 @@ use futures::future::{BoxFuture, join, join_all};
 use tokio::time::sleep;
 
 use self::administration::{approved_stops_and_removals, forecast_of_a_change, make_groups_idle, unrepairable_block};
-use self::directory_leases::{directory_leases_during_faults, paused_directory_lease_holders};
+use self::directory_leases::{directory_leases_during_faults, paused_directory_lease_holders, quick_metadata_restarts};
 use self::fetches::{repair_of_a_corrupt_block, stalled_backfill_replies};
-use self::invalidations::saves_beside_external_caches;
+use self::invalidations::{changes_of_a_file_without_a_handle, saves_beside_external_caches};
 use self::leases::{eviction_of_a_waiting_open, size_during_a_lease_handover};
 use self::lost_data::discard_after_three_losses;
 use self::lost_writes::{growth_during_power_losses, size_of_a_lost_write};
@@ -147,6 +147,14 @@ define_scenarios! {
     },
     directory_leases_during_faults: directory_leases::adjust_settings,
     paused_directory_lease_holders: directory_leases::adjust_settings,
+    quick_metadata_restarts: |settings| {
+        directory_leases::adjust_settings(settings);
+        (settings.service_member_count, settings.actor_counts.directories) = (1, 2);
+    },
+    changes_of_a_file_without_a_handle: |settings| {
+        make_groups_idle(settings);
+        (settings.client_count, settings.session_timeout) = (2, Duration::from_secs(60));
+    },
     interrupted_opens: |settings| {
         (settings.actor_counts.handovers, settings.session_timeout) = (2, Duration::from_secs(5));
     },

@@ -141,3 +141,25 @@ fn missing_predecessor_check_is_detected() {
 fn missing_save_at_the_end_of_a_stripe_is_detected() {
     require_detection(Safeguard::StripeEndSave, "growth_during_power_losses");
 }
+
+#[test]
+fn missing_rules_of_read_leases_on_directories_are_detected() {
+    use Safeguard::{CacheSuspension, DirectoryLeaseExpiry, DirectoryRecall, MutationPin, OutdatedGrantCheck};
+    for safeguard in [DirectoryRecall, DirectoryLeaseExpiry, MutationPin, CacheSuspension, OutdatedGrantCheck] {
+        require_detection(safeguard, "directory_leases_during_faults");
+    }
+    require_detection(Safeguard::LeaderGracePeriod, "quick_metadata_restarts");
+}
+
+#[test]
+fn missing_rules_of_deferred_removals_are_detected() {
+    require_detection(Safeguard::RemovalRecall, "directory_leases_during_faults");
+    require_detection(Safeguard::RemovalOrder, "directory_leases_during_faults");
+    require_detection(Safeguard::InheritedRemovals, "paused_directory_lease_holders");
+}
+
+#[test]
+fn missing_rules_of_deferred_opens_are_detected() {
+    require_detection(Safeguard::FileRetention, "changes_of_a_file_without_a_handle");
+    require_detection(Safeguard::DeferredOpenRecall, "changes_of_a_file_without_a_handle");
+}

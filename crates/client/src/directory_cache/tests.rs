@@ -39,6 +39,7 @@ fn build_grant(entry_count: u64) -> LeaseGrant {
     LeaseGrant {
         cursor: build_cursor(0),
         recalled_ids: Vec::new(),
+        minimum_epoch: Epoch(1),
         directories: vec![LeasedDirectory { attributes, entries }],
     }
 }
@@ -72,7 +73,7 @@ fn expired_lease_is_renewed_unless_it_may_have_been_recalled() {
     ] {
         let mut cache = create_cache(1);
         assert_eq!(find_file(&cache, later), None);
-        cache.apply_grant(cache.begin_query(later), LeaseGrant { cursor, recalled_ids, directories: Vec::new() });
+        cache.apply_grant(cache.begin_query(later), LeaseGrant { cursor, recalled_ids, ..LeaseGrant::default() });
         assert_eq!(find_file(&cache, later), expected, "{cursor:?}");
         assert_eq!(cache.find_attributes(FILE, later).is_some(), expected.is_some(), "{cursor:?}");
     }

@@ -6,18 +6,20 @@ use std::time::Duration;
 
 use epochfs_protocol::Method;
 use epochfs_protocol::metadata::{
-    ConfirmRecalls, EntryName, FileType, InodeId, LeasedResponse, MAX_PAGE_ENTRY_COUNT, MetadataResponse, Notification,
-    Operation, ReadDirectory, Removal, User, WithLeases,
+    ConfirmRecalls, EntryName, FileType, GetAttributes, InodeId, LeasedResponse, MAX_PAGE_ENTRY_COUNT,
+    MetadataResponse, Notification, Operation, ReadDirectory, Removal, User, WithLeases,
 };
 use epochfs_runtime::{Safeguard, get_boot_time, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_types::FeatureVersion;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::retention_leases::RetentionLeases;
 use super::{Session, run_to_completion};
 use crate::Error;
 use crate::directory_cache::DirectoryCache;
 use crate::removal_queue::RemovalQueue;
+use crate::small_file_cache::SmallFileCache;
 
 /// Interval at which the holder of a removal lease commits its removals, and checks whether to return it.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(10);
@@ -27,6 +29,8 @@ const COMMIT_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) struct DirectoryLeases {
     pub cache: Mutex<DirectoryCache>,
     pub removals: Mutex<RemovalQueue>,
+    pub(super) retention_leases: Mutex<RetentionLeases>,
+    pub(super) small_files: Mutex<SmallFileCache>,
     /// Keeps the batches of removals in order.
     commit_mutex: tokio::sync::Mutex<()>,
     /// A session prefetches one directory at a time.
@@ -50,8 +54,10 @@ impl Session {
             return self.call_metadata(&query).await;
         }
         let start = self.directories.cache.lock().begin_query(get_boot_time());
-        let (result, grant) =
-            self.call_metadata(&WithLeases { session_id: self.id, cursor: start.cursor, query }).await?;
+        // A file that is open without a handle delays the confirmation of recalls.
+        let may_confirm = self.directories.retention_leases.lock().is_empty();
+        let cursor = if may_confirm { start.cursor } else { Default::default() };
+        let (result, grant) = self.call_metadata(&WithLeases { session_id: self.id, cursor, query }).await?;
         let mut cache = self.directories.cache.lock();
         for directory in grant.directories.iter().filter(|_| M::ID != ReadDirectory::ID) {
             if cache.record_misses(directory) {
@@ -60,6 +66,10 @@ impl Session {
         }
         cache.apply_grant(start, grant);
         Ok(result?)
+    }
+
+    pub(super) async fn renew_directory_leases(self: &Arc<Self>, inode_id: InodeId) -> Result<(), Error> {
+        self.query_with_leases(GetAttributes { session_id: Some(self.id), inode_id }).await.map(drop)
     }
 
     /// Reads a directory into the cache, for as long as the session has its lease.
@@ -90,7 +100,12 @@ impl Session {
         if let Some(request) = confirmation {
             let session = self.clone();
             // After a failure, the leases expire.
-            spawn(async move { session.send_request(&request).await });
+            spawn(async move {
+                if is_safeguard_enabled(Safeguard::DeferredOpenRecall) {
+                    session.wait_for_deferred_opens().await;
+                }
+                session.send_request(&request).await
+            });
         }
     }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::directory::SharedDirectory;
+use crate::directory::{SharedDirectory, read_range};
 use crate::support::{Signal, TestCluster};
 
 /// It exceeds the time after a change for which other mounts get no lease.
@@ -128,4 +128,42 @@ fn removals_of_a_stopped_mount_are_neither_invisible_nor_lost() {
     });
     File::open(directory.get_path(1, "")).unwrap().sync_all().unwrap();
     assert_eq!(Vec::from_iter(list_attributes(&directory.get_path(1, "")).into_iter().map(|entry| entry.0)), ["98"]);
+}
+
+#[test]
+fn reading_small_files_needs_no_request_per_file() {
+    let (cluster, directory) = create_files();
+    let initial_count = count_metadata_requests(&cluster);
+    (0..FILE_COUNT).for_each(|index| assert_eq!(fs::read(directory.get_path(1, &index.to_string())).unwrap(), b""));
+    let request_count = count_metadata_requests(&cluster) - initial_count;
+    assert!(request_count < FILE_COUNT, "{FILE_COUNT} files took {request_count} requests");
+}
+
+#[test]
+fn repeatedly_opened_file_shows_changes_and_survives_its_removal_while_its_mount_is_stopped() {
+    let cluster = Arc::new(TestCluster::start(3, 2));
+    let directory = SharedDirectory::create_on(cluster.clone());
+    let process_id = rustix::process::Pid::from_raw(cluster.get_node("mount-1").pid.unwrap()).unwrap();
+    let open_repeatedly = |expected: &str| {
+        std::thread::sleep(CONTENTION_TIME);
+        (0..20).for_each(|_| assert_eq!(fs::read_to_string(directory.get_path(1, "file")).unwrap(), expected));
+        File::open(directory.get_path(1, "file")).unwrap()
+    };
+    fs::write(directory.get_path(0, "file"), "one").unwrap();
+    for (writer_index, old_text, new_text) in [(0, "one", "two"), (1, "two", "six"), (0, "six", "seven")] {
+        let reader = open_repeatedly(old_text);
+        let mut writer = directory.open_file(writer_index, "file");
+        writer.write_all(new_text.as_bytes()).unwrap();
+        assert_eq!(read_range(&reader, 0, 100), new_text.as_bytes());
+    }
+    let reader = open_repeatedly("seven");
+    reader.lock().unwrap();
+    assert!(File::open(directory.get_path(0, "file")).unwrap().try_lock().is_err());
+    drop(reader);
+
+    let reader = open_repeatedly("seven");
+    rustix::process::kill_process(process_id, Signal::STOP).unwrap();
+    fs::remove_file(directory.get_path(0, "file")).unwrap();
+    cluster.send_signal("mount-1", Signal::CONT);
+    assert_eq!((read_range(&reader, 0, 100), reader.metadata().unwrap().nlink()), (b"seven".to_vec(), 0));
 }

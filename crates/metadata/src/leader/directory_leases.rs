@@ -163,7 +163,8 @@ impl Leader {
             let candidates = split_failure(self.read_candidates(state, session_id, scope))?.unwrap_or_default();
             Ok(self.notifier.update_leases(|table, now| {
                 table.confirm_recalls(session_id, cursor);
-                let mut grant = table.renew_leases(session_id, now);
+                let mut grant =
+                    LeaseGrant { minimum_epoch: state.get_minimum_epoch(), ..table.renew_leases(session_id, now) };
                 for (parent_id, mut directory) in candidates {
                     let directory_id = directory.attributes.inode_id;
                     if !table.grant_directory(session_id, directory_id, parent_id, now) {

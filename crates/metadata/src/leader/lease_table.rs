@@ -110,7 +110,7 @@ impl LeaseTable {
         LeaseGrant {
             cursor: RecallCursor { leader_id: self.leader_id, sequence: session.recall_count },
             recalled_ids: session.unconfirmed_ids.range(skipped_count..).copied().collect(),
-            directories: Vec::new(),
+            ..LeaseGrant::default()
         }
     }
 

@@ -34,7 +34,7 @@ impl Leader {
                 stamp_exchange = Some((inode_id, informed_id));
             }
             _ if !self.is_supported(&request.operation) => {
-                return Err(MetadataError::Invalid("removal leases need feature version 2".to_owned()).into());
+                return Err(MetadataError::Invalid("directory leases need feature version 2".to_owned()).into());
             }
             _ => {}
         }
@@ -77,9 +77,15 @@ impl Leader {
 
     /// Returns whether every member can decode `operation`.
     fn is_supported(&self, operation: &Operation) -> bool {
-        use Operation::{AcquireRemovalLease, CommitRemovals, ReturnRemovalLease};
-        !matches!(operation, AcquireRemovalLease(_) | CommitRemovals(_) | ReturnRemovalLease(_))
-            || self.get_feature_version() >= FeatureVersion::V2
+        use Operation::*;
+        !matches!(
+            operation,
+            AcquireRemovalLease(_)
+                | CommitRemovals(_)
+                | ReturnRemovalLease(_)
+                | AcquireRetentionLease(_)
+                | ReturnRetentionLease(_)
+        ) || self.get_feature_version() >= FeatureVersion::V2
     }
 
     /// A refusal for lack of space goes through the log too, because an earlier attempt may have taken effect.

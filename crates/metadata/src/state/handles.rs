@@ -396,7 +396,8 @@ impl State {
             return Ok(());
         }
         let (inode, status) = (self.get_inode(inode_id)?, file.status);
-        if inode.link_count > 0 && status.needs_repair() {
+        let is_kept = inode.link_count > 0 || self.is_retained(inode_id);
+        if is_kept && status.needs_repair() {
             return Ok(());
         }
         self.open_files.remove(&inode_id);
@@ -406,7 +407,7 @@ impl State {
         if status != FileStatus::default() {
             self.rows.remove(RowKind::FileStatus.get_key(inode_id.0, 0));
         }
-        if inode.link_count == 0 {
+        if !is_kept {
             self.delete_inode(inode_id, &inode);
         }
         Ok(())

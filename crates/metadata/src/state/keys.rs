@@ -32,6 +32,10 @@ pub enum RowKind {
     FileStatus = 9,
     /// Directory, 0: the `SessionId` of the holder.
     RemovalLease = 10,
+    /// Directory, session: nothing.
+    RetentionLease = 11,
+    /// Directory, file: nothing.
+    RetainedFile = 12,
 }
 
 impl RowKind {

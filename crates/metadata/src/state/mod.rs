@@ -22,6 +22,7 @@ mod removal_leases;
 mod rename;
 mod repairs;
 mod restored_files;
+mod retention_leases;
 mod sessions;
 mod size;
 #[cfg(test)]
@@ -129,6 +130,7 @@ pub struct State {
     files_to_repair: repairs::RepairQueues,
     files_with_queued_locks: BTreeSet<InodeId>,
     removal_leases: BTreeMap<InodeId, SessionId>,
+    retention: retention_leases::Retention,
     events: Vec<Event>,
 }
 
@@ -139,6 +141,7 @@ impl State {
         state.rows.feature_version = state.header.feature_version;
         state.load_sessions()?;
         state.load_open_files()?;
+        state.load_retention_leases()?;
         state.load_removal_leases()?;
         Ok(state)
     }

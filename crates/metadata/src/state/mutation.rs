@@ -160,6 +160,8 @@ impl State {
                 self.return_removal_lease(inode_id, session_id);
                 Ok(Outcome::Done)
             }
+            Operation::AcquireRetentionLease(inode_id) => finish(self.acquire_retention_lease(inode_id, session_id)),
+            Operation::ReturnRetentionLease(inode_id) => finish(self.return_retention_lease(inode_id, session_id)),
             Operation::CancelLock { inode_id, lock_request_id } => {
                 self.cancel_lock(inode_id, session_id, lock_request_id).map(Outcome::Lock)
             }

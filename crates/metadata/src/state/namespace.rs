@@ -153,17 +153,27 @@ impl State {
         old_target: Option<&Inode>,
         new_target: Option<(InodeId, &Inode)>,
     ) {
+        if old_target.is_some_and(|inode| inode.get_data().is_ok())
+            && let Some(file_id) = bucket.get_target()
+        {
+            self.retain_file(parent_id, file_id);
+        }
         count_entry_change(&mut parent, old_target, new_target.map(|(_, inode)| inode));
         parent.mark_modified(self.now);
         self.put_inode(parent_id, &parent);
         self.put_entry(bucket, new_target.map(|(inode_id, _)| inode_id));
     }
 
+    /// Returns whether a client can have the file open, with or without a handle.
+    pub(super) fn is_in_use(&self, inode_id: InodeId) -> bool {
+        self.open_files.contains_key(&inode_id) || self.is_retained(inode_id)
+    }
+
     /// Accounts for a removed name of `inode`, and deletes it unless it has another name or is open.
     pub(super) fn drop_link(&mut self, inode_id: InodeId, mut inode: Inode) {
         inode.link_count = if inode.is_directory() { 0 } else { inode.link_count - 1 };
         inode.mark_changed(self.now);
-        if inode.link_count > 0 || self.open_files.contains_key(&inode_id) {
+        if inode.link_count > 0 || self.is_in_use(inode_id) {
             self.put_inode(inode_id, &inode);
         } else {
             self.delete_inode(inode_id, &inode);

@@ -10,10 +10,14 @@
 //!
 //! A *removal lease* is exclusive and replicated. While its holder also has the read lease, it may report the removal
 //! of a listed file before the commit. Other sessions' requests for the directory and those files wait for its return.
+//!
+//! A *retention lease* is shared and replicated. A file that leaves the directory is not deleted until it ends. While
+//! its holder also has the read lease, it may open and read a listed file without a handle. It gets the handle, or closes
+//! the file, before it confirms a recall or returns the retention lease.
 
 use std::time::Duration;
 
-use epochfs_types::SessionId;
+use epochfs_types::{Epoch, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::{Access, Attributes, EntryName, InodeId, Name, Operation, Timestamp};
@@ -51,6 +55,8 @@ pub struct LeaseGrant {
     pub cursor: RecallCursor,
     /// The directories of the last of those recalls. A client that lacks an earlier one discards all leases.
     pub recalled_ids: Vec<InodeId>,
+    /// The client reaches this epoch before it reads a listed file.
+    pub minimum_epoch: Epoch,
     /// The leased directories.
     pub directories: Vec<LeasedDirectory>,
 }
@@ -124,6 +130,8 @@ impl Operation {
             | Self::Resize { .. }
             | Self::SetLock { .. }
             | Self::CancelLock { .. }
+            | Self::AcquireRetentionLease(_)
+            | Self::ReturnRetentionLease(_)
             | Self::CommitRemovals(_)
             | Self::ReturnRemovalLease(_) => Vec::new(),
         }

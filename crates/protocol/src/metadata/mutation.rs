@@ -200,6 +200,10 @@ pub enum Operation {
     CommitRemovals(Vec<Removal>),
     /// Ends a removal lease. The removals in its directory are committed.
     ReturnRemovalLease(InodeId),
+    /// Gives the session a retention lease of a directory, until it returns it or ends.
+    AcquireRetentionLease(InodeId),
+    /// Ends a retention lease.
+    ReturnRetentionLease(InodeId),
 }
 
 /// The result of an [`Operation`].

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_client::OpenOptions;
-use epochfs_client::metadata::InodeId;
+use epochfs_client::metadata::{AttributeChanges, DIRECTORY_LEASE_TIME, InodeId};
 use futures::future::join;
 use tokio::time::{Instant, sleep};
 
@@ -90,4 +90,20 @@ pub(super) async fn paused_directory_lease_holders(injector: Arc<Injector>) {
     };
     join(injector.pause_node(&holder, PAUSE_TIME), check_removals).await;
     run_without_error(&holder, |client| async move { client.sync_directory(directory_id).await }).await;
+}
+
+/// The only member of the metadata service restarts before the leases that it has granted expire.
+pub(super) async fn quick_metadata_restarts(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    let [reader, writer] = cluster.world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let (directory_id, file_id) = fill_directory(&reader, "/restarts").await;
+    for group_id in 1..=15 {
+        sleep(DIRECTORY_LEASE_TIME).await;
+        run_without_error(&reader, |client| async move { client.read_directory(directory_id, 0, 100).await }).await;
+        injector.power_off_nodes(&cluster.list_nodes(&[NodeKind::Metadata]), Duration::ZERO).await;
+        let changes = AttributeChanges { group_id: Some(group_id), ..Default::default() };
+        run_without_error(&writer, |client| async move { client.set_attributes(file_id, changes).await }).await;
+        let file = run_without_error(&reader, |client| async move { client.get_attributes(file_id).await }).await;
+        assert_eq!(file.group_id, group_id, "stale namespace: a lease has outlived its leader");
+    }
 }

@@ -164,3 +164,43 @@ pub(super) async fn saves_beside_external_caches(injector: Arc<Injector>) {
     sleep(RECONNECTION_TIME).await;
     check_caches(&files[1..], &expected).await;
 }
+
+/// Opens `PATH` repeatedly, so that the last open needs no handle.
+async fn open_without_handle(node: &Node) -> File {
+    sleep(Duration::from_secs(2)).await;
+    run_without_error(node, |client| async move {
+        let inode_id = client.lookup(InodeId::ROOT, &PATH.as_bytes()[1..]).await?.inode_id;
+        for _ in 0..5 {
+            client.open_inode(inode_id, OpenOptions::READ).await?.close().await?;
+        }
+        client.open_inode(inode_id, OpenOptions::READ).await
+    })
+    .await
+}
+
+/// A file that is open without a handle gets the invalidation of a save, and survives a removal during a pause.
+pub(super) async fn changes_of_a_file_without_a_handle(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    let [reader, writer] = cluster.world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let append_byte = || {
+        run_without_error(&writer, |client| async move {
+            let file = client.open_path(PATH, OpenOptions::CREATE).await?;
+            file.set_size(file.get_size().await? + 1).await?;
+            file.close().await
+        })
+    };
+    let cache = Arc::new(Cache::default());
+    run_without_error(&reader, |client| std::future::ready(client.set_external_cache(cache.clone()))).await;
+    append_byte().await;
+    for size in 2..=10 {
+        let file = open_without_handle(&reader).await;
+        append_byte().await;
+        assert_eq!(cache.update_file(file.get_inode(), |cached| cached.size), size, "stale size of {PATH}");
+    }
+
+    let file = open_without_handle(&reader).await;
+    let removal = run_without_error(&writer, |client| async move { client.remove_path(PATH).await });
+    join(injector.pause_node(&reader, MAX_SAVE_TIME), removal).await;
+    let data = run_without_error(&reader, |_| async move { file.read(0, 100).await }).await;
+    assert_eq!(data.concat(), [0; 10], "an open file has changed after its removal");
+}

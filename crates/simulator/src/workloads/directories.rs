@@ -52,6 +52,8 @@ struct Directory {
     path: String,
     id: InodeId,
     history: Mutex<History>,
+    /// The size of each extended file, also after its removal.
+    last_sizes: Mutex<BTreeMap<InodeId, u64>>,
 }
 
 /// Converts the error for a missing name or inode to `None`.
@@ -92,7 +94,8 @@ impl Directory {
     async fn read_randomly(&self, client: &Client) -> Option<()> {
         let world = &self.cluster.world;
         let name = world.draw_option(NAMES);
-        match world.draw_value(0..8) {
+        match world.draw_value(0..12) {
+            8.. => self.check_open_file(client, name).await,
             0 => {
                 let call = async { Ok(client.get_attributes(self.id).await?.size) };
                 self.check_read(call, |version| version.len() as u64).await
@@ -113,6 +116,25 @@ impl Directory {
                 self.check_read(call, |version| version.get(name).copied()).await
             }
         }
+    }
+
+    /// An open file stays readable after its removal, and then keeps its last size.
+    async fn check_open_file(&self, client: &Client, name: &str) -> Option<()> {
+        let Some(inode) = self.get_last_version().remove(name).filter(|inode| inode.link_count == 1) else {
+            return Some(());
+        };
+        let Some(inode_id) = self.history.lock().inode_ids.get(&inode.user_id).copied() else { return Some(()) };
+        let file = match client.open_inode(inode_id, OpenOptions::READ).await {
+            Err(error) if error.get_errno() == libc::ESTALE => return Some(()),
+            result => self.cluster.check_result(result)?,
+        };
+        sleep(self.cluster.world.draw_duration(50)).await;
+        let call = async { Ok(file.read(0, 1 << 20).await?.concat().len() as u64) };
+        let predict = |version: &Version| match version.values().find(|other| other.user_id == inode.user_id) {
+            Some(inode) => inode.size,
+            None => self.last_sizes.lock().get(&inode_id).copied().unwrap_or(0),
+        };
+        self.check_read(call, predict).await
     }
 
     async fn check_listing(&self, client: &Client) -> Option<()> {
@@ -189,6 +211,7 @@ impl Directory {
         let inode = self.get_last_version()[name];
         let file = self.cluster.check_result(client.open_inode(inode_id, OpenOptions::WRITE).await)?;
         let extended = ModelInode { size: inode.size + 1, ..inode };
+        self.last_sizes.lock().insert(inode_id, extended.size);
         self.apply_change(file.set_size(extended.size), |version| _ = version.insert(name, extended)).await?;
         self.cluster.check_result(file.close().await)
     }
@@ -253,7 +276,13 @@ impl DirectoryWorkload {
             let path = format!("/leased-{}", self.cluster.take_tick());
             let id = self.cluster.check_result(client.create_directories(&path).await)?.inode_id;
             let history = Mutex::new(History { versions: vec![Version::new()], ..History::default() });
-            *self.directory.lock() = Some(Arc::new(Directory { cluster: self.cluster.clone(), path, id, history }));
+            *self.directory.lock() = Some(Arc::new(Directory {
+                cluster: self.cluster.clone(),
+                path,
+                id,
+                history,
+                last_sizes: Mutex::default(),
+            }));
         }
         let directory = self.directory.lock().clone()?;
         let Some(mut is_known) = is_known else { return directory.read_repeatedly(client).await };

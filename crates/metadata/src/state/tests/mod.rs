@@ -1,5 +1,6 @@
 //! Tests of the state machine, on an in-memory database.
 
+mod directory_leases;
 mod formats;
 mod leases;
 mod locks;
