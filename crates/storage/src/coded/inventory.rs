@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_map::ServerState;
 use epochfs_protocol::coding::{InventoryEntry, RequestInventory, SpaceNeed, SubmitInventory};
 use epochfs_protocol::peer::PeerRefusal;
 use epochfs_runtime::{Batcher, Safeguard, is_safeguard_enabled, record_coverage};
@@ -154,9 +153,9 @@ impl InventorySender {
     fn create_inventory(&self, server_id: ServerId, remaining_groups: &mut Vec<GroupIndex>) -> SubmitInventory {
         let (holder, space_need) = (self.node.identity, self.space.get_fragment_space_need());
         let view = self.node.follower.get_view().clone();
-        // No commit can name a holder that is not active, and none should name a corrupt fragment.
-        let offers_all = space_need.is_some()
-            || view.servers.get(&holder.server_id).is_none_or(|row| row.state != ServerState::Active);
+        // A release fences its write, which may still be committed with a spare while this holder is draining.
+        let offers_all =
+            space_need.is_some() || view.servers.get(&holder.server_id).is_none_or(|row| !row.is_in_service());
         let create_entry = |FragmentInfo { key, is_corrupt, put_time, .. }| InventoryEntry {
             key,
             is_corrupt,
