@@ -94,13 +94,13 @@ impl Replica {
             is_safeguard_enabled(Safeguard::DurableLiveness)
                 || !index.list_newest_ranges(*version, descriptor).is_empty()
         });
-        Some(LiveDescriptors(descriptors))
+        Some(LiveDescriptors { versions, descriptors })
     }
 
     /// Returns the descriptor with `version`, if it is live and this primary is ready.
     pub fn find_live_descriptor(&self, index: &impl CodedIndex, version: Version) -> Option<Arc<Descriptor>> {
         let after = Version { sequence: version.sequence.checked_sub(1)?, ..version };
-        Some(self.list_live_descriptors(index, VersionRange { after, until: version })?.0.pop()?.1)
+        Some(self.list_live_descriptors(index, VersionRange { after, until: version })?.descriptors.pop()?.1)
     }
 
     /// Returns the missing versions that could supersede an extent with `version`.
@@ -109,14 +109,17 @@ impl Replica {
     }
 }
 
-/// Descriptors that a ready primary has found live. A decision must use them under the same lock.
-#[derive(Debug, Default)]
-pub struct LiveDescriptors(Vec<(Version, Arc<Descriptor>)>);
+/// All live descriptors within a range of versions. A decision must use them under the same lock.
+#[derive(Debug)]
+pub struct LiveDescriptors {
+    versions: VersionRange,
+    descriptors: Vec<(Version, Arc<Descriptor>)>,
+}
 
 impl std::ops::Deref for LiveDescriptors {
     type Target = [(Version, Arc<Descriptor>)];
 
     fn deref(&self) -> &Self::Target {
-        &self.0
+        &self.descriptors
     }
 }

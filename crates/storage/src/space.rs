@@ -229,17 +229,29 @@ impl Space {
         peers: &[Arc<Peer>; 2],
         bytes: u64,
     ) -> Result<[Option<Reservation>; 2], Shortage> {
-        let mut reservations = [None, None];
-        // Reserving in the order of the server IDs prevents two writes from waiting for each other.
-        for index in if peers[0].server_id < peers[1].server_id { [0, 1] } else { [1, 0] } {
-            reservations[index] = Some(peers[index].reserve_space(bytes).await?);
-        }
+        let reservations = reserve_peer_space(peers, [true; 2], bytes).await?;
         if bytes <= self.get_available_bytes() { Ok(reservations) } else { Err(self.handle_shortage(bytes)) }
     }
 
     pub async fn handle_release_space(self: Arc<Self>, request: ReleaseSpace) {
         self.space_holds.update_holds(|holds| holds.retain(|hold_id, _| !request.hold_ids.contains(hold_id)));
     }
+}
+
+/// Reserves `bytes` on those of `peers` for which `needs_space` is set.
+pub async fn reserve_peer_space(
+    peers: &[Arc<Peer>; 2],
+    needs_space: [bool; 2],
+    bytes: u64,
+) -> Result<[Option<Reservation>; 2], Shortage> {
+    let mut reservations = [None, None];
+    // Reserving in the order of the server IDs prevents two writes from waiting for each other.
+    for index in if peers[0].server_id < peers[1].server_id { [0, 1] } else { [1, 0] } {
+        if needs_space[index] {
+            reservations[index] = Some(peers[index].reserve_space(bytes).await?);
+        }
+    }
+    Ok(reservations)
 }
 
 #[derive(Default)]

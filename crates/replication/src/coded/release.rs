@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochfs_instrumentation::record_coverage;
 use epochfs_map::Member;
 use epochfs_protocol::coding::{FragmentState, InventoryEntry, SpaceNeed};
-use epochfs_types::{FragmentKey, Incarnation, RequestId, ServerId, SessionId, Version};
+use epochfs_types::{FragmentKey, Incarnation, RequestId, ServerId, SessionId, Version, VersionRange};
 
 use super::{Evidence, LiveDescriptors};
 use crate::Replica;
@@ -36,6 +36,7 @@ impl Replica {
         mut fence_commits: impl FnMut(SessionId, RequestId),
     ) -> InventoryAnswer {
         assert!(self.is_ready(), "a primary that is not ready cannot answer {holder:?}");
+        assert_eq!(descriptors.versions, VersionRange::ALL, "a release needs all descriptors");
         let mut unnamed_entries = BTreeMap::from_iter(entries.iter().map(|entry| (entry.key, entry)));
         let mut answer = InventoryAnswer::default();
         for (version, descriptor) in descriptors.iter() {

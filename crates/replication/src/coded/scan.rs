@@ -42,7 +42,7 @@ pub struct Scan {
 }
 
 impl Replica {
-    /// Assesses `descriptors`, which are all live ones of `group`, under `conditions`, whose map has `epoch`.
+    /// Assesses `descriptors` of `group` under `conditions`, whose map has `epoch`.
     pub fn scan_descriptors(
         &mut self,
         (group, epoch): (GroupIndex, Epoch),
@@ -50,7 +50,10 @@ impl Replica {
         conditions: &Conditions,
     ) -> Scan {
         assert!(self.is_ready(), "the primary of group {group} is not ready");
-        self.coded.extents.retain(|version, _| descriptors.binary_search_by_key(version, |entry| entry.0).is_ok());
+        self.coded.extents.retain(|version, _| {
+            !descriptors.versions.contains(*version)
+                || descriptors.binary_search_by_key(version, |entry| entry.0).is_ok()
+        });
         let report = CodedGroupReport { group, epoch, ..Default::default() };
         let mut scan = Scan { report, valid_duration: Duration::MAX, ..Scan::default() };
         let (mut inactive_holders, mut damaged_files) = (BTreeMap::new(), BTreeSet::new());

@@ -289,3 +289,17 @@ fn failed_conversion_is_retried_after_a_bounded_delay() {
     (0..100).for_each(|_| primary.replica.record_failed_conversion(VERSION, Duration::ZERO));
     assert_eq!([29, 30].map(|seconds| primary.get_reason(seconds)), [None, Some(NoRedundancy)]);
 }
+
+#[test]
+fn scan_of_newer_versions_keeps_the_evidence_about_older_ones() {
+    let mut primary = Primary::new();
+    primary.replica.record_fragment_state(VERSION, 0, Incarnation(1), FragmentState::Corrupt);
+    let (servers, coding, [repair_delay, uptime]) = (&primary.servers, primary.coding, [Duration::ZERO; 2]);
+    let conditions = Conditions { servers, coding, repair_delay, wall_time: UNIX_EPOCH, uptime };
+    let descriptors = primary.replica.list_live_descriptors(&primary.index, GAP).unwrap();
+    assert_eq!(
+        primary.replica.scan_descriptors((GroupIndex(0), Epoch(2)), &descriptors, &conditions).report.coded_bytes,
+        0
+    );
+    assert_eq!(primary.get_reason(0), Some(Degraded));
+}

@@ -19,6 +19,7 @@ use crate::append::{Replication, Replicator};
 use crate::deletion::Deleter;
 use crate::node::{HOLD_TIMEOUT, Node};
 use crate::pacer::{Activity, Fetch, POLL_INTERVAL, Priority};
+use crate::space::{Reservation, reserve_peer_space};
 use crate::transfer::Fetcher;
 use crate::transfer_source::TransferSource;
 
@@ -194,7 +195,8 @@ impl Converter {
                 break (fetch, disk_permit);
             }
         };
-        let Some((replication, bytes)) = self.order_record(job, decoded, ranges)? else { return Ok(()) };
+        let reservations = self.reserve_member_space(job, sum_lengths(ranges)).await?;
+        let Some((replication, bytes)) = self.order_record(job, decoded, ranges, reservations)? else { return Ok(()) };
         self.replicator.finish_replication(replication, || ()).await.map_err(|_| Interruption::Cancelled)?;
         disk_permit.finish();
         self.node.pacer.record_fetched_bytes(Activity::Conversion, fetch.bytes);
@@ -205,18 +207,30 @@ impl Converter {
         Ok(())
     }
 
+    /// Reserves `bytes` on the other members that may lack the descriptor, which has reserved them on the rest.
+    async fn reserve_member_space(&self, job: &Job, bytes: u64) -> Result<[Option<Reservation>; 2], Interruption> {
+        let active =
+            self.node.groups.lock(job.group).get_primary_configuration().cloned().ok_or(Interruption::Cancelled)?;
+        let peers = self.node.peers.get_other_members(&active).ok_or(Interruption::Cancelled)?;
+        let needs_space = [1, 2].map(|index| !active.is_complete[index] && job.version <= active.base_version);
+        reserve_peer_space(&peers, needs_space, bytes).await.map_err(|_| {
+            record_coverage("conversion: no space on a new member");
+            Interruption::Failed
+        })
+    }
+
     /// Selects the ranges and appends their record under one lock, so that no write comes between the two.
     fn order_record(
         &self,
         job: &Job,
         decoded: &DecodedRanges,
         ranges: &[Range<u64>],
+        reservations: [Option<Reservation>; 2],
     ) -> Result<Option<(Replication, u64)>, Interruption> {
         let mut locked = self.node.groups.lock_in_phase(job.group, job.phase).ok_or(Interruption::Cancelled)?;
         let Some((record, ranges)) = locked.assign_conversion(&locked, job.version, ranges) else { return Ok(None) };
         let content = decoded.select_content(&ranges);
-        // The descriptor has reserved the space on every member.
-        match self.replicator.start_replication(job.group, &mut locked, Assignment::New(record), content, [None, None])
+        match self.replicator.start_replication(job.group, &mut locked, Assignment::New(record), content, reservations)
         {
             Ok(Some(replication)) => Ok(Some((replication, sum_lengths(&ranges)))),
             Ok(None) | Err(_) => {

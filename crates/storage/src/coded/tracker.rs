@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::coding::{CodedGroupReport, RequestInventory};
-use epochfs_replication::{LiveDescriptors, Phase};
+use epochfs_replication::{Conditions, LiveDescriptors, Phase};
 use epochfs_runtime::{Safeguard, Task, is_safeguard_enabled, record_coverage, spawn, spawn_owned};
-use epochfs_types::{FeatureVersion, GroupIndex, ServerId, Version, VersionRange};
+use epochfs_types::{Descriptor, FeatureVersion, GroupIndex, ServerId, Version, VersionRange};
 use tokio::sync::Semaphore;
+use tokio::task::{consume_budget, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::conversion::Converter;
@@ -19,6 +20,7 @@ use super::get_conditions;
 use super::inventory::InventorySender;
 use super::reports::ReportSender;
 use crate::deletion::Deleter;
+use crate::group::LockedGroup;
 use crate::map_follower::View;
 use crate::node::{CALL_TIMEOUT, Node, create_backoff};
 use crate::transfer::{ExtentFilter, Fetcher};
@@ -37,6 +39,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_SCAN_AGE: Duration = Duration::from_secs(60);
 /// Time after which a restarted holder is asked again for its inventory.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
+/// After a group with this many descriptors, other tasks get the thread.
+const LARGE_GROUP_DESCRIPTOR_COUNT: usize = 32;
 /// Limit on the groups whose descriptors are copied at the same time.
 const MAX_CONCURRENT_PULLS: usize = 64;
 
@@ -46,8 +50,38 @@ struct ScannedGroup {
     fingerprint: (Version, usize),
     view: View,
     expiry: Instant,
-    descriptors: LiveDescriptors,
+    descriptors: Vec<(Version, Arc<Descriptor>)>,
     report: CodedGroupReport,
+}
+
+fn get_fingerprint(locked: &LockedGroup) -> (Version, usize) {
+    (locked.get_log_end(), locked.extents.get_coded_extent_count())
+}
+
+impl ScannedGroup {
+    /// Scans only the descriptors since the last scan, so that a checkpoint does not cause scans of all older data.
+    ///
+    /// Returns whether there were any, or `None` if one of them is due or degraded, or an older one is gone.
+    fn add_new_descriptors(&mut self, locked: &mut LockedGroup, conditions: &Conditions) -> Option<bool> {
+        let (fingerprint, (after, old_count)) = (get_fingerprint(locked), self.fingerprint);
+        if fingerprint == self.fingerprint {
+            return Some(false);
+        }
+        let versions = VersionRange { after, until: Version::MAX };
+        if fingerprint.1 != old_count + locked.extents.list_coded_extents(versions, usize::MAX).len() {
+            return None;
+        }
+        let descriptors = locked.list_live_descriptors(locked, versions)?;
+        let scan = locked.scan_descriptors((self.report.group, self.report.epoch), &descriptors, conditions);
+        if scan.report.due_bytes + scan.report.degraded_bytes > 0 {
+            return None;
+        }
+        self.fingerprint = fingerprint;
+        self.expiry = self.expiry.min(Instant::now() + scan.valid_duration.min(MAX_SCAN_AGE));
+        self.descriptors.extend_from_slice(&descriptors);
+        self.report.coded_bytes += scan.report.coded_bytes;
+        Some(!descriptors.is_empty())
+    }
 }
 
 /// The state of the task that scans.
@@ -115,7 +149,10 @@ impl Tracker {
             let mut reports = Vec::new();
             for group in groups {
                 reports.extend(self.update_group(group, requested_groups.contains(&group), reports_all));
-                tokio::task::consume_budget().await;
+                match self.scanned_groups.get(&group) {
+                    Some(scanned) if scanned.descriptors.len() >= LARGE_GROUP_DESCRIPTOR_COUNT => yield_now().await,
+                    _ => consume_budget().await,
+                }
             }
             if !reports.is_empty() {
                 self.reports.submit_reports(reports);
@@ -141,13 +178,14 @@ impl Tracker {
         let mut locked = node.groups.lock(group);
         // Each commit checks its holders under this lock, so every later one sees this epoch.
         let view = node.follower.get_view().clone();
-        let fingerprint = (locked.get_log_end(), locked.extents.get_coded_extent_count());
-        if let Some(scanned) = self.scanned_groups.get(&group).filter(|_| !must_scan && locked.is_ready())
-            && scanned.fingerprint == fingerprint
+        let fingerprint = get_fingerprint(&locked);
+        if let Some(scanned) = self.scanned_groups.get_mut(&group).filter(|_| !must_scan && locked.is_ready())
             && Instant::now() < scanned.expiry
             && (has_same_conditions(&scanned.view, &view) || !is_safeguard_enabled(Safeguard::ReportEpoch))
+            && let Some(has_grown) = scanned.add_new_descriptors(&mut locked, &get_conditions(&node, &view))
         {
-            return must_report.then(|| CodedGroupReport { epoch: view.epoch, ..scanned.report.clone() });
+            return (must_report || has_grown)
+                .then(|| CodedGroupReport { epoch: view.epoch, ..scanned.report.clone() });
         }
         let previous = self.scanned_groups.remove(&group);
         let Some(descriptors) = locked.list_live_descriptors(&locked, VersionRange::ALL) else {
@@ -170,14 +208,15 @@ impl Tracker {
         if fingerprint.1 > 0 {
             let max_age = if scan.unconfirmed_holders.is_empty() { MAX_SCAN_AGE } else { CONFIRMATION_INTERVAL };
             let (expiry, report) = (Instant::now() + scan.valid_duration.min(max_age), scan.report.clone());
-            self.scanned_groups.insert(group, ScannedGroup { fingerprint, view, expiry, descriptors, report });
+            self.scanned_groups
+                .insert(group, ScannedGroup { fingerprint, view, expiry, descriptors: descriptors.to_vec(), report });
         }
         Some(scan.report)
     }
 
     /// Holders follow the deletion log themselves, so a deleted file needs no inventory.
-    fn collect_releasable_groups(&mut self, previous: &LiveDescriptors, current: &LiveDescriptors) {
-        for (version, descriptor) in previous.iter() {
+    fn collect_releasable_groups(&mut self, previous: &[(Version, Arc<Descriptor>)], current: &LiveDescriptors) {
+        for (version, descriptor) in previous {
             if current.binary_search_by_key(version, |entry| entry.0).is_err()
                 && !self.deleter.is_recently_deleted(descriptor.data_id)
             {
