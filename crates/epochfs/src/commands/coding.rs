@@ -76,7 +76,11 @@ fn describe_conversion(status: &Status) -> (u64, String) {
 
 pub fn describe_coded_data(coding: &CodingView) -> String {
     let [coded, fragments, due] = [coding.coded_bytes, coding.fragment_bytes, coding.due_bytes].map(format_bytes);
-    let mut text = format!("{coded} in {fragments} of fragments");
+    let mut text = match (coding.coded_bytes, coding.fragment_bytes) {
+        (0, 0) => "nothing".to_owned(),
+        (0, _) => format!("nothing reported; {fragments} of fragments await a commit or their release"),
+        _ => format!("{coded} in {fragments} of fragments"),
+    };
     if coding.due_bytes > 0 {
         text += &format!("; {due} is due for three copies");
     }

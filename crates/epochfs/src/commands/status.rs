@@ -100,7 +100,7 @@ fn describe_health(status: &StatusView) -> String {
             "degraded (the pool is full, and writes fail)".to_owned()
         }
         Health::Degraded if groups.degraded == 0 && status.coding.degraded_bytes > 0 => format!(
-            "degraded (reads and writes work; {} of coded data lacks a fragment)",
+            "degraded (reads and writes work; {} of coded data has an unusable or unconfirmed fragment)",
             format_bytes(status.coding.degraded_bytes)
         ),
         Health::Degraded if groups.degraded == 0 => "degraded (something below needs attention)".to_owned(),
