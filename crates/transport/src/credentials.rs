@@ -58,7 +58,7 @@ pub(crate) fn parse_identity(certificate: &CertificateDer<'_>) -> Option<(Role, 
 /// the whole certificate.
 fn compute_credential_id(certificate: &CertificateDer<'_>) -> Option<CredentialId> {
     let public_key = ParsedCertificate::try_from(certificate).ok()?.subject_public_key_info();
-    let hash = ring::digest::digest(&ring::digest::SHA256, &public_key);
+    let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &public_key);
     Some(CredentialId(u64::from_be_bytes(*hash.as_ref().first_chunk()?)))
 }
 
@@ -172,12 +172,11 @@ impl TlsConfiguration {
         key: PrivateKeyDer<'static>,
         cluster_id: ClusterId,
     ) -> Result<Self, Box<dyn std::error::Error>> {
-        #[expect(deprecated, reason = "ring has no post-quantum key exchange, which the threat model does not require")]
-        let mut provider = rustls::crypto::ring::default_provider();
+        let mut provider = rustls::crypto::aws_lc_rs::default_provider();
         // AES-128-GCM is the fastest suite on processors with AES instructions.
-        provider.cipher_suites = vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-        // The provider prefers P-384, which costs several times as much. X25519 has the strength of AES-128.
-        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+        provider.cipher_suites = vec![rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        // The other groups cost more in each handshake. X25519 has the strength of AES-128.
+        provider.kx_groups = vec![rustls::crypto::aws_lc_rs::kx_group::X25519];
         let provider = Arc::new(provider);
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;

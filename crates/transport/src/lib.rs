@@ -20,6 +20,7 @@ mod handshake;
 mod handshake_queue;
 mod liveness;
 mod outbox;
+mod payload_cipher;
 mod revocation;
 mod router;
 mod server;

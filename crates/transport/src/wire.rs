@@ -1,8 +1,8 @@
 //! The encoding of frames on a socket.
 //!
 //! Headers and bodies form one plaintext stream, which is sent in segments: a 32-bit length, then that many bytes of
-//! TLS records. An encrypted payload is part of that stream. An unencrypted payload directly follows the segment in
-//! which its body ends, so that both sides transfer it between the socket and its buffer without a copy.
+//! TLS records. A payload is part of that stream, or directly follows the segment in which its body ends; see
+//! [`PayloadEncoding`].
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, Write};
@@ -13,12 +13,13 @@ use epochfs_runtime::{Buffer, Stream};
 use epochfs_types::{CredentialId, FeatureVersion};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
-use zerocopy::IntoBytes;
+use zerocopy::{FromZeros, IntoBytes};
 
 use crate::TransportError;
 use crate::credentials::get_peer_credential_id;
 use crate::frame::{Frame, HEADER_BYTES, Header};
 use crate::liveness::Activity;
+use crate::payload_cipher::{MAX_RECORD_BYTES, PayloadCipher, RecordHeader};
 use crate::socket::{Part, Socket};
 
 const LENGTH_PREFIX_BYTES: usize = 4;
@@ -32,6 +33,35 @@ const READ_BUFFER_BYTES: usize = 4096;
 const FLUSH_THRESHOLD_BYTES: usize = 256 << 10;
 /// Smaller payloads are cheaper to copy than to send by reference.
 const MIN_LENT_PAYLOAD_BYTES: usize = 128 << 10;
+/// Smaller encrypted payloads share TLS records with their neighbors. Both sides must have the same value.
+const MIN_RECORD_PAYLOAD_BYTES: usize = 16 << 10;
+
+/// How one payload is transferred.
+enum PayloadEncoding<'a> {
+    /// After its segment, and without a copy on either side.
+    Unencrypted,
+    /// In the stream of headers and bodies.
+    Inline,
+    /// After its segment, as payload records.
+    Records(&'a mut PayloadCipher),
+}
+
+/// The encryption of the payloads in one direction.
+struct PayloadEncryption {
+    is_enabled: bool,
+    /// `None` at feature version 1, and in a simulation.
+    cipher: Option<PayloadCipher>,
+}
+
+impl PayloadEncryption {
+    fn select_encoding(&mut self, payload_length: usize) -> PayloadEncoding<'_> {
+        match &mut self.cipher {
+            _ if !self.is_enabled => PayloadEncoding::Unencrypted,
+            Some(cipher) if payload_length >= MIN_RECORD_PAYLOAD_BYTES => PayloadEncoding::Records(cipher),
+            _ => PayloadEncoding::Inline,
+        }
+    }
+}
 
 /// The TLS state of a connection; `None` in a simulation. One task uses both directions, so the lock is uncontended.
 #[derive(Clone)]
@@ -87,11 +117,13 @@ impl Wire {
             tls.set_buffer_limit(None);
         }
         let cipher = Cipher(tls.map(|tls| Arc::new(Mutex::new(tls))));
+        let (send_cipher, receive_cipher) =
+            cipher.0.as_ref().filter(|_| version >= FeatureVersion::V2).map(PayloadCipher::create_pair).unzip();
         let socket = Socket::new(stream);
         let reader = FrameReader {
             stream: BufReader::with_capacity(READ_BUFFER_BYTES, socket.clone()),
             cipher: cipher.clone(),
-            encrypts_payloads,
+            payload_encryption: PayloadEncryption { is_enabled: encrypts_payloads, cipher: receive_cipher },
             plaintext: Bytes::new(),
             activity: Arc::default(),
         };
@@ -102,7 +134,7 @@ impl Wire {
             has_lent_payload: false,
             last_call_id: 0,
             cipher,
-            encrypts_payloads,
+            payload_encryption: PayloadEncryption { is_enabled: encrypts_payloads, cipher: send_cipher },
             plaintext: Vec::new(),
             unsent_parts: VecDeque::new(),
             unsent_bytes: 0,
@@ -116,7 +148,7 @@ impl Wire {
 pub(crate) struct FrameReader {
     stream: BufReader<Socket>,
     cipher: Cipher,
-    encrypts_payloads: bool,
+    payload_encryption: PayloadEncryption,
     /// The unread part of the last segment.
     plaintext: Bytes,
     pub activity: Arc<Activity>,
@@ -155,10 +187,19 @@ impl FrameReader {
 
     pub async fn read_payload(&mut self, header: &Header) -> Result<Buffer, TransportError> {
         let mut payload = Buffer::allocate(header.get_payload_length());
-        if self.encrypts_payloads {
-            self.read_plaintext(&mut payload).await?;
-        } else {
-            self.read_unencrypted(&mut payload).await?;
+        match self.payload_encryption.select_encoding(payload.len()) {
+            PayloadEncoding::Unencrypted => read_exact(&mut self.stream, &self.activity, &mut payload).await?,
+            PayloadEncoding::Inline => self.read_plaintext(&mut payload).await?,
+            PayloadEncoding::Records(cipher) => {
+                let (mut record_header, mut remainder) = (RecordHeader::new_zeroed(), &mut payload[..]);
+                while !remainder.is_empty() {
+                    read_exact(&mut self.stream, &self.activity, record_header.as_mut_bytes()).await?;
+                    let record;
+                    (record, remainder) = remainder.split_at_mut(record_header.validate_length(remainder.len())?);
+                    read_exact(&mut self.stream, &self.activity, record).await?;
+                    cipher.decrypt_record(&record_header, record)?;
+                }
+            }
         }
         Ok(payload)
     }
@@ -176,31 +217,36 @@ impl FrameReader {
 
     async fn read_segment(&mut self) -> Result<(), TransportError> {
         let mut prefix = [0; LENGTH_PREFIX_BYTES];
-        self.read_unencrypted(&mut prefix).await?;
+        read_exact(&mut self.stream, &self.activity, &mut prefix).await?;
         let length = u32::from_le_bytes(prefix) as usize;
         if !(1..=MAX_SEGMENT_BYTES).contains(&length) {
             // The prefix is not authenticated, so this is a broken connection and not a permanent error.
             return Err(io::Error::other(format!("segment length {length} is not in 1..={MAX_SEGMENT_BYTES}")).into());
         }
         let mut records = Buffer::allocate(length);
-        self.read_unencrypted(&mut records).await?;
+        read_exact(&mut self.stream, &self.activity, &mut records).await?;
         let mut plaintext = Vec::with_capacity(length);
         self.cipher.decrypt(&records, &mut plaintext)?;
         self.plaintext = plaintext.into();
         Ok(())
     }
+}
 
-    async fn read_unencrypted(&mut self, mut destination: &mut [u8]) -> Result<(), TransportError> {
-        while !destination.is_empty() {
-            let length = self.stream.read(destination).await?;
-            if length == 0 {
-                return Err(TransportError::Disconnected);
-            }
-            self.activity.add_bytes(length);
-            destination = &mut destination[length..];
+/// Fills `destination` with the next bytes of the socket, and counts them as `activity`.
+async fn read_exact(
+    stream: &mut BufReader<Socket>,
+    activity: &Activity,
+    mut destination: &mut [u8],
+) -> Result<(), TransportError> {
+    while !destination.is_empty() {
+        let length = stream.read(destination).await?;
+        if length == 0 {
+            return Err(TransportError::Disconnected);
         }
-        Ok(())
+        activity.add_bytes(length);
+        destination = &mut destination[length..];
     }
+    Ok(())
 }
 
 /// Encodes frames, and sends many of them in one system call.
@@ -214,7 +260,7 @@ pub(crate) struct FrameWriter {
     has_lent_payload: bool,
     last_call_id: u64,
     cipher: Cipher,
-    encrypts_payloads: bool,
+    payload_encryption: PayloadEncryption,
     /// The content of the next segment.
     plaintext: Vec<u8>,
     unsent_parts: VecDeque<Part>,
@@ -230,16 +276,33 @@ impl FrameWriter {
         self.plaintext.reserve((HEADER_BYTES + frame.body.len()).min(MAX_SEGMENT_PLAINTEXT_BYTES));
         self.write_plaintext(frame.header.as_bytes()).await?;
         self.write_plaintext(&frame.body).await?;
+        let payload_length = frame.header.get_payload_length();
         for part in frame.payload.parts {
-            if self.encrypts_payloads {
-                self.write_plaintext(&part).await?;
-            } else {
-                self.finish_segment()?;
-                self.has_lent_payload |= self.lends_payloads && part.len() >= MIN_LENT_PAYLOAD_BYTES;
-                self.push_part(part);
-            }
+            self.write_payload_part(part, payload_length).await?;
         }
         self.send_above_threshold().await
+    }
+
+    async fn write_payload_part(&mut self, mut part: Bytes, payload_length: usize) -> io::Result<()> {
+        while !part.is_empty() {
+            match self.payload_encryption.select_encoding(payload_length) {
+                PayloadEncoding::Unencrypted => {
+                    self.finish_segment()?;
+                    self.has_lent_payload |= self.lends_payloads && part.len() >= MIN_LENT_PAYLOAD_BYTES;
+                    self.push_part(std::mem::take(&mut part));
+                }
+                PayloadEncoding::Inline => self.write_plaintext(&std::mem::take(&mut part)).await?,
+                PayloadEncoding::Records(cipher) => {
+                    let mut ciphertext = Buffer::allocate(part.len().min(MAX_RECORD_BYTES));
+                    let record_header = cipher.encrypt_record(&part.split_to(ciphertext.len()), &mut ciphertext)?;
+                    self.finish_segment()?;
+                    self.push_part(Bytes::copy_from_slice(record_header.as_bytes()));
+                    self.push_part(ciphertext.into_bytes());
+                    self.send_above_threshold().await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
