@@ -109,11 +109,12 @@ fn exhausted_budget_delays_only_payloads_of_the_same_role() {
         let _first_call = channel.start_call(&Hold(vec![1]), create_payload(2 * MIB));
         let mut blocked_call = channel.start_call(&Hold(vec![2]), create_payload(MIB));
         let retained_slice = server.requests.recv().await.unwrap().0.payload.slice(..1);
-        sleep(Duration::from_secs(120)).await;
+        sleep(Duration::from_secs(60)).await;
+        let _relayed_call = create_channel(Role::Server).start_call(&Hold(vec![3]), create_payload(MIB));
+        sleep(Duration::from_secs(60)).await;
         assert!(server.requests.is_empty());
 
-        let _server_call = create_channel(Role::Server).start_call(&Hold(vec![3]), create_payload(MIB));
-        assert_eq!(server.requests.recv().await.unwrap().0.message.0, [3]);
+        create_channel(Role::Server).start_call(&Replicate, create_payload(MIB)).receive_reply().await.unwrap();
         let _control_call = create_channel(Role::Client).start_call(&Hold(vec![4; MIB]), Payload::default());
         assert_eq!(server.requests.recv().await.unwrap().0.message.0, vec![4; MIB]);
 

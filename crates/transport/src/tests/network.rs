@@ -27,7 +27,11 @@ pub struct Hold(pub Vec<u8>);
 #[derive(Serialize, Deserialize)]
 pub struct FindLeader;
 
-define_methods! { 1, Client: Hold => (); 2, Client: FindLeader => LeaderResponse<()>; }
+/// Only servers may call it. It is answered at once.
+#[derive(Serialize, Deserialize)]
+pub struct Replicate;
+
+define_methods! { 1, Client: Hold => (); 2, Client: FindLeader => LeaderResponse<()>; 3, Server: Replicate => (); }
 
 struct MemoryListener(Mutex<mpsc::UnboundedReceiver<DuplexStream>>);
 
@@ -133,6 +137,7 @@ pub fn run_with_server<F: Future<Output = ()> + Send + 'static>(
         let mut router = Router::default();
         router.add_synchronous_handler(move |request, responder| drop(request_sender.send((request, responder))));
         router.add_method(|FindLeader| std::future::ready(Err(NotLeader::default())));
+        router.add_method(async |Replicate| ());
         let task =
             create_endpoint(Role::Server).serve(Box::new(MemoryListener(accepted_streams.into())), router, options);
         let network = Network {
