@@ -2,6 +2,7 @@
 
 mod backup;
 mod client;
+mod client_view;
 mod coded_extents;
 mod coding;
 mod connectivity;
@@ -20,6 +21,7 @@ mod verify;
 mod verify_fragments;
 
 pub use client::{AdminClient, Service};
+pub use client_view::ClientView;
 pub use coding::CodingView;
 pub use credentials::{CredentialListing, describe_credential};
 pub use drain::are_drained;

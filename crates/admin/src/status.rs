@@ -10,6 +10,7 @@ use epochfs_protocol::map::{Capacity, ServerStatistics};
 use epochfs_protocol::metadata::ClientStatus;
 use serde::Serialize;
 
+use crate::client_view::{ClientView, select_busiest_clients};
 use crate::connectivity::diagnose_connectivity;
 use crate::{AdminClient, CodingView, MemberView, Service, are_drained};
 
@@ -34,6 +35,8 @@ pub struct StatusView {
     pub client_request_count: u64,
     /// Number of sessions. `None` if the metadata service did not answer.
     pub client_count: Option<usize>,
+    /// The sessions that transfer the most file data.
+    pub busiest_clients: Vec<ClientView>,
     pub diagnoses: Vec<Diagnosis>,
 }
 
@@ -100,6 +103,7 @@ impl AdminClient {
                 diagnoses.into_iter().for_each(|diagnosis| view.add_diagnosis(diagnosis));
                 view.add_members(metadata_members);
                 view.client_count = Some(clients.len());
+                view.busiest_clients = select_busiest_clients(&clients);
                 diagnose_clients(&clients).into_iter().for_each(|diagnosis| view.add_diagnosis(diagnosis));
             }
             Err(error) => {
@@ -181,6 +185,7 @@ impl From<&Status> for StatusView {
             stale_request_count: status.stale_request_count,
             client_request_count: status.client_request_count,
             client_count: None,
+            busiest_clients: Vec::new(),
             diagnoses: status.diagnoses.clone(),
         }
     }

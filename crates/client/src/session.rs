@@ -4,6 +4,7 @@ mod background;
 mod clock;
 mod directory_leases;
 mod link_reports;
+mod rate_meter;
 mod requests;
 mod retention_leases;
 

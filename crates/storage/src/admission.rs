@@ -8,13 +8,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use epochfs_protocol::storage::Fence;
 use epochfs_runtime::record_coverage;
-use epochfs_types::{Epoch, GroupIndex};
+use epochfs_types::GroupIndex;
 use tokio::time::Instant;
 
+use crate::fair_queue::Origin;
 use crate::node::Node;
 use crate::peer::Peer;
-use crate::window::{Epochs, Window, WindowPermit};
+use crate::window::{Window, WindowPermit};
 
 /// Time for which ordered writes may wait for the members' disks.
 ///
@@ -63,23 +65,21 @@ impl WriteAdmission {
         Self { node: node.clone(), write_window: Window::new(MIN_CONCURRENT_WRITES, sync_latency) }
     }
 
-    /// Waits until a write of `bytes`, which a client sent at `request_epoch`, may be ordered.
-    pub async fn acquire_write_permit(
-        &self,
-        group: GroupIndex,
-        bytes: u64,
-        request_epoch: Epoch,
-    ) -> Option<WindowPermit> {
+    /// Waits until a write of `bytes`, which a client sent with `fence`, may be ordered.
+    pub async fn acquire_write_permit(&self, group: GroupIndex, bytes: u64, fence: &Fence) -> Option<WindowPermit> {
         if bytes <= MAX_UNQUEUED_BYTES {
             return None;
         }
-        let get_epochs =
-            || Epochs { request: request_epoch, configuration: self.node.groups.lock(group).get_phase().epoch };
-        let permit = self.write_window.acquire_permit(bytes, get_epochs).await;
+        let get_origin = || Origin {
+            session_id: fence.session_id,
+            request_epoch: fence.epoch,
+            configuration_epoch: self.node.groups.lock(group).get_phase().epoch,
+        };
+        let permit = self.write_window.acquire_permit(bytes, get_origin).await;
         let Some(peer) = self.find_lagging_member(group) else { return Some(permit) };
         record_coverage("write: waited for a lagging member");
         drop(permit);
-        Some(peer.lag.window.acquire_permit(bytes, Epochs::default).await)
+        Some(peer.lag.window.acquire_permit(bytes, Origin::default).await)
     }
 
     fn find_lagging_member(&self, group: GroupIndex) -> Option<Arc<Peer>> {

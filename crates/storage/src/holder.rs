@@ -15,11 +15,13 @@ use epochfs_types::{
 };
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use crate::admission::MIN_CONCURRENT_WRITES;
+use crate::fair_queue::Origin;
 use crate::node::Node;
 use crate::space::Space;
-use crate::window::{Epochs, Window};
+use crate::window::Window;
 
 /// Time for which the payloads of puts may wait in the disk's queue. Each journal write waits behind them.
 const MAX_PUT_QUEUE_DELAY: Duration = Duration::from_millis(20);
@@ -80,7 +82,9 @@ impl Holder {
             return Err(refusal);
         }
         if !payload.is_empty() {
+            let start_time = Instant::now();
             self.store_fragment(key, checksums, payload).await?;
+            self.node.metrics.put_duration_seconds.observe(start_time.elapsed().as_secs_f64());
         } else if self.node.groups.store.renew_fragment(&key).await.map_err(convert_store_error)? {
             record_coverage("put: receipt renewed");
         } else {
@@ -110,7 +114,8 @@ impl Holder {
             return Err(Refusal::ChecksumMismatch);
         }
         let (store, bytes) = (&self.node.groups.store, payload.len() as u64);
-        let permit = self.put_window.acquire_permit(bytes, Epochs::default).await;
+        let get_origin = || Origin { session_id: Some(key.session_id), ..Origin::default() };
+        let permit = self.put_window.acquire_permit(bytes, get_origin).await;
         if !self.space.has_fragment_space(bytes) {
             record_coverage("put: holder full");
             return Err(Refusal::HolderFull);

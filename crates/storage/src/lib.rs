@@ -21,6 +21,7 @@ mod coordinator;
 mod deletion;
 mod end_offset;
 mod failure_log;
+mod fair_queue;
 mod fence;
 mod group;
 mod heartbeat;

@@ -2,13 +2,29 @@
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+macro_rules! create_metric {
+    // Durations from 1 ms to 16 s.
+    (Histogram) => {
+        Histogram::new(exponential_buckets(0.001, 2.0, 15))
+    };
+    ($kind:ident) => {
+        $kind::default()
+    };
+}
+
 macro_rules! define_metrics {
-    ($($name:ident: $kind:ty = $help:literal,)*) => {
-        #[derive(Default)]
+    ($($name:ident: $kind:ident = $help:literal,)*) => {
         pub struct Metrics {
             $(#[doc = $help] pub $name: $kind,)*
+        }
+
+        impl Default for Metrics {
+            fn default() -> Self {
+                Self { $($name: create_metric!($kind),)* }
+            }
         }
 
         impl Metrics {
@@ -29,6 +45,8 @@ define_metrics! {
     available_bytes: Gauge = "Bytes of new file data that the store can accept",
     client_written_bytes: Counter = "Bytes accepted from clients as a primary",
     client_read_bytes: Counter = "Bytes returned to clients",
+    write_duration_seconds: Histogram = "Time from the receipt of a replicated write or a commit until it is saved",
+    put_duration_seconds: Histogram = "Time from the receipt of a fragment until it is synced",
     stale_requests: Counter = "Client requests refused for an old epoch",
     relayed_requests: Counter = "Requests forwarded to a server that their sender cannot reach",
     tail_bytes: Counter = "Bytes received in tail transfers",

@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::window::{Epochs, Window, WindowPermit};
+use crate::fair_queue::Origin;
+use crate::window::{Window, WindowPermit};
 
 /// Unsynced bytes of client writes that make the server busy. A log file does not.
 const BUSY_WRITE_BYTES: u64 = 256 * 1024;
@@ -290,7 +291,7 @@ impl Pacer {
 
     /// Returns `None` if clients have started to write meanwhile.
     async fn enter_window<'a>(&'a self, window: &'a Window, bytes: u64) -> Option<DiskPermit<'a>> {
-        let permit = window.acquire_permit(bytes, Epochs::default).await;
+        let permit = window.acquire_permit(bytes, Origin::default).await;
         (!self.state.lock().is_busy(Instant::now())).then_some(DiskPermit { pacer: self, permit: Some(permit) })
     }
 }

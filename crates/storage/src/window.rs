@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_runtime::get_random_u64;
-use epochfs_types::Epoch;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+
+use crate::fair_queue::{FairQueue, Origin, WaiterKey};
 
 /// An operation is overdue after this multiple of the target latency, or of the mean one if that is higher.
 const OVERDUE_FACTOR: u32 = 3;
@@ -40,28 +40,10 @@ struct State {
     min_latency: Duration,
     mean_latency: Duration,
     last_end_time: Option<Instant>,
-    /// The waiting operations, by their position and then their arrival number.
-    queue: BTreeMap<(u64, u64), (Epoch, Arc<Notify>)>,
-    arrival_count: u64,
+    queue: FairQueue,
 }
 
 impl State {
-    fn wake_first_waiter(&self) {
-        self.queue.first_key_value().inspect(|(_, (_, signal))| signal.notify_one());
-    }
-
-    fn enqueue_waiter(&mut self, epochs: Epochs, signal: Arc<Notify>) -> (u64, u64) {
-        self.arrival_count += 1;
-        let position = match self.queue.first_key_value() {
-            Some(((first, _), (first_epoch, _))) if *first_epoch < epochs.configuration => {
-                first + get_random_u64() % (self.arrival_count - first)
-            }
-            _ => self.arrival_count,
-        };
-        self.queue.insert((position, self.arrival_count), (epochs.request, signal));
-        (position, self.arrival_count)
-    }
-
     fn get_overdue_time(&self, max_queue_delay: Duration) -> Duration {
         OVERDUE_FACTOR * self.mean_latency.max(self.min_latency.min(self.mean_latency) + max_queue_delay)
     }
@@ -69,7 +51,7 @@ impl State {
     fn remove_operation(&mut self, number: u64) -> Option<Operation> {
         let operation = self.operations.remove(&number)?;
         self.used_bytes -= operation.bytes;
-        self.wake_first_waiter();
+        self.queue.wake_next_waiter();
         Some(operation)
     }
 
@@ -91,17 +73,7 @@ impl State {
     }
 }
 
-/// The epoch of a client's request, and that of its group's configuration.
-#[derive(Clone, Copy, Default)]
-pub struct Epochs {
-    pub request: Epoch,
-    pub configuration: Epoch,
-}
-
-/// Admits operations in the order of their arrival, except those whose group has changed since the first waiter's.
-///
-/// Such writes are being resent, and take random positions. At the end of every primary's queue, they would leave a
-/// new member idle at first, and then make it the only busy server.
+/// Admits operations in the order of a [`FairQueue`].
 pub struct Window {
     /// This many operations may be in flight whatever their size.
     min_operation_count: usize,
@@ -110,14 +82,14 @@ pub struct Window {
 
 struct Waiter<'a> {
     window: &'a Window,
-    key: (u64, u64),
+    key: WaiterKey,
 }
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
         let state = &mut *self.window.state.lock();
-        state.queue.remove(&self.key);
-        state.wake_first_waiter();
+        state.queue.cancel_waiter(self.key);
+        state.queue.wake_next_waiter();
     }
 }
 
@@ -134,13 +106,13 @@ impl Window {
         Self { min_operation_count, state: Arc::new(Mutex::new(state)) }
     }
 
-    /// It calls `get_epochs` only if the operation has to wait.
-    pub async fn acquire_permit(&self, bytes: u64, get_epochs: impl FnOnce() -> Epochs) -> WindowPermit {
+    /// It calls `get_origin` only if the operation has to wait.
+    pub async fn acquire_permit(&self, bytes: u64, get_origin: impl FnOnce() -> Origin) -> WindowPermit {
         if let Some(permit) = self.try_acquire_permit(bytes, None) {
             return permit;
         }
-        let (signal, epochs) = (Arc::new(Notify::new()), get_epochs());
-        let waiter = Waiter { window: self, key: self.state.lock().enqueue_waiter(epochs, signal.clone()) };
+        let (signal, origin) = (Arc::new(Notify::new()), get_origin());
+        let waiter = Waiter { window: self, key: self.state.lock().queue.add_waiter(bytes, origin, signal.clone()) };
         loop {
             if let Some(permit) = self.try_acquire_permit(bytes, Some(&waiter)) {
                 return permit;
@@ -152,9 +124,10 @@ impl Window {
     fn try_acquire_permit(&self, bytes: u64, waiter: Option<&Waiter>) -> Option<WindowPermit> {
         let state = &mut *self.state.lock();
         let is_full = state.operations.len() >= self.min_operation_count && state.used_bytes as f64 >= state.size_bytes;
-        if is_full || state.queue.keys().next() != waiter.map(|waiter| &waiter.key) {
+        if is_full || state.queue.get_next_key() != waiter.map(|waiter| waiter.key) {
             return None;
         }
+        state.queue.admit_next_waiter();
         let start_time = Instant::now();
         if state.operations.is_empty() && state.last_end_time.is_some_and(|time| start_time - time > RESTART_TIME) {
             state.size_bytes = 0.0;
@@ -210,7 +183,7 @@ mod tests {
         window.state.lock().size_bytes = initial_bytes as f64;
         let queue_end_time = Mutex::new(start_time);
         let run_operation = async |_| {
-            let permit = window.acquire_permit(OPERATION_BYTES, Epochs::default).await;
+            let permit = window.acquire_permit(OPERATION_BYTES, Origin::default).await;
             let operation_start_time = Instant::now();
             let end_time = (*queue_end_time.lock()).max(Instant::now()) + transfer_time;
             *queue_end_time.lock() = end_time;
@@ -223,38 +196,24 @@ mod tests {
         (start_time.elapsed(), latencies[3999])
     }
 
-    #[test]
-    fn only_writes_to_changed_groups_are_spread_over_the_queue() {
-        let mut state = State::default();
-        let mut enqueue = |request, configuration| {
-            state
-                .enqueue_waiter(Epochs { request: Epoch(request), configuration: Epoch(configuration) }, Arc::default())
-                .0
-        };
-        assert!((1..=1000).all(|expected_position| enqueue(5, 4) == expected_position));
-        assert_eq!(enqueue(6, 5), 1001);
-        let early_count = (0..200).filter(|_| enqueue(6, 6) < 550).count();
-        assert!((40..160).contains(&early_count), "{early_count} of 200 are in the first half");
-    }
-
     #[tokio::test(start_paused = true)]
     async fn window_stays_small_under_a_light_load_and_restarts_after_a_pause() {
         let window = Window::new(1, Duration::MAX);
         for _ in 0..100 {
-            window.acquire_permit(OPERATION_BYTES, Epochs::default).await.finish(Duration::from_millis(20));
+            window.acquire_permit(OPERATION_BYTES, Origin::default).await.finish(Duration::from_millis(20));
         }
         assert_eq!(window.state.lock().size_bytes, 2.0 * OPERATION_BYTES as f64);
         tokio::time::sleep(2 * RESTART_TIME).await;
-        let _permit = window.acquire_permit(OPERATION_BYTES, Epochs::default).await;
+        let _permit = window.acquire_permit(OPERATION_BYTES, Origin::default).await;
         assert!(window.try_acquire_permit(OPERATION_BYTES, None).is_none());
     }
 
     #[tokio::test(start_paused = true)]
     async fn stuck_operation_leaves_the_window_and_a_later_one_stays() {
         let (window, start_time) = (Window::new(2, Duration::ZERO), Instant::now());
-        let stuck_permit = window.acquire_permit(OPERATION_BYTES, Epochs::default).await;
+        let stuck_permit = window.acquire_permit(OPERATION_BYTES, Origin::default).await;
         tokio::time::sleep(Duration::from_millis(100)).await;
-        let _later_permit = window.acquire_permit(OPERATION_BYTES, Epochs::default).await;
+        let _later_permit = window.acquire_permit(OPERATION_BYTES, Origin::default).await;
         assert!(window.try_acquire_permit(OPERATION_BYTES, None).is_none());
         window.finish_older_operations(start_time, Duration::from_millis(20));
         let _next_permit = window.try_acquire_permit(OPERATION_BYTES, None).unwrap();

@@ -11,6 +11,7 @@ use epochfs_transport::{Request, Responder};
 use epochfs_types::{
     Descriptor, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, MAX_RANGE_COUNT, MAX_WIDTH, MIN_WIDTH, PayloadRanges,
 };
+use tokio::time::Instant;
 
 use crate::admission::MAX_QUEUE_DELAY;
 use crate::append::{Replication, Replicator};
@@ -51,6 +52,7 @@ impl Writer {
         let Request { message: mut write, payload, .. } = request;
         let payload = self.retained_payloads.restore_write(&mut write).unwrap_or(payload);
         let result = async {
+            let start_time = Instant::now();
             let (group, content) = self.validate_write(&write, &payload)?;
             let _client_write = self.node.pacer.start_client_write(payload.len() as u64);
             let result = self.admit_write(&write, group, content).await;
@@ -63,6 +65,7 @@ impl Writer {
                 .finish_replication(replication, || responder.send_progress(&Ok(WriteStage::Acknowledged)))
                 .await?;
             permit.into_iter().for_each(|permit| permit.finish(MAX_QUEUE_DELAY));
+            self.node.metrics.write_duration_seconds.observe(start_time.elapsed().as_secs_f64());
             Ok(())
         };
         let result = result.await;
@@ -83,7 +86,7 @@ impl Writer {
         let permit = self
             .replicator
             .admission
-            .acquire_write_permit(group, content.get_payload().len() as u64, write.fence.epoch)
+            .acquire_write_permit(group, content.get_payload().len() as u64, &write.fence)
             .await;
         Ok((self.order_write(write, group, content).await?, permit))
     }

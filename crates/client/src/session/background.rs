@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::mpsc;
 
 use super::Session;
+use super::rate_meter::RateMeter;
 use crate::Error;
 use crate::inode::Inode;
 
@@ -73,6 +74,7 @@ impl Session {
     /// Polls until the session has ended, and then invalidates what it has cached.
     async fn run_renewals(self: &Arc<Self>, mut cursor: NotificationCursor) {
         let mut is_refused = false;
+        let mut rate_meter = RateMeter::new(get_boot_time(), self.resources.storage.get_statistics());
         while self.check_active().is_ok() {
             let sent_at = get_boot_time();
             let request = PollSession {
@@ -80,6 +82,7 @@ impl Session {
                 cursor,
                 is_urgent: !self.is_valid(),
                 supported_version: FeatureVersion::LATEST,
+                rates: Some(rate_meter.measure_rates(sent_at, self.resources.storage.get_statistics())),
             };
             let Ok(result) = self.run_until_ended(self.resources.call_metadata(&request)).await else { break };
             match self.observe_result(result) {

@@ -1,19 +1,17 @@
 //! `epochfs client`.
 
 use anyhow::{Result, ensure};
-use epochfs_admin::Service;
-use epochfs_protocol::metadata::{ClientStatus, EvictClient};
-use epochfs_types::SessionId;
-use serde::Serialize;
+use epochfs_admin::{ClientView, Service};
+use epochfs_protocol::metadata::EvictClient;
 
 use crate::arguments::GlobalArguments;
-use crate::output::{format_table, print_message};
+use crate::output::{format_bytes, format_table, print_message};
 
 const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
 pub enum ClientCommand {
-    /// List the sessions of mounts and library clients
+    /// List the sessions of mounts and library clients, with their current rates
     List,
     /// End a session within 20 s, and release its files and locks. Its unsaved writes fail with EIO
     Evict {
@@ -22,36 +20,10 @@ pub enum ClientCommand {
     },
 }
 
-#[derive(Serialize)]
-struct ClientView {
-    session_id: SessionId,
-    name: String,
-    idle_seconds: u64,
-    open_file_count: u64,
-    recalled_lease_count: u64,
-    is_evicting: bool,
-}
-
-impl From<ClientStatus> for ClientView {
-    fn from(client: ClientStatus) -> Self {
-        let ClientStatus {
-            session_id, client_name, idle_time, open_file_count, recalled_lease_count, is_evicting, ..
-        } = client;
-        Self {
-            session_id,
-            name: client_name,
-            idle_seconds: idle_time.as_secs(),
-            open_file_count,
-            recalled_lease_count,
-            is_evicting,
-        }
-    }
-}
-
 impl ClientCommand {
     pub async fn run(self, global: &GlobalArguments) -> Result<()> {
         let admin = global.create_admin_client()?;
-        let mut clients: Vec<_> = admin.list_clients().await?.into_iter().map(ClientView::from).collect();
+        let mut clients: Vec<_> = admin.list_clients().await?.iter().map(ClientView::from).collect();
         let Self::Evict { client: key } = self else {
             return global.print_result(&clients, |clients| format_clients(clients));
         };
@@ -80,14 +52,18 @@ impl ClientCommand {
 }
 
 fn format_clients(clients: &[ClientView]) -> String {
+    let format_rate =
+        |rate: Option<u64>| rate.map_or_else(|| "unknown".to_owned(), |rate| format!("{}/s", format_bytes(rate)));
     let rows = clients.iter().map(|client| {
         [
             client.session_id.to_string(),
             client.name.clone(),
             if client.is_evicting { "evicting".to_owned() } else { format!("{}s", client.idle_seconds) },
+            format_rate(client.written_bytes_per_second),
+            format_rate(client.read_bytes_per_second),
             client.open_file_count.to_string(),
             client.recalled_lease_count.to_string(),
         ]
     });
-    format_table(["SESSION", "NAME", "IDLE", "OPEN FILES", "FILES THAT OTHERS WAIT FOR"], rows)
+    format_table(["SESSION", "NAME", "IDLE", "WRITE", "READ", "OPEN FILES", "FILES THAT OTHERS WAIT FOR"], rows)
 }

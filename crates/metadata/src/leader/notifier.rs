@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    DIRECTORY_LEASE_TIME, MAX_LEASE_TIME, MetadataError, Notification, NotificationCursor,
+    DIRECTORY_LEASE_TIME, MAX_LEASE_TIME, MAX_WAIT, MetadataError, Notification, NotificationCursor, TransferRates,
 };
 use epochfs_runtime::get_random_u64;
 use epochfs_types::{FeatureVersion, SessionId};
@@ -22,6 +22,7 @@ const MAX_NOTIFICATION_COUNT: usize = 4096;
 struct SessionLink {
     timeout: Duration,
     last_renewal_time: Instant,
+    rates: Option<TransferRates>,
     is_renewable: bool,
     /// Unacknowledged notifications. Apart from hints, a handle has at most one of each kind.
     queue: VecDeque<Notification>,
@@ -33,6 +34,7 @@ impl SessionLink {
         Self {
             timeout,
             last_renewal_time: Instant::now(),
+            rates: None,
             is_renewable: true,
             queue: VecDeque::new(),
             acknowledged_count: 0,
@@ -119,10 +121,15 @@ impl Notifier {
     }
 
     /// Restarts the session's timeout, discards the notifications up to `cursor`, and returns the timeout.
-    pub fn renew_session(&self, session_id: SessionId, cursor: NotificationCursor) -> Result<Duration, MetadataError> {
+    pub fn renew_session(
+        &self,
+        session_id: SessionId,
+        cursor: NotificationCursor,
+        rates: Option<TransferRates>,
+    ) -> Result<Duration, MetadataError> {
         let mut links = self.links.lock();
         let link = links.get_mut(&session_id).filter(|link| link.is_renewable).ok_or(MetadataError::SessionEnded)?;
-        link.last_renewal_time = Instant::now();
+        (link.last_renewal_time, link.rates) = (Instant::now(), rates);
         if cursor.leader_id == self.leader_id {
             let count = cursor.sequence.saturating_sub(link.acknowledged_count).min(link.queue.len() as u64);
             link.queue.drain(..count as usize);
@@ -152,6 +159,11 @@ impl Notifier {
 
     pub fn get_idle_time(&self, session_id: SessionId) -> Option<Duration> {
         self.links.lock().get(&session_id).map(|link| link.last_renewal_time.elapsed())
+    }
+
+    /// Returns the rates of the session's last renewal, unless the next one is overdue.
+    pub fn get_rates(&self, session_id: SessionId) -> Option<TransferRates> {
+        self.links.lock().get(&session_id).filter(|link| link.last_renewal_time.elapsed() < 2 * MAX_WAIT)?.rates
     }
 
     /// Restarts every timeout.

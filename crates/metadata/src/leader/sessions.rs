@@ -34,7 +34,7 @@ impl Leader {
         let Applied::Session(session_id) = self.propose_small(change).await? else {
             unreachable!("opening a session returns its ID")
         };
-        let timeout = self.notifier.renew_session(session_id, NotificationCursor::default())?;
+        let timeout = self.notifier.renew_session(session_id, NotificationCursor::default(), None)?;
         Ok(SessionGrant {
             session_id,
             timeout,
@@ -45,11 +45,11 @@ impl Leader {
     }
 
     pub async fn poll_session(&self, request: PollSession) -> RequestResult<SessionRenewal> {
-        let PollSession { session_id, cursor, is_urgent, supported_version } = request;
+        let PollSession { session_id, cursor, is_urgent, supported_version, rates } = request;
         let start_time = Instant::now();
         // Any later leader starts its timeouts after this confirmation, and so after the client sent the request.
         self.confirm_leadership().await?;
-        let session_timeout = self.notifier.renew_session(session_id, cursor)?;
+        let session_timeout = self.notifier.renew_session(session_id, cursor, rates)?;
         self.record_supported_version(session_id, supported_version);
         let topics = [Topic::Notifications(session_id)];
         let notified = self.notifier.topics.wait_until(&topics, || {
@@ -85,6 +85,7 @@ impl Leader {
         let mut clients = self.query_state(|state| Ok(state.list_clients())).await?;
         for client in &mut clients {
             client.supported_version = self.get_supported_version(client.session_id);
+            client.rates = self.notifier.get_rates(client.session_id);
             client.idle_time = self.notifier.get_idle_time(client.session_id).unwrap_or(client.idle_time);
         }
         Ok(clients)

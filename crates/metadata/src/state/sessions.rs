@@ -103,6 +103,7 @@ impl State {
             open_file_count: session.open_files.len() as u64,
             recalled_lease_count: recall_counts.get(session_id).copied().unwrap_or(0),
             supported_version: self.get_feature_version(),
+            rates: None,
             is_evicting: session.phase == SessionPhase::Evicting,
         });
         clients.collect()

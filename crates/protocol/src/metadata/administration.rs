@@ -6,7 +6,7 @@ use epochfs_map::Layout;
 use epochfs_types::{FeatureVersion, SessionId};
 use serde::{Deserialize, Serialize};
 
-use super::{EntryName, InodeId};
+use super::{EntryName, InodeId, TransferRates};
 
 /// Returns all sessions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +30,9 @@ pub struct ClientStatus {
     /// The highest feature version that the client is known to support.
     #[serde(with = "epochfs_types::since_v2")]
     pub supported_version: FeatureVersion,
+    /// The rates of its last renewal. `None` if the next one is overdue, or if the client does not report them.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub rates: Option<TransferRates>,
 }
 
 /// Raises the metadata service's feature version, unless a client does not support it.

@@ -45,6 +45,18 @@ pub struct PollSession {
     /// The highest feature version that the client supports.
     #[serde(with = "epochfs_types::since_v2")]
     pub supported_version: FeatureVersion,
+    /// The client's recent rates, for operators.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub rates: Option<TransferRates>,
+}
+
+/// The file data that a client has transferred in the last 1 to 3 s, without parity or copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferRates {
+    /// Bytes that were saved.
+    pub written_bytes_per_second: u64,
+    /// Bytes that storage servers returned.
+    pub read_bytes_per_second: u64,
 }
 
 /// Acknowledges the receipt of notifications.
