@@ -12,8 +12,10 @@
  *   coding: {fragment_bytes: number}, drain_percent: number?, removal_command: string?}} Server
  * @typedef {{is_enabled: boolean, code: string?, width_limit: string?, coded_bytes: number,
  *   replicate_after_seconds: number}} Coding
+ * @typedef {{session_id: number, name: string, written_bytes_per_second: number, read_bytes_per_second: number}} Client
  * @typedef {{health: keyof typeof HEALTH_MEANINGS, epoch: number, capacity: {available_bytes: number, total_bytes: number},
- *   client_count: number?, migration: Migration, coding: Coding, diagnoses: Diagnosis[], servers: Server[]}} Status
+ *   client_count: number?, busiest_clients: Client[], migration: Migration, coding: Coding, diagnoses: Diagnosis[],
+ *   servers: Server[]}} Status
  * @typedef {Node | string} Content
  */
 
@@ -142,6 +144,7 @@ function renderSummary(status) {
   renderCoding(status.coding);
   setChildren("epoch", String(status.epoch));
   setChildren("capacity", `${formatBytes(status.capacity.available_bytes)} of ${formatBytes(status.capacity.total_bytes)}`);
+  setChildren("busiest-clients", ...status.busiest_clients.map(createClientRow));
   setChildren("clients", String(status.client_count ?? "unknown"));
   setChildren("migration", describeMigration(status.migration));
   setChildren("diagnoses", ...status.diagnoses.map(createNotice));
@@ -178,6 +181,12 @@ function createServerRow(server) {
   const fill = getFill(server);
   const meter = createElement("meter", { value: fill, low: 0.8, high: 0.9, optimum: 0, "aria-label": "Fill" });
   return createRow(server.name, state, server.failure_domain, groups, ...sizes, [meter, `${(100 * fill).toFixed(1)}%`]);
+}
+
+/** @param {Client} client */
+function createClientRow({ name, session_id, written_bytes_per_second, read_bytes_per_second }) {
+  const rates = [written_bytes_per_second, read_bytes_per_second].map((rate) => `${formatBytes(rate)}/s`);
+  return createRow(name, String(session_id), ...rates);
 }
 
 function getSortOrder() {

@@ -73,6 +73,19 @@ fn locate_names_the_servers_whose_loss_damages_a_file() {
 }
 
 #[test]
+fn client_list_and_status_show_which_client_writes() {
+    let cluster = TestCluster::start_with_options(3, 2, &[]);
+    wait_until("only mount-1 has a write rate", || {
+        std::fs::write(cluster.get_mount_point(1).join("file"), [1; 65_536]).unwrap();
+        let (clients, status) = (cluster.run_json(&["client", "list"]), cluster.run_json(&["status"]));
+        let writers = clients.as_array().unwrap().iter().filter(|client| client["written_bytes_per_second"] != 0);
+        writers.map(|client| &client["name"]).eq(["mount-1"])
+            && status["busiest_clients"].as_array().unwrap().iter().map(|client| &client["name"]).eq(["mount-1"])
+    });
+    wait_until("no client is busy", || cluster.run_json(&["status"])["busiest_clients"][0].is_null());
+}
+
+#[test]
 fn evicting_a_paused_client_releases_its_file() {
     let cluster = TestCluster::start_with_options(3, 2, &["--session-timeout", "1h"]);
     let output = format!("of={}", cluster.get_mount_point(0).join("file").display());
