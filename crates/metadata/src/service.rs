@@ -52,6 +52,8 @@ pub struct Service {
     pub leader: RwLock<Option<Arc<Leader>>>,
     /// The map service's last answer.
     pub capacity: watch::Sender<Option<Capacity>>,
+    /// When this member last gave up its leadership for lack of storage servers.
+    pub last_transfer_time: RwLock<Option<tokio::time::Instant>>,
     /// Stops the node.
     pub fatal_errors: mpsc::Sender<Error>,
 }
@@ -83,6 +85,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         metrics: Metrics::register(&mut registry.lock()),
         leader: RwLock::default(),
         capacity: watch::Sender::new(None),
+        last_transfer_time: RwLock::default(),
         fatal_errors,
         options,
     });

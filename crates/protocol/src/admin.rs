@@ -227,14 +227,13 @@ impl DiagnosisKind {
             Self::FragmentsMissing | Self::CodedDataUnconfirmed => Health::Degraded,
             Self::MemberFull => Health::Degraded,
             Self::MemberAwaited | Self::MapUnavailable => Health::Unavailable,
-            Self::LinkFailed | Self::ClientAwaited => Health::Degraded,
+            Self::LinkFailed | Self::PeerUnreachable | Self::ClientAwaited => Health::Degraded,
             Self::ServerStalled | Self::ServerOutOfSpace | Self::PoolFull => Health::Degraded,
             Self::ServerDown
             | Self::OldDisk
             | Self::DrainBlocked
             | Self::ServerFull
             | Self::ServerExcluded
-            | Self::PeerUnreachable
             | Self::MigrationPaused
             | Self::MigrationStalled
             | Self::ServerStandby

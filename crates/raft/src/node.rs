@@ -170,6 +170,17 @@ impl<S: StateMachine> RaftNode<S> {
         self.member.leadership.subscribe()
     }
 
+    /// Asks the most current other voter to become the leader. Returns false if there is none.
+    pub async fn transfer_leadership(&self) -> bool {
+        let successor_id = self.member.read_metrics(|metrics| {
+            let (log_ids, reply_times) = metrics.replication.as_ref().zip(metrics.heartbeat.as_ref())?;
+            let voter_ids = metrics.membership_config.voter_ids().filter(|id| *id != metrics.id);
+            voter_ids.max_by_key(|id| (log_ids.get(id), reply_times.get(id).and_then(|time| time.as_deref())))
+        });
+        let Some(successor_id) = successor_id else { return false };
+        self.member.raft.trigger().transfer_leader(successor_id).await.is_ok()
+    }
+
     /// Returns whether this leader has no majority without a full member. It should then refuse to enlarge the state.
     pub fn is_full(&self) -> bool {
         self.member.is_service_full()

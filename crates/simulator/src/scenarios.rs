@@ -33,7 +33,7 @@ use self::lost_writes::{growth_during_power_losses, size_of_a_lost_write};
 use self::members::{full_member_disks, restart_with_two_old_members};
 use self::partitions::{
     client_cut_off_from_servers, lease_holder_cut_off_from_all_servers, lookups_of_a_dead_clients_files,
-    metadata_leader_cut_off_from_a_server,
+    metadata_leader_cut_off_from_a_server, metadata_leader_cut_off_from_all_servers,
 };
 use self::restarts::{
     old_directory_then_two_losses, one_missing_after_a_power_loss, two_disk_losses_in_a_restart,
@@ -89,6 +89,10 @@ define_scenarios! {
     server_that_reaches_only_the_map_service: |_| {},
     client_cut_off_from_servers: partitions::adjust_settings,
     metadata_leader_cut_off_from_a_server: partitions::adjust_settings,
+    metadata_leader_cut_off_from_all_servers: |settings| {
+        partitions::adjust_settings(settings);
+        settings.service_member_count = settings.service_member_count.max(3);
+    },
     lease_holder_cut_off_from_all_servers: partitions::adjust_settings,
     lookups_of_a_dead_clients_files: partitions::adjust_settings,
     shrinks_of_a_shared_file: trims::adjust_settings,

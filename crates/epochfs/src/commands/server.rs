@@ -53,7 +53,7 @@ pub enum ServerCommand {
     ///
     /// A group whose three members have all crashed waits for each of them, because the other two may have returned
     /// with old disks. This command continues from the members that are up. If their disks are old, writes that only
-    /// the named servers have are lost, and older data is read instead. The named servers are neither erased nor
+    /// the named servers have are lost, and read as older data or zeros. The named servers are neither erased nor
     /// declared lost, and rejoin when they start.
     ContinueWithout {
         /// Names of the servers, as `epochfs status` prints them
@@ -170,7 +170,7 @@ fn format_continuation(report: &ContinuationReport, names: &str) -> String {
         0 => format!("Nothing to change: no group waits only for {names}."),
         count => format!(
             "{count} groups continue without {names}, which can rejoin at any time.\nRisk: where the other members \
-             have old disks, saved writes that only {names} had are lost, and older data is read instead."
+             have old disks, saved writes that only {names} had are lost, and read as older data or as zeros."
         ),
     };
     if old_disk_group_count > 0 {

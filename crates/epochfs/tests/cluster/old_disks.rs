@@ -81,6 +81,8 @@ fn two_old_disks_wait_for_the_third_member() {
     let [_, new_data] = restart_two_servers_on_old_disks(&cluster);
     wait_for_continuation_command(&cluster);
     assert_eq!(cluster.get_status()["health"], "unavailable");
+    let status = cluster.run_command(&["status"]);
+    assert!(!status.contains("remove --lost"), "{status}");
     cluster.run_local("start", &["storage-2"]);
     check_file(&cluster, &new_data);
     verify_copies(&cluster);

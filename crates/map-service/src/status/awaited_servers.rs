@@ -35,7 +35,8 @@ pub fn diagnose_awaited_servers(state: &MapState) -> Option<Diagnosis> {
             "{group_count} groups wait for {names}: their other members have restarted, and may lack saved writes."
         ),
         remedy: format!(
-            "Start {names}. If that is not possible, run `epochfs server continue-without {arguments}`. {risk}."
+            "Start {names}. If that is not possible, run `epochfs server continue-without {arguments}`. {risk}. \
+             Lost writes read as older data or as zeros."
         ),
         server_names,
     })

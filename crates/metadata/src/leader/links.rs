@@ -1,4 +1,4 @@
-//! The clients' failed links to storage servers, and the eviction of a client that blocks others because of one.
+//! Failed links to storage servers: evicts a client that blocks others because of one, and replaces an isolated leader.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +17,10 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(4);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A client that has not answered a query after this time is reported to the operator.
 const OVERDUE_REPORT_TIME: Duration = Duration::from_secs(10);
+/// Time for which the leader must have had no path to a server before it probes the others.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The other members may be isolated too, and each new leader restarts the session timeouts.
+const MIN_TRANSFER_INTERVAL: Duration = Duration::from_secs(120);
 
 struct LinkReport {
     failures: Vec<LinkFailure>,
@@ -74,6 +78,33 @@ impl Leader {
         let probes =
             unreachable.iter().map(|failure| self.service.storage.probe_server(failure.server_id, PROBE_TIMEOUT));
         Ok(join_all(probes).await.contains(&true))
+    }
+
+    /// Lets another member lead if this one needs storage servers, and reaches none of those that are up.
+    pub(super) async fn transfer_leadership_if_isolated(&self) -> RequestResult<()> {
+        let service = &self.service;
+        loop {
+            service.storage.wait_for_link_failures().await;
+            tokio::time::sleep(ISOLATION_TIMEOUT).await;
+            let is_due = service.last_transfer_time.read().is_none_or(|time| time.elapsed() >= MIN_TRANSFER_INTERVAL);
+            if is_due && self.is_isolated().await {
+                *service.last_transfer_time.write() = Some(Instant::now());
+                if service.raft.transfer_leadership().await {
+                    tracing::warn!("transferring the leadership, because this member reaches no storage server");
+                }
+            }
+        }
+    }
+
+    async fn is_isolated(&self) -> bool {
+        let storage = &self.service.storage;
+        if storage.list_link_failures().iter().all(|failure| failure.relay_id.is_some()) {
+            return false;
+        }
+        let map = storage.get_routing(Default::default()).await;
+        let servers = map.servers.iter().filter(|(_, server)| server.is_up);
+        let results = join_all(servers.map(|(server_id, _)| storage.probe_server(*server_id, PROBE_TIMEOUT))).await;
+        !results.is_empty() && !results.contains(&true)
     }
 
     pub async fn get_connectivity(&self) -> RequestResult<Connectivity> {

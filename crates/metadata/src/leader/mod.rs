@@ -133,6 +133,7 @@ impl Leader {
             self.run_timeouts(),
             self.report_ended_sessions(),
             self.run_repairs(),
+            self.transfer_leadership_if_isolated(),
             self.run_batched_truncations(),
             self.sweep_claim_tables()
         )

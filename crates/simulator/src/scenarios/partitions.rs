@@ -20,6 +20,7 @@ use crate::settings::{LARGE_CAPACITY_BYTES, Settings};
 const PATH: &str = "/partition";
 /// Less than the transport needs to close a silent connection.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(9);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(25);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Every server is a primary, and no session times out within the time limits of the checks.
@@ -88,11 +89,20 @@ pub(super) async fn client_cut_off_from_servers(injector: Arc<Injector>) {
 
 /// `stat`, append and truncation of a shared file need an answer of every server.
 pub(super) async fn metadata_leader_cut_off_from_a_server(injector: Arc<Injector>) {
+    cut_off_metadata_leader(&injector, &injector.cluster.draw_servers::<1>(), RELAY_TIMEOUT).await;
+}
+
+/// No server can relay, so another member must lead.
+pub(super) async fn metadata_leader_cut_off_from_all_servers(injector: Arc<Injector>) {
+    cut_off_metadata_leader(&injector, &injector.cluster.list_nodes(&[NodeKind::Storage]), TRANSFER_TIMEOUT).await;
+}
+
+async fn cut_off_metadata_leader(injector: &Injector, servers: &[Arc<Node>], progress_timeout: Duration) {
     let cluster = &injector.cluster;
     let members = cluster.create_admin_client().list_members(Service::Metadata).await.expect("the service is up");
     let leader =
         members.iter().find(|member| member.role == "leader").and_then(|member| cluster.find_node(&member.name));
-    let (leader, [server]) = (leader.expect("the leader lists itself"), cluster.draw_servers());
+    let leader = leader.expect("the leader lists itself");
     let [writer, other_writer] = cluster.world.take_items(cluster.list_nodes(&[NodeKind::Client]));
     // The handle for reading rules out `Range` leases.
     let _other_files = run_without_error(&other_writer, |client| async move {
@@ -100,7 +110,7 @@ pub(super) async fn metadata_leader_cut_off_from_a_server(injector: Arc<Injector
     })
     .await;
     let check_progress = async {
-        run_within((RELAY_TIMEOUT, "changing a shared file"), &writer, |client| async move {
+        run_within((progress_timeout, "changing a shared file"), &writer, |client| async move {
             let file = client.open_path(PATH, OpenOptions::WRITE).await?;
             assert_eq!([file.append("first".into()).await?, file.append("second".into()).await?], [0, 5]);
             assert_eq!(client.resolve_path(PATH).await?.size, 11, "wrong size of {PATH}");
@@ -109,9 +119,11 @@ pub(super) async fn metadata_leader_cut_off_from_a_server(injector: Arc<Injector
             file.close().await
         })
         .await;
-        wait_for_diagnosis(cluster, DiagnosisKind::LinkFailed, &[&leader, &server], true).await;
+        if let [server] = servers {
+            wait_for_diagnosis(cluster, DiagnosisKind::LinkFailed, &[&leader, server], true).await;
+        }
     };
-    injector.cut_links(&leader, std::slice::from_ref(&server), check_progress).await;
+    injector.cut_links(&leader, servers, check_progress).await;
     wait_for_diagnosis(cluster, DiagnosisKind::LinkFailed, &[], false).await;
 }
 
