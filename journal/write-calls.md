@@ -171,6 +171,31 @@ After a failed asynchronous write, `fuse_do_truncate` sends a `SETATTR` that equ
 | Require the query of `security.capability` that precedes `ftruncate` | Not enough: `O_TRUNC`, `chown` and `fallocate` send it too |
 | **All three, unless inspection shows `ftruncate`** | Chosen. An application's call at the outdated size gets `EINTR`, and succeeds when it is repeated; a rollback is never repeated |
 
+All three together still lost saved bytes. A query of `security.capability` that no truncation follows leaves a notice,
+and a save raises the kernel's size while the rollback is queued. Stopping the mount reproduced that at the first attempt.
+
+| Option | Outcome |
+|---|---|
+| Raise the size only under the inode lock | Not built. A local `fsync` holds that lock while it waits for the saving mount |
+| Accept only the notice of the same thread | Not built. All threads outside the PID namespace have one ID |
+| **Shrink only below every size that the kernel has had since the last request under the exclusive lock** | Chosen. No write call spans such a request, so the rule depends on no timing |
+
+An application's `ftruncate` to a former size, such as 0, would then get `EINTR`. Its notice precedes the inode lock, so
+the mount raises the size and runs a call barrier before it answers the notice. `fallocate` and `chown` send theirs under
+the lock, and so wait for a timeout of 100 ms, if they are uninspected and a shared file has grown.
+
+## `sendfile` into a file
+
+The kernel releases the inode lock after each filling of its pipe, so no barrier shows the end of the call. A short count
+at each filling would be exact, but programs that do not repeat `sendfile` would lose data. Each filling therefore writes
+the first part of its block again. `syscw` in `/proc/TID/io` rises at the end of the call, and tells equal calls apart.
+
+## `RWF_APPEND` without inspection
+
+Its request equals that of a `pwrite` at the kernel's size. Alternating with another mount's unsaved `O_APPEND` writes, it
+overwrote four of five. Failing each such request below the file's end would also fail ordinary io_uring writes to a shared
+file, and cost each a size query, so I did not build it. The flag needs a change in the kernel.
+
 ## RHEL 8
 
 Before Linux 5.7, `/proc/TID/syscall` takes `cred_guard_mutex`, which `execve` holds while it resolves its path. RHEL 8 passes

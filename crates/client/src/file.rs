@@ -124,6 +124,11 @@ impl File {
         self.inode.get_stable_size()
     }
 
+    /// Returns whether another client can have changed the file since this one opened it.
+    pub fn may_have_remote_changes(&self) -> bool {
+        self.inode.may_have_remote_changes()
+    }
+
     /// Returns false once the file's session has ended.
     pub fn is_active(&self) -> bool {
         self.session_handle.session.check_active().is_ok()

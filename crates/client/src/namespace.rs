@@ -59,7 +59,8 @@ impl Client {
         let session = self.get_session().await?.session;
         let query = Lookup { session_id: Some(session.id), parent_id, name: check_name(name)? };
         let (_request_guard, epoch) = (session.begin_request(), self.get_epoch());
-        Ok(session.merge_query_reply(session.query_with_leases(query).await?, epoch))
+        let attributes = session.wait_until_mergeable(session.query_with_leases(query).await?).await;
+        Ok(session.merge_query_reply(attributes, epoch))
     }
 
     /// Like [`Self::lookup`], but returns the committed attributes if a writer of the file does not answer in time.
@@ -76,9 +77,9 @@ impl Client {
         let request = LookupPromptly(Lookup { session_id: Some(session.id), parent_id, name: check_name(name)? });
         let (_request_guard, epoch) = (session.begin_request(), self.get_epoch());
         Ok(match session.query_with_leases(request).await? {
-            PromptAttributes::Current(attributes) => {
-                PromptAttributes::Current(session.merge_query_reply(attributes, epoch))
-            }
+            PromptAttributes::Current(attributes) => PromptAttributes::Current(
+                session.merge_query_reply(session.wait_until_mergeable(attributes).await, epoch),
+            ),
             PromptAttributes::Committed(attributes) => {
                 let attributes = session.merge_attributes(attributes);
                 let known_size = session.find_inode(attributes.inode_id).map_or(0, |inode| inode.get_latest_size());
@@ -110,7 +111,8 @@ impl Client {
         let session = self.get_session().await?.session;
         let query = GetAttributes { session_id: Some(session.id), inode_id };
         let (_request_guard, epoch) = (session.begin_request(), self.get_epoch());
-        Ok(session.merge_query_reply(session.query_with_leases(query).await?, epoch))
+        let attributes = session.wait_until_mergeable(session.query_with_leases(query).await?).await;
+        Ok(session.merge_query_reply(attributes, epoch))
     }
 
     /// Changes an inode's owner, mode or times.
@@ -184,7 +186,7 @@ impl Client {
         self.query(&ReadLink { inode_id }).await
     }
 
-    /// Adds a hard link.
+    /// Adds a hard link. Like [`Self::lookup_promptly`], it can return the committed attributes.
     pub async fn link(&self, inode_id: InodeId, parent_id: InodeId, name: &[u8]) -> Result<Attributes, Error> {
         self.mutate_attributes(Operation::Link { inode_id, entry: build_entry(parent_id, name)? }).await
     }

@@ -109,7 +109,7 @@ impl Client {
         for _ in 0..=MAX_SYMBOLIC_LINK_COUNT {
             let resolved = session.call_metadata(&request).await?;
             if resolved.attributes.file_type != FileType::SymbolicLink {
-                return Ok(session.merge_attributes(resolved.attributes));
+                return Ok(session.merge_attributes(session.wait_until_mergeable(resolved.attributes).await));
             }
             let target = self.read_link(resolved.attributes.inode_id).await?;
             request.start_id = if target.starts_with(b"/") { InodeId::ROOT } else { resolved.parent_id };

@@ -249,6 +249,14 @@ impl Session {
         merged_attributes
     }
 
+    /// Returns `attributes` once merging them cannot restore replaced changes. The inode's gate must not be held.
+    pub async fn wait_until_mergeable(&self, attributes: Attributes) -> Attributes {
+        if let Some(inode) = self.find_inode(attributes.inode_id) {
+            inode.wait_for_deferred_changes().await;
+        }
+        attributes
+    }
+
     /// Learns from `attributes`, and adds this session's writes to them. The request's guard must still be held.
     pub fn merge_attributes(&self, attributes: Attributes) -> Attributes {
         self.clock.lock().observe_service_time(attributes.change_time, get_boot_time());

@@ -14,6 +14,8 @@ use rustc_hash::FxHashMap;
 use crate::caller::CallInspector;
 
 pub const ATTRIBUTE_LIFETIME: Duration = Duration::from_millis(10);
+/// Between its lookup of a file and its permission check, `link` waits for a directory's lock and another lookup.
+const LINK_LIFETIME: Duration = Duration::from_secs(2);
 /// A table of this size drops its expired entries before it grows.
 const CLEANUP_ENTRY_COUNT: usize = 1024;
 
@@ -88,6 +90,15 @@ impl AttributeCache {
         thread_id: u32,
         inspector: &CallInspector,
     ) -> Option<Attributes> {
+        let last_lookup = self.looked_up_files.lock().get(&thread_id).copied();
+        if let Some((attributes, time)) = last_lookup.filter(|entry| entry.0.inode_id == inode_id && open_count == 0)
+            && attributes.has_writers
+            && time.elapsed() < LINK_LIFETIME
+            && inspector.find_system_call(thread_id).is_some_and(|call| call.is_link())
+        {
+            self.forget_lookup(thread_id);
+            return Some(attributes);
+        }
         let is_usable = |entry: &(Attributes, Instant)| entry.0.inode_id == inode_id && is_valid(entry);
         let [looked_up_file, created_file] =
             [&self.looked_up_files, &self.created_files].map(|table| table.lock().remove(&thread_id).filter(is_usable));

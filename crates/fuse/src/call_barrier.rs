@@ -6,8 +6,8 @@
 use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
-use std::sync::Once;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Once};
 use std::time::{Duration, UNIX_EPOCH};
 
 use epochfs_client::metadata::InodeId;
@@ -87,6 +87,16 @@ impl MountState {
         Ok(KernelAttributes { attributes, lifetime: Duration::ZERO })
     }
 
+    /// Waits until the running write calls of `inode_id` have ended. The barrier continues if the future is dropped.
+    pub async fn run_call_barrier(&self, inode_id: InodeId, inode: Arc<OpenInode>) {
+        let path = self.inode_aliases.get_path(inode_id);
+        let barrier = async move {
+            let _guard = inode.call_barrier.mutex.lock().await;
+            send_barrier(path).await
+        };
+        tokio::spawn(barrier).await.ok();
+    }
+
     /// Has the tails of `file` written as soon as their calls have ended.
     pub fn start_call_barrier(&self, file: &OpenFile) {
         static FIRST_USE: Once = Once::new();
@@ -107,7 +117,7 @@ impl MountState {
             if !inode.retained_writes.has_unfinished_calls() {
                 return;
             }
-            let result = epochfs_runtime::run_blocking(|| rustix::fs::lremovexattr(path, BARRIER_ATTRIBUTE_NAME)).await;
+            let result = send_barrier(path).await;
             if result != Err(rustix::io::Errno::OPNOTSUPP) && inode.retained_writes.has_unfinished_calls() {
                 tracing::warn!(
                     ?result,
@@ -118,4 +128,8 @@ impl MountState {
             }
         });
     }
+}
+
+async fn send_barrier(alias_path: PathBuf) -> rustix::io::Result<()> {
+    epochfs_runtime::run_blocking(|| rustix::fs::lremovexattr(alias_path, BARRIER_ATTRIBUTE_NAME)).await
 }

@@ -54,12 +54,26 @@ impl SystemCall {
 
     /// Returns whether the call writes the pages of a pipe. The kernel makes a separate write of each filling of it.
     pub fn is_splice(self) -> bool {
-        matches!(self.number, libc::SYS_splice | libc::SYS_sendfile | libc::SYS_copy_file_range)
+        self.number == libc::SYS_splice || self.refills_pipe()
+    }
+
+    /// Returns whether the call can write several fillings of a pipe.
+    pub fn refills_pipe(self) -> bool {
+        matches!(self.number, libc::SYS_sendfile | libc::SYS_copy_file_range)
     }
 
     /// Returns whether the call resolves a path, and does not return attributes.
     pub fn only_checks_permissions(self) -> bool {
         matches!(self.number, libc::SYS_openat | libc::SYS_mkdirat | libc::SYS_unlinkat)
+    }
+
+    /// Returns whether the call is one of the forms of `link`.
+    pub fn is_link(self) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        if self.number == libc::SYS_link {
+            return true;
+        }
+        self.number == libc::SYS_linkat
     }
 
     /// Returns whether the call is one of the forms of `rename`.

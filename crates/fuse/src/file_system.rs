@@ -156,7 +156,13 @@ impl Filesystem for FileSystem {
 
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let operation = async move |state: Arc<MountState>, EntryName { parent_id, name }| {
-            state.add_entry(parent_id, &name, state.client.link(InodeId(inode.0), parent_id, &name)).await
+            let mut entry =
+                state.add_entry(parent_id, &name, state.client.link(InodeId(inode.0), parent_id, &name)).await?;
+            // The committed size would make the kernel discard the mapped pages beyond it.
+            if let Some(file) = state.files.find_active_file(InodeId(inode.0)) {
+                entry.attributes.size = entry.attributes.size.max(file.get_file().get_known_size());
+            }
+            Ok(entry)
         };
         self.reply_with_entry(request, (parent, name), reply, false, operation);
     }
@@ -205,18 +211,26 @@ impl Filesystem for FileSystem {
         reply: ReplyOpen,
     ) {
         let (thread_id, open_flags) = (request.pid(), self.choose_open_flags(request, flags));
+        let (inode_id, truncates) = (InodeId(inode.0), flags.0 & libc::O_TRUNC != 0);
+        let may_be_read = truncates && (flags.0 & libc::O_WRONLY == 0 || self.state.files.count_files(inode_id) > 0);
+        if truncates {
+            self.state.truncating_opens.insert_open(inode_id, thread_id, may_be_read);
+        }
         let operation = async move |state: Arc<MountState>| {
             state.repeated_calls.take_failure(thread_id);
             let _pin = state.repeated_calls.take_pin(thread_id, InodeId(inode.0));
-            Ok((state.open_file(InodeId(inode.0), flags, should_clear_set_id_bits).await?, state))
+            let result = state.open_file(inode_id, flags, should_clear_set_id_bits).await;
+            if truncates {
+                state.truncating_opens.finish_request(inode_id, thread_id, result.is_ok().then_some(may_be_read));
+            }
+            Ok((result?, state))
         };
         self.run(request, reply, operation, move |reply, (file, state)| {
             let file = state.register_file(file, open_flags);
             let send = || reply.opened(file.get_handle(), open_flags);
-            if flags.0 & libc::O_TRUNC == 0 {
+            if !truncates {
                 return send();
             }
-            file.get_inode().truncation_notices.ignore_next_notice();
             state.send_truncating_reply(thread_id, InodeId(inode.0), send);
         });
     }
@@ -372,9 +386,26 @@ impl Filesystem for FileSystem {
     }
 
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, buffer_bytes: u32, reply: ReplyXattr) {
-        self.state.record_attribute_query(InodeId(inode.0), name, buffer_bytes);
+        let (inode_id, thread_id) = (InodeId(inode.0), request.pid());
+        let is_notice = crate::write_rollback::is_truncation_notice(name, buffer_bytes);
+        if is_notice && self.state.truncating_opens.contains_open(inode_id, thread_id) {
+            return self.run(
+                request,
+                reply,
+                async |state| Ok(state),
+                move |reply, state| {
+                    state.clone().send_truncating_reply(thread_id, inode_id, || {
+                        state.truncating_opens.remove_open(inode_id, thread_id);
+                        reply.error(Errno::EOPNOTSUPP);
+                    })
+                },
+            );
+        }
         let name = extended_attributes::check_name(name);
         let operation = async move |state: Arc<MountState>| {
+            if is_notice {
+                state.clone().prepare_truncation(inode_id, thread_id).await;
+            }
             state.client.get_xattr(InodeId(inode.0), &name?).await.map_err(convert_error)
         };
         self.run(request, reply, operation, move |reply, value| {
@@ -396,6 +427,7 @@ impl Filesystem for FileSystem {
             // This is the request of a call barrier, or another one under the same exclusive lock.
             if let Some(inode) = state.files.find_inode(InodeId(inode.0)) {
                 inode.retained_writes.end_calls(|_, _| true);
+                inode.kernel_size.record_exclusive_lock();
             }
             state.client.remove_xattr(InodeId(inode.0), &name?).await.map_err(convert_error)
         };
@@ -497,7 +529,9 @@ impl Filesystem for FileSystem {
             if source_offset + length >= source.get_inode().kernel_size.get_lower_bound() {
                 state.refresh_kernel_size(&source).await?;
             }
-            file.copy_from(&source, source_offset, offset, length).await
+            let copied_bytes = file.copy_from(&source, source_offset, offset, length).await?;
+            file.get_inode().kernel_size.record_growth(if copied_bytes > 0 { offset + copied_bytes } else { 0 });
+            Ok(copied_bytes)
         };
         self.change_file(request, reply, handle, operation, ReplyCopyFileRange::copied);
     }

@@ -4,7 +4,6 @@
 //! The kernel applies a reply when its caller runs again. Invariant: each such reply includes the saves of other mounts
 //! so far, and a later save raises the size only after the reply has been applied.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochfs_client::metadata::InodeId;
@@ -34,7 +33,7 @@ impl ForcedReplies {
         }
     }
 
-    fn send_reply(&self, thread_id: u32, send: impl FnOnce()) {
+    pub fn send_reply(&self, thread_id: u32, send: impl FnOnce()) {
         let mut replies = self.0.lock();
         send();
         replies.retain(|(other_id, time)| *other_id != thread_id && time.elapsed() < MAX_WAKE_TIME);
@@ -51,15 +50,6 @@ impl MountState {
             file.get_inode().kernel_size.record_reply(reply.attributes.size);
             send(reply);
         });
-    }
-
-    /// Calls `send`, after which the kernel sets the size to 0, although another mount may have saved data since.
-    pub fn send_truncating_reply(self: Arc<Self>, thread_id: u32, inode_id: InodeId, send: impl FnOnce()) {
-        let Some(file) = self.files.find_active_file(inode_id) else { return send() };
-        file.get_inode().forced_replies.send_reply(thread_id, send);
-        if !file.get_file().is_cacheable() && file.get_file().get_stable_size() > 0 {
-            epochfs_runtime::spawn(async move { self.apply_remote_save(&file).await });
-        }
     }
 }
 

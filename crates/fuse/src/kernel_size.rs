@@ -25,6 +25,8 @@ pub const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 #[derive(Default)]
 pub struct KernelSize {
     lower_bound: AtomicU64,
+    /// The lowest `lower_bound` since the last request under the exclusive inode lock.
+    min_rollback_size: AtomicU64,
     /// The highest size that the kernel was given since the open, or since its size was last lowered.
     upper_bound: AtomicU64,
     /// Whether a reply before the open may have exceeded `upper_bound`.
@@ -38,6 +40,18 @@ pub struct KernelSize {
 impl KernelSize {
     pub fn get_lower_bound(&self) -> u64 {
         self.lower_bound.load(Ordering::SeqCst)
+    }
+
+    /// Returns a lower bound of every size that a running write call can have read.
+    pub fn get_min_rollback_size(&self) -> u64 {
+        self.min_rollback_size.load(Ordering::SeqCst)
+    }
+
+    /// Records that no write call is running.
+    pub fn record_exclusive_lock(&self) {
+        self.min_rollback_size.store(self.get_lower_bound(), Ordering::SeqCst);
+        // A concurrent reply may have lowered the bound.
+        self.min_rollback_size.fetch_min(self.get_lower_bound(), Ordering::SeqCst);
     }
 
     pub fn get_upper_bound(&self) -> u64 {
@@ -68,9 +82,15 @@ impl KernelSize {
         self.upper_bound.fetch_max(size, Ordering::SeqCst);
     }
 
+    /// Records a notification of `size` that the kernel has not received yet.
+    pub fn record_pending_growth(&self, size: u64) {
+        self.upper_bound.fetch_max(size, Ordering::SeqCst);
+    }
+
     /// Records a reply with `size`, which the kernel may adopt or ignore.
     pub fn record_reply(&self, size: u64) {
         self.lower_bound.fetch_min(size, Ordering::SeqCst);
+        self.min_rollback_size.fetch_min(size, Ordering::SeqCst);
         self.upper_bound.fetch_max(size, Ordering::SeqCst);
     }
 

@@ -45,6 +45,7 @@ mod retained_writes;
 mod size_reduction;
 mod split_read;
 mod split_write;
+mod truncating_open;
 mod watchdog;
 mod write_ahead;
 mod write_counter;

@@ -78,6 +78,10 @@ impl MountState {
             Some(Some(attributes)) if self.files.find_inode(attributes.inode_id).is_none() => attributes,
             _ => match self.client.lookup_promptly(parent_id, name).await? {
                 PromptAttributes::Current(attributes) => attributes,
+                // The permission check of `link` holds the lock of the new entry's directory.
+                PromptAttributes::Committed(attributes) if call.is_some_and(|call| call.system_call.is_link()) => {
+                    attributes
+                }
                 // They have no lifetime, so the kernel asks for current ones after it has unlocked the directory.
                 PromptAttributes::Committed(attributes) => {
                     self.attribute_cache.forget_lookup(caller.thread_id);

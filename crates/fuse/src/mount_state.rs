@@ -26,6 +26,7 @@ use crate::repeated_call::RepeatedCalls;
 use crate::replies::KernelAttributes;
 use crate::request_poller::RequestPoller;
 use crate::size_reduction::ReducingThreads;
+use crate::truncating_open::TruncatingOpens;
 use crate::write_counter::WriteCounters;
 
 pub struct MountState {
@@ -34,6 +35,7 @@ pub struct MountState {
     pub kernel_inodes: KernelInodes,
     pub inspector: CallInspector,
     pub write_counters: WriteCounters,
+    pub truncating_opens: TruncatingOpens,
     pub inode_aliases: InodeAliases,
     pub page_cache: Arc<PageCache>,
     pub path_descriptors: PathDescriptors,
@@ -62,6 +64,7 @@ impl MountState {
             kernel_inodes: KernelInodes::default(),
             inspector: CallInspector::new(fuse_thread_count),
             write_counters: WriteCounters::default(),
+            truncating_opens: TruncatingOpens::default(),
             inode_aliases: InodeAliases::new(mount_point.clone()),
             deferred_creates: DeferredCreates::default(),
             repeated_calls: RepeatedCalls::default(),

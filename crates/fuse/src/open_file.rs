@@ -158,6 +158,7 @@ impl OpenFile {
         }
         if !keeps_size {
             self.file.allocate(offset, length).await.map_err(convert_error)?;
+            self.inode.kernel_size.record_growth(offset + length);
         }
         Ok(())
     }

@@ -26,6 +26,9 @@ impl ExternalCache for KernelCache {
     fn invalidate_file(&self, inode_id: InodeId, size: u64) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             let Some(state) = self.0.upgrade() else { return };
+            if size > 0 {
+                state.truncating_opens.wait_for_opens(inode_id).await;
+            }
             match state.files.find_active_file(inode_id) {
                 Some(file) => state.apply_remote_save(&file).await,
                 // An open may already have set the size. The kernel drops the pages when that open returns.
@@ -102,7 +105,7 @@ impl MountState {
         }
         if should_raise_size {
             let (page_cache, size) = (self.page_cache.clone(), file.get_file().get_stable_size());
-            inode.kernel_size.record_growth(size);
+            inode.kernel_size.record_pending_growth(size);
             spawn(run_blocking(move || page_cache.raise_size(inode_id, size)));
         }
     }

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochfs_client::get_total_length;
@@ -24,6 +25,8 @@ use crate::retained_writes::refuse_continuation;
 
 /// Upper limit of the [`SplitBlock`]s of one descriptor.
 const MAX_SPLIT_BLOCK_COUNT: usize = 256;
+/// Time for which a vector of a thread outside the mount's PID namespace may continue beside other reads.
+const VECTOR_CONTINUATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The calls on one descriptor that are between two requests.
 #[derive(Default)]
@@ -34,6 +37,7 @@ pub struct SplitReads {
 }
 
 /// The version of a block in which a request of an unknown call has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct SplitBlock {
     thread_id: u32,
     /// The file offset of the next request.
@@ -45,6 +49,7 @@ struct SplitBlock {
     remaining_hash: u64,
     follows_full_request: bool,
     was_refused: bool,
+    reply_time: Instant,
 }
 
 struct UnfinishedRead {
@@ -59,19 +64,28 @@ struct UnfinishedRead {
 }
 
 impl SplitReads {
-    /// Removes the blocks of the earlier requests of `thread_id`, and returns the one that ends at `offset`.
-    fn take_block(&self, thread_id: u32, offset: u64) -> Option<SplitBlock> {
+    /// Returns the blocks that a request of `thread_id` at `offset` may continue, and removes those of its ended calls.
+    fn list_blocks(&self, thread_id: u32, offset: u64) -> Vec<SplitBlock> {
+        let may_be_other_thread = |block: &SplitBlock| {
+            thread_id == 0 && (block.follows_full_request || block.reply_time.elapsed() < VECTOR_CONTINUATION_TIMEOUT)
+        };
         let mut blocks = self.split_blocks.lock();
-        let index = blocks.iter().position(|block| block.thread_id == thread_id && block.offset == offset);
-        let block = index.and_then(|index| blocks.remove(index));
-        blocks.retain(|block| block.thread_id != thread_id || (thread_id == 0 && block.follows_full_request));
-        block
+        blocks.retain(|block| block.thread_id != thread_id || block.offset == offset || may_be_other_thread(block));
+        blocks.iter().filter(|block| block.thread_id == thread_id && block.offset == offset).copied().collect()
+    }
+
+    /// Removes the first of `candidates` that no concurrent request has removed.
+    fn take_first_block<'a>(&self, mut candidates: impl Iterator<Item = &'a SplitBlock>) -> Option<SplitBlock> {
+        let mut blocks = self.split_blocks.lock();
+        let index = candidates.find_map(|candidate| blocks.iter().position(|block| block == candidate))?;
+        blocks.remove(index)
     }
 
     fn record_block(&self, block: SplitBlock) {
         let mut blocks = self.split_blocks.lock();
         if blocks.len() == MAX_SPLIT_BLOCK_COUNT {
-            blocks.pop_front();
+            let index = blocks.iter().take(MAX_SPLIT_BLOCK_COUNT / 2).position(|block| !block.follows_full_request);
+            blocks.remove(index.unwrap_or(0));
         }
         blocks.push_back(block);
     }
@@ -118,11 +132,11 @@ impl ReadRequest {
     /// also continue a call that has returned a part of another version.
     async fn read_for_unknown_call(self, file: &OpenFile, limit: RequestLimit) -> Result<Vec<Bytes>, Errno> {
         let Self { thread_id, offset, length } = self;
-        let previous_block = file.split_reads.take_block(thread_id, offset);
-        let repeated_length = previous_block.as_ref().map_or(0, |block| block.returned_length);
+        let previous_blocks = file.split_reads.list_blocks(thread_id, offset);
+        let repeated_length = previous_blocks.iter().map(|block| block.returned_length).max().unwrap_or(0);
         let (start_offset, end_offset) = (offset - repeated_length, offset + length);
         let is_split = limit.may_split_any_call(length) && !end_offset.is_multiple_of(BLOCK_SIZE_BYTES);
-        let alignment = if is_split || previous_block.is_some() { BLOCK_SIZE_BYTES } else { 1 };
+        let alignment = if is_split || !previous_blocks.is_empty() { BLOCK_SIZE_BYTES } else { 1 };
         let fetched_range = start_offset..end_offset.next_multiple_of(alignment);
         let read = file.get_file().read_enclosing(offset..end_offset, fetched_range, length);
         let fetched_chunks = read.await.map_err(convert_error)?;
@@ -133,12 +147,16 @@ impl ReadRequest {
         };
         let hash_remainder = |offset: u64| hash_chunks(&slice_range(offset..offset.next_multiple_of(BLOCK_SIZE_BYTES)));
 
-        let outdated_block =
-            previous_block.filter(|block| block.returned_hash != Some(hash_chunks(&slice_range(start_offset..offset))));
-        let is_outdated = outdated_block.is_some();
-        if let Some(block) = outdated_block.filter(|block| block.remaining_hash != hash_remainder(offset)) {
+        let has_changed = |block: &SplitBlock| {
+            block.returned_hash != Some(hash_chunks(&slice_range(offset - block.returned_length..offset)))
+        };
+        let (outdated_blocks, current_blocks): (Vec<_>, Vec<_>) = previous_blocks.into_iter().partition(has_changed);
+        let is_outdated = !outdated_blocks.is_empty();
+        // If the threads cannot be told apart, the outdated blocks must remain for the other requests.
+        let previous_block = file.split_reads.take_first_block(current_blocks.iter().chain(&outdated_blocks));
+        if outdated_blocks.iter().any(|block| block.remaining_hash != hash_remainder(offset)) {
             // io_uring repeats the rest of a short read once.
-            if !block.was_refused {
+            if let Some(block) = previous_block.filter(|block| !block.was_refused) {
                 file.split_reads.record_block(SplitBlock { was_refused: true, ..block });
             }
             return Err(refuse_continuation());
@@ -155,6 +173,7 @@ impl ReadRequest {
                 remaining_hash: hash_remainder(end_offset),
                 follows_full_request: limit.may_split(length, 1),
                 was_refused: false,
+                reply_time: Instant::now(),
             });
         }
         Ok(chunks)

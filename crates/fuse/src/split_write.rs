@@ -2,6 +2,7 @@
 //!
 //! This module does no I/O and uses no clock.
 
+use bytes::Bytes;
 use fuser::Errno;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -21,6 +22,14 @@ pub struct RequestPosition {
     pub offset: u64,
 }
 
+/// The bytes that a call has written to the block in which its last request has ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PartialBlock {
+    /// The number of the thread's earlier write calls.
+    pub call_index: u64,
+    pub data: Bytes,
+}
+
 /// What the earlier requests of a call have done.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Progress {
@@ -28,6 +37,8 @@ pub enum Progress {
     WrittenAhead { written_end_offset: u64, call_end_offset: u64 },
     /// The call could not be copied, so it may also have ended with the last request.
     Unknown,
+    /// The call has written a filling of a pipe that ends inside a block.
+    Spliced(PartialBlock),
     /// A request has failed, which the kernel reports only as a short count. The next write returns the error,
     /// and so does the repetition with which io_uring would complete the call.
     Failed(Errno),

@@ -1,5 +1,6 @@
 //! The handling of one FUSE write request. See `journal/write-calls.md`.
 
+mod pipe_filling;
 mod single_request;
 
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use crate::data_call::DataCall;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::request_limit::RequestLimit;
-use crate::split_write::{Progress, RequestPosition};
+use crate::split_write::{PartialBlock, Progress, RequestPosition};
 use crate::write_ahead::WriteAhead;
 use crate::write_counter::RequestRole;
 
@@ -37,6 +38,7 @@ struct CallRequest {
     limit: RequestLimit,
     /// Whether an earlier request may belong to the same call.
     may_continue_call: bool,
+    previous_block: Option<PartialBlock>,
 }
 
 /// The work that remains of a request after its data was copied out of the FUSE thread's buffer.
@@ -76,8 +78,18 @@ impl WriteRequest {
             let position =
                 RequestPosition { thread_id, system_call: state.inspector.find_system_call(thread_id), offset };
             let end_offset = offset + data.len() as u64;
-            CallRequest { state, file, position, end_offset, write_flags, open_flags, limit, may_continue_call: false }
-                .copy_data(data)
+            CallRequest {
+                state,
+                file,
+                position,
+                end_offset,
+                write_flags,
+                open_flags,
+                limit,
+                may_continue_call: false,
+                previous_block: None,
+            }
+            .copy_data(data)
         };
         async move {
             let end_offset = match work {
@@ -110,6 +122,7 @@ impl CallRequest {
                 self.record_written_ahead(written_end_offset, call_end_offset);
                 return RemainingWork::Reply(Ok(self.end_offset));
             }
+            Some(Progress::Spliced(block)) => self.previous_block = Some(block),
             progress => self.may_continue_call = progress.is_some(),
         }
         let reads_memory =
@@ -180,10 +193,14 @@ impl CallRequest {
             RestOfCall::Empty => None,
             RestOfCall::InMemory(chunks) => Some(chunks),
             RestOfCall::Unknown(role) => {
-                let end_offset = self.write_single_request(data, is_append, role).await?;
+                let prefix = self.get_block_prefix();
+                let last_block = role.ends_call.then(|| self.copy_last_block(&prefix, &data)).flatten();
+                let end_offset = self.write_single_request(prefix, data, is_append, role).await?;
                 self.state.drop_written_pages(&self.file, self.position.offset..end_offset).await;
                 self.finish_write(end_offset, is_append).await?;
-                if !role.ends_call && end_offset == self.end_offset {
+                if let Some(block) = last_block {
+                    self.record_progress(end_offset, Progress::Spliced(block));
+                } else if !role.ends_call && end_offset == self.end_offset {
                     self.record_progress(end_offset, Progress::Unknown);
                 }
                 return Ok(end_offset);

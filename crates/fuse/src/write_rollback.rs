@@ -2,7 +2,8 @@
 //!
 //! After an asynchronous write beyond its size of a file has failed, the kernel truncates the file to that size. The
 //! request of this rollback is the same as that of `ftruncate`. Two things tell them apart without inspecting the caller:
-//! - A rollback has the kernel's size, unless that was raised while the request was under way.
+//! - A rollback has a size that the kernel has had since its write took the inode lock, and so since the last request
+//!   under the exclusive lock. Only a lower size may shrink a file that another mount can have written.
 //! - Before an application's truncation, the kernel asks for the length of the attribute `security.capability`.
 
 use std::ffi::OsStr;
@@ -21,40 +22,49 @@ use crate::open_file::OpenFile;
 
 /// Reading the kernel's size takes the root directory's lock, whose holder may be waiting for the truncation.
 const SIZE_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The query of `fallocate` or `chown` holds the inode lock, for which a call barrier waits.
+const PREPARATION_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// The queries of one inode's `security.capability` whose truncations have not arrived.
+/// The number of queries of one inode's `security.capability` whose truncations have not arrived.
 #[derive(Default)]
-pub struct TruncationNotices {
-    pending_count: AtomicU64,
-    ignored_count: AtomicU64,
-}
+pub struct TruncationNotices(AtomicU64);
 
 impl TruncationNotices {
-    /// Records an open with `O_TRUNC`, which is followed by a query without a truncation.
-    pub fn ignore_next_notice(&self) {
-        self.ignored_count.fetch_add(1, Ordering::SeqCst);
-    }
-
     /// Records a failed write, whose rollback must not use the notice of another call.
     pub fn discard_notices(&self) {
-        self.pending_count.store(0, Ordering::SeqCst);
+        self.0.store(0, Ordering::SeqCst);
+    }
+
+    fn take_notice(&self) -> bool {
+        self.0.try_update(Ordering::SeqCst, Ordering::SeqCst, |count| count.checked_sub(1)).is_ok()
     }
 }
 
-fn try_decrement(count: &AtomicU64) -> bool {
-    count.try_update(Ordering::SeqCst, Ordering::SeqCst, |count| count.checked_sub(1)).is_ok()
+/// Returns whether a `getxattr` request with a buffer of `buffer_bytes` is the one that precedes a truncation.
+pub fn is_truncation_notice(name: &OsStr, buffer_bytes: u32) -> bool {
+    name == "security.capability" && buffer_bytes == 0
 }
 
 impl MountState {
-    /// Records a `getxattr` request with a buffer of `buffer_bytes`.
-    pub fn record_attribute_query(&self, inode_id: InodeId, name: &OsStr, buffer_bytes: u32) {
-        if name == "security.capability"
-            && buffer_bytes == 0
-            && let Some(inode) = self.files.find_inode(inode_id)
-            && !try_decrement(&inode.truncation_notices.ignored_count)
+    /// Records a notice. If its truncation could not be told from a rollback, it first rules out the former sizes.
+    pub async fn prepare_truncation(self: Arc<Self>, inode_id: InodeId, thread_id: u32) {
+        let Some(file) = self.files.find_active_file(inode_id) else { return };
+        let inode = file.get_inode().clone();
+        inode.truncation_notices.0.fetch_add(1, Ordering::SeqCst);
+        let is_known_call = |call: SystemCall| call.number != libc::SYS_io_uring_enter;
+        if !file.get_file().may_have_remote_changes()
+            || self.inspector.find_system_call(thread_id).is_some_and(is_known_call)
         {
-            inode.truncation_notices.pending_count.fetch_add(1, Ordering::SeqCst);
+            return;
         }
+        let state = self.clone();
+        let preparation = async {
+            tokio::spawn(async move { state.refresh_kernel_size(&file).await }).await.ok();
+            if inode.kernel_size.get_min_rollback_size() < inode.kernel_size.get_lower_bound() {
+                self.run_call_barrier(inode_id, inode).await;
+            }
+        };
+        tokio::time::timeout(PREPARATION_TIMEOUT, preparation).await.ok();
     }
 
     /// Returns the changes of `request` that remain to be applied. A possible rollback never shrinks the file.
@@ -69,11 +79,11 @@ impl MountState {
     ) -> Result<SetAttr, Errno> {
         // A change of the owner starts with the same query.
         let has_notice = (request.size.is_some() || request.uid.is_some() || request.gid.is_some())
-            && self
-                .files
-                .find_inode(inode_id)
-                .is_some_and(|inode| try_decrement(&inode.truncation_notices.pending_count));
+            && self.files.find_inode(inode_id).is_some_and(|inode| inode.truncation_notices.take_notice());
         let (Some(file), Some(size)) = (file, request.size) else { return Ok(request) };
+        let kernel_size = &file.get_inode().kernel_size;
+        let may_be_former_size = size >= kernel_size.get_min_rollback_size();
+        kernel_size.record_exclusive_lock();
         if self.inspector.find_system_call(thread_id).is_some_and(SystemCall::is_ftruncate) {
             return Ok(request);
         }
@@ -87,11 +97,14 @@ impl MountState {
             request.size = None;
             return Ok(request);
         }
-        let is_below_bound = size < file.get_inode().kernel_size.get_lower_bound();
-        if self.query_kernel_size(inode_id).await.map_or(is_below_bound, |kernel_size| kernel_size != size) {
+        let is_below_bound = size < kernel_size.get_lower_bound();
+        if !(may_be_former_size && file.get_file().may_have_remote_changes())
+            && self.query_kernel_size(inode_id).await.map_or(is_below_bound, |kernel_size| kernel_size != size)
+        {
             return Ok(request);
         }
         // An application can repeat its call, which succeeds once the kernel has the current size.
+        file.get_inode().truncation_notices.0.fetch_max(1, Ordering::SeqCst);
         let (state, file) = (self.clone(), file.clone());
         epochfs_runtime::spawn(async move { state.refresh_kernel_size(&file).await.ok() });
         Err(Errno::EINTR)

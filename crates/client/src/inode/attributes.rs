@@ -37,6 +37,20 @@ impl Inode {
         Ok(None)
     }
 
+    /// Waits until the return of a lease has committed the deferred changes.
+    ///
+    /// Another client can replace them as soon as the service has applied that commit, and a reply that shows this can
+    /// overtake the reply to the commit.
+    pub async fn wait_for_deferred_changes(&self) {
+        let is_commit_running = {
+            let state = self.state.lock();
+            state.lease != Lease::Exclusive && state.size.get_uncommitted_changes().is_some()
+        };
+        if is_commit_running {
+            drop(self.gate.read().await);
+        }
+    }
+
     /// Returns the stamp of this client's last write.
     pub fn get_last_stamp(&self) -> Timestamp {
         self.state.lock().size.get_last_change_time()

@@ -80,6 +80,7 @@ impl Inode {
         {
             let mut state = self.state.lock();
             state.invalidation.invalidation_count += 1;
+            state.invalidation.was_shared = true;
             state.size.bounds.record_announcement(size);
             if let Some(Growth { contents, epoch, end_offset }) = growth {
                 state.size.bounds.record_query(contents, end_offset, epoch);

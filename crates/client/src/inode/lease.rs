@@ -195,6 +195,7 @@ impl Inode {
             self.discard_cached_data();
         }
         if old_lease >= Lease::Read && new_lease < Lease::Read && !state.handles.is_empty() {
+            state.invalidation.was_shared = true;
             self.session.resources.report_lease_loss(self.id);
         }
     }

@@ -95,7 +95,7 @@ impl SizeState {
         self.attributes.map(|attributes| attributes.user_id)
     }
 
-    fn get_uncommitted_changes(&self) -> Option<DeferredChanges> {
+    pub fn get_uncommitted_changes(&self) -> Option<DeferredChanges> {
         self.deferred.filter(|(_, cursor)| !self.is_committed(*cursor)).map(|(changes, _)| changes)
     }
 

@@ -77,14 +77,14 @@ const SPLIT_CALLS: &[(&str, WriteCall, usize)] = &[
 ];
 
 /// Two mounts whose processes were started through a wrapper command.
-struct WrappedMounts {
-    processes: Vec<ChildGuard>,
+pub struct WrappedMounts {
+    pub processes: Vec<ChildGuard>,
     mount_points: [PathBuf; 2],
     _cluster: TestCluster,
 }
 
 impl WrappedMounts {
-    fn start(wrapper: &[&str], cluster_options: &[&str]) -> Self {
+    pub fn start(wrapper: &[&str], cluster_options: &[&str]) -> Self {
         let cluster = TestCluster::start_with_options(3, 0, &[&["--groups", "16"], cluster_options].concat());
         let directory = cluster.get_directory();
         fs::set_permissions(directory, Permissions::from_mode(0o711)).unwrap();
@@ -104,7 +104,7 @@ impl WrappedMounts {
         Self { processes, mount_points, _cluster: cluster }
     }
 
-    fn open_file(&self, mount_index: usize, name: &str, flags: i32) -> File {
+    pub fn open_file(&self, mount_index: usize, name: &str, flags: i32) -> File {
         let path = self.mount_points[mount_index].join(name);
         OpenOptions::new().read(true).write(true).custom_flags(libc::O_CREAT | flags).open(path).unwrap()
     }
@@ -301,7 +301,7 @@ impl Drop for WrappedMounts {
     }
 }
 
-const WITHOUT_PTRACE: &[&str] = &["setpriv", "--bounding-set", "-sys_ptrace,-dac_read_search"];
+pub const WITHOUT_PTRACE: &[&str] = &["setpriv", "--bounding-set", "-sys_ptrace,-dac_read_search"];
 
 #[test]
 fn promises_hold_on_a_default_mount() {

@@ -197,6 +197,7 @@ fn stat_of_a_paused_mounts_file_blocks_no_change_of_its_directory() {
         wait_channel.contains("request") || wait_channel.contains("fuse")
     });
     std::fs::write(directory.get_path(1, "next"), "data").unwrap();
+    std::fs::hard_link(directory.get_path(1, "partial"), directory.get_path(1, "link")).unwrap();
     let has_stat_returned = stat_thread.is_finished();
 
     rustix::process::kill_process(pid, Signal::CONT).unwrap();

@@ -10,6 +10,7 @@ mod directory_exchanges;
 mod directory_leases;
 mod failures;
 mod file_operations;
+mod kernel_races;
 mod kernel_size;
 mod locks;
 mod permissions;

@@ -19,7 +19,7 @@ use crate::support::{Signal, TestCluster, generate_random_bytes, wait_until};
 /// Exceeds every file's size, and fits in a pipe.
 const MAX_BYTES: usize = 60_000;
 
-fn read_with_sendfile(file: &File, offset: u64) -> Vec<u8> {
+pub fn read_with_sendfile(file: &File, offset: u64) -> Vec<u8> {
     let ((mut reader, writer), mut data) = (std::io::pipe().unwrap(), Vec::new());
     let length = rustix::fs::sendfile(writer, file, Some(&mut { offset }), MAX_BYTES).unwrap();
     reader.by_ref().take(length as u64).read_to_end(&mut data).unwrap();

@@ -82,6 +82,7 @@ impl FileSystem {
             }
             let result = start_change(file.clone()).await;
             file.get_inode().kernel_size.record_reply(file.get_file().get_known_size());
+            file.get_inode().kernel_size.record_exclusive_lock();
             result
         };
         self.run_on_file(request, reply, handle, operation, send_result);

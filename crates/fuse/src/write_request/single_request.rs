@@ -27,12 +27,13 @@ enum TailAction {
 }
 
 impl CallRequest {
-    /// Returns the end offset of the bytes that the reply counts.
+    /// Returns the end offset of the bytes that the reply counts. `prefix` precedes `data`, and is written again.
     ///
     /// If a request may continue a block whose first part is already visible, it fails with `EINTR`. That gives the
     /// same call a short count, and lets a new call be repeated.
     pub(super) async fn write_single_request(
         &self,
+        prefix: Bytes,
         data: Bytes,
         is_append: bool,
         role: RequestRole,
@@ -41,14 +42,14 @@ impl CallRequest {
         let (offset, end_offset, thread_id) = (self.position.offset, self.end_offset, self.position.thread_id);
         let position = WritePosition { handle: self.file.get_handle(), thread_id, offset, is_append };
         let (guard, previous_tail) = if role.starts_call { None } else { writes.take_tail(position)? }.unzip();
-        let has_exclusive_lock = self.end_other_calls(is_append);
+        let (has_exclusive_lock, prefix_length) = (self.end_other_calls(is_append), prefix.len() as u64);
         if previous_tail.as_ref().is_some_and(|tail| tail.chunks.is_empty() && !file.is_cacheable()) {
             return Err(refuse_continuation());
         }
         let previous_tail = previous_tail.unwrap_or_else(|| Tail {
-            start_offset: offset,
+            start_offset: offset - prefix_length,
             next: position,
-            chunks: Vec::new(),
+            chunks: vec![prefix],
             has_exclusive_lock,
             follows_full_request: self.is_full(),
             lease_hold: None,
@@ -72,7 +73,9 @@ impl CallRequest {
         // An append overlaps every tail, including its own. Its first request has waited for the others.
         let _permit = match (is_append, &guard) {
             (true, Some(_)) => None,
-            _ => Some(writes.begin_write(offset..end_offset, action == TailAction::WriteAndExclude).await),
+            _ => Some(
+                writes.begin_write(offset - prefix_length..end_offset, action == TailAction::WriteAndExclude).await,
+            ),
         };
         if let Err(errno) = self.file.write_or_append(write_offset, chunks, is_append).await {
             if guard.is_some() && write_offset < offset {

@@ -8,7 +8,7 @@ use epochfs_protocol::metadata::{
     PromptAttributes, ReadDirectory, ResolvePath, ResolvedPath, Statistics, WaitForLock,
 };
 use epochfs_types::{FeatureVersion, SessionId};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::directory_leases::TicketGuard;
 use super::proposer::Proposal;
@@ -38,12 +38,18 @@ impl Leader {
             }
             _ => {}
         }
+        let is_link = matches!(request.operation, Operation::Link { .. });
         let ticket = self.begin_change(&request)?;
         self.resolve_conflicts(|| self.find_conflict(&request, &ticket).map_or(Ok(()), Err)).await;
         let change = self.create_change(request, end_offset);
         let applied = self.propose_with_ticket(change, size_bytes, Some(ticket)).await?;
         if let Some((inode_id, informed_id)) = stamp_exchange {
             self.exchange_stamps(inode_id, informed_id).await?;
+        }
+        // The caller's kernel holds the lock of the new entry's directory.
+        if is_link && let Applied::Incomplete(Outcome::Attributes(attributes)) = applied {
+            let completion = timeout(PROMPT_SIZE_TIMEOUT, self.finish_mutation(session_id, applied));
+            return completion.await.unwrap_or(Ok(Outcome::Attributes(attributes)));
         }
         self.finish_mutation(session_id, applied).await
     }
@@ -57,7 +63,7 @@ impl Leader {
         on_result: impl FnOnce(T, ChangeResult) + Send + 'static,
     ) -> Option<(Mutate, T)> {
         let may_wait = match request.operation {
-            Operation::Resize { .. } => true,
+            Operation::Resize { .. } | Operation::Link { .. } => true,
             Operation::SetAttributes { changes, .. } => changes.concerns_writers(),
             ref operation => !self.is_supported(operation),
         };
