@@ -30,8 +30,8 @@ struct FileCaches {
     save_count: u64,
     /// The notifications that are due or unconfirmed, each with the index of the first save that needs it.
     unfinished: BTreeSet<(u64, SessionId)>,
-    /// The saves with a lower index are in all caches.
-    finished_save_count: watch::Sender<u64>,
+    /// The first entry of `unfinished`, and the first one of another session.
+    oldest_notifications: watch::Sender<[Option<(u64, SessionId)>; 2]>,
 }
 
 struct SessionCache {
@@ -109,8 +109,9 @@ impl FileCaches {
     }
 
     fn publish_progress(&self) {
-        let count = self.unfinished.first().map_or(self.save_count, |(save_index, _)| *save_index);
-        self.finished_save_count.send_if_modified(|old_count| std::mem::replace(old_count, count) != count);
+        let first = self.unfinished.first().copied();
+        let other = first.and_then(|(_, first_id)| self.unfinished.iter().find(|(_, id)| *id != first_id).copied());
+        self.oldest_notifications.send_if_modified(|old| std::mem::replace(old, [first, other]) != [first, other]);
     }
 }
 
@@ -150,11 +151,14 @@ impl Leader {
                 cache.needs_notification(saved).then(|| file.notify_session(holder_id, save_index, saved))?
             }));
             file.publish_progress();
-            Ok(Some((events, save_index, file.finished_save_count.subscribe())))
+            Ok(Some((events, save_index, file.oldest_notifications.subscribe())))
         });
-        let Some((events, save_index, mut finished_save_count)) = announcement.await? else { return Ok(()) };
+        let Some((events, save_index, mut oldest_notifications)) = announcement.await? else { return Ok(()) };
         self.send_invalidations(events);
-        if timeout_at(deadline, finished_save_count.wait_for(|count| *count > save_index)).await.is_err() {
+        // The session's own notification can wait for the call that this announcement belongs to.
+        let is_awaited = |(index, holder_id): &(u64, SessionId)| *index <= save_index && *holder_id != session_id;
+        let completion = oldest_notifications.wait_for(|oldest| !oldest.iter().flatten().any(is_awaited));
+        if timeout_at(deadline, completion).await.is_err() {
             record_coverage("metadata_invalidation_timed_out");
             self.service.metrics.invalidation_timeouts.inc();
         }
