@@ -171,11 +171,15 @@ impl<'a> PoolSpace<'a> {
         });
         let [Some(first), Some(second), Some(third)] = quotas else { return Vec::new() };
         let target_counts = self.state.count_targets();
+        let has_pool_space =
+            self.get_data_bytes() < compute_pool_bytes(&candidates, &usable_bytes) / 100 * PLANNED_FILL_PERCENTAGE;
         let is_unbalanced = |(index, server_id): &(usize, ServerId)| {
             let count = target_counts.get(server_id).map_or(0, |count| *count as usize);
             let (quotas, tolerance) =
                 ([first[*index], second[*index], third[*index]], 1 + count / QUOTA_TOLERANCE_DIVISOR);
-            quotas.iter().all(|quota| count > quota + tolerance)
+            // With few groups, a single one too many can fill a server, and writes would fail although the pool has space.
+            let max_excess = if has_pool_space && self.servers[server_id].is_full() { 0 } else { tolerance };
+            quotas.iter().all(|quota| count > quota + max_excess)
                 || quotas.iter().all(|quota| count + tolerance < *quota)
         };
         let server_ids = candidates.iter().map(|candidate| candidate.server_id).enumerate();
