@@ -23,3 +23,6 @@ reports without slowing clusters that have no coded data.
   the map, which the storage servers keep.
 - A lost holder stays in the map while a damaged extent names it. Clients saw it as down, and waited for it: the test that
   reads such a file took about three minutes. Their map now omits lost servers that are in no group.
+- The count of failed servers first included a restarted one only if its old disk was detected. One of 5,800 simulations
+  approved the removal of two dead servers while two others had undetected old disks. Every restart now counts until all
+  groups have reported no degraded extent.

@@ -61,7 +61,7 @@ impl Service {
         }
     }
 
-    /// Requests the missing reports, and records the leaving servers that no descriptor names.
+    /// Requests the missing reports, and records the leaving servers that no descriptor names, and the confirmed holders.
     pub async fn monitor_holders(&self) -> LeaderResponse<Infallible> {
         loop {
             let view = self.get_view();
@@ -71,6 +71,12 @@ impl Service {
             })?;
             if !unused_holders.is_empty() {
                 self.commit_operation(Operation::RecordUnusedHolders(unused_holders)).await?;
+            }
+            if view.state.server_records.values().any(|record| record.is_unconfirmed_holder) {
+                let (_, summary) = self.wait_for_coded_reports(false).await?;
+                if summary.is_fully_redundant() {
+                    self.commit_operation(Operation::ConfirmHolders(summary.holder_epoch)).await?;
+                }
             }
             if timeout(HEARTBEAT_INTERVAL, self.coded_reports_received.notified()).await.is_ok() {
                 sleep(EVALUATION_INTERVAL).await;

@@ -7,7 +7,7 @@ use epochfs_map::{MapDelta, MigrationSettings, RoutingDelta};
 use epochfs_protocol::admin::{
     AdminRefusal, ChangeReport, ChangeServers, CheckStop, ContinuationReport, ContinueWithoutServers, CorruptData,
     DamagedGroup, DiscardLostData, GetHistory, GetMap, GetStatus, History, ListCorruptData, ListDamagedGroups,
-    RaiseMapVersion, SetMigration, Status,
+    RaiseMapVersion, ServerChange, SetMigration, Status,
 };
 use epochfs_protocol::map::{
     Capacity, EndSessions, GetCapacity, GetRevision, GetUnrepairableData, Heartbeat, HeartbeatResponse, RegisterServer,
@@ -212,7 +212,12 @@ impl Service {
         self: Arc<Self>,
         request: ChangeServers,
     ) -> LeaderResponse<Result<ChangeReport, AdminRefusal>> {
-        let (_, coded) = self.wait_for_coded_reports(self.get_view().state.may_lack_fragments()).await?;
+        let declares_loss = request
+            .changes
+            .iter()
+            .any(|(_, change)| matches!(change, ServerChange::RemoveLost | ServerChange::RemoveLastCopies));
+        let (_, coded) =
+            self.wait_for_coded_reports(declares_loss && self.get_view().state.may_lack_fragments()).await?;
         let command = self.create_informed_command(Operation::ChangeServers(request.changes, Box::new(coded)))?;
         let (outcome, current_epoch) = if request.is_dry_run {
             self.node.confirm_leadership().await?;

@@ -79,11 +79,18 @@ impl MapState {
         }
     }
 
+    pub(super) fn confirm_holders(&mut self, holder_epoch: Option<Epoch>) {
+        if holder_epoch == self.holder_epoch {
+            self.server_records.values_mut().for_each(|record| record.is_unconfirmed_holder = false);
+        }
+    }
+
     /// Requires new reports after a restore. The backup does not show when servers failed or drains started.
     pub(super) fn restore_report_epochs(&mut self, change: &Change) {
         let may_be_coded = self.map.coding.was_enabled && is_safeguard_enabled(Safeguard::RestoreReportEpoch);
         self.holder_epoch = may_be_coded.then_some(change.epoch);
         for (server, record) in self.map.servers.values().zip(self.server_records.values_mut()) {
+            record.is_unconfirmed_holder = may_be_coded;
             record.departure_epoch =
                 self.holder_epoch.filter(|_| matches!(server.state, ServerState::Draining | ServerState::Lost));
         }
@@ -100,12 +107,12 @@ impl MapState {
         statistics.any(|statistics| statistics.fragment_bytes > 0 || statistics.reserved_bytes > 0)
     }
 
-    /// Returns whether so many holders have failed that a group without a report may have an undecodable extent.
+    /// Returns whether so many holders have failed or restarted that a group without a report may have an undecodable extent.
     pub fn may_lack_fragments(&self) -> bool {
         let failed_holders = self.iter_servers().filter(|(_, server, record)| {
             (server.state == ServerState::Active || record.departure_epoch.is_some())
                 && (!record.liveness.is_usable()
-                    || record.old_disk_incarnation == server.incarnation
+                    || record.is_unconfirmed_holder
                     || record.statistics.coding.corrupt_fragment_count > 0)
         });
         failed_holders.count() > PARITY_COUNT && self.has_coded_data()

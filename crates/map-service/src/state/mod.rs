@@ -94,6 +94,8 @@ pub enum Operation {
     SetCoding(SetCoding),
     /// Records that no live descriptor names these servers. Each has the [`ServerRecord::departure_epoch`] that was checked.
     RecordUnusedHolders(Vec<(ServerId, Epoch)>),
+    /// Records that all coded data was fully redundant at this [`MapState::holder_epoch`].
+    ConfirmHolders(Option<Epoch>),
     /// Records the rate at which the busiest server has received data without clients or a limit, for later estimates.
     RecordMigrationRate {
         bytes_per_second: u64,
@@ -191,6 +193,9 @@ pub struct ServerRecord {
     /// The epoch in which the server last ceased to be active, for as long as a live descriptor may name it.
     #[serde(with = "epochfs_types::since_v2")]
     pub departure_epoch: Option<Epoch>,
+    /// Whether the server has restarted since all coded data was last fully redundant. Its disk may lack fragments.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub is_unconfirmed_holder: bool,
     /// The cluster's [`Totals::moved_bytes`] when the server last ceased to be active.
     #[serde(with = "epochfs_types::since_v2")]
     pub moved_bytes_at_departure: Option<u64>,
@@ -279,6 +284,7 @@ impl MapState {
             Operation::ChangeServers(changes, coded) => {
                 return Outcome::ServersChanged(self.change_servers(&changes, &coded, change));
             }
+            Operation::ConfirmHolders(holder_epoch) => self.confirm_holders(holder_epoch),
             Operation::RecordUnusedHolders(holders) => self.record_unused_holders(&holders, &mut change),
             Operation::SetMigration(request) => {
                 let result = self.set_migration(&request, &mut change);

@@ -147,6 +147,7 @@ impl MapState {
         if server.is_in_service() {
             let detail = if is_old_disk { " with an old disk" } else { "" };
             change.start_epoch(format!("{} restarted{detail}", server.name));
+            record.is_unconfirmed_holder = self.holder_epoch.is_some();
             self.require_new_reports(change);
         }
         if is_old_disk {

@@ -233,6 +233,19 @@ fn holder_that_a_damaged_extent_needs_is_not_declared_lost() {
 }
 
 #[test]
+fn restarted_holder_counts_as_failed_until_the_groups_have_confirmed_it() {
+    for is_confirmed in [false, true] {
+        let mut cluster = Cluster::new_coded(9, 1);
+        let (indexes, old_epoch) = (cluster.list_servers_without_groups(), cluster.state.holder_epoch);
+        cluster.report_holder(indexes[0], CodingStatistics { fragment_bytes: MIB, ..Default::default() });
+        cluster.start_server(indexes[2]);
+        cluster.apply(Operation::ConfirmHolders(if is_confirmed { cluster.state.holder_epoch } else { old_epoch }));
+        cluster.set_liveness(&indexes[..2], Liveness::Down);
+        assert_eq!(cluster.change_server(indexes[0], ServerChange::RemoveLost).is_ok(), is_confirmed);
+    }
+}
+
+#[test]
 fn conversion_is_complete_only_with_reports_from_after_the_request() {
     let mut cluster = Cluster::new_coded(6, 8);
     cluster.set_coding(SetCoding { should_convert: true, ..ENABLE }).unwrap();
