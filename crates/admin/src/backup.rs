@@ -74,13 +74,13 @@ impl AdminClient {
     /// Writes a consistent backup of the namespace, and returns its bytes. `path` changes only on success.
     pub async fn back_up_namespace(&self, path: &Path) -> Result<u64> {
         let backup_id = epochfs_runtime::get_random_u64();
-        let read_part = async |part_index, suspends_deletions| {
+        let read_part = |part_index, suspends_deletions| async move {
             self.call_metadata(&ReadBackup { backup_id, part_index, suspends_deletions }).await
         };
         let log_ends = self.read_log_ends().await?;
         let first_part = read_part(0, true).await?;
         // A request for part 1 keeps the backup open, and fails if it has ended.
-        let file_groups = self.read_file_groups(async || read_part(1, true).await.map(drop)).await;
+        let file_groups = self.read_file_groups(|| async move { read_part(1, true).await.map(drop) }).await;
         read_part(1, false).await?;
         let survey = BackupSurvey { log_ends, file_groups: file_groups? };
         self.write_backup(path, NAMESPACE_MAGIC, async |writer| {

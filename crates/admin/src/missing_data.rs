@@ -53,7 +53,7 @@ impl AdminClient {
         let mut data = StoredData { group_count: self.get_map().await?.groups.len() as u32, ..StoredData::default() };
         let get_version = |group| Some(backup.log_ends.get(&group).copied().unwrap_or_default());
         let add_group = |group, copies: &[GroupSurvey]| data.add_group(group, copies);
-        data.lost_groups = self.survey_groups(get_version, async || Ok(()), add_group).await?;
+        data.lost_groups = self.survey_groups(get_version, || async { Ok(()) }, add_group).await?;
         if is_safeguard_enabled(Safeguard::RestoreFragmentCheck) {
             let locations = self.find_deleted_fragments(&data.lost_groups).await?;
             locations.into_iter().for_each(|(data_id, group)| data.partial_file_groups.insert(data_id, group));

@@ -45,10 +45,10 @@ impl AdminClient {
     /// Calls `add_group` with the complete copies of each group. Returns the groups that have lost all copies instead.
     ///
     /// `get_version` returns a group's value for [`SurveyGroups::groups`]. `on_batch` runs before each batch of groups.
-    pub(crate) async fn survey_groups(
+    pub(crate) async fn survey_groups<F: Future<Output = Result<()>>>(
         &self,
         get_version: impl Fn(GroupIndex) -> Option<Version>,
-        on_batch: impl AsyncFn() -> Result<()>,
+        on_batch: impl Fn() -> F,
         mut add_group: impl FnMut(GroupIndex, &[GroupSurvey]),
     ) -> Result<BTreeSet<GroupIndex>> {
         let damaged_groups = self.call_service(Service::Map, &ListDamagedGroups).await?.into_iter();
@@ -93,12 +93,15 @@ impl AdminClient {
         let add_group = |group, copies: &[GroupSurvey]| {
             log_ends.extend(copies.iter().map(|copy| copy.log_end).max().map(|log_end| (group, log_end)));
         };
-        self.survey_groups(|_| None, async || Ok(()), add_group).await?;
+        self.survey_groups(|_| None, || async { Ok(()) }, add_group).await?;
         Ok(log_ends)
     }
 
     /// Returns the groups in which any copy has an extent of each file. `on_batch` runs before each batch of groups.
-    pub(crate) async fn read_file_groups(&self, on_batch: impl AsyncFn() -> Result<()>) -> Result<FileGroups> {
+    pub(crate) async fn read_file_groups<F: Future<Output = Result<()>>>(
+        &self,
+        on_batch: impl Fn() -> F,
+    ) -> Result<FileGroups> {
         let mut file_groups = FileGroups::default();
         let add_group = |group, copies: &[GroupSurvey]| {
             copies.iter().flat_map(|copy| &copy.files).for_each(|file| file_groups.insert(file.data_id, group));

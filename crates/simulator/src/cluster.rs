@@ -14,7 +14,7 @@ use epochfs_protocol::{LeaderResponse, Method, Role};
 use epochfs_transport::{Credentials, Endpoint, EndpointOptions, ServiceClient};
 use epochfs_types::{ClusterId, ServerId, Version};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, broadcast};
+use tokio::sync::{Notify, RwLock, broadcast};
 
 use crate::history::Tick;
 use crate::node::{Node, NodeKind};
@@ -56,6 +56,8 @@ pub struct Cluster {
     pub has_lost_copies: AtomicBool,
     /// Set when another program first fills the file system of a storage server.
     pub has_filled_file_system: AtomicBool,
+    /// Locked while the map service is empty and awaits a restore, so that no check takes its state for the map.
+    pub map_restore_lock: RwLock<()>,
     nodes: Mutex<Vec<Arc<Node>>>,
     /// The errors that the faults so far can cause in a client's calls.
     permitted_errors: Mutex<BTreeSet<i32>>,
@@ -80,6 +82,7 @@ impl Cluster {
             groups_after_discard: Mutex::default(),
             has_lost_copies: AtomicBool::new(false),
             has_filled_file_system: AtomicBool::new(false),
+            map_restore_lock: RwLock::default(),
             nodes: Mutex::default(),
             permitted_errors: Mutex::default(),
             last_tick: AtomicU64::new(0),
@@ -199,7 +202,17 @@ impl Cluster {
 
     /// Sends `request` to the map service until it is answered.
     pub async fn call_map_service<T, M: Method<Response = LeaderResponse<T>>>(&self, request: &M) -> T {
-        self.map_service.call_leader(request, ATTEMPT_TIMEOUT).await.expect("the operator is authorized")
+        self.call_map_service_with_timeout(request, ATTEMPT_TIMEOUT).await
+    }
+
+    /// Like [`Cluster::call_map_service`], and repeats the request after `attempt_timeout`.
+    pub async fn call_map_service_with_timeout<T, M: Method<Response = LeaderResponse<T>>>(
+        &self,
+        request: &M,
+        attempt_timeout: Duration,
+    ) -> T {
+        drop(self.map_restore_lock.read().await);
+        self.map_service.call_leader(request, attempt_timeout).await.expect("the operator is authorized")
     }
 
     /// Returns the cluster's status.

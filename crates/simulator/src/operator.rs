@@ -155,6 +155,12 @@ impl Operator {
         self.change_servers(&[name], ServerChange::Configure { weight, failure_domain: None }).await;
     }
 
+    /// Moves `node` into `failure_domain`.
+    pub async fn set_failure_domain(&self, node: &Node, failure_domain: &str) {
+        let change = ServerChange::Configure { weight: None, failure_domain: Some(failure_domain.to_owned()) };
+        self.change_servers(&[node.machine.name.to_string()], change).await.expect("three failure domains remain");
+    }
+
     /// Changes the pace of backfill.
     pub async fn set_migration(&self, request: &SetMigration) {
         let _guard = self.change_lock.lock().await;

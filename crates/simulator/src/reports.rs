@@ -105,7 +105,9 @@ pub async fn check_damaged_files(cluster: &Cluster) {
 /// Runs `ok-to-stop`, checks an approval, and returns whether there was one.
 pub async fn request_stop(cluster: &Cluster, names: &[String]) -> bool {
     let request = CheckStop { names: names.to_vec() };
-    let (result, survey) = DiskSurvey::take_with(cluster, cluster.call_map_service(&request)).await;
+    // The answer waits for silent servers and for reports. The command has the same timeout.
+    let answer = cluster.call_map_service_with_timeout(&request, Duration::from_secs(5));
+    let (result, survey) = DiskSurvey::take_with(cluster, answer).await;
     let Some(survey) = survey.filter(|_| result.is_ok()) else { return result.is_ok() };
     let servers = Vec::from_iter(
         survey.map.servers.values().filter(|server| server.is_in_service() && names.contains(&server.name)),

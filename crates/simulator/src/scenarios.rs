@@ -1,6 +1,7 @@
 //! The sequences of faults that a simulation can run. All have the same load and the same checks.
 
 mod administration;
+mod coded;
 mod directory_leases;
 mod fetches;
 mod invalidations;
@@ -24,6 +25,25 @@ use futures::future::{BoxFuture, join, join_all};
 use tokio::time::sleep;
 
 use self::administration::{approved_stops_and_removals, forecast_of_a_change, make_groups_idle, unrepairable_block};
+use self::coded::commits::{
+    commit_after_a_holder_rollback, commit_of_released_fragments, inventory_at_a_replaced_primary,
+    renewal_during_an_inventory,
+};
+use self::coded::conversions::{
+    discard_of_a_superseding_write, drain_with_two_corrupt_fragments, overwrite_during_a_conversion,
+    power_loss_during_a_conversion, repair_by_an_empty_primary,
+};
+use self::coded::health::{
+    corrupt_fragment_and_a_new_primary, drain_of_a_holder, holder_with_an_old_disk, holders_in_one_domain,
+    three_holders_down, verification_of_a_corrupt_parity,
+};
+use self::coded::reads::{
+    degraded_reads_during_a_conversion, every_pair_of_missing_fragments, overwrite_during_a_coded_read,
+};
+use self::coded::restores::{map_restore_during_a_drain, namespace_restore_after_a_deletion};
+use self::coded::writes::{
+    coded_writes_after_truncations, eviction_during_puts, fallback_after_a_lost_reply, width_changes_during_writes,
+};
 use self::directory_leases::{directory_leases_during_faults, paused_directory_lease_holders, quick_metadata_restarts};
 use self::fetches::{repair_of_a_corrupt_block, stalled_backfill_replies};
 use self::invalidations::{changes_of_a_file_without_a_handle, saves_beside_external_caches};
@@ -40,8 +60,8 @@ use self::restarts::{
     two_missing_after_a_clean_shutdown,
 };
 use self::stores::{
-    checkpoint_that_fills_the_pool, corrupting_link, externally_filled_server, failure_in_a_well_filled_pool,
-    hung_disk, unequal_servers, use_fillable_pool, use_large_pool,
+    checkpoint_that_fills_the_pool, coded_data_that_fills_the_pool, corrupting_link, externally_filled_server,
+    failure_in_a_well_filled_pool, hung_disk, unequal_servers, use_fillable_pool, use_large_pool,
 };
 use self::trims::{shrinks_of_a_shared_file, trims_after_a_client_crash};
 use crate::cluster::Cluster;
@@ -163,6 +183,8 @@ define_scenarios! {
         (settings.actor_counts.handovers, settings.session_timeout) = (2, Duration::from_secs(5));
     },
     discard_after_three_losses: |settings| {
+        // Three losses also damage the coded data of other groups, which stays so until it is deleted.
+        settings.disable_coding();
         (settings.server_count, settings.group_count, settings.domain_count) = (6, 7, None);
         (settings.stripe_size_bytes, settings.store.capacity_bytes) = (64 << 10, Some(LARGE_CAPACITY_BYTES));
     },
@@ -193,6 +215,41 @@ define_scenarios! {
         (settings.server_count, settings.domain_count, settings.buffer_shared_writes) = (5, None, false);
         (settings.group_count, settings.stripe_size_bytes) = (16, 64 << 10);
         (settings.session_timeout, settings.store.capacity_bytes) = (Duration::from_secs(60), Some(LARGE_CAPACITY_BYTES));
+    },
+    commit_of_released_fragments: coded::use_idle_pool,
+    commit_after_a_holder_rollback: coded::use_idle_pool,
+    renewal_during_an_inventory: coded::use_idle_pool,
+    inventory_at_a_replaced_primary: coded::use_idle_pool,
+    power_loss_during_a_conversion: coded::use_idle_pool,
+    overwrite_during_a_conversion: coded::use_idle_pool,
+    repair_by_an_empty_primary: coded::use_idle_pool,
+    drain_with_two_corrupt_fragments: coded::use_idle_pool,
+    discard_of_a_superseding_write: coded::use_idle_pool,
+    holder_with_an_old_disk: coded::use_idle_pool,
+    corrupt_fragment_and_a_new_primary: coded::use_idle_pool,
+    verification_of_a_corrupt_parity: coded::use_idle_pool,
+    drain_of_a_holder: coded::use_idle_pool,
+    three_holders_down: coded::use_idle_pool,
+    holders_in_one_domain: coded::use_idle_pool,
+    every_pair_of_missing_fragments: coded::use_idle_pool,
+    degraded_reads_during_a_conversion: coded::use_idle_pool,
+    overwrite_during_a_coded_read: coded::use_idle_pool,
+    map_restore_during_a_drain: coded::use_idle_pool,
+    namespace_restore_after_a_deletion: |settings| {
+        coded::use_idle_pool(settings);
+        // The restore would undo the markers that are saved after the backup.
+        settings.actor_counts.markers = 0;
+    },
+    eviction_during_puts: |settings| {
+        coded::use_idle_pool(settings);
+        settings.coding_intervals.inventory_interval = Duration::from_secs(10);
+    },
+    fallback_after_a_lost_reply: coded::use_idle_pool,
+    width_changes_during_writes: coded::use_idle_pool,
+    coded_writes_after_truncations: coded::use_idle_pool,
+    coded_data_that_fills_the_pool: |settings| {
+        coded::use_idle_pool(settings);
+        use_fillable_pool(settings);
     },
     overwrites_in_a_small_pool: |settings| {
         (settings.server_count, settings.store.capacity_bytes) = (3, Some(SMALL_CAPACITY_BYTES));

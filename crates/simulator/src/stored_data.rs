@@ -66,6 +66,11 @@ impl Node {
         self.get_store().is_some_and(|store| store.get_fragment(key).is_some())
     }
 
+    /// Returns whether the fragment with `key` is stored, and no read of it has failed.
+    pub fn has_valid_fragment(&self, key: &FragmentKey) -> bool {
+        self.get_store().and_then(|store| store.get_fragment(key)).is_some_and(|fragment| !fragment.is_corrupt)
+    }
+
     /// Returns whether the synced contents of a disk include `bytes`.
     pub fn has_synced_bytes(&self, bytes: &[u8]) -> bool {
         let finder = Finder::new(bytes);

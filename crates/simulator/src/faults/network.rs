@@ -30,6 +30,11 @@ impl Injector {
         world.network.heal_links(world, &links);
     }
 
+    /// Holds back what `senders` send to `receivers`, until `wait` returns.
+    pub async fn block_messages(&self, senders: &[Arc<Node>], receivers: &[Arc<Node>], wait: impl Future<Output = ()>) {
+        self.block_links(list_links(senders, receivers), wait).await;
+    }
+
     /// Separates `nodes` from the other nodes of `kinds`, in both directions, until `wait` returns.
     pub async fn isolate_nodes(&self, nodes: &[Arc<Node>], kinds: &[NodeKind], wait: impl Future<Output = ()>) {
         let mut others = self.cluster.list_nodes(kinds);

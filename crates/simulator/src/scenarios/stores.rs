@@ -196,3 +196,21 @@ pub(super) async fn failure_in_a_well_filled_pool(injector: Arc<Injector>) {
     save_file(cluster, "/next", 1).await;
     remove_file(cluster, "/archive").await;
 }
+
+/// Coded data occupies more than three copies do. It reduces the reported space no further, and nearly all of that fits.
+pub(super) async fn coded_data_that_fills_the_pool(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    sleep(REPORT_TIME).await;
+    let initial_count = count_available_chunks(cluster, 100).await;
+    save_file(cluster, "/first", initial_count / 3).await;
+    sleep(REPORT_TIME).await;
+    assert!(cluster.fetch_status().await.coding.coded_bytes >= initial_count / 4 * CHUNK_BYTES, "little was coded");
+    let remaining_count = count_available_chunks(cluster, 100).await;
+    assert!(
+        remaining_count >= initial_count * 3 / 5,
+        "false space: {remaining_count} of {initial_count} chunks remain"
+    );
+    save_file(cluster, "/second", initial_count * 9 / 10 - initial_count / 3).await;
+    remove_file(cluster, "/first").await;
+    remove_file(cluster, "/second").await;
+}

@@ -40,7 +40,8 @@ pub struct Marker {
 }
 
 impl Marker {
-    fn to_bytes(self) -> Bytes {
+    /// Returns the bytes that are stored at its offset.
+    pub fn to_bytes(self) -> Bytes {
         [MARKER_PREFIX, self.id.to_le_bytes()].concat().into()
     }
 }
