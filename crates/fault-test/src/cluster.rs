@@ -17,7 +17,6 @@ use crate::network::{Network, run_command};
 /// Longest time for anything that must happen once the faults have stopped.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
 const SERVICE_MEMBER_COUNT: usize = 5;
-const INITIAL_SERVER_COUNT: usize = 6;
 
 /// Calls `attempt` until it succeeds, and returns its last error after [`PROGRESS_TIMEOUT`].
 pub fn retry_until_success<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
@@ -55,8 +54,8 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts both services and six storage servers in `directory`, and returns when the cluster is healthy.
-    pub fn start(binary: &Path, directory: &Path) -> Result<Self> {
+    /// Starts both services and `server_count` storage servers in `directory`, and returns when the cluster is healthy.
+    pub fn start(binary: &Path, directory: &Path, server_count: usize) -> Result<Self> {
         let (binary, directory) =
             (binary.canonicalize().context("cannot find the epochfs binary")?, directory.to_owned());
         let mut cluster = Self {
@@ -66,8 +65,7 @@ impl Cluster {
             next_indexes: BTreeMap::new(),
             network: Network::create()?,
         };
-        let roles =
-            [("map", SERVICE_MEMBER_COUNT), ("metadata", SERVICE_MEMBER_COUNT), ("storage", INITIAL_SERVER_COUNT)];
+        let roles = [("map", SERVICE_MEMBER_COUNT), ("metadata", SERVICE_MEMBER_COUNT), ("storage", server_count)];
         cluster.create_nodes(&roles)?;
         let server_names = cluster.list_nodes("storage").join(" ");
         retry_until_success(|| cluster.run_admin(&format!("server add {server_names}")))?;
@@ -189,7 +187,18 @@ impl Cluster {
         self.get_status()?["epoch"].as_u64().context("the status has no epoch")
     }
 
-    /// Waits until every group has three complete copies.
+    /// Waits until some data is coded, and returns its bytes.
+    pub fn wait_for_coded_data(&self) -> Result<u64> {
+        retry_until_success(|| {
+            let coding = &self.get_status()?["coding"];
+            coding["coded_bytes"]
+                .as_u64()
+                .filter(|bytes| *bytes > 0)
+                .with_context(|| format!("nothing is coded: {coding}"))
+        })
+    }
+
+    /// Waits until all data survives two more losses.
     pub fn wait_until_healthy(&self) -> Result<()> {
         retry_until_success(|| {
             let status = self.get_status()?;

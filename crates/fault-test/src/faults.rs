@@ -37,6 +37,8 @@ pub enum Fault {
     RestoreOldDisk,
     /// Pauses a client for 30 s, and resumes it when the only server that it reaches has the same old map
     PauseClientWithFormerOwner,
+    /// Kills two storage servers during the conversion of all coded data, which must then finish
+    InterruptConversion,
     /// Kills every server and every service member at once, which can lose unsaved writes
     KillEverything,
 }
@@ -82,6 +84,11 @@ impl FaultInjector<'_> {
             Fault::ReplaceServer => self.replace_server(),
             Fault::RestoreOldDisk => self.restore_old_disk(),
             Fault::PauseClientWithFormerOwner => self.pause_client_with_former_owner(),
+            Fault::InterruptConversion => {
+                self.cluster.run_admin("coding convert")?;
+                self.inject_fault(Fault::KillServers)?;
+                self.cluster.run_admin("coding convert --wait").map(drop)
+            }
             Fault::KillEverything => {
                 let names = ["storage", "map", "metadata"].map(|role| self.cluster.list_nodes(role)).concat();
                 self.restart_nodes(&names)
@@ -126,7 +133,7 @@ impl FaultInjector<'_> {
         self.cluster.destroy_disk(&drained_server)?;
         self.cluster.forget_node(&drained_server);
         self.cluster.run_admin(&format!("server remove {drained_server}"))?;
-        // A finished drain leaves three copies, so two more servers may fail at once.
+        // After a finished drain, two more servers may fail at once.
         self.inject_fault(Fault::KillServers)
     }
 

@@ -29,6 +29,12 @@ pub struct RunArguments {
     /// Number of times that each fault is injected
     #[arg(long, default_value_t = 1)]
     rounds: usize,
+    /// Number of storage servers. Coded writes have their full width from 10 on
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(6..=24))]
+    servers: u8,
+    /// Turn coded writes off. Otherwise some data must be coded at the start of each fault and of the final read
+    #[arg(long)]
+    replicated: bool,
     /// The faults [default: all but kill-everything, which weakens the check of unsaved writes]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
@@ -54,9 +60,13 @@ pub fn run_fault_test(mut arguments: RunArguments) -> Result<()> {
 fn record_history(arguments: &RunArguments, directory: &Path, history_directory: &Path) -> Result<()> {
     // Declared first, so that the mounts end before the clients are waited for.
     let mut clients = Vec::new();
-    let mut cluster = Cluster::start(&arguments.binary, directory)?;
+    let mut cluster = Cluster::start(&arguments.binary, directory, arguments.servers.into())?;
     // The load never pauses, so migrations advance only as fast as their deadline requires.
     cluster.run_admin("migration set --deadline 10s")?;
+    cluster.run_admin(if arguments.replicated { "coding off" } else { "coding on" })?;
+    // Most checkpoints are deleted while they are coded, and the retained ones are converted during the faults.
+    cluster.run_admin("coding set --replicate-after 10s")?;
+    let get_coded_bytes = |cluster: &Cluster| if arguments.replicated { Ok(0) } else { cluster.wait_for_coded_data() };
     let stop_path = directory.join("stop");
     for client_index in 0..CLIENT_COUNT {
         let mut command = create_client_command(&mut cluster, "load", history_directory, client_index)?;
@@ -67,9 +77,14 @@ fn record_history(arguments: &RunArguments, directory: &Path, history_directory:
     let mut faults = arguments.faults.repeat(arguments.rounds);
     faults.shuffle(&mut injector.generator);
     let start_time = Instant::now();
+    let print_step = |cluster: &Cluster, step: &str| -> Result<()> {
+        let (coded_bytes, epoch) = (get_coded_bytes(cluster)?, cluster.get_epoch()?);
+        eprintln!("{:6.1} s, epoch {epoch}, {coded_bytes} coded bytes: {step}", start_time.elapsed().as_secs_f64());
+        Ok(())
+    };
     for fault in faults {
         injector.wait_random_time();
-        eprintln!("{:6.1} s, epoch {}: {fault:?}", start_time.elapsed().as_secs_f64(), injector.cluster.get_epoch()?);
+        print_step(injector.cluster, &format!("{fault:?}"))?;
         injector
             .inject_fault(fault)
             .and_then(|()| injector.cluster.check_processes())
@@ -77,16 +92,16 @@ fn record_history(arguments: &RunArguments, directory: &Path, history_directory:
     }
     let killed_servers = injector.choose_nodes::<2>("storage");
 
+    // The last checkpoints stay coded, so that the final read must decode them.
+    cluster.run_admin("coding set --replicate-after 2h")?;
+    cluster.wait_until_healthy()?;
+    get_coded_bytes(&cluster)?;
     fs::write(&stop_path, "")?;
     clients.iter_mut().try_for_each(wait_for_client)?;
     cluster.wait_until_healthy()?;
     cluster.run_admin("verify")?;
     cluster.check_processes()?;
-    eprintln!(
-        "{:6.1} s, epoch {}: final read without two servers",
-        start_time.elapsed().as_secs_f64(),
-        cluster.get_epoch()?
-    );
+    print_step(&cluster, "final read without two servers")?;
     cluster.kill_nodes(&killed_servers)?;
     clients.push(Process(create_client_command(&mut cluster, "read", history_directory, CLIENT_COUNT)?.spawn()?));
     clients.iter_mut().try_for_each(wait_for_client)
