@@ -68,6 +68,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::HolderRefusalFallback,
     Safeguard::WholeReadRetry,
     Safeguard::ConfirmedReadRetry,
+    Safeguard::DescriptorCacheScope,
     Safeguard::HolderRetirement,
     Safeguard::DrainReportEpoch,
     Safeguard::DegradedExtentReport,

@@ -39,6 +39,7 @@ use self::coded::health::{
 };
 use self::coded::reads::{
     degraded_reads_during_a_conversion, every_pair_of_missing_fragments, overwrite_during_a_coded_read,
+    reads_after_own_overwrites,
 };
 use self::coded::restores::{map_restore_during_a_drain, namespace_restore_after_a_deletion};
 use self::coded::writes::{
@@ -234,6 +235,10 @@ define_scenarios! {
     every_pair_of_missing_fragments: coded::use_idle_pool,
     degraded_reads_during_a_conversion: coded::use_idle_pool,
     overwrite_during_a_coded_read: coded::use_idle_pool,
+    reads_after_own_overwrites: |settings| {
+        coded::use_idle_pool(settings);
+        settings.read_cache_bytes = 256 << 20;
+    },
     map_restore_during_a_drain: coded::use_idle_pool,
     namespace_restore_after_a_deletion: |settings| {
         coded::use_idle_pool(settings);

@@ -1,20 +1,12 @@
 //! Shows that each comparison of a command's answer with the disks detects the fault that it was written for.
 
+mod detection;
+
 use epochfs_runtime::Safeguard;
-use epochfs_simulator::{find_scenario, run_scenario};
+
+use crate::detection::require_failure;
 
 const MAINTENANCE_SCENARIO: &str = "approved_stops_and_removals";
-
-/// Searches for a seed that fails with `expected_message` without `safeguard`, and checks that it passes with it.
-fn require_failure(safeguard: Safeguard, scenario_name: &str, expected_message: &str) {
-    let scenario = find_scenario(scenario_name).unwrap();
-    let run_seed =
-        |seed, safeguard| std::thread::spawn(move || run_scenario(scenario, seed, safeguard)).join().unwrap().failure;
-    let seed = (0..400)
-        .find(|seed| run_seed(*seed, Some(safeguard)).is_some_and(|message| message.contains(expected_message)));
-    let seed = seed.unwrap_or_else(|| panic!("no seed fails with {expected_message:?} without {safeguard:?}"));
-    assert_eq!(run_seed(seed, None), None);
-}
 
 #[test]
 fn status_that_counts_empty_substitutes_is_detected() {

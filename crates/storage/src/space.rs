@@ -159,7 +159,7 @@ impl Space {
     /// Returns `None` unless this server has fragments, and needs their space.
     pub fn get_fragment_space_need(&self) -> Option<SpaceNeed> {
         let usage = Some(self.node.groups.store.get_usage()).filter(|usage| usage.fragment_bytes > 0)?;
-        if self.has_shortage(&usage) {
+        if self.has_shortage(&usage) && is_safeguard_enabled(Safeguard::ConversionBeforeNoSpace) {
             return Some(SpaceNeed::BlockedWrite);
         }
         // Space that compaction can free is no reason for a conversion.

@@ -138,7 +138,7 @@ async fn get_primary(cluster: &Cluster) -> Arc<Node> {
     primary
 }
 
-async fn set_migration_paused(injector: &Injector, is_paused: bool) {
+pub(super) async fn set_migration_paused(injector: &Injector, is_paused: bool) {
     injector.operator.set_migration(&SetMigration { is_paused: Some(is_paused), ..SetMigration::default() }).await;
 }
 

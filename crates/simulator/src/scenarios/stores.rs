@@ -9,6 +9,7 @@ use epochfs_runtime::spawn_owned;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::coded::set_migration_paused;
 use super::{WARM_UP_TIME, run_without_error};
 use crate::cluster::Cluster;
 use crate::faults::Injector;
@@ -201,6 +202,8 @@ pub(super) async fn failure_in_a_well_filled_pool(injector: Arc<Injector>) {
 pub(super) async fn coded_data_that_fills_the_pool(injector: Arc<Injector>) {
     let cluster = &injector.cluster;
     sleep(REPORT_TIME).await;
+    // Only a write that waits can then start a conversion.
+    set_migration_paused(&injector, true).await;
     let initial_count = count_available_chunks(cluster, 100).await;
     save_file(cluster, "/first", initial_count / 3).await;
     sleep(REPORT_TIME).await;
@@ -211,6 +214,7 @@ pub(super) async fn coded_data_that_fills_the_pool(injector: Arc<Injector>) {
         "false space: {remaining_count} of {initial_count} chunks remain"
     );
     save_file(cluster, "/second", initial_count * 9 / 10 - initial_count / 3).await;
+    set_migration_paused(&injector, false).await;
     remove_file(cluster, "/first").await;
     remove_file(cluster, "/second").await;
 }

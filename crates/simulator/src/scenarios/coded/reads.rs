@@ -106,3 +106,26 @@ pub async fn overwrite_during_a_coded_read(injector: Arc<Injector>) {
         join(injector.block_messages(std::slice::from_ref(&reader), &write.holders, overwrite), read).await;
     assert!(data == new_data || data == write.data, "wrong bytes: a block mixes two writes");
 }
+
+/// A client reads small parts of a coded extent, and overwrites the adjacent bytes before it reads those.
+pub async fn reads_after_own_overwrites(injector: Arc<Injector>) {
+    const PATH: &str = "/overwritten";
+    let cluster = injector.cluster.clone();
+    let mut expected_data = generate_data(&cluster, STRIPE_BYTES as usize);
+    save_range(&cluster, PATH, 0, &expected_data).await;
+    run_without_error(&cluster.draw_node(&[NodeKind::Client]), |client| async move {
+        let file = client.open_path(PATH, OpenOptions::CREATE).await?;
+        for _ in 0..30 {
+            let (offset, data) =
+                (cluster.world.draw_value(0..expected_data.len() - 1000), generate_data(&cluster, 500));
+            file.read(offset as u64, 100).await?;
+            expected_data[offset + 500..offset + 1000].copy_from_slice(&data);
+            file.write(offset as u64 + 500, data.into()).await?;
+            file.sync().await?;
+            let data = file.read(offset as u64, 1000).await?.concat();
+            assert!(data == expected_data[offset..offset + 1000], "wrong bytes: a read at offset {offset} is stale");
+        }
+        file.close().await
+    })
+    .await;
+}

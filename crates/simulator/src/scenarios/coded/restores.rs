@@ -59,6 +59,8 @@ pub async fn namespace_restore_after_a_deletion(injector: Arc<Injector>) {
     admin.back_up_namespace(&backup_path).await.expect("the services are up");
     let (metadata_nodes, servers) =
         (cluster.list_nodes(&[NodeKind::Metadata]), cluster.list_nodes(&[NodeKind::Storage]));
+    let clients = cluster.list_nodes(&[NodeKind::Client]);
+    let client_holds = Vec::from_iter(clients.iter().map(Node::hold_restart));
     let delete_file = async {
         let node = cluster.draw_node(&[NodeKind::Client]);
         run_without_error(&node, |client| async move { client.remove_path(PATH).await }).await;
@@ -69,10 +71,11 @@ pub async fn namespace_restore_after_a_deletion(injector: Arc<Injector>) {
             network.list_connections(&member.machine.name).into_iter().for_each(|id| network.reset_connection(id));
         }
         metadata_nodes[0].machine.erase_disks();
-        cluster.list_nodes(&[NodeKind::Client]).iter().for_each(|client| client.machine.lose_power());
+        clients.iter().for_each(|client| client.machine.lose_power());
     };
     injector.block_messages(&metadata_nodes, &members, delete_file).await;
     let report = admin.restore_namespace(&backup_path, |_, _| {}).await.expect("the storage servers are up");
+    drop(client_holds);
     let is_reported = report.omitted_paths.iter().chain(report.quarantine_paths.keys()).any(|path| path == PATH);
     assert!(is_reported, "unreported deletion: {PATH} is restored without its fragments: {report:?}");
     for path in report.quarantine_paths.into_values() {

@@ -94,7 +94,8 @@ pub async fn width_changes_during_writes(injector: Arc<Injector>) {
     // The fragments of this write keep each drain from finishing.
     save_range(cluster, PATH, 0, &generate_data(cluster, 10_000)).await;
     set_migration_paused(&injector, true).await;
-    for stripe_index in 1..20 {
+    for write_index in 1..20 {
+        let stripe_index = 100 * write_index + cluster.world.draw_value(0..100);
         let (offset, data) = (stripe_index * STRIPE_BYTES, generate_data(cluster, 64_000));
         let node = cluster.world.draw_item(&list_other_servers(cluster).await).expect("there are ten servers");
         let change_width = async {
