@@ -196,6 +196,8 @@ define_scenarios! {
     },
     forecast_of_a_change: |settings| {
         make_groups_idle(settings);
+        // A drain that also waits for reports would hide an early release of the former members.
+        settings.disable_coding();
         (settings.group_count, settings.domain_count) = (14, None);
     },
     size_of_a_lost_write: |settings| {

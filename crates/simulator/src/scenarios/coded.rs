@@ -39,9 +39,8 @@ const MESSAGE_DELAY: Duration = Duration::from_millis(500);
 /// Time in which a cluster without faults reacts to an event, and reports the result.
 const REACTION_TIME: Duration = Duration::from_secs(3);
 
-/// Only the scenario writes coded data, and only its own steps cause conversions and inventories.
+/// Only the scenario writes coded data, and for a minute only its own steps cause conversions and inventories.
 pub(super) fn use_idle_pool(settings: &mut Settings) {
-    let long_interval = Duration::from_secs(7200);
     (settings.service_member_count, settings.server_count, settings.client_count) = (1, 10, 2);
     (settings.group_count, settings.domain_count, settings.stripe_size_bytes) = (1, None, STRIPE_BYTES as u32);
     (settings.store.capacity_bytes, settings.buffer_shared_writes) = (Some(LARGE_CAPACITY_BYTES), false);
@@ -49,9 +48,10 @@ pub(super) fn use_idle_pool(settings: &mut Settings) {
     (settings.min_coded_write_bytes, settings.read_cache_bytes) = (1000, 0);
     (settings.migration.repair_delay, settings.migration.max_bytes_per_second) = (Some(Duration::from_secs(60)), None);
     settings.actor_counts = ActorCounts { markers: 1, ..ActorCounts::default() };
-    settings.coding = SetCoding { is_enabled: Some(true), replicate_after: Some(long_interval), should_convert: false };
+    settings.coding =
+        SetCoding { is_enabled: Some(true), replicate_after: Some(Duration::from_secs(7200)), should_convert: false };
     settings.coding_intervals = CodingIntervals {
-        inventory_interval: long_interval,
+        inventory_interval: Duration::from_secs(60),
         release_age: RELEASE_AGE,
         request_interval: Duration::ZERO,
     };
