@@ -3,7 +3,7 @@
 //! A client cannot tell a collapsed connection from a busy server, so it acts in steps:
 //!
 //! 1. It *retires* the connection: requests that were not sent yet, and later ones, use a new one. Nothing is repeated.
-//! 2. While the new connection is idle, one request of the old one is repeated on it as a *trial*.
+//! 2. While the new connection is idle, one request of the old one is repeated on it as a *trial*. The first reply counts.
 //! 3. A server handles payloads in the order of their arrival. If a request on the new connection starts and finishes
 //!    while the old one delivers nothing, the old one is at fault, and all of its requests are repeated.
 
@@ -23,6 +23,27 @@ const MIN_RETIREMENT_INTERVAL: Duration = Duration::from_secs(1);
 const OVERTAKING_GRACE_TIME: Duration = Duration::from_millis(10);
 /// A lane without requests for this long forgets that its server was silent.
 const SILENCE_MEMORY: Duration = Duration::from_secs(1);
+
+/// The steps that apply to one request, in their order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum RequestStage {
+    Current,
+    Retired,
+    Trial,
+    Overtaken,
+}
+
+impl RequestStage {
+    /// Returns the stage of the request `index`, given [`Lane::get_repeated_indexes`].
+    pub fn from_index(index: u64, repeated_indexes: &Range<u64>) -> Self {
+        match repeated_indexes.start {
+            _ if index >= repeated_indexes.end => Self::Current,
+            0 => Self::Overtaken,
+            start if index >= start => Self::Trial,
+            _ => Self::Retired,
+        }
+    }
+}
 
 pub(crate) struct Lane {
     /// Payload bytes and start time, by request index.
@@ -46,7 +67,8 @@ impl Lane {
     pub fn new(now: Instant) -> Self {
         Self {
             requests: BTreeMap::new(),
-            next_index: 0,
+            // `repeated_indexes` starts at 0 only after an overtaking.
+            next_index: 1,
             backlog_bytes: 0,
             last_removal_time: None,
             silence_start_time: None,
@@ -60,6 +82,11 @@ impl Lane {
 
     pub fn get_backlog_bytes(&self) -> u64 {
         self.backlog_bytes
+    }
+
+    /// Returns the part of the backlog that is not on a retired connection.
+    pub fn get_current_backlog_bytes(&self) -> u64 {
+        self.backlog_bytes - self.requests.range(..self.repeated_indexes.end).map(|(_, request)| request.0).sum::<u64>()
     }
 
     /// Returns the time since which requests have waited without any reply.
@@ -165,15 +192,15 @@ mod tests {
 
     const FRAGMENT_BYTES: u64 = 500_000;
 
-    /// Returns a lane with the requests 0 and 1 on a retired connection, and their trial 3 on the new one.
+    /// Returns a lane with the requests 1 and 2 on a retired connection, and the trial 4 on the new one.
     fn start_trial(now: Instant) -> Lane {
         let mut lane = Lane::new(now);
-        assert_eq!([(); 3].map(|()| lane.add_request(FRAGMENT_BYTES, now)), [0, 1, 2]);
+        assert_eq!([(); 3].map(|()| lane.add_request(FRAGMENT_BYTES, now)), [1, 2, 3]);
         assert_eq!(lane.start_trial(), 0);
         lane.retire_connection(now);
-        assert_eq!((lane.start_trial(), lane.start_trial(), lane.get_repeated_indexes()), (FRAGMENT_BYTES, 0, 2..3));
-        lane.remove_request(2, false, now);
-        assert_eq!((lane.add_request(FRAGMENT_BYTES, now), lane.start_trial()), (3, 0));
+        assert_eq!((lane.start_trial(), lane.start_trial(), lane.get_repeated_indexes()), (FRAGMENT_BYTES, 0, 3..4));
+        lane.remove_request(3, false, now);
+        assert_eq!((lane.add_request(FRAGMENT_BYTES, now), lane.start_trial()), (4, 0));
         lane
     }
 
@@ -181,7 +208,7 @@ mod tests {
     fn all_requests_are_repeated_only_if_the_trial_overtakes_them() {
         let start_time = Instant::now();
         let (reply_time, check_time) = (start_time + MIN_SAMPLE_TIME, start_time + 2 * MIN_SAMPLE_TIME);
-        for (answered_indexes, expected_indexes) in [(&[3][..], 0..3), (&[0, 3], 2..3), (&[3, 0], 2..3)] {
+        for (answered_indexes, expected_indexes) in [(&[4][..], 0..4), (&[1, 4], 3..4), (&[4, 1], 3..4)] {
             let mut lane = start_trial(start_time);
             answered_indexes.iter().for_each(|index| lane.remove_request(*index, true, reply_time));
             assert!(!lane.repeat_overtaken_requests(reply_time));
@@ -197,7 +224,7 @@ mod tests {
         (0..101).for_each(|_| _ = lane.add_request(FRAGMENT_BYTES, start_time));
         assert_eq!(lane.sample_rate(start_time), u64::MAX);
         assert_eq!(lane.sample_rate(start_time + MIN_SAMPLE_TIME), 5 * FRAGMENT_BYTES);
-        (0..100).for_each(|index| lane.remove_request(index, true, start_time + MIN_SAMPLE_TIME));
+        (1..=100).for_each(|index| lane.remove_request(index, true, start_time + MIN_SAMPLE_TIME));
         let rates = Vec::from_iter((2..=10).map(|step| lane.sample_rate(start_time + step * MIN_SAMPLE_TIME)));
         assert!(rates[0] > 100_000_000 && rates[8] < 2_000_000, "rates {rates:?}");
     }

@@ -13,6 +13,7 @@ use epochfs_protocol::storage::Refusal;
 use epochfs_runtime::record_coverage;
 use epochfs_transport::{Endpoint, Payload};
 use epochfs_types::ServerId;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -20,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use crate::StorageClient;
 use crate::client::{Destination, REPLY_TIMEOUT};
 use crate::error::Failure;
-use crate::lane::Lane;
+use crate::lane::{Lane, RequestStage};
 use crate::link::LinkCall;
 use crate::link_monitor::LinkMonitor;
 use crate::load::{LaneKind, ServerLoad};
@@ -35,8 +36,6 @@ const USAGE_MEMORY: Duration = Duration::from_secs(10);
 const MIN_RETIREMENT_INTERVAL: Duration = Duration::from_millis(200);
 /// Trials may repeat one in this many of the payload bytes that were answered.
 const TRIAL_CREDIT_DIVISOR: u64 = 64;
-/// Each check adds this credit too, for a client whose only requests are on a slow connection.
-const TRIAL_CREDIT_BYTES_PER_CHECK: u64 = 2 << 10;
 const MAX_TRIAL_CREDIT_BYTES: i64 = 1 << 20;
 
 /// The lanes of one client.
@@ -74,9 +73,12 @@ impl LaneMonitor {
             sleep(CHECK_INTERVAL).await;
             // A relay's connection carries the requests for several servers.
             loads.retain(|(server_id, _)| self.links.get_link(*server_id).get_relay_id().is_none());
-            let earned_bytes =
-                self.answered_bytes.swap(0, Relaxed) / TRIAL_CREDIT_DIVISOR + TRIAL_CREDIT_BYTES_PER_CHECK;
+            let earned_bytes = self.answered_bytes.swap(0, Relaxed) / TRIAL_CREDIT_DIVISOR;
             credit_bytes = MAX_TRIAL_CREDIT_BYTES.min(credit_bytes + earned_bytes as i64);
+            if !loads.iter().any(|(_, load)| load.has_current_payload()) {
+                // A client that waits only for retired connections earns no credit, so it gets one trial.
+                credit_bytes = credit_bytes.max(1);
+            }
             let now = Instant::now();
             for (kind, next_retirement_time) in &mut kinds {
                 repeat_requests(&loads, *kind, &mut credit_bytes, now);
@@ -143,6 +145,8 @@ impl StorageClient {
     ) -> Result<(T, LinkCall<M>), Failure> {
         let (monitor, load, payload_bytes) = (&self.shared.lanes, self.get_load(server_id), payload.len() as u64);
         let _relay_window = self.shared.links.get_link(server_id).acquire_relay_window(payload_bytes).await;
+        // During a trial, the call on the retired connection. A request has at most one trial.
+        let mut original_call = None;
         loop {
             let mut reservation = load.reserve_lane(kind, payload_bytes);
             if load.needs_checks() {
@@ -152,8 +156,18 @@ impl StorageClient {
                 let destination = Destination { map: &self.shared.routing.get_map(), server_id };
                 self.start_call(destination, reservation.lane, &build_request(destination)?, payload.clone())?
             };
-            let mut is_retired = false;
-            while !(is_retired && call.withdraw_request()) {
+            let mut stage = RequestStage::Current;
+            while stage == RequestStage::Current || !call.withdraw_request() {
+                if stage == RequestStage::Overtaken {
+                    return Err(Failure::SlowConnection);
+                } else if stage == RequestStage::Trial && original_call.is_none() {
+                    record_coverage("lane: trial started");
+                    self.update_statistics(|statistics| statistics.resent_bytes += payload_bytes);
+                    original_call = Some(call);
+                    break;
+                }
+                let original_reply =
+                    original_call.as_mut().map(|call| Box::pin(self.receive_reply(call, REPLY_TIMEOUT)));
                 tokio::select! {
                     biased;
                     result = self.receive_reply(&mut call, REPLY_TIMEOUT) => {
@@ -162,11 +176,11 @@ impl StorageClient {
                         monitor.answered_bytes.fetch_add(payload_bytes, Relaxed);
                         return Ok((response, call));
                     }
-                    must_repeat = reservation.wait_for_move(is_retired) => if must_repeat {
-                        return Err(Failure::SlowConnection);
+                    Some(result) = OptionFuture::from(original_reply) => {
+                        return Ok((result?.response, original_call.expect("it has replied")));
                     }
+                    next_stage = reservation.wait_for_next_stage(stage) => stage = next_stage,
                 }
-                is_retired = true;
             }
         }
     }

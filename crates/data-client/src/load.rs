@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::Instant;
 
-use crate::lane::Lane;
+use crate::lane::{Lane, RequestStage};
 
 /// Upper limit of the connections to one server that carry writes.
 const WRITE_LANE_COUNT: u8 = 4;
@@ -138,7 +138,7 @@ impl ServerLoad {
     /// Chooses the connection for a request that transfers `byte_count` bytes.
     pub fn reserve_lane(self: &Arc<Self>, kind: LaneKind, byte_count: u64) -> LaneReservation {
         let mut lanes = self.lanes.lock();
-        let get_rank = |lane: &u8| lanes[usize::from(*lane)].get_backlog_bytes() / LANE_SPILL_BYTES;
+        let get_rank = |lane: &u8| lanes[usize::from(*lane)].get_current_backlog_bytes() / LANE_SPILL_BYTES;
         let lane = kind.get_lanes().min_by_key(get_rank).expect("every kind has a lane");
         let request_index = lanes[usize::from(lane)].add_request(byte_count, Instant::now());
         LaneReservation { load: self.clone(), lane, request_index, is_answered: false }
@@ -146,8 +146,17 @@ impl ServerLoad {
 
     /// Returns whether a lane of writes or puts needs the checks of `lane_monitor`.
     pub fn needs_checks(&self) -> bool {
+        self.has_payload_lane(Lane::needs_checks)
+    }
+
+    fn has_payload_lane(&self, predicate: impl Fn(&Lane) -> bool) -> bool {
         let lanes = self.lanes.lock();
-        LaneKind::Write.get_lanes().chain(LaneKind::Put.get_lanes()).any(|lane| lanes[usize::from(lane)].needs_checks())
+        LaneKind::Write.get_lanes().chain(LaneKind::Put.get_lanes()).any(|lane| predicate(&lanes[usize::from(lane)]))
+    }
+
+    /// Returns whether a payload waits on a connection that is not retired.
+    pub fn has_current_payload(&self) -> bool {
+        self.has_payload_lane(|lane| lane.get_current_backlog_bytes() > 0)
     }
 
     /// Applies `update`, and wakes the requests that it has moved.
@@ -163,13 +172,13 @@ impl ServerLoad {
 }
 
 impl LaneReservation {
-    /// Returns `true` once the request must be repeated. Unless `is_retired`, it returns `false` at the retirement.
-    pub async fn wait_for_move(&self, is_retired: bool) -> bool {
-        let (lane, index) = (usize::from(self.lane), self.request_index);
+    /// Waits until the request has a later stage than `stage`, and returns it.
+    pub async fn wait_for_next_stage(&self, stage: RequestStage) -> RequestStage {
+        let get_stage = |indexes: &[Range<u64>; LANE_COUNT]| {
+            RequestStage::from_index(self.request_index, &indexes[usize::from(self.lane)])
+        };
         let mut receiver = self.load.repeated_indexes.subscribe();
-        let indexes =
-            receiver.wait_for(|indexes| index < indexes[lane].end && (!is_retired || index >= indexes[lane].start));
-        indexes.await.expect("self keeps the sender")[lane].contains(&index)
+        get_stage(&receiver.wait_for(|indexes| get_stage(indexes) > stage).await.expect("self keeps the sender"))
     }
 }
 
