@@ -174,10 +174,10 @@ impl Lane {
         is_overtaken
     }
 
-    /// Marks the newest payload for repetition if it is on a retired connection, and returns its length or 0.
-    pub fn start_trial(&mut self) -> u64 {
+    /// Starts a trial of the newest payload if it is retired and has at most `max_bytes`. Returns its length, or 0.
+    pub fn start_trial(&mut self, max_bytes: u64) -> u64 {
         match self.requests.iter().rfind(|(_, (byte_count, _))| *byte_count > 0) {
-            Some((&index, &(byte_count, _))) if index < self.repeated_indexes.start => {
+            Some((&index, &(byte_count, _))) if index < self.repeated_indexes.start && byte_count <= max_bytes => {
                 self.repeated_indexes.start = index;
                 byte_count
             }
@@ -196,11 +196,14 @@ mod tests {
     fn start_trial(now: Instant) -> Lane {
         let mut lane = Lane::new(now);
         assert_eq!([(); 3].map(|()| lane.add_request(FRAGMENT_BYTES, now)), [1, 2, 3]);
-        assert_eq!(lane.start_trial(), 0);
+        assert_eq!(lane.start_trial(u64::MAX), 0);
         lane.retire_connection(now);
-        assert_eq!((lane.start_trial(), lane.start_trial(), lane.get_repeated_indexes()), (FRAGMENT_BYTES, 0, 3..4));
+        assert_eq!(
+            (lane.start_trial(u64::MAX), lane.start_trial(u64::MAX), lane.get_repeated_indexes()),
+            (FRAGMENT_BYTES, 0, 3..4)
+        );
         lane.remove_request(3, false, now);
-        assert_eq!((lane.add_request(FRAGMENT_BYTES, now), lane.start_trial()), (4, 0));
+        assert_eq!((lane.add_request(FRAGMENT_BYTES, now), lane.start_trial(u64::MAX)), (4, 0));
         lane
     }
 

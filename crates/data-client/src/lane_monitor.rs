@@ -36,7 +36,9 @@ const USAGE_MEMORY: Duration = Duration::from_secs(10);
 const MIN_RETIREMENT_INTERVAL: Duration = Duration::from_millis(200);
 /// Trials may repeat one in this many of the payload bytes that were answered.
 const TRIAL_CREDIT_DIVISOR: u64 = 64;
-const MAX_TRIAL_CREDIT_BYTES: i64 = 1 << 20;
+const MAX_TRIAL_CREDIT_BYTES: u64 = 1 << 20;
+/// While a client waits only for retired connections and gets no reply, each check adds this credit, without a limit.
+const STALLED_CREDIT_BYTES: u64 = 128 << 10;
 
 /// The lanes of one client.
 pub(crate) struct LaneMonitor {
@@ -52,6 +54,27 @@ pub(crate) struct LaneMonitor {
 
 type Loads = [(ServerId, Arc<ServerLoad>)];
 
+/// The payload bytes that trials may repeat.
+struct TrialCredit {
+    earned_bytes: u64,
+    stalled_bytes: u64,
+}
+
+impl TrialCredit {
+    const FULL: Self = Self { earned_bytes: MAX_TRIAL_CREDIT_BYTES, stalled_bytes: 0 };
+
+    fn add_bytes(&mut self, answered_bytes: u64, loads: &Loads) {
+        self.earned_bytes = MAX_TRIAL_CREDIT_BYTES.min(self.earned_bytes + answered_bytes / TRIAL_CREDIT_DIVISOR);
+        let is_stalled = answered_bytes == 0 && !loads.iter().any(|(_, load)| load.has_current_payload());
+        self.stalled_bytes = if is_stalled { self.stalled_bytes + STALLED_CREDIT_BYTES } else { 0 };
+    }
+
+    fn spend_bytes(&mut self, byte_count: u64) {
+        self.stalled_bytes -= byte_count.saturating_sub(self.earned_bytes);
+        self.earned_bytes = self.earned_bytes.saturating_sub(byte_count);
+    }
+}
+
 impl LaneMonitor {
     pub fn new(endpoint: Endpoint, routing: Arc<Routing>, links: Arc<LinkMonitor>) -> Self {
         let (loads, backlog_grew, answered_bytes) = Default::default();
@@ -64,7 +87,7 @@ impl LaneMonitor {
 
     pub async fn run_checks(self: Arc<Self>) {
         let mut kinds = [LaneKind::Write, LaneKind::Put].map(|kind| (kind, Instant::now()));
-        let mut credit_bytes = MAX_TRIAL_CREDIT_BYTES;
+        let mut credit = TrialCredit::FULL;
         loop {
             let mut loads = Vec::from_iter(self.loads.lock().clone());
             if !loads.iter().any(|(_, load)| load.needs_checks()) {
@@ -73,15 +96,10 @@ impl LaneMonitor {
             sleep(CHECK_INTERVAL).await;
             // A relay's connection carries the requests for several servers.
             loads.retain(|(server_id, _)| self.links.get_link(*server_id).get_relay_id().is_none());
-            let earned_bytes = self.answered_bytes.swap(0, Relaxed) / TRIAL_CREDIT_DIVISOR;
-            credit_bytes = MAX_TRIAL_CREDIT_BYTES.min(credit_bytes + earned_bytes as i64);
-            if !loads.iter().any(|(_, load)| load.has_current_payload()) {
-                // A client that waits only for retired connections earns no credit, so it gets one trial.
-                credit_bytes = credit_bytes.max(1);
-            }
+            credit.add_bytes(self.answered_bytes.swap(0, Relaxed), &loads);
             let now = Instant::now();
             for (kind, next_retirement_time) in &mut kinds {
-                repeat_requests(&loads, *kind, &mut credit_bytes, now);
+                repeat_requests(&loads, *kind, &mut credit, now);
                 if let Some((server_id, lane)) =
                     find_slow_lane(&loads, *kind, now).filter(|_| now >= *next_retirement_time)
                 {
@@ -104,13 +122,13 @@ impl LaneMonitor {
     }
 }
 
-fn repeat_requests(loads: &Loads, kind: LaneKind, credit_bytes: &mut i64, now: Instant) {
+fn repeat_requests(loads: &Loads, kind: LaneKind, credit: &mut TrialCredit, now: Instant) {
     let mut update_lane = |lane: &mut Lane| {
         if lane.repeat_overtaken_requests(now) {
             record_coverage("lane: connection overtaken");
-            *credit_bytes = MAX_TRIAL_CREDIT_BYTES;
-        } else if *credit_bytes > 0 {
-            *credit_bytes -= lane.start_trial() as i64;
+            *credit = TrialCredit::FULL;
+        } else {
+            credit.spend_bytes(lane.start_trial(credit.earned_bytes + credit.stalled_bytes));
         }
     };
     for (_, load) in loads {

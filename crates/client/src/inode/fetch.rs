@@ -66,8 +66,13 @@ impl Inode {
             entries.remove_consumed(self.id, range.clone());
         }
         entries.evict_excess();
+        let next_offset = get_request_window(layout, window.end - 1).end;
+        let is_stream = window.end - range.end >= PREFETCH_UNIT_BYTES && next_offset < size && !new_fetches.is_empty();
+        let next_locations = (is_stream && self.was_last_read_coded.load(Relaxed))
+            .then(|| self.find_or_insert_locations(settings, &(next_offset..next_offset + 1)));
         drop(entries);
         new_fetches.into_iter().for_each(|fetch| drop(fetch.now_or_never()));
+        next_locations.and_then(FutureExt::now_or_never);
         fetches
     }
 
@@ -77,7 +82,7 @@ impl Inode {
     fn should_fetch_whole_extents(&self, range: &Range<u64>, window: &Range<u64>) -> bool {
         let resources = &self.session.resources;
         window.end - window.start >= PREFETCH_UNIT_BYTES
-            && (range.start == 0 || window.end > range.end && self.was_last_read_coded.load(Relaxed))
+            && (range.start == 0 || window.end > range.end)
             && resources.read_cache.get_max_window_bytes() >= MAX_EXTENT_BYTES
             && resources.storage.has_recently_decoded()
     }
