@@ -62,7 +62,8 @@ use self::restarts::{
 };
 use self::stores::{
     checkpoint_that_fills_the_pool, coded_data_that_fills_the_pool, corrupting_link, externally_filled_server,
-    failure_in_a_well_filled_pool, hung_disk, unequal_servers, use_fillable_pool, use_large_pool,
+    failure_in_a_well_filled_pool, failure_in_a_well_filled_pool as failure_in_a_small_idle_pool, hung_disk,
+    unequal_servers, use_fillable_pool, use_large_pool,
 };
 use self::trims::{shrinks_of_a_shared_file, trims_after_a_client_crash};
 use crate::cluster::Cluster;
@@ -130,6 +131,11 @@ define_scenarios! {
     unequal_servers: |settings| {
         use_fillable_pool(settings);
         settings.enlarged_server_count = 2;
+    },
+    failure_in_a_small_idle_pool: |settings| {
+        use_fillable_pool(settings);
+        (settings.server_count, settings.migration.repair_delay) = (4, Some(Duration::ZERO));
+        settings.actor_counts = Default::default();
     },
     failure_in_a_well_filled_pool: |settings| {
         use_fillable_pool(settings);
