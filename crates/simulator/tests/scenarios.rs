@@ -99,7 +99,7 @@ fn missing_directory_watermark_is_detected() {
 
 #[test]
 fn missing_deduplication_is_detected() {
-    require_detection(Safeguard::Deduplication, "duplicated_requests");
+    require_detection(Safeguard::Deduplication, "fallback_after_a_lost_reply");
 }
 
 #[test]
