@@ -36,7 +36,12 @@ With members as holders, the group's own state would make the health `degraded`,
 
 ## Faults found
 
-The directed scenarios found no fault in the product.
+The new directed scenarios and the model found no fault in the product. A campaign of 5,800 random and 2,420 older
+directed seeds with coding found two:
+
+- `remove --lost` approved the removal of a holder whose fragment was needed. Restarted holders now count as failed
+  until all groups have confirmed their fragments.
+- `unequal_servers` got `ENOSPC` from a full server that had one group too many. Such a server is now rebalanced.
 
 ## Wrong guesses
 
@@ -44,4 +49,6 @@ The directed scenarios found no fault in the product.
   take 2.5 s while it waited for reports, and the simulator repeated each request after 2 s. The command waits for 5 s.
 - `discard_after_three_losses` never returned to `ok`. That is the design: three losses damage coded extents in groups
   that kept their members, and those stay damaged until they are deleted. The scenario now runs without coding.
+- `duplicated_requests` used to fail without `Deduplication` in 34 of 400 seeds, and now needed 286 s to find one. The
+  cause is not known. The test uses `fallback_after_a_lost_reply`, which fails in 12 of 12.
 - With coding, a drain also waits for reports, which hid a disabled `ReleaseRule` in `forecast_of_a_change`.
