@@ -18,15 +18,13 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::admission::{MAX_QUEUE_DELAY, WriteAdmission};
 use crate::group::LockedGroup;
 use crate::node::{CALL_TIMEOUT, HOLD_TIMEOUT, Node, create_backoff};
-use crate::peer::{OVERDUE_INTERVAL, Peer};
+use crate::peer::{MAX_FAILED_TRANSFER_COUNT, OVERDUE_INTERVAL, Peer};
 use crate::record_content::RecordContent;
 use crate::space::{Reservation, Space};
 use crate::window::Window;
 
 /// Time for which durable versions are collected for one message to a member.
 const DURABLE_NOTICE_DELAY: Duration = Duration::from_millis(20);
-/// A record that a member finds corrupt or invalid this often was not just damaged in transit.
-const MAX_REJECTION_COUNT: u32 = 3;
 
 /// A version on its way to the other members. It must be passed to [`Replicator::finish_replication`].
 #[must_use]
@@ -72,12 +70,13 @@ impl Delivery {
                     record_coverage("append: sent again");
                     let refusal = failure.ok().and_then(Result::err);
                     self.peer.log_refusal("replicate a record", self.request.fence.group, refusal);
-                    match refusal {
-                        None | Some(PeerRefusal::WrongServer) => self.peer.suspect_failure(),
-                        Some(PeerRefusal::Corrupt | PeerRefusal::Invalid) => rejection_count += 1,
-                        Some(_) => {}
+                    if matches!(refusal, None | Some(PeerRefusal::WrongServer)) {
+                        self.peer.suspect_failure();
                     }
-                    if rejection_count >= MAX_REJECTION_COUNT {
+                    // A damaged payload that is encrypted ends the connection, and gets no refusal.
+                    rejection_count +=
+                        u32::from(matches!(refusal, None | Some(PeerRefusal::Corrupt | PeerRefusal::Invalid)));
+                    if rejection_count >= MAX_FAILED_TRANSFER_COUNT {
                         complaint.get_or_insert_with(|| self.peer.start_complaint());
                     }
                     backoff.wait_for_retry().await;

@@ -27,6 +27,8 @@ pub const OVERDUE_INTERVAL: Duration = Duration::from_millis(400);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time for which a failed ping is reported, unless a later one succeeds.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(2);
+/// Number of failed transfers of payloads from which the link is reported, although pings pass.
+pub const MAX_FAILED_TRANSFER_COUNT: u32 = 3;
 /// In a small pool, a server sends records over about this many connections in all.
 ///
 /// TCP divides a congested link among connections, and the records, two thirds of a server's input, compete with the
@@ -65,6 +67,22 @@ struct Health {
     has_replied: bool,
     /// The number of [`Complaint`]s.
     complaint_count: usize,
+    /// The time of the last failed fetch, and the number of those that were within [`FAILURE_LIFETIME`] of each other.
+    failed_fetches: Option<(Instant, u32)>,
+}
+
+impl Health {
+    fn count_recent_failed_fetches(&self) -> u32 {
+        self.failed_fetches.filter(|(time, _)| time.elapsed() < FAILURE_LIFETIME).map_or(0, |(_, count)| count)
+    }
+
+    fn record_failed_fetch(&mut self) {
+        self.failed_fetches = Some((Instant::now(), self.count_recent_failed_fetches().saturating_add(1)));
+    }
+
+    fn has_complaint(&self) -> bool {
+        self.complaint_count > 0 || self.count_recent_failed_fetches() >= MAX_FAILED_TRANSFER_COUNT
+    }
 }
 
 /// While it exists, heartbeats report the peer as unreachable, although it answers pings.
@@ -83,6 +101,11 @@ impl Peer {
         epochfs_runtime::record_coverage("peer: reported for repeated refusals");
         self.health.lock().complaint_count += 1;
         Complaint(self.clone())
+    }
+
+    /// Counts a fetch whose reply was lost or damaged in transit. While those recur, heartbeats report the peer.
+    pub fn record_failed_fetch(&self) {
+        self.health.lock().record_failed_fetch();
     }
 
     /// Logs that `operation` has failed on this peer.
@@ -189,8 +212,7 @@ impl Peer {
     pub fn take_report(&self) -> (Option<PeerFailure>, Option<PeerLatency>) {
         let mut health = self.health.lock();
         let failure = health.failure.filter(|(time, _)| time.elapsed() < FAILURE_LIFETIME);
-        let complaint =
-            (health.complaint_count > 0).then_some(PeerFailure { server_id: self.server_id, is_refused: false });
+        let complaint = health.has_complaint().then_some(PeerFailure { server_id: self.server_id, is_refused: false });
         let has_replied = std::mem::take(&mut health.has_replied);
         let latency =
             health.latency.take().map(|latency| PeerLatency { server_id: self.server_id, latency, has_replied });
@@ -263,5 +285,23 @@ impl Peers {
     pub fn get_other_members(&self, configuration: &Configuration) -> Option<[Arc<Peer>; 2]> {
         let mut others = configuration.members.iter().filter(|member| member.server_id != self.own_server_id);
         Some([self.get_peer(others.next()?.server_id)?, self.get_peer(others.next()?.server_id)?])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn link_is_reported_only_while_failed_fetches_recur() {
+        let (mut health, mut results) = (Health::default(), Vec::new());
+        for delay_seconds in [0, 1, 2, 1, 1, 1] {
+            tokio::time::advance(Duration::from_secs(delay_seconds)).await;
+            health.record_failed_fetch();
+            results.push(health.has_complaint());
+        }
+        assert_eq!(results, [false, false, false, false, true, true]);
+        tokio::time::advance(FAILURE_LIFETIME).await;
+        assert!(!health.has_complaint());
     }
 }

@@ -153,8 +153,18 @@ impl Fetcher {
         let request = FetchExtents { fence: source.get_fence(), extents, purpose };
         let call = source.peer.transfer.start_call(&request, Payload::default());
         let reply = source.peer.receive_watched(call, DISK_CALL_TIMEOUT).await;
-        let Reply { response, payload } = source.check_reply("fetch extents", reply.map(Ok))?;
-        let verified = response.and_then(|fetched| verify_fetched_extents(fetched, attach_permit(payload, permit)));
+        // A tail has one source, so a link that damages payloads would keep its group sealed.
+        let record_link_failure = |_: &PeerRefusal| {
+            if purpose == FetchPurpose::Foreground {
+                record_coverage("transfer: reply lost or damaged in transit");
+                source.peer.record_failed_fetch();
+            }
+        };
+        let Reply { response, payload } =
+            source.check_reply("fetch extents", reply.map(Ok)).inspect_err(record_link_failure)?;
+        let verified = response.and_then(|fetched| {
+            verify_fetched_extents(fetched, attach_permit(payload, permit)).inspect_err(record_link_failure)
+        });
         source.check_reply("fetch extents", Some(verified))
     }
 
