@@ -259,14 +259,16 @@ impl File {
         .await
     }
 
+    /// Returns the current size, if the file was opened under a lease of its directory that still covers it.
+    pub fn find_leased_size(&self) -> Option<u64> {
+        let session = self.deferred_open.as_ref().map(|_| &self.session_handle.session)?;
+        Some(session.read_directory_cache(|cache, now| cache.find_attributes(self.inode.id, now))?.size)
+    }
+
     /// Returns the current size.
     pub async fn get_size(&self) -> Result<u64, Error> {
-        let session = &self.session_handle.session;
-        if self.deferred_open.is_some()
-            && let Some(attributes) =
-                session.read_directory_cache(|cache, now| cache.find_attributes(self.inode.id, now))
-        {
-            return Ok(attributes.size);
+        if let Some(size) = self.find_leased_size() {
+            return Ok(size);
         }
         self.acquire_handle().await?.get_size().await
     }

@@ -217,20 +217,26 @@ impl Client {
         } else if self.defer_removal(&entry, user.as_ref()).await? {
             Ok(())
         } else {
-            self.mutate(Operation::Unlink(entry, user)).await
+            let result = self.mutate(Operation::Unlink(entry, user)).await;
+            if let Some(session) = self.find_session() {
+                session.directories.removals.lock().finish_removal(get_boot_time());
+            }
+            result
         }
     }
 
     /// Returns whether `entry` was removed under a removal lease.
     async fn defer_removal(&self, entry: &EntryName, user: Option<&User>) -> Result<bool, Error> {
         let (session, parent_id) = (self.get_session().await?.session, entry.parent_id);
-        let is_in_series = session.directories.removals.lock().extend_series(get_boot_time());
-        if !is_in_series || !session.directories.cache.lock().contains_file(entry) {
+        session.directories.removals.lock().begin_removal(get_boot_time());
+        let is_worthwhile =
+            |has_subdirectories| session.directories.removals.lock().is_lease_worthwhile(has_subdirectories);
+        if !is_worthwhile(false) || !session.directories.cache.lock().contains_file(entry) {
             return Ok(false);
         }
         // This renews an expired lease, and reads the directory's times after a removal that was not deferred.
         self.get_attributes(parent_id).await?;
-        if self.find_leased_attributes(parent_id).is_some() {
+        if self.find_leased_attributes(parent_id).is_some_and(|directory| is_worthwhile(directory.link_count > 2)) {
             session.acquire_removal_lease(parent_id).await;
         }
         Ok(session.try_defer_removal(entry, user))

@@ -11,6 +11,8 @@ use epochfs_protocol::metadata::{InodeId, MAX_REMOVAL_BATCH_COUNT, Removal};
 const IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 /// A lease costs two commits, so the first removals of a series go without one.
 const MIN_SERIES_LENGTH: u64 = 3;
+/// The same for a directory with subdirectories, all of whose paths would wait if this client failed.
+const MIN_PARENT_SERIES_LENGTH: u64 = 32;
 /// With this many queued removals, the next one waits for their commit.
 const MAX_QUEUE_LENGTH: usize = 4 * MAX_REMOVAL_BATCH_COUNT;
 
@@ -34,11 +36,20 @@ pub(crate) struct RemovalQueue {
 }
 
 impl RemovalQueue {
-    /// Records the start of any `unlink`, and returns whether deferring it is worth a lease.
-    pub fn extend_series(&mut self, now: Duration) -> bool {
+    /// Records the start of any `unlink`.
+    pub fn begin_removal(&mut self, now: Duration) {
         let is_continued = now < std::mem::replace(&mut self.last_removal_time, now) + IDLE_TIMEOUT;
         self.series_length = if is_continued { self.series_length + 1 } else { 1 };
-        self.series_length >= MIN_SERIES_LENGTH
+    }
+
+    /// Records the end of an `unlink` that was not deferred. A slow commit does not end the series.
+    pub fn finish_removal(&mut self, now: Duration) {
+        self.last_removal_time = now;
+    }
+
+    /// Returns whether the series is worth the lease of a directory.
+    pub fn is_lease_worthwhile(&self, has_subdirectories: bool) -> bool {
+        self.series_length >= if has_subdirectories { MIN_PARENT_SERIES_LENGTH } else { MIN_SERIES_LENGTH }
     }
 
     /// Returns whether the caller must request the lease.
@@ -76,7 +87,7 @@ impl RemovalQueue {
     pub fn try_push(&mut self, removal: Removal, now: Duration) -> bool {
         match self.leases.get_mut(&removal.entry.parent_id) {
             Some(LeaseState::Held { last_use_time }) if self.uncommitted.len() < MAX_QUEUE_LENGTH => {
-                *last_use_time = now;
+                (*last_use_time, self.last_removal_time) = (now, now);
                 self.uncommitted.push_back(removal);
                 true
             }
@@ -140,6 +151,19 @@ mod tests {
         let mut queue = acquire_lease();
         assert!(!queue.begin_return_if_due(DIRECTORY, NOW) && queue.begin_return_if_due(DIRECTORY, NOW + IDLE_TIMEOUT));
         assert!(!queue.try_push(build_removal(0), NOW + IDLE_TIMEOUT));
+    }
+
+    #[test]
+    fn series_continues_during_slow_commits_and_ends_when_idle() {
+        let (mut queue, mut now) = (RemovalQueue::default(), NOW);
+        for _ in 0..MIN_SERIES_LENGTH {
+            queue.begin_removal(now);
+            now += 2 * IDLE_TIMEOUT;
+            queue.finish_removal(now);
+        }
+        assert!(queue.is_lease_worthwhile(false) && !queue.is_lease_worthwhile(true));
+        queue.begin_removal(now + IDLE_TIMEOUT);
+        assert!(!queue.is_lease_worthwhile(false));
     }
 
     #[test]

@@ -106,7 +106,7 @@ impl MountState {
     pub async fn raise_kernel_size(&self, file: &File, kernel_size: &KernelSize, size: u64) {
         let has_grown = size > kernel_size.get_lower_bound();
         // Without a lease, a delayed `setattr` reply may have lowered the size again.
-        if size == 0 || (!has_grown && file.is_cacheable()) {
+        if size == 0 || (!has_grown && (file.is_cacheable() || file.find_leased_size() == Some(size))) {
             return;
         }
         if has_grown && kernel_size.has_cached_pages() {
