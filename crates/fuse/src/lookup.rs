@@ -20,7 +20,7 @@ impl MountState {
         name: &[u8],
         caller: Caller,
     ) -> Result<KernelAttributes, Errno> {
-        // Inspecting the caller costs more than a lookup under a lease.
+        // Reading the caller's path costs more than a lookup under a lease.
         let leased_entry = self.find_leased_entry(parent_id, name, caller.thread_id);
         let call = leased_entry.is_none().then(|| self.inspector.find_path_call(caller.thread_id)).flatten();
         let result = match leased_entry {
@@ -40,12 +40,18 @@ impl MountState {
         Ok(self.publish_attributes(&attributes))
     }
 
-    /// Returns the result of a lookup that needs neither a request nor the caller's system call.
+    /// Returns the result of a lookup that needs neither a request nor the caller's path.
     fn find_leased_entry(&self, parent_id: InodeId, name: &[u8], thread_id: u32) -> Option<Option<Attributes>> {
         if self.paths.has_results(thread_id) || self.deferred_creates.contains_name(parent_id, name) {
             return None;
         }
         let Some(attributes) = self.client.find_leased_entry(parent_id, name)? else { return Some(None) };
+        // The mount's first create ends the lease. The others would then look their names up under the directory's lock.
+        if attributes.file_type == FileType::Directory
+            && self.inspector.find_system_call(thread_id).is_some_and(|call| call.is_creating_open())
+        {
+            return None;
+        }
         let kernel_entry = self.kernel_inodes.find_entry(INodeNo(attributes.inode_id.0));
         if kernel_entry.is_some_and(|entry| entry.parent_id != parent_id) {
             return None;
