@@ -28,7 +28,7 @@ three mutations, the release of the handle, runs in the background.
 | Option | Outcome |
 |---|---|
 | Let the kernel cache directory names for a second | Rejected: `mv output output.old; mkdir output` on one node would silently misplace another node's files |
-| Directory leases with recall | Not built. They would also remove the last lookup, but a paused client would then block renames |
+| Directory leases with recall | Not built at first, because a paused client would block renames. See [directory-leases.md](directory-leases.md) |
 | Let the kernel keep a regular file's attributes for 10 ms after a lookup | Built, and removed before it was committed. Of two concurrent lookups the kernel keeps the reply that it processes first, so `stat` could miss a returned write. Directories and links do use it |
 | Answer the negative lookup of an `O_CREAT` without asking | Rejected: the mount cannot tell the last component from one inside a symbolic link's target |
 | Read the path from the caller's memory, and look up the rest at once | Chosen. The result is read after the call started, so nothing is stale. It costs two system calls per lookup |
