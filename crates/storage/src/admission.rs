@@ -62,7 +62,8 @@ pub struct WriteAdmission {
 
 impl WriteAdmission {
     pub fn new(node: &Arc<Node>, sync_latency: Duration) -> Self {
-        Self { node: node.clone(), write_window: Window::new(MIN_CONCURRENT_WRITES, sync_latency) }
+        let min_write_count = MIN_CONCURRENT_WRITES.max(node.groups.store.list_directories().len());
+        Self { node: node.clone(), write_window: Window::new(min_write_count, sync_latency) }
     }
 
     /// Waits until a write of `bytes`, which a client sent with `fence`, may be ordered.

@@ -53,6 +53,7 @@ impl HeartbeatSender {
 
     fn create_heartbeat(&self, stall: Option<StoreStall>) -> Heartbeat {
         let (usage, metrics) = (self.node.groups.store.get_usage(), &self.node.metrics);
+        metrics.update_directories(&self.node.groups.store.list_directories());
         metrics.capacity_bytes.set(usage.capacity_bytes as i64);
         metrics.stored_bytes.set(usage.stored_bytes as i64);
         metrics.fragment_bytes.set(usage.fragment_bytes as i64);

@@ -25,6 +25,8 @@ use crate::window::Window;
 
 /// Time for which the payloads of puts may wait in the disk's queue. Each journal write waits behind them.
 const MAX_PUT_QUEUE_DELAY: Duration = Duration::from_millis(20);
+/// Puts in flight for each data directory, so that none is idle between two writes.
+const MIN_PUTS_PER_DIRECTORY: usize = 3;
 /// Limit on the fragments of one request that are verified at the same time.
 const MAX_CONCURRENT_CHECKS: usize = 8;
 
@@ -40,11 +42,12 @@ pub struct Holder {
 
 impl Holder {
     pub fn new(node: &Arc<Node>, space: &Arc<Space>, read_budget: Arc<Semaphore>, sync_latency: Duration) -> Arc<Self> {
+        let directory_count = node.groups.store.list_directories().len();
         Arc::new(Self {
             node: node.clone(),
             space: space.clone(),
             read_budget,
-            put_window: Window::new(MIN_CONCURRENT_WRITES, sync_latency),
+            put_window: Window::new(MIN_CONCURRENT_WRITES.max(MIN_PUTS_PER_DIRECTORY * directory_count), sync_latency),
         })
     }
 

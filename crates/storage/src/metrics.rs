@@ -1,6 +1,10 @@
 //! The counters and gauges that a storage server exports and reports in its heartbeats.
 
+use std::sync::atomic::AtomicU64;
+
+use epochfs_store::DirectoryStatistics;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -14,6 +18,9 @@ macro_rules! create_metric {
         $kind::default()
     };
 }
+
+/// One counter for each data directory. The label is the directory's index in the configuration.
+type DirectoryCounters = Family<[(&'static str, u64); 1], Counter<f64, AtomicU64>>;
 
 macro_rules! define_metrics {
     ($($name:ident: $kind:ident = $help:literal,)*) => {
@@ -43,6 +50,11 @@ define_metrics! {
     capacity_bytes: Gauge = "Bytes of file data that the store can hold",
     stored_bytes: Gauge = "Bytes of file data in the store",
     available_bytes: Gauge = "Bytes of new file data that the store can accept",
+    directory_written_bytes: DirectoryCounters = "Bytes of file data written to a data directory",
+    directory_writes: DirectoryCounters = "Writes of file data to a data directory",
+    directory_write_seconds: DirectoryCounters = "Sum of the latencies of those writes",
+    directory_syncs: DirectoryCounters = "Syncs of file data in a data directory",
+    directory_sync_seconds: DirectoryCounters = "Sum of the latencies of those syncs",
     client_written_bytes: Counter = "Bytes accepted from clients as a primary",
     client_read_bytes: Counter = "Bytes returned to clients",
     write_duration_seconds: Histogram = "Time from the receipt of a replicated write or a commit until it is saved",
@@ -64,4 +76,21 @@ define_metrics! {
     failed_conversions: Counter = "Attempts to convert a coded extent that have failed",
     corrupt_extents: Counter = "Extents that failed their checksums",
     repaired_extents: Counter = "Corrupt extents that were replaced with a valid copy, or are no longer stored",
+}
+
+impl Metrics {
+    pub fn update_directories(&self, directories: &[DirectoryStatistics]) {
+        for (index, statistics) in (0..).zip(directories) {
+            for (counters, total) in [
+                (&self.directory_written_bytes, statistics.written_bytes as f64),
+                (&self.directory_writes, statistics.write_count as f64),
+                (&self.directory_write_seconds, statistics.write_time.as_secs_f64()),
+                (&self.directory_syncs, statistics.sync_count as f64),
+                (&self.directory_sync_seconds, statistics.sync_time.as_secs_f64()),
+            ] {
+                let counter = counters.get_or_create(&[("directory", index)]);
+                counter.inc_by((total - counter.get()).max(0.0));
+            }
+        }
+    }
 }

@@ -17,6 +17,11 @@ pub(crate) const MIN_GARBAGE_DIVISOR: u64 = 32;
 /// A payload goes to the first lane whose backlog is below this, so that light load keeps few files dirty.
 const LANE_BACKLOG_BYTES: u64 = 1 << 20;
 
+/// A payload leaves its scheduled directory only for one whose queue is this much shorter.
+const MIN_DIVERSION_BYTES: u64 = 256 << 10;
+/// The first directory's queue counts this many times, because every journal write waits behind it.
+const JOURNAL_BACKLOG_FACTOR: u64 = 2;
+
 /// The class of payloads that a lane takes, and how it writes them. Compacted payloads share the lanes of copied ones.
 const LANE_KINDS: [(PayloadClass, IoMode); 6] = [
     (PayloadClass::New, IoMode::Buffered),
@@ -88,6 +93,8 @@ struct Directory {
     /// Free segments, with their file lengths.
     pool: Vec<(SegmentId, u64)>,
     pool_bytes: u64,
+    /// Sum of `queued_bytes` of its lanes.
+    queued_bytes: u64,
     /// Advances with each payload, inversely to the free space. The lowest directory takes the next payload.
     virtual_time: f64,
 }
@@ -140,9 +147,11 @@ impl Allocator {
         let create_state = |(segment, length): &(Arc<Segment>, u64)| {
             (segment.id, SegmentState { segment: Arc::downgrade(segment), used_bytes: *length, reused_bytes: 0 })
         };
-        let lane_kinds = files.disks.iter().flat_map(|_| LANE_KINDS);
-        let create_lane = |(class, mode)| {
-            let stream = if class == PayloadClass::Fragment { Stream::Fragments } else { Stream::Records };
+        let lane_kinds =
+            (0..files.disks.len()).flat_map(|directory_index| LANE_KINDS.map(|kind| (directory_index, kind)));
+        let create_lane = |(directory_index, (class, mode))| {
+            let stream =
+                if class == PayloadClass::Fragment { Stream::Fragments { directory_index } } else { Stream::Records };
             Lane { mode, stream, open_segment: None, queue: VecDeque::new(), queued_bytes: 0 }
         };
         Self {
@@ -238,10 +247,8 @@ impl Allocator {
 
     /// Records the free space that each directory's file system has reported.
     pub fn set_file_system_bytes(&mut self, available_bytes: &[u64]) {
-        let lanes_by_directory = self.lanes.chunks(LANE_KINDS.len() * self.geometry.writer_count);
-        for ((directory, lanes), &bytes) in self.directories.iter_mut().zip(lanes_by_directory).zip(available_bytes) {
-            let queued_bytes: u64 = lanes.iter().map(|lane| lane.queued_bytes).sum();
-            directory.file_system_bytes = bytes.min(1 << 56) as i64 - queued_bytes as i64;
+        for (directory, &bytes) in self.directories.iter_mut().zip(available_bytes) {
+            directory.file_system_bytes = bytes.min(1 << 56) as i64 - directory.queued_bytes as i64;
         }
     }
 
@@ -265,6 +272,7 @@ impl Allocator {
         self.allocation_count += 1;
         state.used_bytes += length;
         self.used_bytes += length;
+        self.directories[directory_index].queued_bytes += length;
         self.directories[directory_index].file_system_bytes -= length as i64;
         segment.unwritten_payloads.lock().push_back((segment_offset, payload));
         let lane = &mut self.lanes[lane_index];
@@ -279,10 +287,26 @@ impl Allocator {
         let lane = &mut self.lanes[lane_index];
         lane.queue.drain(..payload_count);
         lane.queued_bytes -= written_bytes;
+        self.directories[lane_index / (LANE_KINDS.len() * self.geometry.writer_count)].queued_bytes -= written_bytes;
+    }
+
+    /// Returns the scheduled directory, or one with a shorter queue and similar space. A slow disk thus gets fewer bytes.
+    fn select_directory(&mut self, length: u64) -> usize {
+        let scheduled_index = self.schedule_directory(length);
+        let min_free_bytes =
+            (self.directories[scheduled_index].get_free_bytes() / 2).max(self.geometry.reserve_bytes + length);
+        let get_backlog = |index: &usize| {
+            self.directories[*index].queued_bytes * if *index == 0 { JOURNAL_BACKLOG_FACTOR } else { 1 }
+        };
+        let alternatives = (0..self.directories.len())
+            .rev()
+            .filter(|index| self.directories[*index].get_free_bytes() >= min_free_bytes);
+        let is_shorter = |index: &usize| get_backlog(index) + MIN_DIVERSION_BYTES <= get_backlog(&scheduled_index);
+        alternatives.min_by_key(get_backlog).filter(is_shorter).unwrap_or(scheduled_index)
     }
 
     /// Spreads payloads in proportion to the free space, so that all directories become full together.
-    fn select_directory(&mut self, length: u64) -> usize {
+    fn schedule_directory(&mut self, length: u64) -> usize {
         let get_next_time =
             |directory: &Directory| directory.virtual_time + length as f64 / (directory.get_free_bytes() + 1) as f64;
         let (directory_index, next_time) = (self.directories.iter().map(get_next_time).enumerate())

@@ -84,7 +84,8 @@ impl<M: GroupMetadata> Store<M> {
             (Fragment::new(location), position, lane_index)
         };
         log.lane_signals[lane_index].notify_one();
-        let mut receiver = log.synced_fragment_position.subscribe();
+        let directory_index = usize::from(fragment.get_location().segment.id.directory_index);
+        let mut receiver = log.synced_fragment_positions[directory_index].subscribe();
         tokio::select! {
             biased;
             _ = receiver.wait_for(|synced_position| *synced_position >= position) => Ok(WrittenFragment(fragment)),

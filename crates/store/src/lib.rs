@@ -37,7 +37,7 @@ pub use error::StoreError;
 pub use extent::{ExtentContent, NewExtent, PayloadLocation, StoredExtent};
 pub use fragment_access::{FragmentError, FragmentInfo, InventoryMark, WrittenFragment};
 pub use group::{GroupGuard, GroupMetadata};
-pub use log::LogPosition;
+pub use log::{DirectoryStatistics, LogPosition};
 pub use options::StoreOptions;
 pub use record::Operation;
 pub use stall::{Stall, StallDetector};

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_runtime::{Disk, DiskFile};
@@ -21,13 +22,38 @@ use crate::{Operation, StoreError, StoredExtent};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LogPosition(pub u64);
 
-/// A sequence of payloads that are synced in order. Neither stream waits for the other.
+/// A sequence of payloads that are synced in order. No stream waits for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stream {
     /// Payloads that have their record's position. Each one delays all later records.
     Records,
-    /// New fragments. Their records are appended only after they are synced, so they delay no other record.
-    Fragments,
+    /// One directory's new fragments. Their records are appended only after they are synced, so they delay no other.
+    Fragments { directory_index: usize },
+}
+
+impl Stream {
+    /// Returns an index up to the number of directories.
+    pub fn to_index(self) -> usize {
+        match self {
+            Self::Records => 0,
+            Self::Fragments { directory_index } => directory_index + 1,
+        }
+    }
+}
+
+/// The writes and syncs of one directory's segments, since the store was opened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DirectoryStatistics {
+    /// Bytes of all writes.
+    pub written_bytes: u64,
+    /// Number of writes.
+    pub write_count: u64,
+    /// Sum of their latencies.
+    pub write_time: Duration,
+    /// Number of syncs.
+    pub sync_count: u64,
+    /// Sum of their latencies.
+    pub sync_time: Duration,
 }
 
 /// A segment with unsynced writes.
@@ -35,7 +61,7 @@ pub(crate) struct DirtySegment {
     pub file: Arc<dyn DiskFile>,
     /// Whether its directory needs a sync too.
     pub is_created: bool,
-    /// Stops the other stream from reusing the segment before its name is durable.
+    /// Stops another stream from reusing the segment before its name is durable.
     pub segment: Arc<Segment>,
 }
 
@@ -44,10 +70,11 @@ pub(crate) struct LogState {
     pub last_position: u64,
     /// The encoded records that are not yet in the journal. The last one has `last_position`.
     pub records: VecDeque<Vec<u8>>,
-    /// The last position of [`Stream::Fragments`].
+    /// The last position of any [`Stream::Fragments`]. They share one counter.
     pub last_fragment_position: u64,
     /// By [`Stream`].
-    pub dirty_segments: [BTreeMap<SegmentId, DirtySegment>; 2],
+    pub dirty_segments: Vec<BTreeMap<SegmentId, DirtySegment>>,
+    pub directory_statistics: Vec<DirectoryStatistics>,
     pub server_record: Vec<u8>,
     failure: Option<StoreError>,
     is_closed: bool,
@@ -58,7 +85,7 @@ impl LogState {
     pub fn get_written_position(&self, stream: Stream) -> u64 {
         let last_position = match stream {
             Stream::Records => self.last_position,
-            Stream::Fragments => self.last_fragment_position,
+            Stream::Fragments { .. } => self.last_fragment_position,
         };
         let first_payloads =
             self.allocator.lanes.iter().filter(|lane| lane.stream == stream).filter_map(|lane| lane.queue.front());
@@ -103,9 +130,9 @@ pub(crate) struct Log {
     /// One for each lane, notified when it has a payload to write.
     pub lane_signals: Vec<Notify>,
     /// By [`Stream`], notified when its written position may have advanced.
-    sync_signals: [Notify; 2],
-    /// The position up to which [`Stream::Fragments`] is synced.
-    pub synced_fragment_position: watch::Sender<u64>,
+    sync_signals: Vec<Notify>,
+    /// For each directory, the position up to which its fragments are synced.
+    pub synced_fragment_positions: Vec<watch::Sender<u64>>,
     /// Notified when compaction may have new work.
     pub compaction_signal: Notify,
     /// Notified when the pool may exceed its limit.
@@ -122,12 +149,14 @@ impl Log {
         server_record: Vec<u8>,
     ) -> Self {
         let lane_signals = allocator.lanes.iter().map(|_| Notify::new()).collect();
+        let directory_count = files.disks.len();
         let state = LogState {
             allocator,
             last_position: synced_position,
             records: VecDeque::new(),
             last_fragment_position: 0,
-            dirty_segments: Default::default(),
+            dirty_segments: (0..=directory_count).map(|_| BTreeMap::new()).collect(),
+            directory_statistics: vec![DirectoryStatistics::default(); directory_count],
             server_record,
             failure: None,
             is_closed: false,
@@ -137,8 +166,8 @@ impl Log {
             files,
             state: Mutex::new(state),
             lane_signals,
-            sync_signals: Default::default(),
-            synced_fragment_position: watch::Sender::new(0),
+            sync_signals: (0..=directory_count).map(|_| Notify::new()).collect(),
+            synced_fragment_positions: (0..directory_count).map(|_| watch::Sender::new(0)).collect(),
             compaction_signal: Notify::new(),
             pool_signal: Notify::new(),
             progress: watch::Sender::new(Progress { synced_position, failure: None }),
@@ -146,7 +175,7 @@ impl Log {
     }
 
     pub fn get_sync_signal(&self, stream: Stream) -> &Notify {
-        &self.sync_signals[stream as usize]
+        &self.sync_signals[stream.to_index()]
     }
 
     /// Appends a commit, and returns its operations with the locations of their payloads.

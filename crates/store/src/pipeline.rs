@@ -59,7 +59,12 @@ async fn run_sync(
     sync: impl FnOnce() -> Result<(), StoreError> + Send + 'static,
 ) -> Result<(), StoreError> {
     let _operation = log.files.activity.start_operation(directory_index, OperationKind::Sync);
-    run_disk_operation(log, 0, sync).await
+    let start_time = Instant::now();
+    run_disk_operation(log, 0, sync).await?;
+    let statistics = &mut log.state.lock().directory_statistics[directory_index];
+    statistics.sync_count += 1;
+    statistics.sync_time += start_time.elapsed();
+    Ok(())
 }
 
 /// Like [`run_disk_operation`], but repeats `operation` for as long as it finds the file system full.
@@ -127,12 +132,17 @@ fn write_batch(log: &Log, lane_index: usize) -> Result<bool, StoreError> {
         let page_end = end_offset.next_multiple_of(DIRECT_ALIGNMENT_BYTES as u64).min(reused_bytes);
         buffers.push(IoSlice::new(&[0; DIRECT_ALIGNMENT_BYTES][..(page_end - end_offset) as usize]));
     }
+    let start_time = Instant::now();
     log.files.check_io("write", segment.id, file.write_at(offset.into(), &mut buffers))?;
     segment.unwritten_payloads.lock().drain(..payloads.len());
 
     let mut state = log.state.lock();
+    let statistics = &mut state.directory_statistics[usize::from(segment.id.directory_index)];
+    statistics.written_bytes += written_bytes;
+    statistics.write_count += 1;
+    statistics.write_time += start_time.elapsed();
     let is_created = offset == 0 && reused_bytes == 0;
-    let entry = state.dirty_segments[stream as usize].entry(segment.id);
+    let entry = state.dirty_segments[stream.to_index()].entry(segment.id);
     entry.or_insert(DirtySegment { file, is_created, segment }).is_created |= is_created;
     state.allocator.finish_write(lane_index, payloads.len(), written_bytes);
     drop(state);
@@ -154,7 +164,7 @@ pub(crate) async fn sync_payloads(
             if written_position == *synced_position.borrow() {
                 continue;
             }
-            (written_position, std::mem::take(&mut state.dirty_segments[stream as usize]))
+            (written_position, std::mem::take(&mut state.dirty_segments[stream.to_index()]))
         };
         let created_segments = dirty_segments.iter().filter(|(_, dirty)| dirty.is_created);
         let directory_indexes: BTreeSet<_> = created_segments.map(|(id, _)| usize::from(id.directory_index)).collect();

@@ -16,7 +16,7 @@ use crate::compaction::compact_segments;
 use crate::fragment::FragmentEvents;
 use crate::group::GroupTable;
 use crate::label::raise_format_version;
-use crate::log::{Log, Stream};
+use crate::log::{DirectoryStatistics, Log, Stream};
 use crate::recovery::{RecoveredStore, recover_store};
 use crate::segment::IoMode;
 use crate::snapshot::{SnapshotTrigger, take_snapshots};
@@ -70,10 +70,6 @@ impl<M: GroupMetadata> Store<M> {
         let payload_position = watch::Sender::new(log.get_synced_position());
         let mut tasks = vec![
             spawn_stage(log, pipeline::sync_payloads(log.clone(), Stream::Records, payload_position.clone())),
-            spawn_stage(
-                log,
-                pipeline::sync_payloads(log.clone(), Stream::Fragments, log.synced_fragment_position.clone()),
-            ),
             spawn_stage(log, pipeline::write_journal(log.clone(), journal.clone(), trigger, payload_position)),
             spawn_stage(log, pipeline::free_segments(shared.clone())),
             spawn_stage(log, pipeline::trim_pool(log.clone())),
@@ -84,6 +80,10 @@ impl<M: GroupMetadata> Store<M> {
         tasks.extend(
             (0..log.lane_signals.len()).map(|index| spawn_stage(log, pipeline::write_payloads(log.clone(), index))),
         );
+        tasks.extend(log.synced_fragment_positions.iter().enumerate().map(|(directory_index, position)| {
+            let stream = Stream::Fragments { directory_index };
+            spawn_stage(log, pipeline::sync_payloads(log.clone(), stream, position.clone()))
+        }));
         Ok(Self { shared, _tasks: tasks.into() })
     }
 
@@ -196,6 +196,11 @@ impl<M: GroupMetadata> Store<M> {
     /// Returns the capacity and its use, in constant time.
     pub fn get_usage(&self) -> Usage {
         self.shared.log.state.lock().allocator.get_usage()
+    }
+
+    /// Returns the counters of each directory, in the order of [`Self::open`].
+    pub fn list_directories(&self) -> Vec<DirectoryStatistics> {
+        self.shared.log.state.lock().directory_statistics.clone()
     }
 
     /// Returns a detector of disk operations that hang, and of commits that do not fit.

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_runtime::{Disk, DiskFaults, MemoryDisk};
+use epochfs_runtime::{Disk, DiskFaults, MemoryDisk, ThrottledDisk};
 use epochfs_store::{FragmentError, Store, StoreError, StoreOptions};
 use epochfs_types::{DataId, FragmentKey, GroupIndex, RequestId, SessionId, compute_checksums};
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -150,6 +151,18 @@ fn fragments_that_an_old_directory_lacks_are_corrupt_from_the_start() {
         assert!(reported_validity.values().any(|is_valid| !is_valid));
         assert_eq!(reported_validity, read_fragments(&store).await);
     });
+}
+
+#[tokio::test]
+async fn slow_directory_gets_less_than_its_share_of_the_space() {
+    let disks = ["fast", "slow"].map(|name| Arc::new(MemoryDisk::new(name, 256 * MIB)) as Arc<dyn Disk>);
+    let slow_disk = Arc::new(ThrottledDisk::new(disks[1].clone(), (512 * KIB).try_into().unwrap()));
+    let store = &Store::open(vec![disks[0].clone(), slow_disk], StoreOptions::default()).await.unwrap();
+    let put_number = |number| async move { put_fragment(store, create_key(number)).await.unwrap() };
+    stream::iter((39..8000).step_by(40)).for_each_concurrent(6, put_number).await;
+    let directories = store.list_directories();
+    assert!(directories[0].written_bytes > 3 * directories[1].written_bytes, "{directories:?}");
+    assert!(directories[1].write_count > 0 && directories[1].sync_count > 0, "{directories:?}");
 }
 
 /// For each fragment whose last operation is durable, whether it must be present.
