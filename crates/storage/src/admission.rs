@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::fair_queue::Origin;
 use crate::node::Node;
 use crate::peer::Peer;
+use crate::replicated_share::ReplicatedShare;
 use crate::window::{Window, WindowPermit};
 
 /// Time for which ordered writes may wait for the members' disks.
@@ -67,7 +68,13 @@ impl WriteAdmission {
     }
 
     /// Waits until a write of `bytes`, which a client sent with `fence`, may be ordered.
-    pub async fn acquire_write_permit(&self, group: GroupIndex, bytes: u64, fence: &Fence) -> Option<WindowPermit> {
+    pub async fn acquire_write_permit(
+        &self,
+        group: GroupIndex,
+        bytes: u64,
+        fence: &Fence,
+        share: &ReplicatedShare,
+    ) -> Option<WindowPermit> {
         if bytes <= MAX_UNQUEUED_BYTES {
             return None;
         }
@@ -77,6 +84,7 @@ impl WriteAdmission {
             configuration_epoch: self.node.groups.lock(group).get_phase().epoch,
         };
         let permit = self.write_window.acquire_permit(bytes, get_origin).await;
+        share.wait_for_turn(bytes, self.write_window.count_waiting_sessions()).await;
         let Some(peer) = self.find_lagging_member(group) else { return Some(permit) };
         record_coverage("write: waited for a lagging member");
         drop(permit);

@@ -71,6 +71,14 @@ impl FairQueue {
         key
     }
 
+    pub fn get_virtual_time(&self) -> u64 {
+        self.virtual_time
+    }
+
+    pub fn count_sessions(&self) -> usize {
+        self.schedule.len()
+    }
+
     pub fn get_next_key(&self) -> Option<WaiterKey> {
         self.get_next_waiter().map(|(key, _)| *key)
     }

@@ -37,7 +37,7 @@ pub struct Holder {
     /// Shared with the reads of extents.
     read_budget: Arc<Semaphore>,
     /// The fragments whose payloads are not synced yet.
-    put_window: Window,
+    pub put_window: Window,
 }
 
 impl Holder {

@@ -35,6 +35,7 @@ mod read;
 mod record_content;
 mod relay;
 mod repair;
+mod replicated_share;
 mod retention;
 mod scrub;
 mod server;

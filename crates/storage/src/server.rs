@@ -80,10 +80,10 @@ impl Server {
         let repairer = Repairer::new(&node, &deleter, &fetcher);
         let unrepairable_reporter = UnrepairableReporter::new(&node, &fetcher, &repairer);
         let transfer_source = TransferSource::new(&node, &repairer, budget_bytes / 2);
-        let writer = Writer::new(&node, &space, &replicator, &end_offsets, budget_bytes);
         let confirmer = Confirmer::new(&node);
         let reader = Reader::new(&node, &fetcher, &repairer, &confirmer, read_budget.clone());
         let holder = Holder::new(&node, &space, read_budget, sync_latency);
+        let writer = Writer::new(&node, &space, &replicator, &end_offsets, &holder.put_window, budget_bytes);
         let relay = Relay::new(&node, budget_bytes / 2);
         let stager = Stager::new(&node, &deleter, &fetcher, &repairer);
         let coordinator = Coordinator::new(&node, &repairer, &stager);

@@ -73,7 +73,8 @@ impl State {
     }
 }
 
-/// Admits operations in the order of a [`FairQueue`].
+/// Admits operations in the order of a [`FairQueue`]. Clones share their state.
+#[derive(Clone)]
 pub struct Window {
     /// This many operations may be in flight whatever their size.
     min_operation_count: usize,
@@ -136,6 +137,14 @@ impl Window {
         (state.used_bytes, state.start_count) = (queued_bytes, number + 1);
         state.operations.insert(number, Operation { bytes, queued_bytes, start_time });
         Some(WindowPermit { state: self.state.clone(), number })
+    }
+
+    pub fn get_virtual_time(&self) -> u64 {
+        self.state.lock().queue.get_virtual_time()
+    }
+
+    pub fn count_waiting_sessions(&self) -> usize {
+        self.state.lock().queue.count_sessions()
     }
 
     pub fn get_min_latency(&self) -> Duration {

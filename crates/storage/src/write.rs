@@ -18,9 +18,10 @@ use crate::append::{Replication, Replicator};
 use crate::end_offset::EndOffsets;
 use crate::node::Node;
 use crate::record_content::RecordContent;
+use crate::replicated_share::ReplicatedShare;
 use crate::retention::RetainedPayloads;
 use crate::space::{Reservation, Space};
-use crate::window::WindowPermit;
+use crate::window::{Window, WindowPermit};
 
 /// Orders the writes and truncations of clients.
 pub struct Writer {
@@ -28,6 +29,7 @@ pub struct Writer {
     space: Arc<Space>,
     replicator: Arc<Replicator>,
     end_offsets: Arc<EndOffsets>,
+    replicated_share: ReplicatedShare,
     retained_payloads: RetainedPayloads,
 }
 
@@ -37,6 +39,7 @@ impl Writer {
         space: &Arc<Space>,
         replicator: &Arc<Replicator>,
         end_offsets: &Arc<EndOffsets>,
+        put_window: &Window,
         budget_bytes: usize,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -44,6 +47,7 @@ impl Writer {
             space: space.clone(),
             replicator: replicator.clone(),
             end_offsets: end_offsets.clone(),
+            replicated_share: ReplicatedShare::new(put_window.clone()),
             retained_payloads: RetainedPayloads::new(budget_bytes),
         })
     }
@@ -86,7 +90,7 @@ impl Writer {
         let permit = self
             .replicator
             .admission
-            .acquire_write_permit(group, content.get_payload().len() as u64, &write.fence)
+            .acquire_write_permit(group, content.get_payload().len() as u64, &write.fence, &self.replicated_share)
             .await;
         Ok((self.order_write(write, group, content).await?, permit))
     }
