@@ -88,7 +88,8 @@ impl WriteAdmission {
         let Some(peer) = self.find_lagging_member(group) else { return Some(permit) };
         record_coverage("write: waited for a lagging member");
         drop(permit);
-        Some(peer.lag.window.acquire_permit(bytes, Origin::default).await)
+        let get_origin = || Origin { session_id: fence.session_id, ..Origin::default() };
+        Some(peer.lag.window.acquire_permit(bytes, get_origin).await)
     }
 
     fn find_lagging_member(&self, group: GroupIndex) -> Option<Arc<Peer>> {
