@@ -12,6 +12,8 @@ use crate::extent_map::{ExtentMap, get_total_length, slice_chunks};
 
 /// A piece of this length has a request of its own, so that it arrives in a buffer that is aligned for direct I/O.
 const MIN_SEPARATE_BYTES: u64 = 256 << 10;
+/// A primary keeps several writes in flight whatever their length, so longer ones would queue for seconds on slow disks.
+const MAX_REPLICATED_BYTES: u64 = 1 << 20;
 /// Chunks with a lower mean length are copied into one buffer before they are sent.
 const MIN_CHUNK_BYTES: u64 = 16 << 10;
 
@@ -20,7 +22,8 @@ const MIN_CHUNK_BYTES: u64 = 16 << 10;
 pub(crate) fn build_requests(layout: Layout, dirty: ExtentMap, is_coded: bool) -> Vec<WriteData> {
     let mut batches: Vec<(Vec<Range<u64>>, Vec<Bytes>)> = Vec::new();
     for (run, run_chunks) in dirty.into_runs() {
-        for piece in split_into_requests(layout, run.clone()) {
+        for piece in split_into_requests(layout, run.clone()).flat_map(|piece| split_replicated_piece(piece, is_coded))
+        {
             let piece_chunks = slice_chunks(run.start, &run_chunks, &piece);
             match batches.last_mut().filter(|(ranges, _)| can_join(layout, ranges, &piece, is_coded)) {
                 Some((ranges, chunks)) => {
@@ -36,6 +39,15 @@ pub(crate) fn build_requests(layout: Layout, dirty: ExtentMap, is_coded: bool) -
         .into_iter()
         .map(|(ranges, chunks)| WriteData::Chunks { ranges, chunks: consolidate_chunks(chunks) })
         .collect()
+}
+
+/// Splits a `piece` that is too long to be replicated at the multiples of `MAX_REPLICATED_BYTES`.
+fn split_replicated_piece(mut piece: Range<u64>, is_coded: bool) -> impl Iterator<Item = Range<u64>> {
+    std::iter::from_fn(move || {
+        let is_last = is_coded || piece.end - piece.start <= MAX_REPLICATED_BYTES;
+        let end = if is_last { piece.end } else { (piece.start + 1).next_multiple_of(MAX_REPLICATED_BYTES) };
+        (!piece.is_empty()).then(|| std::mem::replace(&mut piece.start, end)..end)
+    })
 }
 
 fn can_join(layout: Layout, ranges: &[Range<u64>], piece: &Range<u64>, is_coded: bool) -> bool {
@@ -79,6 +91,18 @@ mod tests {
         let expected_offsets =
             [vec![0, 10], vec![20], vec![900_000, STRIPE_BYTES - 1], vec![STRIPE_BYTES, STRIPE_BYTES + 9]];
         assert_eq!(list_requests(writes), expected_offsets);
+    }
+
+    #[test]
+    fn only_a_coded_run_has_requests_above_one_mebibyte() {
+        const MIB: u64 = 1 << 20;
+        for (is_coded, expected_ends) in [(true, vec![3 * MIB + 5]), (false, vec![MIB, 2 * MIB, 3 * MIB, 3 * MIB + 5])]
+        {
+            let mut dirty = ExtentMap::default();
+            dirty.insert_extent(5, vec![1; 3 << 20].into());
+            let requests = build_requests(Layout { data_id: DataId(1), stripe_size_bytes: 4 << 20 }, dirty, is_coded);
+            assert_eq!(Vec::from_iter(requests.iter().map(|data| data.get_span().end)), expected_ends);
+        }
     }
 
     #[test]
