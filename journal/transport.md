@@ -32,7 +32,8 @@ alternating runs of 1 s, load average 14 on 32 cores.
 Encryption adds 1.1 CPU s/GiB per hop, so 3.3 per saved GiB, which about equals the cost of everything else that a write
 cannot avoid (3.8). **It is off by default.** Raw payloads cost what iperf3 costs on this machine (0.74 to 0.80 s/GiB),
 so the framing leaves nothing to gain. The encrypted path was not tuned: it makes three copies on the sending side and
-four on the receiving side that rustls's unbuffered interface could partly avoid.
+four on the receiving side that rustls's unbuffered interface could partly avoid. That was version 0.1.0;
+`payload-encryption.md` describes what replaced it.
 
 Empty calls take 20 to 25 µs each with one in flight, and reach 137,000 to 180,000 per second on one connection with 64.
 6,000 connections open in 2.9 s and then hold 33 KiB each, for both ends together.
