@@ -31,7 +31,7 @@ the other job, divided by that without.
 | Fair queues | 1.46, 1.50, 1.46 | 1.97 | 8.04 |
 | Replicated writes take turns with puts | | 1.42 | |
 | Fair queues for lagging members too | | | 4.58, 3.36 |
-| Replicated writes of at most 1 MiB | | | 3.07 |
+| Replicated writes of at most 1 MiB | | 1.34 | 3.07, 2.72; 2.14 with `RANK_MIB=32` |
 
 I had expected the fair queue to fix the last column too. A trace showed that 35 to 70% of a session's writes went to the
 windows of lagging members, although all disks were equal. Clients had begun to send 4 MiB for the sake of coding, also when
