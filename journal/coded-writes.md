@@ -76,7 +76,8 @@ minimum, and four puts can use only four of eight disks. The three changes were 
 - **240 mounts on 48 machines** took 3.6 to 4.3 s for 2.8 GiB, and `plain_replication.c` with the same traffic 1.6 to 2.8 s.
   A sampled server's processors were mostly idle. Neither the replacement of slow connections (4.1 and 4.4 s without it)
   nor the put window (4.1 and 5.0 s when also widened to 200 ms and 64 puts) is the cause, which is still unknown.
-- **In the first checkpoint of those mounts,** which opens all their connections, only 56 to 62% of the bytes were coded. In
-  later ones, all were. The likely cause is the fallback after a put that lags or fails to connect.
+- **In the first checkpoint of those mounts,** only 56 to 62% of the bytes were coded. We suspected fallbacks during the burst
+  of handshakes, but 60 local mounts lost 9% without any fallback. Exactly those that had loaded their map before the servers
+  were added replicated their first writes. A write now waits for its route before it selects holders.
 - **With 4 MiB extents,** the restart read without two servers ran at 0.43 of the healthy one, instead of 0.84. The checkpoint
   reached 61 to 92% of its limit, at a load average of 76 to 97, instead of 88 to 95%. Neither has been profiled.

@@ -205,6 +205,8 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
         }
         let (client, group) = (&self.shared.client, self.write.group);
         let mut backoff = create_backoff();
+        // A map from before the first servers were added has no holders either.
+        client.wait_for_route(group).await;
         self.start_coding();
         loop {
             let descriptor = self.prepare_descriptor().await?;

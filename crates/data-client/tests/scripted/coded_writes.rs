@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
 use epochfs_data_client::Writer;
+use epochfs_map::RoutingDelta;
 use epochfs_protocol::coding::PutFragment;
 use epochfs_protocol::storage::{Refusal, Write, WriteContent, WriteStage};
 use epochfs_types::{Epoch, Receipt, ServerId, SessionId};
@@ -72,6 +73,17 @@ async fn short_and_shared_writes_are_replicated() {
         save_write(write, events).await;
     }
     assert!(servers.puts.is_empty());
+}
+
+#[tokio::test]
+async fn client_that_started_before_the_servers_were_added_codes_its_first_write() {
+    let mut servers = Servers::start_with_holders().await;
+    let full_delta =
+        servers.replace_routing(|delta| RoutingDelta { routes: Vec::new(), placement: Default::default(), ..delta });
+    let writer = Writer::new(servers.client.clone(), SessionId(1), TEXT.len() as u64).await;
+    servers.replace_routing(|_| RoutingDelta { epoch: Epoch(2), ..full_delta });
+    let events = start_write(&writer, false, 0, TEXT);
+    save_write(confirm_puts(&mut servers, false).await, events).await;
 }
 
 #[tokio::test]

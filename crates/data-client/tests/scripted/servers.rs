@@ -129,6 +129,13 @@ impl Servers {
         });
     }
 
+    /// Replaces the map of all servers with the result of `change`, and returns the previous one.
+    pub fn replace_routing(&self, change: impl FnOnce(RoutingDelta) -> RoutingDelta) -> RoutingDelta {
+        let previous_delta = RoutingDelta::clone(&self.routing.borrow());
+        self.routing.send_replace(Arc::new(change(previous_delta.clone())));
+        previous_delta
+    }
+
     /// Increments the epoch on all servers, and returns the new map.
     pub fn activate_members(&self, members: [u32; 3]) -> Arc<RoutingDelta> {
         self.routing.send_modify(|delta| {
