@@ -81,10 +81,11 @@ impl Inode {
     /// Decoding one fragment reads as many bytes as decoding its whole extent.
     fn should_fetch_whole_extents(&self, range: &Range<u64>, window: &Range<u64>) -> bool {
         let resources = &self.session.resources;
+        let may_be_coded = range.start == 0 || self.was_last_read_coded.load(Relaxed);
         window.end - window.start >= PREFETCH_UNIT_BYTES
             && (range.start == 0 || window.end > range.end)
             && resources.read_cache.get_max_window_bytes() >= MAX_EXTENT_BYTES
-            && resources.storage.has_recently_decoded()
+            && (resources.storage.has_recently_decoded() || (may_be_coded && resources.storage.has_down_server()))
     }
 
     /// Returns the new entries, which have not been started.

@@ -23,6 +23,11 @@ impl StorageClient {
         self.shared.fragment_reads.lock().has_recent_recovery(Instant::now())
     }
 
+    /// Returns whether the map has a server that is down. Reads of its fragments use parity.
+    pub fn has_down_server(&self) -> bool {
+        self.shared.routing.get_map().servers.values().any(|server| !server.is_up)
+    }
+
     /// Calls [`decode_ranges`] with this client's connections. It repeats a request only after a refusal of its epoch.
     pub async fn read_coded_ranges(
         &self,
