@@ -52,7 +52,7 @@ On 7.3, `sendfile`, `splice` and `copy_file_range` at the old size all returned 
 A size query of a shared checkpoint asks every writer, and requests that arrive during a query share the next one. Spread
 over time, the polls of 6,000 mounts would keep queries running without a pause. Aligned, they should need two or three
 queries per 10 s, or about 4,000 messages per second. That is calculated, not measured. Each file is polled by its own
-task and without the client's gate, so that a paused writer delays neither other files nor this mount's writes.
+task and without the client's lease lock, so that a paused writer delays neither other files nor this mount's writes.
 
 ## Zeros from `sendfile`
 

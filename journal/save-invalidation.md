@@ -19,7 +19,7 @@ Polling also cost 2.5 cores for 8,000 idle shared files. They now use 0.15 cores
 |---|---|
 | Notify every other holder at each save | Not built. N closes cost N²/2 notifications |
 | Share rounds among concurrent saves | Kept, per client. Alone, it does nothing for closes in sequence |
-| Let the commit's reply wait | Not built. The client holds its gate during a commit. The other mount's invalidation waits for a page read, which can wait for a lease change that needs that gate. The announcement is a request of its own |
+| Let the commit's reply wait | Not built. The client holds its lease lock during a commit. The other mount's invalidation waits for a page read, which can wait for a lease change that needs that lease lock. The announcement is a request of its own |
 | Raise the kernel's size far beyond the end, so that every call asks | Not built. It would need one notification per mount in any order of writes, but the kernel takes the offset of an append from that size |
 | A watch of the data that fires once, and exact sizes | Chosen |
 

@@ -23,7 +23,7 @@ group are on no reachable server. One search covers 128 files, with one bit per 
 
 A fence in the primaries' memory would be lost at a restart, so the writers hold it. Each stops its writes of the old
 generation and reports the end of those in flight, without waiting for them. Recalling the writers like a lease would
-deadlock: a writer can hold its gate while it waits for the size, which waits for the truncation. The result is committed
+deadlock: a writer can hold its lease lock while it waits for the size, which waits for the truncation. The result is committed
 before the first group is truncated, so that all leaders truncate the same groups.
 
 The fence makes the groups' own check of the generation matter only for writes in flight. `duplicated_requests` therefore

@@ -43,14 +43,15 @@ use crate::Error;
 use crate::session::Session;
 use crate::write_budget::FlushTimer;
 
-/// Lock order: a handle's mutex, `recall_gate`, `append_mutex`, `gate`, `commit_mutex`, `state`, and last the read cache.
+/// Lock order: a handle's mutex, `recall_lock`, `append_mutex`, `lease_lock`, `commit_mutex`, `state`, and last the
+/// read cache.
 pub(crate) struct Inode {
     pub id: InodeId,
     session: Arc<Session>,
     /// Reads and writes hold it shared. Changes of the lease, truncations and hole punches hold it exclusively.
-    gate: RwLock<()>,
+    lease_lock: RwLock<()>,
     /// Each [`crate::LeaseHold`] holds it shared, and the return of a lease exclusively.
-    recall_gate: Arc<RwLock<()>>,
+    recall_lock: Arc<RwLock<()>>,
     /// Makes concurrent syncs share one commit.
     commit_mutex: tokio::sync::Mutex<()>,
     append_mutex: tokio::sync::Mutex<()>,
@@ -64,7 +65,7 @@ pub(crate) struct Inode {
 
 struct State {
     handles: BTreeMap<RequestId, Handle>,
-    /// The lease that reads and writes use. It changes only while the gate is held exclusively.
+    /// The lease that reads and writes use. It changes only while the lease lock is held exclusively.
     lease: Lease,
     claims: Claims,
     size: SizeState,
@@ -98,8 +99,8 @@ impl Inode {
         Self {
             id,
             session,
-            gate: RwLock::default(),
-            recall_gate: Arc::default(),
+            lease_lock: RwLock::default(),
+            recall_lock: Arc::default(),
             commit_mutex: Default::default(),
             append_mutex: Default::default(),
             unfinished_write_index: watch::Sender::default(),
@@ -144,7 +145,7 @@ impl Inode {
 
     /// Returns the current size.
     pub async fn get_size(&self) -> Result<u64, Error> {
-        let _gate = self.gate.read().await;
+        let _lease_guard = self.lease_lock.read().await;
         Ok(self.resolve_size().await?.1)
     }
 
@@ -165,7 +166,8 @@ impl Inode {
         if state.lease >= Lease::Read { state.size.bounds.get_size() } else { state.size.bounds.get_latest_size() }
     }
 
-    /// Returns the current contents and size. It asks the service unless a lease covers them. The gate must be held.
+    /// Returns the current contents and size. It asks the service unless a lease covers them. The lease lock must be
+    /// held.
     async fn resolve_size(&self) -> Result<(Contents, u64), Error> {
         if self.get_lease() < Lease::Read {
             let attributes = self.query_size().await?;

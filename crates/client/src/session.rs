@@ -249,7 +249,7 @@ impl Session {
         merged_attributes
     }
 
-    /// Returns `attributes` once merging them cannot restore replaced changes. The inode's gate must not be held.
+    /// Returns `attributes` once merging them cannot restore replaced changes. The inode's lease lock must not be held.
     pub async fn wait_until_mergeable(&self, attributes: Attributes) -> Attributes {
         if let Some(inode) = self.find_inode(attributes.inode_id) {
             inode.wait_for_deferred_changes().await;

@@ -26,8 +26,9 @@ impl Inode {
     }
 
     async fn record_changes(&self, changes: AttributeChanges) -> Result<Option<Attributes>, Error> {
-        // A returned lease holds the gate until its commit is applied, so the caller's request cannot overtake that.
-        let _gate = self.gate.read().await;
+        // A returned lease holds the lease lock until its commit is applied, so the caller's request cannot overtake
+        // that.
+        let _lease_guard = self.lease_lock.read().await;
         self.session.wait_valid().await?;
         let time = self.session.estimate_service_time();
         let mut state = self.state.lock();
@@ -47,7 +48,7 @@ impl Inode {
             state.lease != Lease::Exclusive && state.size.get_uncommitted_changes().is_some()
         };
         if is_commit_running {
-            drop(self.gate.read().await);
+            drop(self.lease_lock.read().await);
         }
     }
 

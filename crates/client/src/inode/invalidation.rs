@@ -43,7 +43,7 @@ impl Inode {
 
     /// Waits until the other clients' external caches include the committed changes.
     ///
-    /// The gate must not be held: they wait for their reads, which can wait for this client's lease.
+    /// The lease lock must not be held: they wait for their reads, which can wait for this client's lease.
     pub async fn announce_save(&self) -> Result<(), Error> {
         let cursor = self.state.lock().size.get_committed_cursor();
         if self.get_lease() != Lease::Exclusive

@@ -84,7 +84,7 @@ impl Inode {
     }
 
     pub fn hold_exclusive_lease(&self) -> Option<LeaseHold> {
-        let guard = self.recall_gate.clone().try_read_owned().ok()?;
+        let guard = self.recall_lock.clone().try_read_owned().ok()?;
         (self.get_lease() == Lease::Exclusive).then(|| LeaseHold { _guard: Arc::new(guard) })
     }
 
@@ -95,14 +95,14 @@ impl Inode {
             return Ok(());
         }
         record_coverage("lease: returned");
-        let _recall_gate = tokio::time::timeout(LEASE_HOLD_TIMEOUT, self.recall_gate.write()).await;
-        let gate = self.gate.write().await;
+        let _recall_guard = tokio::time::timeout(LEASE_HOLD_TIMEOUT, self.recall_lock.write()).await;
+        let lease_guard = self.lease_lock.write().await;
         let build_return = |commit| Operation::ReturnLease { inode_id: self.id, handle_id, commit };
         if lease == Lease::Range {
             self.save_and_commit(build_return).await?;
             self.state.lock().claims.drop_all();
-            // The other clients may need this one's gate before they can return their leases.
-            drop(gate);
+            // The other clients may need this one's lease lock before they can return their leases.
+            drop(lease_guard);
             return self.request_upgrade(handle_id).await;
         }
         self.state.lock().set_handle_lease(handle_id, Lease::Uncached, granted_by);
@@ -152,7 +152,7 @@ impl Inode {
             // A trim waits for every `Range` lease, and only the close returns that of this handle.
             return if is_writable { self.trim_lost_writes().await.and(sync_result) } else { Ok(()) };
         }
-        let _gate = self.gate.write().await;
+        let _lease_guard = self.lease_lock.write().await;
         self.state.lock().handles.remove(&handle_id);
         self.switch_lease().await;
         self.save_and_commit(build_close).await?;
@@ -173,12 +173,12 @@ impl Inode {
             state.compute_lease(None) != state.lease
         };
         if is_changed {
-            let _gate = self.gate.write().await;
+            let _lease_guard = self.lease_lock.write().await;
             self.switch_lease().await;
         }
     }
 
-    /// Saves all writes, and then adopts the lease that the handles give. The gate must be held exclusively.
+    /// Saves all writes, and then adopts the lease that the handles give. The lease lock must be held exclusively.
     async fn switch_lease(self: &Arc<Self>) {
         self.save_writes().await;
         let mut state = self.state.lock();

@@ -24,7 +24,7 @@ impl Inode {
         state.last_error.as_ref().filter(|_| state.error_count > known_error_count).cloned().map_or(Ok(()), Err)
     }
 
-    /// Fails if a hole up to `offset` could take the position of a lost write. The gate must be held.
+    /// Fails if a hole up to `offset` could take the position of a lost write. The lease lock must be held.
     ///
     /// A caller that has missed an error continues at its own offset, which lies beyond the end of the trimmed file.
     pub(super) async fn check_hole(&self, offset: u64, known_error_count: u64) -> Result<(), Error> {
@@ -50,7 +50,7 @@ impl Inode {
         }
     }
 
-    /// Returns when the file is trimmed below the writes that were lost so far. The gate must not be held.
+    /// Returns when the file is trimmed below the writes that were lost so far. The lease lock must not be held.
     pub async fn trim_lost_writes(self: &Arc<Self>) -> Result<(), Error> {
         if !self.state.lock().size.bounds.needs_trim() {
             return Ok(());
@@ -58,16 +58,16 @@ impl Inode {
         let inode = self.clone();
         run_to_completion(async move {
             {
-                let _gate = inode.gate.write().await;
+                let _lease_guard = inode.lease_lock.write().await;
                 inode.save_or_discard_writes().await?;
             }
             // The trim waits for the end of all `Range` leases.
-            inode.enter_shared().await.map(drop)
+            inode.lock_lease_shared().await.map(drop)
         })
         .await
     }
 
-    /// Waits for all writes, and has the service trim the file if one is lost. The gate must be held exclusively.
+    /// Waits for all writes, and has the service trim the file if one is lost. The lease lock must be held exclusively.
     pub(super) async fn save_or_discard_writes(self: &Arc<Self>) -> Result<(), Error> {
         self.save_writes().await;
         if !self.state.lock().size.bounds.has_uncommitted_loss() {

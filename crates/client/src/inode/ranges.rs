@@ -25,7 +25,7 @@ impl Claims {
         self.patterns.iter().rev().any(|pattern| pattern.contains_range(range))
     }
 
-    /// The gate must be held exclusively, and no write under the claims may be unsaved.
+    /// The lease lock must be held exclusively, and no write under the claims may be unsaved.
     pub fn drop_all(&mut self) {
         self.patterns.clear();
         self.drop_count += 1;
@@ -35,7 +35,7 @@ impl Claims {
 impl Inode {
     /// Claims `pattern` for a write that ends at `required_end_offset`, and returns `false` if the service refuses.
     ///
-    /// The gate must not be held, because the claim can wait for a client that waits for this one.
+    /// The lease lock must not be held, because the claim can wait for a client that waits for this one.
     pub(super) async fn claim_ranges(&self, pattern: RangePattern, required_end_offset: u64) -> Result<bool, Error> {
         let drop_count = self.state.lock().claims.drop_count;
         let (session_id, (contents, _)) = (self.session.id, self.get_known_size());
@@ -52,7 +52,7 @@ impl Inode {
 
     /// Answers a recall of the claims.
     pub async fn release_claims(self: &Arc<Self>) {
-        let _gate = self.gate.write().await;
+        let _lease_guard = self.lease_lock.write().await;
         self.save_writes().await;
         self.state.lock().claims.drop_all();
     }
@@ -71,23 +71,26 @@ impl Inode {
         .await
     }
 
-    /// Holds the gate shared, under a lease other than `Range`.
-    pub(super) async fn enter_shared(self: &Arc<Self>) -> Result<RwLockReadGuard<'_, ()>, Error> {
-        self.enter_gate(|| self.gate.read()).await
+    /// Holds the lease lock shared, under a lease other than `Range`.
+    pub(super) async fn lock_lease_shared(self: &Arc<Self>) -> Result<RwLockReadGuard<'_, ()>, Error> {
+        self.lock_without_range_lease(|| self.lease_lock.read()).await
     }
 
-    /// Holds the gate exclusively, under a lease other than `Range`.
-    pub(super) async fn enter_exclusively(self: &Arc<Self>) -> Result<RwLockWriteGuard<'_, ()>, Error> {
-        self.enter_gate(|| self.gate.write()).await
+    /// Holds the lease lock exclusively, under a lease other than `Range`.
+    pub(super) async fn lock_lease_exclusively(self: &Arc<Self>) -> Result<RwLockWriteGuard<'_, ()>, Error> {
+        self.lock_without_range_lease(|| self.lease_lock.write()).await
     }
 
-    async fn enter_gate<F: Future>(self: &Arc<Self>, lock_gate: impl Fn() -> F) -> Result<F::Output, Error> {
+    async fn lock_without_range_lease<F: Future>(
+        self: &Arc<Self>,
+        acquire_lock: impl Fn() -> F,
+    ) -> Result<F::Output, Error> {
         loop {
-            let gate = lock_gate().await;
+            let lease_guard = acquire_lock().await;
             if self.get_lease() != Lease::Range {
-                return Ok(gate);
+                return Ok(lease_guard);
             }
-            drop(gate);
+            drop(lease_guard);
             self.end_range_lease().await?;
         }
     }

@@ -39,7 +39,7 @@ impl Drop for OverlayGuard<'_> {
 impl Inode {
     /// Returns the bytes of `range` that lie before the end of the file. `range` is not empty.
     pub async fn read(self: &Arc<Self>, range: Range<u64>, plan: &ReadPlan) -> Result<Vec<Bytes>, Error> {
-        let _gate = self.enter_shared().await?;
+        let _lease_guard = self.lock_lease_shared().await?;
         if self.get_lease() == Lease::Uncached {
             return self.read_uncached(range).await;
         }

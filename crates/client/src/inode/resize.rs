@@ -18,7 +18,7 @@ impl Inode {
         // Ranks often all set the size before they write, which must not cost them their `Range` leases.
         let keeps_ranges = self.get_lease() == Lease::Range && (is_grow_only || size >= self.get_size().await?);
         if keeps_ranges {
-            let _gate = self.gate.write().await;
+            let _lease_guard = self.lease_lock.write().await;
             let time = self.session.estimate_service_time();
             self.state.lock().size.record_change(0, time);
             match self.send_resize(size, true, known_error_count).await {
@@ -26,7 +26,7 @@ impl Inode {
                 result => return result,
             }
         }
-        let _gate = self.enter_exclusively().await?;
+        let _lease_guard = self.lock_lease_exclusively().await?;
         if self.get_lease() == Lease::Exclusive {
             let (contents, old_size) = self.resolve_size().await?;
             if size >= old_size || is_grow_only {
@@ -41,7 +41,7 @@ impl Inode {
         self.send_resize(size, is_grow_only, known_error_count).await
     }
 
-    /// The gate must be held exclusively.
+    /// The lease lock must be held exclusively.
     async fn send_resize(self: &Arc<Self>, size: u64, is_grow_only: bool, known_error_count: u64) -> Result<(), Error> {
         self.save_or_discard_writes().await?;
         self.check_hole(size, known_error_count).await?;
@@ -53,7 +53,7 @@ impl Inode {
 
     /// Makes `range` read as zeros, and keeps the size.
     pub async fn punch_hole(self: &Arc<Self>, range: Range<u64>) -> Result<(), Error> {
-        let _gate = self.enter_exclusively().await?;
+        let _lease_guard = self.lock_lease_exclusively().await?;
         self.save_writes().await;
         // Without the lease, another client could fill the hole before the commit, and `st_blocks` would be too low.
         let freed_bytes = match self.get_lease() {

@@ -70,7 +70,7 @@ impl Inode {
         is_match: fn(&Range<u64>, u64) -> bool,
     ) -> Result<Option<Range<u64>>, Error> {
         // Other clients may have buffered writes under their claims.
-        drop(self.enter_shared().await?);
+        drop(self.lock_lease_shared().await?);
         let error_count = self.get_error_count();
         self.sync(error_count).await?;
         let (layout, session, reader) = (self.get_layout(), &self.session, self.get_reader());

@@ -33,7 +33,7 @@ impl Inode {
         let required_cursor = self.state.lock().size.get_cursor();
         // Sending now overlaps the transfer with an earlier sync's commit.
         self.flush_dirty(&mut self.state.lock());
-        let _gate = self.gate.read().await;
+        let _lease_guard = self.lease_lock.read().await;
         let _commit_guard = self.commit_mutex.lock().await;
         if self.state.lock().size.is_committed(required_cursor) {
             return Ok(());
@@ -75,7 +75,7 @@ impl Inode {
         receiver.wait_for(|index| *index >= end_index).await.map(drop).expect("self is the sender");
     }
 
-    /// Saves all writes, and sends an operation that carries their commit. The gate must be held exclusively.
+    /// Saves all writes, and sends an operation that carries their commit. The lease lock must be held exclusively.
     pub(super) async fn save_and_commit(
         self: &Arc<Self>,
         build_operation: impl FnOnce(Option<SizeCommit>) -> Operation,

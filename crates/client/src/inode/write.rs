@@ -83,10 +83,10 @@ impl Inode {
         };
         let predecessors = (!is_sparse).then_some(Predecessors { known_error_count, query_epoch: None });
         loop {
-            let gate = self.gate.read().await;
+            let lease_guard = self.lease_lock.read().await;
             self.check_hole(offset, known_error_count).await?;
             match self.get_lease() {
-                Lease::Range if !self.state.lock().claims.contains_range(&range) => drop(gate),
+                Lease::Range if !self.state.lock().claims.contains_range(&range) => drop(lease_guard),
                 Lease::Uncached | Lease::Read if !self.session.resources.options.buffer_shared_writes => {
                     return self.write_unbuffered(offset, chunks, predecessors).await;
                 }
@@ -122,7 +122,7 @@ impl Inode {
     pub async fn append(self: &Arc<Self>, chunks: Vec<Bytes>) -> Result<u64, Error> {
         {
             let _append_guard = self.append_mutex.lock().await;
-            let _gate = self.gate.read().await;
+            let _lease_guard = self.lease_lock.read().await;
             if self.get_lease() == Lease::Exclusive {
                 return self.write_at_end(&chunks).await;
             }
@@ -130,9 +130,9 @@ impl Inode {
         let inode = self.clone();
         run_to_completion(async move {
             let _append_guard = inode.append_mutex.lock().await;
-            // The gate is not held during the wait for the lock, because its holder may wait for a recall.
+            // The lease lock is not held during the wait for the lock, because its holder may wait for a recall.
             let write = async {
-                let _gate = inode.enter_shared().await?;
+                let _lease_guard = inode.lock_lease_shared().await?;
                 inode.write_at_end(&chunks).await
             };
             inode.run_with_append_lock(write).await
