@@ -11,7 +11,7 @@ more than data, and every part of that state had a reader that trusted it.
 | `EIO` past the end of a shared file | 2 of 12 seeds | A read without a lease probes one request beyond the known size. In a lost group a hole is an error | The client asks for the size, and repeats the read within it |
 | A write was missing after its `close` had succeeded | 2 of 60 | The group had forgotten the file's generation, and accepted a writer that had missed a truncation. The service ignores the commit of an old generation | The group's row has the generations of the files with such a writer |
 | An append replaced a write whose later `close` succeeded; sizes fell | 4 of 1,000 | The group had forgotten an end offset that was not committed | The service asks the writers and commits their end offsets first |
-| The modification time went back | 1 of 1,740 | The group had forgotten the stamp too, and my fix for the end offset left it out | The service commits both |
+| The modification time went back | 1 of 1,740 | The group had forgotten the timestamp too, and my fix for the end offset left it out | The service commits both |
 | `verify` reported unequal copies | 12 of 1,000 | Members had copied different parts of the lost versions | It skips extents that no read can return |
 | A new file had `EIO` in its holes, and was listed as lost | By reading | A mount reserves inode IDs, and a file's first data ID is its inode ID | Such a file gets a new data ID |
 

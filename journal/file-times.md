@@ -3,7 +3,7 @@
 ## Problem
 
 On real machines, 1 of 3,023 calls on a file that two mounts wrote was wrong: `pwrite` and then `futimens` left the time
-of the write. A client stamps each write with its estimate of the service's clock. The service compared that stamp with
+of the write. A client timestamps each write with its estimate of the service's clock. The service compared that timestamp with
 its own clock at the `futimens`, so the result depended on the estimate.
 
 A simulator workload in which programs take turns to write and to set the time reproduced it in 6 of 300 seeds. Reading
@@ -11,9 +11,9 @@ the code then showed four causes; with all fixed, 0 of 600 seeds fail.
 
 | Cause | Effect |
 |---|---|
-| The estimate only rose, unless it was 10 s ahead, and clients copied it from each other through change times | A client's clock that runs 20 ppm fast gains a round trip within a minute, and its stamps then outlive a `futimens` |
+| The estimate only rose, unless it was 10 s ahead, and clients copied it from each other through change times | A client's clock that runs 20 ppm fast gains a round trip within a minute, and its timestamps then outlive a `futimens` |
 | A writer did not learn of another client's `futimens` | After a step of the service's clock, its later writes did not replace the explicit time |
-| `futimens` kept a change time that was ahead of the service's clock | The next open accepted the equal stamp that the storage servers still had |
+| `futimens` kept a change time that was ahead of the service's clock | The next open accepted the equal timestamp that the storage servers still had |
 | `link`, `rename` and extended attributes could lower the change time | The same, and the writer took new replies for old ones |
 
 ## Options
@@ -21,12 +21,12 @@ the code then showed four causes; with all fixed, 0 of 600 seeds fail.
 | Option | Result |
 |---|---|
 | Commit the caller's writes before the call | The first guess. It orders only the writes of the same mount |
-| Ask the storage servers for their latest stamp | It orders earlier writes, but later ones still need the writer's clock |
+| Ask the storage servers for their latest timestamp | It orders earlier writes, but later ones still need the writer's clock |
 | Store the limit in every group, as a truncation does | Correct without asking a client, but 8,192 replicated writes per call |
-| Exchange stamps with the writers, before and after the commit | Chosen |
+| Exchange timestamps with the writers, before and after the commit | Chosen |
 
 One exchange is not enough. If it precedes the commit, a write that is committed in between raises the limit above the
-one that the writers have learned. The exchanges cost nothing when the caller is the only writer, because its stamp is in
+one that the writers have learned. The exchanges cost nothing when the caller is the only writer, because its timestamp is in
 the request; that covers `tar`, `cp -p` and `touch`. Concurrent calls share the exchanges, so 6,000 ranks that all set the
 time do not send 36 million notifications. The price is that a paused writer delays the call until its eviction, as it
 already did with a lease.
@@ -36,5 +36,5 @@ plus the time for which it held it. The error stays within one round trip.
 
 ## What remains
 
-Two writes of different mounts are ordered by their stamps. If they are less than a round trip apart, or the service's
+Two writes of different mounts are ordered by their timestamps. If they are less than a round trip apart, or the service's
 clock steps between them, `st_mtime` can stay at the earlier one. An exact order would need a message per write.

@@ -46,7 +46,7 @@ before the request and restoring it after an error.
 | Start a new generation after a loss | Rejected. Only the writer learns of the loss, and it may have crashed. Readers would reach the servers first anyway |
 | Lower the one known size at each new epoch | Rejected. Under a lease that size is exact, and replies to a lease upgrade and to a `stat` arrive in any order, so an old reply could raise it again or a partial one lower it |
 | Ask for the size at each read of a hole | Rejected. It costs a query of every server and a second read, in every read-modify-write of a sparse shared file |
-| Let the service stamp each size with the epoch of its query | Rejected. Sizes from lease holders have no such epoch, and a new leader's map can be older than the last one's |
+| Let the service timestamp each size with the epoch of its query | Rejected. Sizes from lease holders have no such epoch, and a new leader's map can be older than the last one's |
 | **Keep the sizes apart by what can invalidate them** | Chosen |
 
 - Each reply names its committed size. That and the client's own saved or leased writes only grow within a generation,
@@ -103,9 +103,9 @@ without a lease until the reply to that open arrives.
 
 ## Modification time
 
-Asking the unbuffered writers would let a paused client block `stat` and every append. Each such write carries its stamp
-to its group instead, and the size query returns the highest one. The groups keep stamps after the file is closed, so an
-open for writing first records the file's change time as a lower limit. Stamps rise strictly above every change time that
+Asking the unbuffered writers would let a paused client block `stat` and every append. Each such write carries its timestamp
+to its group instead, and the size query returns the highest one. The groups keep timestamps after the file is closed, so an
+open for writing first records the file's change time as a lower limit. Timestamps rise strictly above every change time that
 the client has seen, so a write changes the time also when the service's clock has stepped back. The first version set the
 lower limit to the clock at each eviction. After a clock jump, that hid later writes in 2 of 30,720 seeds; the limit now
 only rises, and an eviction raises it when no client can write.

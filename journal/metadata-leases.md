@@ -27,7 +27,7 @@ and a release grants the next requests in the same commit.
 
 ## Modification time
 
-Taking the time at the commit changes it at `close`, and overrides a later `utimensat` from another client. Clients stamp
+Taking the time at the commit changes it at `close`, and overrides a later `utimensat` from another client. Clients timestamp
 writes with an estimate of the service's clock, and the open file remembers when its time was last set.
 
 ## IDs after the loss of the service

@@ -12,7 +12,7 @@ idle. Interleaved records reached 188 MiB/s, against 2,818 for one file per proc
 | Option | Result |
 |---|---|
 | Buffer until `fsync`, `close` or unlock | 4.6 times faster, but programs that order their writes with barriers get corrupt files. Kept as the switch `buffer_shared_writes` |
-| Buffer everything, and order overlaps by time stamps | Not built: a client's wrong clock would change data |
+| Buffer everything, and order overlaps by timestamps | Not built: a client's wrong clock would change data |
 | Claims on the storage servers | Not built: they would have to survive every configuration change |
 | Claims only below the known size, so that `stat` needs no client | Not built: interleaved writers are always at the end of the file |
 | Replicated claims in the metadata service | Not built: a log commit for each claim |

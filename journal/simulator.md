@@ -42,7 +42,7 @@ Those in the Raft crate are in [raft.md](raft.md). Each rate is a rough one, fro
 | A service never regained its majority | 1 in 4,000 | An idle leader's write of a fence had failed. openraft did not know, so the member kept running with a log that refused every write. It now exits. |
 | A group stalled on a full member | 1 in 15,000 | A segment exceeded its size by its last payload. Its compaction used the whole reserve and freed nothing. |
 | A reader got zeros after an eviction | 1 in 3,000 | A client raised the service's size to one that it had seen before the file was trimmed. |
-| A write did not change `st_mtime` | 1 in 15,000 | The limit for write stamps fell with the wall clock. |
+| A write did not change `st_mtime` | 1 in 15,000 | The limit for write timestamps fell with the wall clock. |
 | Compaction still stalled | 1 in 300 of one scenario | I had kept segments as large as the reserve, which left no margin. They are now at most half of it. |
 | A size missed a returned write | 1 in 117,000 | A former exclusive holder writes without a lease at once, while a waiting open can still have `Range`. The size query then asked only the holders of claims. |
 | A client could not start | 1 in 25,000 | Its first session was evicted before the reply arrived. It now opens another. |

@@ -293,7 +293,7 @@ impl DirectoryCache {
             committed_size: size,
             modification_time: time,
             change_time: time,
-            minimum_write_stamp: time,
+            minimum_write_timestamp: time,
             ..attributes
         });
     }

@@ -127,8 +127,8 @@ impl Client {
         {
             return Ok(attributes);
         }
-        let last_stamp = inode.as_ref().map(|inode| inode.get_last_stamp());
-        let operation = Operation::SetAttributes { inode_id, changes, last_stamp };
+        let last_timestamp = inode.as_ref().map(|inode| inode.get_last_timestamp());
+        let operation = Operation::SetAttributes { inode_id, changes, last_timestamp };
         match self.mutate_attributes(operation.clone()).await {
             Err(Error::Metadata(MetadataError::LeaseHeld)) => {
                 let _file = self.open_inode(inode_id, OpenOptions::READ).await?;

@@ -38,8 +38,8 @@ pub struct WriteTarget {
     pub generation: Generation,
     /// With a lower `generation`, the write is not sent before [`WriteEvent::GenerationRequired`].
     pub minimum_generation: Generation,
-    /// The stamp of a shared write. If it is `None`, the caller must keep its exclusive lease or its claim until the
-    /// write has finished. The write is then applied again if all members lose it.
+    /// The timestamp of a shared write. If it is `None`, the caller must keep its exclusive lease or its claim until
+    /// the write has finished. The write is then applied again if all members lose it.
     pub shared_write_time: Option<Timestamp>,
     /// A configuration from after this epoch gets the write only after [`WriteEvent::ConfirmationRequired`].
     pub confirmed_epoch: Option<Epoch>,

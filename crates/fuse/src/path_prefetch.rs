@@ -177,7 +177,7 @@ mod tests {
         change_time: Timestamp(0),
         contents: None,
         has_writers: false,
-        minimum_write_stamp: Timestamp(0),
+        minimum_write_timestamp: Timestamp(0),
     };
 
     /// Returns a prefetcher that has answered the lookup of `job`, and knows that `file` is missing.

@@ -53,9 +53,9 @@
 //! a loss, or the writer's eviction, the service *trims* the file: it truncates it at the committed size.
 //!
 //! All times come from the service's clock. A client estimates that clock as the latest `service_time` or `change_time`
-//! that it has received plus the `CLOCK_BOOTTIME` since, and stamps each write with the estimate. The modification time
-//! is the stamp of the last write, so it is the same before and after `close`, and on every client. Its order
-//! with a time that a client sets does not depend on the estimates: see [`Notification::ExchangeStamps`].
+//! that it has received plus the `CLOCK_BOOTTIME` since, and timestamps each write with the estimate. The modification
+//! time is the timestamp of the last write, so it is the same before and after `close`, and on every client. Its order
+//! with a time that a client sets does not depend on the estimates: see [`Notification::ExchangeTimestamps`].
 //!
 //! # Appends
 //!

@@ -91,7 +91,7 @@ pub enum RecordOrigin {
         request_id: RequestId,
         /// The session's lower requests need no deduplication entry.
         lowest_unsaved_request_id: RequestId,
-        /// The stamp of a shared write, which the group adds to its [`FileState`].
+        /// The timestamp of a shared write, which the group adds to its [`FileState`].
         shared_write_time: Option<Timestamp>,
     },
     /// A truncation to the extent's offset.

@@ -117,7 +117,7 @@ pub struct Write {
     pub layout: Layout,
     /// The file's generation, as the metadata service issued it.
     pub generation: Generation,
-    /// The stamp of a *shared* write, which no lease or claim covers. The group records it, and the end offset, for
+    /// The timestamp of a *shared* write, which no lease or claim covers. The group records it, and the end offset, for
     /// [`GetEndOffset`].
     pub shared_write_time: Option<Timestamp>,
     /// File offset of the first byte.
@@ -298,7 +298,7 @@ impl GetEndOffsets {
 pub struct WriteSummary {
     /// Highest end offset of the data that they stored since the last truncation.
     pub end_offset: u64,
-    /// Their latest stamp, or `None` if there are no writes.
+    /// Their latest timestamp, or `None` if there are no writes.
     pub last_write_time: Option<Timestamp>,
 }
 

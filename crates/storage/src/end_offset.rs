@@ -1,4 +1,4 @@
-//! The highest end offset and stamp of a file's shared writes, over the groups whose primary is this server.
+//! The highest end offset and timestamp of a file's shared writes, over the groups whose primary is this server.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -22,7 +22,7 @@ fn build_attributes(inode_id: InodeId, file_type: FileType, size: u64) -> Attrib
         access_time: time,
         modification_time: time,
         change_time: time,
-        minimum_write_stamp: time,
+        minimum_write_timestamp: time,
         contents: None,
         has_writers: false,
     }

@@ -52,15 +52,15 @@ impl Inode {
         }
     }
 
-    /// Returns the stamp of this client's last write.
-    pub fn get_last_stamp(&self) -> Timestamp {
+    /// Returns the timestamp of this client's last write.
+    pub fn get_last_timestamp(&self) -> Timestamp {
         self.state.lock().size.get_last_change_time()
     }
 
-    /// Keeps the stamps of later writes from being below `stamp`.
-    pub fn raise_minimum_stamp(&self, stamp: Timestamp) {
+    /// Keeps the timestamps of later writes from being below `timestamp`.
+    pub fn raise_minimum_timestamp(&self, timestamp: Timestamp) {
         let size = &mut self.state.lock().size;
-        size.minimum_stamp = size.minimum_stamp.max(stamp);
+        size.minimum_timestamp = size.minimum_timestamp.max(timestamp);
     }
 
     pub fn record_attribute_change(&self) {

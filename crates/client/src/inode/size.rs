@@ -17,8 +17,8 @@ pub(super) struct ChangeCursor {
 pub(super) struct SizeState {
     pub bounds: SizeBounds,
     last_change_time: Timestamp,
-    /// The stamp that a write needs to replace a modification time that another client has set.
-    pub minimum_stamp: Timestamp,
+    /// The timestamp that a write needs to replace a modification time that another client has set.
+    pub minimum_timestamp: Timestamp,
     changed: ChangeCursor,
     committed: ChangeCursor,
     /// The newest attributes that the client has seen, with its own changes.
@@ -33,7 +33,7 @@ impl SizeState {
         Self {
             bounds: SizeBounds::new(contents),
             last_change_time,
-            minimum_stamp: Timestamp::default(),
+            minimum_timestamp: Timestamp::default(),
             changed,
             committed,
             attributes,
@@ -45,26 +45,26 @@ impl SizeState {
         self.last_change_time
     }
 
-    /// Records a change of the file, and returns its stamp.
+    /// Records a change of the file, and returns its timestamp.
     pub fn record_change(&mut self, written_bytes: u64, time: Timestamp) -> Timestamp {
         self.record_written_bytes(written_bytes);
-        self.last_change_time = self.choose_stamp(time);
+        self.last_change_time = self.choose_timestamp(time);
         if let Some((changes, _)) = &mut self.deferred {
             changes.modification_time = None;
         }
         self.last_change_time
     }
 
-    /// Records the effect of a change that has its stamp already.
+    /// Records the effect of a change that has its timestamp already.
     pub fn record_written_bytes(&mut self, written_bytes: u64) {
         self.changed.change_count += 1;
         self.changed.written_bytes += written_bytes;
     }
 
     /// Returns `time`, or a later one if that is needed to follow every change of the file that this client knows.
-    fn choose_stamp(&self, time: Timestamp) -> Timestamp {
+    fn choose_timestamp(&self, time: Timestamp) -> Timestamp {
         let known_time = self.attributes.map_or(self.last_change_time, |known| known.change_time);
-        time.max(self.minimum_stamp).max(known_time.max(self.last_change_time).get_next())
+        time.max(self.minimum_timestamp).max(known_time.max(self.last_change_time).get_next())
     }
 
     /// Records that this client has extended `contents` to at least `end_offset`.
@@ -83,7 +83,7 @@ impl SizeState {
     /// Adds `changes` to the next commit, and returns the resulting attributes.
     pub fn defer_changes(&mut self, changes: AttributeChanges, time: Timestamp) -> Option<Attributes> {
         let attributes = self.merge_attributes(Attributes { size: self.bounds.get_size(), ..self.attributes? });
-        let change_time = self.choose_stamp(time);
+        let change_time = self.choose_timestamp(time);
         let combined = self.get_uncommitted_changes().unwrap_or_default().add_changes(changes, change_time);
         self.changed.change_count += 1;
         self.deferred = Some((combined, self.changed));
@@ -139,7 +139,8 @@ impl SizeState {
         let predates_last_change = reply_time < self.last_change_time;
         // A reply that predates the last change may also predate commits that have been confirmed since.
         let missing_bytes = if predates_last_change { self.changed.written_bytes } else { uncommitted_bytes };
-        let is_last_write = !self.is_committed(self.changed) && self.last_change_time >= attributes.minimum_write_stamp;
+        let is_last_write =
+            !self.is_committed(self.changed) && self.last_change_time >= attributes.minimum_write_timestamp;
         if predates_last_change || is_last_write {
             attributes.modification_time = self.last_change_time;
             attributes.change_time = attributes.change_time.max(self.last_change_time);
@@ -185,7 +186,7 @@ mod tests {
             modification_time: Timestamp(1),
             change_time: Timestamp(change_time),
             contents: Some(build_contents(generation)),
-            minimum_write_stamp: Timestamp(1),
+            minimum_write_timestamp: Timestamp(1),
             has_writers: true,
         }
     }
@@ -239,7 +240,7 @@ mod tests {
         let mut state = SizeState::new(build_contents(0));
         record_leased_write(&mut state, 0, 1, 1, 50);
         assert_eq!(state.merge_attributes(build_attributes(0, 0, 60)).modification_time, Timestamp(50));
-        let explicit_attributes = Attributes { minimum_write_stamp: Timestamp(60), ..build_attributes(0, 0, 60) };
+        let explicit_attributes = Attributes { minimum_write_timestamp: Timestamp(60), ..build_attributes(0, 0, 60) };
         assert_eq!(state.merge_attributes(explicit_attributes).modification_time, Timestamp(1));
         record_leased_write(&mut state, 0, 1, 1, 70);
         assert_eq!(state.merge_attributes(explicit_attributes).modification_time, Timestamp(70));

@@ -151,10 +151,10 @@ impl Session {
                 let uncommitted = self.find_inode(inode_id).and_then(|inode| inode.get_uncommitted());
                 self.call_metadata(&ReportSize { query_id, uncommitted }).await
             }
-            Notification::ExchangeStamps { inode_id, handle_id, minimum_stamp, query_id } => {
+            Notification::ExchangeTimestamps { inode_id, handle_id, minimum_timestamp, query_id } => {
                 self.wait_for_request(handle_id).await;
                 let inode = self.find_inode(inode_id).inspect(|inode| {
-                    inode.raise_minimum_stamp(minimum_stamp);
+                    inode.raise_minimum_timestamp(minimum_timestamp);
                     inode.record_attribute_change();
                 });
                 let uncommitted = inode.and_then(|inode| inode.get_uncommitted());

@@ -182,7 +182,8 @@ fn every_client_sees_the_modification_time_of_each_shared_write_and_of_utimensat
             time
         };
         let changes = AttributeChanges { modification_time: Some(NewTime::At(Timestamp(7))), ..Default::default() };
-        // The writer has a `Range` lease, and then none. The last round must ignore the stamps that the servers keep.
+        // The writer has a `Range` lease, and then none. The last round must ignore the timestamps that the servers
+        // keep.
         for options in [OpenOptions::WRITE, OpenOptions::READ, OpenOptions::READ] {
             let file = writer.open_path(PATH, OpenOptions::CREATE).await.unwrap();
             let initial_time = get_time().await;

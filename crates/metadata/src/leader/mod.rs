@@ -19,7 +19,7 @@ mod requests;
 mod sessions;
 mod shared_queries;
 mod sizes;
-mod stamps;
+mod timestamps;
 mod topics;
 mod upgrade;
 
@@ -67,7 +67,7 @@ pub struct Leader {
     notifier: Arc<Notifier>,
     proposals: mpsc::Sender<Proposal>,
     size_queries: SizeQueries,
-    stamp_queries: SharedQueries<Option<Timestamp>>,
+    timestamp_queries: SharedQueries<Option<Timestamp>>,
     open_backup: OpenBackup,
     claim_tables: ClaimTables,
     upgraded_sessions: upgrade::UpgradedSessions,
@@ -91,14 +91,14 @@ impl Leader {
         let (proposals, proposal_receiver) = mpsc::channel(proposer::QUEUE_CAPACITY);
         let (_stop_sender, stop_signal) = watch::channel(());
         let notifier = service.raft.get_state().attach_notifier();
-        let (size_queries, stamp_queries, open_backup, claim_tables) = Default::default();
+        let (size_queries, timestamp_queries, open_backup, claim_tables) = Default::default();
         let leader = Arc::new(Self {
             service: service.clone(),
             term,
             notifier,
             proposals,
             size_queries,
-            stamp_queries,
+            timestamp_queries,
             open_backup,
             claim_tables,
             upgraded_sessions: Default::default(),

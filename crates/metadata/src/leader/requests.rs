@@ -23,15 +23,15 @@ const PROMPT_SIZE_TIMEOUT: Duration = Duration::from_millis(500);
 impl Leader {
     pub async fn mutate(self: &Arc<Self>, mut request: Mutate) -> RequestResult<Outcome> {
         let (size_bytes, session_id) = (check_request_limits(&request)?, request.session_id);
-        let (mut end_offset, mut stamp_exchange) = (None, None);
+        let (mut end_offset, mut timestamp_exchange) = (None, None);
         match request.operation {
             Operation::Resize { inode_id, is_grow_only, .. } => {
                 end_offset = self.prepare_resize(inode_id, session_id, is_grow_only).await?;
             }
-            Operation::SetAttributes { inode_id, changes, ref mut last_stamp } if changes.concerns_writers() => {
-                let informed_id = last_stamp.map(|_| session_id);
-                *last_stamp = self.exchange_stamps(inode_id, informed_id).await?.max(*last_stamp);
-                stamp_exchange = Some((inode_id, informed_id));
+            Operation::SetAttributes { inode_id, changes, ref mut last_timestamp } if changes.concerns_writers() => {
+                let informed_id = last_timestamp.map(|_| session_id);
+                *last_timestamp = self.exchange_timestamps(inode_id, informed_id).await?.max(*last_timestamp);
+                timestamp_exchange = Some((inode_id, informed_id));
             }
             _ if !self.is_supported(&request.operation) => {
                 return Err(MetadataError::Invalid("directory leases need feature version 2".to_owned()).into());
@@ -43,8 +43,8 @@ impl Leader {
         self.resolve_conflicts(|| self.find_conflict(&request, &ticket).map_or(Ok(()), Err)).await;
         let change = self.create_change(request, end_offset);
         let applied = self.propose_with_ticket(change, size_bytes, Some(ticket)).await?;
-        if let Some((inode_id, informed_id)) = stamp_exchange {
-            self.exchange_stamps(inode_id, informed_id).await?;
+        if let Some((inode_id, informed_id)) = timestamp_exchange {
+            self.exchange_timestamps(inode_id, informed_id).await?;
         }
         // The caller's kernel holds the lock of the new entry's directory.
         if is_link && let Applied::Incomplete(Outcome::Attributes(attributes)) = applied {

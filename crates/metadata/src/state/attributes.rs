@@ -49,16 +49,16 @@ impl State {
         inode_id: InodeId,
         session_id: SessionId,
         changes: AttributeChanges,
-        last_stamp: Option<Timestamp>,
+        last_timestamp: Option<Timestamp>,
     ) -> StateResult<Attributes> {
         let mut inode = self.get_inode(inode_id)?;
         let holder_id = self.open_files.get(&inode_id).and_then(|file| file.summary.exclusive_session_id);
         require(holder_id.is_none_or(|holder_id| holder_id == session_id), MetadataError::LeaseHeld)?;
-        inode.mark_changed(last_stamp.map_or(self.now, |stamp| stamp.get_next().max(self.now)));
+        inode.mark_changed(last_timestamp.map_or(self.now, |timestamp| timestamp.get_next().max(self.now)));
         let changes = DeferredChanges::default().add_changes(changes, inode.change_time);
         apply_changes(&mut inode, &changes);
         if changes.modification_time.is_some() {
-            self.supersede_write_stamps(inode_id, &inode);
+            self.supersede_write_timestamps(inode_id, &inode);
         }
         self.put_inode(inode_id, &inode);
         Ok(self.build_attributes(inode_id, &inode))

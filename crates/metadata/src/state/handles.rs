@@ -213,7 +213,7 @@ impl State {
         let handle = Handle { id: caller.request_id, is_writer, lease, granted_by: caller.request_id };
         self.update_holder(inode_id, caller.session_id, |holder| holder.handles.push(handle))?;
         if is_writer {
-            self.supersede_stored_stamps(inode_id, inode);
+            self.supersede_stored_timestamps(inode_id, inode);
         }
         Ok(self.build_opened(inode_id, inode, handle))
     }

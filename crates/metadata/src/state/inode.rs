@@ -79,7 +79,8 @@ impl Inode {
         }
     }
 
-    /// Sets the change time. That of a regular file always rises, because it orders replies and the stamps of writes.
+    /// Sets the change time. That of a regular file always rises, because it orders replies and the timestamps of
+    /// writes.
     pub fn mark_changed(&mut self, now: Timestamp) {
         let is_regular = matches!(self.body, Body::Regular(_));
         self.change_time = if is_regular { now.max(self.change_time.get_next()) } else { now };
@@ -123,7 +124,7 @@ impl State {
             access_time: inode.access_time,
             modification_time: inode.modification_time,
             change_time: inode.change_time,
-            minimum_write_stamp: open_file.map_or(inode.change_time, |file| file.status.minimum_write_stamp),
+            minimum_write_timestamp: open_file.map_or(inode.change_time, |file| file.status.minimum_write_timestamp),
             contents: data.map(|data| data.contents),
             has_writers: open_file.is_some_and(|file| file.summary.has_writer),
         }

@@ -66,8 +66,8 @@ pub struct Truncation {
 /// The state of an open file that belongs to no session. The repairs run in the order of their fields.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileStatus {
-    /// A write with an earlier stamp does not set the modification time.
-    pub minimum_write_stamp: Timestamp,
+    /// A write with an earlier timestamp does not set the modification time.
+    pub minimum_write_timestamp: Timestamp,
     pub truncation: Option<Truncation>,
     /// Epoch of the eviction of an `Uncached` writer whose end offset is not committed yet.
     pub size_recovery: Option<Epoch>,

@@ -107,7 +107,7 @@ impl State {
     /// No session may write to the file until the trim has finished.
     pub(super) fn start_trim(&mut self, inode_id: InodeId) -> StateResult<()> {
         self.update_status(inode_id, |status| (status.needs_trim, status.has_deferred_trim) = (true, false));
-        // An evicted session may have changed bytes below the committed size, and its stamps are unknown.
+        // An evicted session may have changed bytes below the committed size, and its timestamps are unknown.
         let mut inode = self.get_inode(inode_id)?;
         self.mark_resized(inode_id, &mut inode);
         self.advance_repairs(inode_id, inode)

@@ -42,10 +42,10 @@ pub struct SavedSize {
     pub may_shrink: bool,
 }
 
-/// Applies the stamp of a write to `inode`, unless a later write or call has set the modification time.
+/// Applies the timestamp of a write to `inode`, unless a later write or call has set the modification time.
 fn merge_write_time(inode: &mut Inode, status: &mut FileStatus, write_time: Timestamp) {
-    if write_time >= status.minimum_write_stamp {
-        (inode.modification_time, status.minimum_write_stamp) = (write_time, write_time);
+    if write_time >= status.minimum_write_timestamp {
+        (inode.modification_time, status.minimum_write_timestamp) = (write_time, write_time);
         inode.change_time = inode.change_time.max(write_time);
     }
 }
@@ -62,7 +62,7 @@ fn merge_commit(inode: &mut Inode, status: &mut FileStatus, commit: &SizeCommit)
     if let Some(changes) = &commit.deferred_changes {
         apply_changes(inode, changes);
         if changes.modification_time.is_some() {
-            status.minimum_write_stamp = status.minimum_write_stamp.max(changes.change_time);
+            status.minimum_write_timestamp = status.minimum_write_timestamp.max(changes.change_time);
         }
     }
 }
@@ -86,9 +86,9 @@ impl State {
         self.open_files.get(&inode_id).map(|file| file.status).unwrap_or_default()
     }
 
-    /// Returns the stamp from which a write sets the modification time of the open file `inode_id`.
-    pub fn get_minimum_write_stamp(&self, inode_id: InodeId) -> Timestamp {
-        self.get_status(inode_id).minimum_write_stamp
+    /// Returns the timestamp from which a write sets the modification time of the open file `inode_id`.
+    pub fn get_minimum_write_timestamp(&self, inode_id: InodeId) -> Timestamp {
+        self.get_status(inode_id).minimum_write_timestamp
     }
 
     pub fn get_saved_size(&self, inode_id: InodeId) -> StateResult<SavedSize> {
@@ -127,37 +127,40 @@ impl State {
         match report {
             _ if status.needs_repair() => return Ok(None),
             SizeReport::Shared(end_offset) if end_offset.contents != inode.get_data()?.contents => return Ok(None),
-            // With the last handle, all writes were committed, and the status that outdates their stamps was removed.
+            // With the last handle, all writes were committed, and the status that outdates their timestamps was
+            // removed.
             _ if !self.open_files.contains_key(&inode_id) => {}
             SizeReport::Shared(end_offset) => merge_end_offset(&mut inode, &mut status, end_offset),
             SizeReport::Holder(Some(commit)) => merge_commit(&mut inode, &mut status, &commit),
             SizeReport::Holder(None) => {}
         }
         let attributes = self.build_attributes(inode_id, &inode);
-        let minimum_write_stamp = attributes.minimum_write_stamp.max(status.minimum_write_stamp);
-        Ok(Some(Attributes { committed_size, minimum_write_stamp, ..attributes }))
+        let minimum_write_timestamp = attributes.minimum_write_timestamp.max(status.minimum_write_timestamp);
+        Ok(Some(Attributes { committed_size, minimum_write_timestamp, ..attributes }))
     }
 
-    /// Keeps the stamps that the storage servers still have from earlier opens from setting the modification time.
-    pub(super) fn supersede_stored_stamps(&mut self, inode_id: InodeId, inode: &Inode) {
+    /// Keeps the timestamps that the storage servers still have from earlier opens from setting the modification time.
+    pub(super) fn supersede_stored_timestamps(&mut self, inode_id: InodeId, inode: &Inode) {
         let is_written = inode.get_data().is_ok_and(|data| data.is_written);
-        if is_written && self.get_status(inode_id).minimum_write_stamp == Timestamp::default() {
-            self.update_status(inode_id, |status| status.minimum_write_stamp = inode.change_time);
+        if is_written && self.get_status(inode_id).minimum_write_timestamp == Timestamp::default() {
+            self.update_status(inode_id, |status| status.minimum_write_timestamp = inode.change_time);
         }
     }
 
     /// Keeps writes from before the current command from setting the modification time.
     ///
-    /// The limit follows the change time, because stamps are ahead of a clock that has stepped back.
-    pub(super) fn supersede_write_stamps(&mut self, inode_id: InodeId, inode: &Inode) {
-        let stamp = inode.change_time.get_next();
-        self.update_status(inode_id, |status| status.minimum_write_stamp = status.minimum_write_stamp.max(stamp));
+    /// The limit follows the change time, because timestamps are ahead of a clock that has stepped back.
+    pub(super) fn supersede_write_timestamps(&mut self, inode_id: InodeId, inode: &Inode) {
+        let timestamp = inode.change_time.get_next();
+        self.update_status(inode_id, |status| {
+            status.minimum_write_timestamp = status.minimum_write_timestamp.max(timestamp)
+        });
     }
 
     /// Sets the times of an open file whose size the service changes.
     pub(super) fn mark_resized(&mut self, inode_id: InodeId, inode: &mut Inode) {
         (inode.modification_time, inode.change_time) = (self.now, inode.change_time.max(self.now));
-        self.supersede_write_stamps(inode_id, inode);
+        self.supersede_write_timestamps(inode_id, inode);
     }
 
     fn check_writer(&self, inode_id: InodeId, session_id: SessionId) -> StateResult<()> {

@@ -120,8 +120,8 @@ pub struct Attributes {
     pub modification_time: Timestamp,
     /// `st_ctime`.
     pub change_time: Timestamp,
-    /// An uncommitted write sets the modification time only if its stamp is at least this.
-    pub minimum_write_stamp: Timestamp,
+    /// An uncommitted write sets the modification time only if its timestamp is at least this.
+    pub minimum_write_timestamp: Timestamp,
     /// Present for a regular file.
     pub contents: Option<Contents>,
     /// Whether a handle for writing exists. In a directory listing, the size and times may then be out of date.
@@ -148,7 +148,7 @@ pub struct SizeCommit {
     pub end_offset: u64,
     /// Bytes written. The client may omit those that it knows to have overwritten data.
     pub written_bytes: u64,
-    /// Stamp of the last write. It is ignored if the modification time was set later.
+    /// Timestamp of the last write. It is ignored if the modification time was set later.
     pub modification_time: Timestamp,
     /// The writer's epoch, which becomes the `minimum_epoch` of later grants.
     pub epoch: Epoch,
@@ -172,7 +172,7 @@ pub struct DeferredChanges {
     pub access_time: Option<Timestamp>,
     /// `st_mtime`. It is absent if a write followed the change.
     pub modification_time: Option<Timestamp>,
-    /// Stamp of the last change.
+    /// Timestamp of the last change.
     pub change_time: Timestamp,
 }
 

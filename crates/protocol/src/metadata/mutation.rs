@@ -135,8 +135,8 @@ pub enum Operation {
         inode_id: InodeId,
         /// The changes.
         changes: AttributeChanges,
-        /// The stamp of the client's last write, if it has the file open. The new change time is later.
-        last_stamp: Option<Timestamp>,
+        /// The timestamp of the client's last write, if it has the file open. The new change time is later.
+        last_timestamp: Option<Timestamp>,
     },
     /// Adds a hard link. Returns `Attributes`.
     Link {

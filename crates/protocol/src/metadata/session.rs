@@ -108,14 +108,15 @@ pub enum Notification {
         /// Identifies the query.
         query_id: u64,
     },
-    /// The client must keep the stamps of later writes from being below `minimum_stamp`, and then send [`ReportSize`].
-    ExchangeStamps {
+    /// The client must keep the timestamps of later writes from being below `minimum_timestamp`, and then send
+    /// [`ReportSize`].
+    ExchangeTimestamps {
         /// The file.
         inode_id: InodeId,
         /// An open of the file. If it is still in flight, the client first processes its reply.
         handle_id: RequestId,
-        /// The file's `minimum_write_stamp`.
-        minimum_stamp: Timestamp,
+        /// The file's `minimum_write_timestamp`.
+        minimum_timestamp: Timestamp,
         /// Identifies the query.
         query_id: u64,
     },

@@ -67,7 +67,7 @@ fn modification_time_is_the_last_write_unless_it_was_set_later() {
     let [first, second] = open_shared_file(&mut fixture);
     let (inode_id, early_commit) = (first.inode_id, fixture.build_commit(first, 10));
     let changes = AttributeChanges { modification_time: Some(NewTime::At(Timestamp(-5))), ..Default::default() };
-    fixture.mutate(second.session_id, Operation::SetAttributes { inode_id, changes, last_stamp: None }).unwrap();
+    fixture.mutate(second.session_id, Operation::SetAttributes { inode_id, changes, last_timestamp: None }).unwrap();
     fixture.close_file(first, Some(early_commit));
     assert_eq!(
         (fixture.get_attributes(inode_id).modification_time, fixture.get_attributes(inode_id).size),
@@ -254,7 +254,7 @@ fn discarded_writes_never_take_the_size_below_the_committed_one() {
 }
 
 #[test]
-fn stamp_from_before_a_truncation_stays_outdated_when_the_clock_has_stepped_back() {
+fn timestamp_from_before_a_truncation_stays_outdated_when_the_clock_has_stepped_back() {
     let mut fixture = Fixture::new();
     let [first, second] = open_shared_file(&mut fixture);
     let (inode_id, future_time) = (first.inode_id, Timestamp(1 << 60));
@@ -267,19 +267,19 @@ fn stamp_from_before_a_truncation_stays_outdated_when_the_clock_has_stepped_back
 }
 
 #[test]
-fn explicit_time_replaces_stamps_that_are_ahead_of_the_service() {
+fn explicit_time_replaces_timestamps_that_are_ahead_of_the_service() {
     let mut fixture = Fixture::new();
     let [first, second] = open_shared_file(&mut fixture);
     let (inode_id, future_time) = (first.inode_id, Timestamp(1 << 60));
     let commit = SizeCommit { modification_time: future_time, ..fixture.build_commit(first, 10) };
     let changes = AttributeChanges { modification_time: Some(NewTime::At(Timestamp(-5))), ..Default::default() };
-    let operation = Operation::SetAttributes { inode_id, changes, last_stamp: Some(future_time) };
+    let operation = Operation::SetAttributes { inode_id, changes, last_timestamp: Some(future_time) };
     fixture.mutate(second.session_id, operation).unwrap();
     fixture.close_file(first, Some(commit));
     fixture.close_file(second, None);
     assert_eq!(fixture.get_attributes(inode_id).modification_time, Timestamp(-5));
 
-    // The storage servers keep the stamp, and a later change must not lower the limit for it.
+    // The storage servers keep the timestamp, and a later change must not lower the limit for it.
     fixture.mutate(first.session_id, Operation::Link { inode_id, entry: build_entry(InodeId::ROOT, "link") }).unwrap();
     fixture.open_file(first.session_id, "link", Access::Write);
     let report = SizeReport::Shared(build_end_offset(commit.contents, 10, Some(future_time)));
