@@ -32,7 +32,6 @@ use parking_lot::Mutex;
 use tokio::sync::{RwLock, watch};
 
 use self::buffer::WriteBuffer;
-pub use self::invalidation::ExternalCache;
 use self::invalidation::InvalidationState;
 use self::lease::Handle;
 pub use self::lease::LeaseHold;

@@ -1,15 +1,10 @@
 //! Creation of files whose inode IDs are known in advance.
 
-use std::ops::Range;
-
 use epochfs_protocol::metadata::{Attributes, InodeId, Operation, Outcome, Permissions, RESERVED_ID_COUNT};
 
 use crate::namespace::build_entry;
 use crate::session::{SessionHandle, run_to_completion};
 use crate::{Client, Error, File, OpenOptions};
-
-/// The IDs that a session has reserved and not handed out.
-pub(crate) type ReservedIds = tokio::sync::Mutex<Range<u64>>;
 
 /// The ID of a file that does not exist yet. It is valid for the session that has reserved it.
 pub struct ReservedInode {

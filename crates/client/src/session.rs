@@ -9,6 +9,7 @@ mod requests;
 mod retention_leases;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -30,7 +31,6 @@ use self::directory_leases::DirectoryLeases;
 use self::requests::RequestTable;
 use crate::Error;
 use crate::inode::Inode;
-use crate::reserved_inode::ReservedIds;
 use crate::resources::Resources;
 
 /// Opens can wait for other clients, which may in turn wait for this one, so they must leave slots for other requests.
@@ -50,7 +50,8 @@ pub(crate) struct Session {
     requests: Mutex<RequestTable<Arc<Inode>>>,
     slot_permits: Semaphore,
     pub open_permits: Semaphore,
-    pub reserved_ids: ReservedIds,
+    /// The inode IDs that the session has reserved and not used.
+    pub reserved_ids: tokio::sync::Mutex<Range<u64>>,
     inodes: Mutex<BTreeMap<InodeId, Weak<Inode>>>,
 }
 
@@ -104,7 +105,7 @@ impl Session {
             requests: Mutex::default(),
             slot_permits: Semaphore::new(SLOT_COUNT.into()),
             open_permits: Semaphore::new(MAX_CONCURRENT_OPEN_COUNT),
-            reserved_ids: ReservedIds::default(),
+            reserved_ids: tokio::sync::Mutex::default(),
             inodes: Mutex::default(),
         });
         session.record_renewal(sent_at, Duration::ZERO, service_time);

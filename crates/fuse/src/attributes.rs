@@ -1,13 +1,10 @@
-//! Conversion of attributes between the kernel and the metadata service, and `setattr`.
+//! Conversion of attributes between the kernel and the metadata service, and the rules for set-ID bits.
 
-use std::sync::Arc;
 use std::time::SystemTime;
 
-use epochfs_client::metadata::{AttributeChanges, Attributes, FileType, InodeId, NewNode, NewTime, Permissions};
-use epochfs_client::{Client, Error, OpenOptions};
-use fuser::{FileAttr, INodeNo, Mode, Owner, SetAttr, TimeOrNow};
-
-use crate::open_file::OpenFile;
+use epochfs_client::metadata::{AttributeChanges, Attributes, FileType, InodeId, NewNode, Permissions};
+use epochfs_client::{Client, Error};
+use fuser::{FileAttr, INodeNo, Mode, Owner, SetAttr};
 
 /// `st_blksize`. `cp`, stdio and netCDF size their buffers by it.
 pub const PREFERRED_IO_BYTES: u32 = 1024 * 1024;
@@ -110,36 +107,4 @@ pub async fn is_empty_owner_change(
         && client.get_attributes(inode_id).await.is_ok_and(|attributes| {
             attributes.file_type != FileType::Directory && [Some(0), Some(attributes.user_id)].contains(&user_id)
         })
-}
-
-/// Applies `request`. `file` is the descriptor of an `ftruncate`.
-pub async fn change_attributes(
-    client: &Client,
-    inode_id: InodeId,
-    file: Option<Arc<OpenFile>>,
-    request: SetAttr,
-) -> Result<Attributes, Error> {
-    let convert_time = |time| match time {
-        TimeOrNow::Now => NewTime::Now,
-        TimeOrNow::SpecificTime(time) => NewTime::At(time.into()),
-    };
-    let mut changes = AttributeChanges {
-        mode: request.mode.map(|mode| mode.bits()),
-        user_id: request.uid,
-        group_id: request.gid,
-        access_time: request.atime.map(convert_time),
-        modification_time: request.mtime.map(convert_time),
-    };
-    if let Some(size) = request.size {
-        match file {
-            Some(file) => file.get_file().set_size(size).await?,
-            None => client.open_inode(inode_id, OpenOptions::WRITE).await?.set_size(size).await?,
-        }
-        // Setting the size has set the modification time.
-        changes.modification_time.take_if(|time| *time == NewTime::Now);
-        if changes == AttributeChanges::default() {
-            return client.get_attributes(inode_id).await;
-        }
-    }
-    client.set_attributes(inode_id, changes).await
 }

@@ -5,10 +5,8 @@ use nix::sys::uio::RemoteIoVec;
 use procfs::process::{LimitValue, Process};
 
 use crate::caller::{SystemCall, gather_memory, read_memory};
-use crate::request_limit::RequestLimit;
+use crate::request_limit::{MAX_SEGMENT_COUNT, RequestLimit};
 
-/// Upper limit of the segments in one vectored call (`IOV_MAX`), and of the operations that are read of one `io_submit`.
-pub const MAX_SEGMENT_COUNT: u64 = 1024;
 /// The bytes at the end of a request that are compared with the caller's memory.
 const COMPARED_BYTE_COUNT: usize = 256;
 /// `IOCB_CMD_PREAD` and `IOCB_CMD_PWRITE`.

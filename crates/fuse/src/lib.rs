@@ -7,6 +7,7 @@
 //! - This is the only crate that depends on `fuser`.
 
 mod attribute_cache;
+mod attribute_change;
 mod attributes;
 mod call_barrier;
 mod caller;

@@ -10,7 +10,8 @@ use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, SetA
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::attribute_cache::{AttributeCache, get_kernel_lifetime};
-use crate::attributes::{change_attributes, clear_set_id_bits, convert_attributes, remove_set_id_bits};
+use crate::attribute_change::change_attributes;
+use crate::attributes::{clear_set_id_bits, convert_attributes, remove_set_id_bits};
 use crate::call_barrier::InodeAliases;
 use crate::caller::CallInspector;
 use crate::convert_error;

@@ -1,6 +1,7 @@
 //! The size at which the kernel ends a read or write request and starts the next.
 
-use crate::data_call::MAX_SEGMENT_COUNT;
+/// Upper limit of the segments in one vectored call (`IOV_MAX`), and of the operations that are read of one `io_submit`.
+pub const MAX_SEGMENT_COUNT: u64 = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub struct RequestLimit {

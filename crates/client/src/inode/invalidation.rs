@@ -1,21 +1,11 @@
-//! Announces this client's saves, and applies those of other clients to its [`ExternalCache`].
+//! Announces this client's saves, and applies those of other clients to its [`crate::ExternalCache`].
 
-use epochfs_protocol::metadata::{AnnounceChanges, Growth, InodeId, Lease, StableSize, WatchFile};
+use epochfs_protocol::metadata::{AnnounceChanges, Growth, Lease, StableSize, WatchFile};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use futures::future::BoxFuture;
 
 use super::Inode;
 use super::size::ChangeCursor;
 use crate::Error;
-
-/// A cache of open files' data and sizes that is used without a lease, such as a kernel's.
-pub trait ExternalCache: Send + Sync {
-    /// Drops the file's data, including that of running reads, and makes its size at least `size`.
-    ///
-    /// The file may also have shrunk. Another client's save waits for the result, for at most
-    /// [`crate::metadata::INVALIDATION_TIMEOUT`]. The call can precede the return of the file's open.
-    fn invalidate_file(&self, inode_id: InodeId, size: u64) -> BoxFuture<'_, ()>;
-}
 
 #[derive(Default)]
 pub(super) struct InvalidationState {

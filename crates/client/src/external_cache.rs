@@ -1,0 +1,13 @@
+//! The interface through which a client invalidates a cache outside the library.
+
+use epochfs_protocol::metadata::InodeId;
+use futures::future::BoxFuture;
+
+/// A cache of open files' data and sizes that is used without a lease, such as a kernel's.
+pub trait ExternalCache: Send + Sync {
+    /// Drops the file's data, including that of running reads, and makes its size at least `size`.
+    ///
+    /// The file may also have shrunk. Another client's save waits for the result, for at most
+    /// [`crate::metadata::INVALIDATION_TIMEOUT`]. The call can precede the return of the file's open.
+    fn invalidate_file(&self, inode_id: InodeId, size: u64) -> BoxFuture<'_, ()>;
+}

@@ -1,0 +1,41 @@
+//! Applies a `setattr` request.
+
+use std::sync::Arc;
+
+use epochfs_client::metadata::{AttributeChanges, Attributes, InodeId, NewTime};
+use epochfs_client::{Client, Error, OpenOptions};
+use fuser::{SetAttr, TimeOrNow};
+
+use crate::open_file::OpenFile;
+
+/// Applies `request`. `file` is the descriptor of an `ftruncate`.
+pub async fn change_attributes(
+    client: &Client,
+    inode_id: InodeId,
+    file: Option<Arc<OpenFile>>,
+    request: SetAttr,
+) -> Result<Attributes, Error> {
+    let convert_time = |time| match time {
+        TimeOrNow::Now => NewTime::Now,
+        TimeOrNow::SpecificTime(time) => NewTime::At(time.into()),
+    };
+    let mut changes = AttributeChanges {
+        mode: request.mode.map(|mode| mode.bits()),
+        user_id: request.uid,
+        group_id: request.gid,
+        access_time: request.atime.map(convert_time),
+        modification_time: request.mtime.map(convert_time),
+    };
+    if let Some(size) = request.size {
+        match file {
+            Some(file) => file.get_file().set_size(size).await?,
+            None => client.open_inode(inode_id, OpenOptions::WRITE).await?.set_size(size).await?,
+        }
+        // Setting the size has set the modification time.
+        changes.modification_time.take_if(|time| *time == NewTime::Now);
+        if changes == AttributeChanges::default() {
+            return client.get_attributes(inode_id).await;
+        }
+    }
+    client.set_attributes(inode_id, changes).await
+}
