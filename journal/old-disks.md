@@ -39,6 +39,18 @@ Two consequences were not obvious at first:
 - Two old directories can both lack the payload of one unsaved record. With one remembered corrupt tail, the two would
   be elected in turn for ever. The map service now remembers two.
 
+Discarding the diverged copy is possible only if another member is complete. With two incomplete members on old disks, the
+returning member was the source of backfill, and an overwritten 1 MiB file read as zeros. Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| Always discard the diverged copy | Destroys the last copy of the group's other files |
+| Record a data loss, so that holes give `EIO` | Fails reads of intact sparse files, and gives up writes that still exist |
+| Refuse the command for incomplete members | The map does not know what an old disk covers; only staging shows that |
+| Activate no continuation without a complete member | Chosen: the group is read-only until the skipped member returns or is lost |
+
+This needs one flag in the group's record, and so feature version 2.
+
 ## Finding an old directory
 
 These options were compared by reasoning; only the last was built, and its cost was not measured.

@@ -53,7 +53,8 @@ pub enum ServerCommand {
     ///
     /// A group whose three members have all crashed waits for each of them, because the other two may have returned
     /// with old disks. This command continues from the members that are up. If their disks are old, writes that only
-    /// the named servers have are lost, and read as older data or zeros. The named servers are neither erased nor
+    /// the named servers have are lost, and their ranges read as before: older data, or zeros where there was none. A
+    /// group in which no running member has a complete copy accepts no writes. The named servers are neither erased nor
     /// declared lost, and rejoin when they start.
     ContinueWithout {
         /// Names of the servers, as `epochfs status` prints them
@@ -170,7 +171,9 @@ fn format_continuation(report: &ContinuationReport, names: &str) -> String {
         0 => format!("Nothing to change: no group waits only for {names}."),
         count => format!(
             "{count} groups continue without {names}, which can rejoin at any time.\nRisk: where the other members \
-             have old disks, saved writes that only {names} had are lost, and read as older data or as zeros."
+             have old disks, saved writes that only {names} had are lost. Their ranges read as before: older data, \
+             or zeros where there was none.\nA group in which no running member has a complete copy accepts no writes; \
+             `epochfs status` reports it."
         ),
     };
     if old_disk_group_count > 0 {

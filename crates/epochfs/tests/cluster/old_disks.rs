@@ -107,6 +107,61 @@ fn copies_are_equal_after_a_continuation_from_old_disks_and_the_return_of_the_th
     assert_eq!(cluster.get_server_status("storage-2")["state"], "active");
 }
 
+/// Overwrites a file of which only `storage-2` is a complete member, and continues without it from two old disks.
+///
+/// The former members `storage-0` and `storage-1` have the old data, and are down. Returns the old and the new data.
+fn continue_from_incomplete_members(cluster: &TestCluster) -> [Vec<u8>; 2] {
+    let wait_for_proposals =
+        || wait_until("no group is changing its members", || cluster.get_status()["groups"]["changing"] == 0);
+    for _ in 0..3 {
+        cluster.run_local("add-server", &[]);
+    }
+    cluster.run_command(&["server", "drain", "storage-3", "storage-4", "storage-5", "--wait"]);
+    let old_data = overwrite_file(cluster, MIB);
+    verify_copies(cluster);
+    cluster.run_command(&["migration", "pause"]);
+    cluster.run_command(&["server", "add", "storage-3", "storage-4"]);
+    cluster.run_command(&["server", "drain", "storage-0", "storage-1"]);
+    wait_for_proposals();
+    let backups = ["storage-3", "storage-4"].map(|name| Backup::create(cluster, name, ""));
+    // The second overwrite tells every member that the first is durable, so that `storage-2` reclaims `old_data`.
+    overwrite_file(cluster, MIB);
+    let new_data = overwrite_file(cluster, MIB);
+    // Stopping all servers first prevents a configuration change between the crashes.
+    let names = [0, 1, 2, 3, 4].map(|index| format!("storage-{index}"));
+    names.iter().for_each(|name| cluster.send_signal(name, Signal::STOP));
+    names.iter().for_each(|name| cluster.kill_node(name));
+    backups.into_iter().for_each(Backup::restore_directory);
+    cluster.run_local("start", &["storage-3", "storage-4"]);
+    wait_for_continuation_command(cluster);
+    cluster.run_command(&["server", "add", "storage-5"]);
+    cluster.run_command(&["server", "continue-without", "storage-2"]);
+    wait_for_proposals();
+    [old_data, new_data]
+}
+
+#[test]
+fn skipped_member_restores_the_saved_data_after_a_continuation_from_incomplete_members() {
+    let cluster = start_three_servers(&[]);
+    let [_, new_data] = continue_from_incomplete_members(&cluster);
+    cluster.run_local("start", &["storage-2"]);
+    wait_until("every group is available", || cluster.get_status()["health"] != "unavailable");
+    check_file(&cluster, &new_data);
+}
+
+#[test]
+fn continuation_from_incomplete_members_accepts_writes_once_the_skipped_member_is_lost() {
+    let cluster = start_three_servers(&[]);
+    let [old_data, _] = continue_from_incomplete_members(&cluster);
+    assert_eq!(cluster.get_status()["health"], "unavailable");
+    assert_contains(&cluster.run_command(&["status"]), "wait for storage-2: no other member has a complete copy");
+    cluster.run_local("start", &["storage-0", "storage-1"]);
+    check_file(&cluster, &old_data);
+    cluster.run_command(&["server", "remove", "--lost", "--accept-data-loss", "storage-2"]);
+    check_file(&cluster, &old_data);
+    check_file(&cluster, &overwrite_file(&cluster, MIB));
+}
+
 #[test]
 fn two_empty_disks_after_a_crash_of_all_servers_need_no_operator() {
     let cluster = start_three_servers(&[]);

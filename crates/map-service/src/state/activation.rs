@@ -3,7 +3,7 @@
 use epochfs_map::{Configuration, FormerMember, Member, ServerState};
 use epochfs_protocol::map::{ActivateProposals, Activation, ReportComplete};
 use epochfs_runtime::record_coverage;
-use epochfs_types::Version;
+use epochfs_types::{FeatureVersion, Version};
 
 use super::{Change, MAX_EPOCH_RECORDS, MapState};
 
@@ -22,6 +22,10 @@ impl MapState {
         for request in requests {
             for activation in &request.activations {
                 match self.create_configuration(request.coordinator, activation, change) {
+                    Some(_) if self.is_incomplete_continuation(activation) => {
+                        self.group_records[activation.group.to_usize()].has_incomplete_continuation = true;
+                        change.groups.push(activation.group);
+                    }
                     Some(configuration) => {
                         self.install_configuration(
                             activation.group.to_usize(),
@@ -40,6 +44,14 @@ impl MapState {
             change.start_epoch(format!("{ACTIVATION_PREFIX}{activated_count} groups"));
             change.is_activation = true;
         }
+    }
+
+    /// Returns whether the members would have to backfill from a skipped one. That may have reclaimed the extents that
+    /// its abandoned records superseded, and they would copy those ranges as holes.
+    fn is_incomplete_continuation(&self, activation: &Activation) -> bool {
+        self.map.feature_version >= FeatureVersion::V2
+            && !activation.is_complete.contains(&true)
+            && !self.list_skipped_servers(activation.group.to_usize()).is_empty()
     }
 
     /// Returns `None` unless `activation` is for the group's current proposal, and comes from one of its candidates.
@@ -88,6 +100,7 @@ impl MapState {
             }
         }
         self.group_records[index].corrupt_tail_holder = None;
+        self.group_records[index].has_incomplete_continuation = false;
         let group = &mut self.map.groups[index];
         group.former_members.retain(|former| configuration.find_member(former.server_id).is_none());
         (group.configuration, group.proposal) = (Some(configuration), None);

@@ -108,6 +108,25 @@ impl MapState {
         members.map(|member| member.server_id).collect()
     }
 
+    /// Returns the missing members whose logs the group's proposal omits because of `continue-without`.
+    pub(super) fn list_skipped_servers(&self, group_index: usize) -> Vec<ServerId> {
+        let Some(active) = &self.map.groups[group_index].configuration else { return Vec::new() };
+        let is_continued =
+            self.get_running_candidates(group_index).is_some() && self.select_among_members(&active.members).is_none();
+        let record = &self.group_records[group_index];
+        let corrupt_ids = [record.corrupt_tail_holder, record.previous_corrupt_tail_holder];
+        let members = active.members.iter().filter(|member| is_continued && self.is_missing(**member));
+        members.map(|member| member.server_id).filter(|server_id| !corrupt_ids.contains(&Some(*server_id))).collect()
+    }
+
+    /// Returns the skipped members that must return, or be declared lost, before the group accepts writes.
+    pub(crate) fn list_write_blocking_servers(&self, group_index: usize) -> Vec<ServerId> {
+        match self.group_records[group_index].has_incomplete_continuation {
+            true => self.list_skipped_servers(group_index),
+            false => Vec::new(),
+        }
+    }
+
     /// Returns whether every member of the group that is up is known to have an old disk.
     pub(crate) fn has_only_old_disks(&self, group_index: usize) -> bool {
         let mut members = self.map.groups[group_index].configuration.iter().flat_map(|active| active.members);
@@ -137,6 +156,7 @@ impl MapState {
             report.continued_group_count += 1;
             report.old_disk_group_count += u32::from(self.has_only_old_disks(index));
             let coordinator_candidates = self.list_live_members(&active.members);
+            self.group_records[index].has_incomplete_continuation = false;
             let group = &mut self.map.groups[index];
             group.changed_revision = change.use_revision();
             // The reconciliation keeps the candidates, and selects the members.

@@ -212,6 +212,9 @@ pub struct GroupRecord {
     /// Another member that reported one before `corrupt_tail_holder`. It has no meaning while that is `None`.
     #[serde(with = "epochfs_types::since_v2")]
     pub previous_corrupt_tail_holder: Option<ServerId>,
+    /// Whether the last `continue-without` led to a configuration with no complete member, which was not activated.
+    #[serde(with = "epochfs_types::since_v2")]
+    pub has_incomplete_continuation: bool,
 }
 
 /// Counters since the cluster was formatted.

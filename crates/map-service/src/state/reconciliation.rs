@@ -22,6 +22,7 @@ impl MapState {
         for index in groups.into_iter().map(GroupIndex::to_usize) {
             if let Some(target) = &self.group_records[index].target {
                 let members = pool.select_members(&self.map.groups[index], target);
+                let members = members.filter(|_| self.list_write_blocking_servers(index).is_empty());
                 self.update_proposal(index, members, change);
                 self.release_former_members(index, change);
             }

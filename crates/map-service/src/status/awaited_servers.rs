@@ -36,7 +36,23 @@ pub fn diagnose_awaited_servers(state: &MapState) -> Option<Diagnosis> {
         ),
         remedy: format!(
             "Start {names}. If that is not possible, run `epochfs server continue-without {arguments}`. {risk}. \
-             Lost writes read as older data or as zeros."
+             Their ranges read as before those writes: older data, or zeros where there was none."
+        ),
+        server_names,
+    })
+}
+
+/// Reports the groups that `continue-without` has left without a complete member.
+pub fn diagnose_incomplete_continuations(state: &MapState) -> Option<Diagnosis> {
+    let groups = (0..state.map.groups.len()).map(|index| state.list_write_blocking_servers(index));
+    let groups = Vec::from_iter(groups.filter(|server_ids| !server_ids.is_empty()));
+    let server_names = state.list_server_names(BTreeSet::from_iter(groups.iter().flatten()));
+    let (names, arguments) = (join_names(&server_names), join_arguments(&server_names));
+    (!groups.is_empty()).then(|| Diagnosis {
+        kind: DiagnosisKind::WritesBlocked,
+        message: format!("Writes to {} groups wait for {names}: no other member has a complete copy.", groups.len()),
+        remedy: format!(
+            "Start {names}. If the disks are gone, run `epochfs server remove --lost --dry-run {arguments}`."
         ),
         server_names,
     })

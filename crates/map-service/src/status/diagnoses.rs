@@ -8,7 +8,7 @@ use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, ServerStatus, Status};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::REPLICA_COUNT;
 
-use super::awaited_servers::diagnose_awaited_servers;
+use super::awaited_servers::{diagnose_awaited_servers, diagnose_incomplete_continuations};
 use super::{LiveFigures, list_corrupt_data, list_damaged_groups};
 use crate::state::{Liveness, MapState, has_unrepaired_extents};
 use crate::text::{format_bytes, join_arguments, join_names};
@@ -18,6 +18,7 @@ const STALL_TIME: Duration = Duration::from_secs(180);
 pub fn list_diagnoses(state: &MapState, status: &Status, live_figures: &LiveFigures) -> Vec<Diagnosis> {
     let mut diagnoses = diagnose_servers(state, status);
     diagnoses.extend(diagnose_awaited_servers(state));
+    diagnoses.extend(diagnose_incomplete_continuations(state));
     diagnoses.extend(diagnose_unreadable_data(state, status));
     diagnoses.extend(diagnose_corrupt_data(state));
     diagnoses.extend(diagnose_missing_copies(status));
