@@ -42,6 +42,24 @@ available space shrinks with each copied byte, and ends at zero. The reserve is 
 highest available space since the copying began, up to 10%. A new map leader starts that maximum again, so each election
 during a blocked repair halves the reserve.
 
+## Noise in the usable bytes
+
+When coded writes filled 12 equal servers, groups moved back and forth. In a nearly full pool, weights are proportional to
+the usable bytes: the sum of the stored, fragment and available bytes. That sum had two errors.
+
+| Error | Size on a server with 479 MiB | Correction |
+|---|---|---|
+| A conversion counts as a reservation and as a copy until it is durable, and the available bytes cannot fall below 0 | Up to +85 MiB | Heartbeats omit the reserved bytes that are not free |
+| Compaction skips garbage of up to 1/32, whereas the planner tolerates 1/64 | Up to -15 MiB | A server within 5% of the median of the servers with its capacity counts as that median |
+
+With 12 × 512 MiB, disks of 24 MiB/s and 240 ranks, filling the pool took 64 epochs before, and none afterwards (one run
+each). The size in `df` varied from 1,862 to 2,105 MiB before, and from 1,862 to 1,919 MiB afterwards.
+
+I had guessed that garbage was the only error, and that the plans delayed `ENOSPC`. They did not: the last rank had failed
+after 37 s before, and after 38 s afterwards. From 8 s to 30 s the pool is not full. Writes wait for compaction and then for
+conversions, and `df` shows the space that these free. All ranks had failed 6 s after that space was used. Without a limit on
+the disks' bandwidth, this phase was too short to cause a plan.
+
 ## Wrong guesses
 
 - The first plans filled a server to 100% at the planned growth. With the tolerance, a small server then became full before

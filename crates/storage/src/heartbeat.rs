@@ -77,7 +77,8 @@ impl HeartbeatSender {
             revision: view.revision,
             log_position: self.node.groups.store.get_synced_position(),
             statistics: ServerStatistics {
-                stored_bytes: usage.stored_bytes,
+                // The map service takes the sum of the stored, fragment and available bytes as the server's usable bytes.
+                stored_bytes: usage.stored_bytes - usage.overcommitted_bytes,
                 coding: CodingStatistics {
                     fragment_bytes: usage.fragment_bytes,
                     reserved_bytes: usage.reserved_bytes,

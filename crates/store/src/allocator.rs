@@ -41,6 +41,8 @@ pub struct Usage {
     pub stored_bytes: u64,
     /// Bytes of the coded extents. They are free on the disk, but only their conversions may use them.
     pub reserved_bytes: u64,
+    /// The part of `reserved_bytes` that is not free, as when a conversion's copy exists but is not yet durable.
+    pub overcommitted_bytes: u64,
     /// Bytes of the fragments.
     pub fragment_bytes: u64,
     /// Number of fragments of which a read has failed.
@@ -183,6 +185,7 @@ impl Allocator {
             capacity_bytes: self.geometry.capacity_bytes.min(self.geometry.total_bytes),
             stored_bytes: self.files.get_live_bytes().saturating_sub(fragment_bytes) + reserved_bytes,
             reserved_bytes,
+            overcommitted_bytes: unavailable_bytes.saturating_sub(free_bytes + reclaimable_bytes).min(reserved_bytes),
             fragment_bytes,
             corrupt_fragment_count,
             available_bytes: free_bytes.saturating_sub(unavailable_bytes),

@@ -23,8 +23,11 @@ const PLANNED_FILL_PERCENTAGE: u64 = 90;
 const PLANNED_GROWTH: u64 = 4;
 /// A plan stays while it is right for any growth in this range, so checkpoints that come and go move no data.
 const TOLERATED_GROWTHS: [u64; 3] = [2, PLANNED_GROWTH, 7];
-/// A server's groups may differ from its quota by one, and by this part. Its usable bytes vary with its garbage.
+/// A server's groups may differ from its quota by one, and by this part.
 const QUOTA_TOLERANCE_DIVISOR: usize = 64;
+/// The usable bytes of equal servers differ by up to this part. Garbage that compaction skips lowers them by up to 1/32,
+/// and the index and a write that does not fit by a little more.
+const USABLE_BYTES_NOISE_DIVISOR: u64 = FULL_DIVISOR;
 
 pub fn is_full(server: &Server, statistics: &ServerStatistics) -> bool {
     get_attainable_bytes(statistics) < server.capacity_bytes / FULL_DIVISOR
@@ -55,6 +58,8 @@ pub struct ServerSpace<'a> {
     pub statistics: ServerStatistics,
     pub record: &'a ServerRecord,
     counts: RoleCounts,
+    /// The usable bytes from which the weights and the pool's capacity follow. See [`set_nominal_bytes`].
+    nominal_bytes: u64,
 }
 
 impl ServerSpace<'_> {
@@ -103,9 +108,10 @@ impl<'a> PoolSpace<'a> {
             statistics.available_bytes = get_attainable_bytes(&statistics);
             statistics.coding.fragment_bytes = 0;
             let counts = counts.get(&server_id).copied().unwrap_or_default();
-            (server_id, ServerSpace { server, statistics, record, counts })
+            (server_id, ServerSpace { server, statistics, record, counts, nominal_bytes: 0 })
         });
-        let servers: BTreeMap<_, _> = servers.collect();
+        let mut servers: BTreeMap<_, _> = servers.collect();
+        set_nominal_bytes(&mut servers);
         let group_bytes = estimate_group_bytes(&servers, |statistics| statistics.stored_bytes);
         let replicated_group_bytes = estimate_group_bytes(&servers, |statistics| {
             statistics.stored_bytes.saturating_sub(statistics.coding.reserved_bytes)
@@ -117,7 +123,7 @@ impl<'a> PoolSpace<'a> {
         self.group_bytes.saturating_mul(self.state.map.groups.len() as u64)
     }
 
-    /// Returns the active ones of `servers` that `is_included` accepts, with their configured weights and usable bytes.
+    /// Returns the active ones of `servers` that `is_included` accepts, with their configured weights and nominal bytes.
     fn list_active_servers<'b>(
         &self,
         servers: &'b BTreeMap<ServerId, Server>,
@@ -126,7 +132,7 @@ impl<'a> PoolSpace<'a> {
         let servers = servers.iter().filter(|(id, row)| row.state == ServerState::Active && is_included(**id, row));
         let describe_server = |(id, row): (&ServerId, &'b Server)| {
             let candidate = Candidate { server_id: *id, weight: row.weight, failure_domain: &row.failure_domain };
-            (candidate, self.servers[id].get_usable_bytes())
+            (candidate, self.servers[id].nominal_bytes)
         };
         servers.map(describe_server).unzip()
     }
@@ -237,6 +243,23 @@ impl<'a> PoolSpace<'a> {
             .collect();
         values.sort_unstable();
         values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+    }
+}
+
+/// Gives the servers of each capacity the median of their usable bytes, except those that differ by more than noise.
+///
+/// In a nearly full pool, weights are proportional to these bytes, so noise would move groups back and forth.
+fn set_nominal_bytes(servers: &mut BTreeMap<ServerId, ServerSpace>) {
+    let mut spaces = Vec::from_iter(servers.values_mut());
+    spaces.sort_unstable_by_key(|space| (space.server.capacity_bytes, space.get_usable_bytes()));
+    for equal_spaces in spaces.chunk_by_mut(|first, second| first.server.capacity_bytes == second.server.capacity_bytes)
+    {
+        let median_bytes = equal_spaces[(equal_spaces.len() - 1) / 2].get_usable_bytes();
+        for space in equal_spaces {
+            let usable_bytes = space.get_usable_bytes();
+            let is_noise = usable_bytes.abs_diff(median_bytes) <= median_bytes / USABLE_BYTES_NOISE_DIVISOR;
+            space.nominal_bytes = if is_noise { median_bytes } else { usable_bytes };
+        }
     }
 }
 

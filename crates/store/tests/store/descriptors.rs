@@ -56,6 +56,26 @@ fn reservations_fill_the_store_and_their_conversions_still_fit() {
 }
 
 #[test]
+fn conversion_that_is_not_durable_adds_no_usable_bytes_to_a_full_store() {
+    run_simulation(0, async {
+        let (_, store) = create_store(32 * MIB).await;
+        let usable_bytes = store.get_usage().attainable_bytes;
+        let file_count = usable_bytes / MIB;
+        for index in 1..=file_count {
+            let extent = Extent { kind: ExtentKind::Coded, ..create_extent(index, index, 0..MIB) };
+            put_durable_extent(&store, extent).unwrap();
+        }
+        let copy = add_payload(create_extent(file_count + 1, 1, 0..MIB));
+        store.lock_group(GROUP).commit(vec![Operation::Put(copy)], None).unwrap();
+        let usage = store.get_usage();
+        assert!(usage.stored_bytes > usable_bytes && usage.attainable_bytes == 0, "{usage:?}");
+        // The copy's index entry takes less than 4 KiB.
+        let expected_bytes = usable_bytes - 4 * KIB..=usable_bytes;
+        assert!(expected_bytes.contains(&(usage.stored_bytes - usage.overcommitted_bytes)), "{usage:?}");
+    });
+}
+
+#[test]
 fn extents_of_one_write_share_their_descriptor_in_journals_and_across_snapshot_frames() {
     for journal_bytes in [64 * KIB, 16 * MIB] {
         run_simulation(0, async move {

@@ -86,6 +86,25 @@ fn checkpoints_that_come_and_go_move_no_data() {
 }
 
 #[test]
+fn equal_servers_are_rebalanced_only_for_differences_above_the_noise() {
+    let mut pool = Pool::new(&[1000; 6]);
+    pool.usable_mib = vec![920, 950, 980, 950, 935, 965];
+    for data_mib in (1600..=1840).step_by(20) {
+        pool.usable_mib.rotate_left(1);
+        let decisions = pool.store_data(data_mib);
+        assert_eq!((pool.plan_count, decisions.full_ids.len()), (0, 0), "at {data_mib} MiB");
+        // From 1,760 MiB, the server with 920 MiB is full.
+        assert!(data_mib < 1760 || !decisions.policy.is_shortage_temporary, "writes wait at {data_mib} MiB");
+    }
+    assert_eq!(pool.cluster.get_status().capacity.available_bytes, 0);
+
+    // Another program occupies a tenth of one file system.
+    pool.usable_mib = vec![850, 950, 950, 950, 950, 950];
+    pool.store_data(1580);
+    assert!(pool.list_group_counts()[0] < 300);
+}
+
+#[test]
 fn full_server_is_replaced_only_while_the_others_have_space() {
     let mut pool = Pool::new(&[1000; 6]);
     pool.usable_mib[0] = 50;
