@@ -44,8 +44,9 @@ impl Watchdog {
 /// other threads remain. The thread must be new, and must wake no task.
 #[allow(unsafe_code)]
 fn start_shell(connection_id: u32) -> io::Result<Child> {
+    // glibc has a wrapper only from version 2.34.
     // SAFETY: the other threads keep their descriptor table, and this thread has used no descriptor.
-    if unsafe { libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_UNSHARE as i32) } != 0 {
+    if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } != 0 {
         return Err(io::Error::last_os_error());
     }
     // A daemon's parent waits for the end of its output.
