@@ -105,6 +105,7 @@ impl Detector {
         let improve = |(id, evidence): (&ServerId, &Evidence)| Some((*id, evidence.get_improved_liveness(now)?));
         let mut verdicts: Verdicts = self.servers.iter().filter_map(improve).collect();
         verdicts.retain(|server_id, _| state.map.servers[server_id].state != ServerState::Lost);
+        verdicts.retain(|server_id, _| !state.has_lost_address(*server_id));
         verdicts.extend(self.latencies.find_slow_servers(state, now).into_iter().map(|id| (id, Liveness::Slow)));
         limit_avoided_servers(state, &mut verdicts);
         self.add_store_verdicts(state, &mut verdicts);

@@ -128,6 +128,19 @@ fn killed_and_frozen_servers_are_marked_down() {
 }
 
 #[test]
+fn delayed_heartbeat_does_not_mark_a_replaced_server_up() {
+    let mut leader = Leader::new();
+    leader.cluster.start_server_on_empty_disk(1);
+    assert_eq!(leader.run(500, &Faults { killed: vec![1], ..Faults::default() }), []);
+    leader.send_heartbeat(1, &Faults::default());
+    assert_eq!(leader.run(100, &Faults { killed: vec![1], ..Faults::default() }), []);
+
+    // A verdict can also be computed before the registration, and committed after it.
+    leader.cluster.apply(Operation::SetLiveness(vec![(leader.cluster.get_member(1), Liveness::Healthy)]));
+    assert!(leader.cluster.state.map.servers[&ServerId(1)].down_since.is_some());
+}
+
+#[test]
 fn pause_of_the_leader_marks_nobody_down() {
     let mut leader = Leader::new();
     assert_eq!(leader.detector.evaluate(&leader.cluster.state, Duration::from_secs(30)), Actions::default());

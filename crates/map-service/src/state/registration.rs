@@ -180,7 +180,19 @@ impl MapState {
         self.record_departure(old_id, change);
     }
 
+    /// Returns whether the server is down, and one that is up has its address. Its process has then ended, so any
+    /// heartbeat from it is a delayed one.
+    pub(crate) fn has_lost_address(&self, server_id: ServerId) -> bool {
+        self.map.servers.get(&server_id).is_some_and(|server| {
+            server.down_since.is_some()
+                && self.map.servers.values().any(|other| other.down_since.is_none() && other.address == server.address)
+        })
+    }
+
     pub(super) fn set_liveness(&mut self, member: Member, liveness: Liveness, change: &mut Change) {
+        if self.has_lost_address(member.server_id) {
+            return;
+        }
         let is_current = self.is_current(member);
         let (Some(server), Some(record)) =
             (self.map.servers.get_mut(&member.server_id), self.server_records.get_mut(&member.server_id))

@@ -22,7 +22,7 @@ impl Cluster {
         self.register(RegisterServer { has_stopped_cleanly: true, ..request }).unwrap();
     }
 
-    fn start_server_on_empty_disk(&mut self, index: u32) {
+    pub fn start_server_on_empty_disk(&mut self, index: u32) {
         let (store_id, request) = (100 + u64::from(index), self.create_registration(index));
         self.register(RegisterServer { store_id, stored_incarnation: Incarnation(0), ..request }).unwrap();
     }
