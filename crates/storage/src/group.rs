@@ -6,7 +6,7 @@ use std::pin::pin;
 use epochfs_protocol::peer::Record;
 use epochfs_replication::{Phase, Replica, Update};
 use epochfs_store::{GroupGuard, GroupMetadata, LogPosition, Operation, Store, StoreError, StoredExtent};
-use epochfs_types::{DataId, Extent, ExtentKind, GroupIndex, Version, VersionRange};
+use epochfs_types::{DataId, Extent, ExtentKind, GroupIndex, Version, VersionRange, split_into_blocks};
 use futures::future::select;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -205,6 +205,14 @@ impl LockedGroup<'_> {
         let after = Version { sequence: extent.version.sequence - 1, ..extent.version };
         let file_range = (extent.data_id, extent.get_range());
         self.extents.list_extents(VersionRange { after, until: extent.version }, Some(file_range), usize::MAX)
+    }
+
+    /// Returns the blocks of `extent`, except those that durable extents supersede, which any copy may have reclaimed.
+    pub fn list_live_blocks(&self, extent: &Extent) -> Vec<Extent> {
+        split_into_blocks(extent.get_range())
+            .map(|block| Extent { offset: block.start, length: block.end - block.start, ..*extent })
+            .filter(|block| !self.list_parts(block).is_empty())
+            .collect()
     }
 
     /// Wakes the tasks in [`Groups::wait_for_progress`]. They run after this lock is released.

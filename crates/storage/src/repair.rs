@@ -118,16 +118,29 @@ impl Repairer {
         }
     }
 
-    /// Returns whether all data of `extents` was readable, and tries to repair what was not.
+    /// Returns whether all live blocks of `extents` were readable, and tries to repair those that were not.
     pub async fn check_extents(&self, group: GroupIndex, extents: Vec<StoredExtent>) -> bool {
         let mut is_readable = true;
         for stored in extents.iter().filter(|stored| stored.get_extent().kind == ExtentKind::Data) {
-            if let Err(error) = self.node.groups.store.read_extent_once(stored, stored.get_extent().get_range()).await {
+            if let Err(error) = self.node.groups.store.read_extent_once(stored, stored.get_extent().get_range()).await
+                && self.has_corrupt_live_block(group, stored).await
+            {
                 self.repair_extent(group, stored, &error).await;
                 is_readable = false;
             }
         }
         is_readable
+    }
+
+    /// Ignores superseded blocks: no read needs them, and no other server returns them for a repair.
+    async fn has_corrupt_live_block(&self, group: GroupIndex, stored: &StoredExtent) -> bool {
+        let blocks = self.node.groups.lock(group).list_live_blocks(&stored.get_extent());
+        for block in blocks {
+            if self.node.groups.store.read_extent_once(stored, block.get_range()).await.is_err() {
+                return true;
+            }
+        }
+        false
     }
 
     /// Repairs `stored`, whose read has failed with `error`, and returns its bytes in `range`.

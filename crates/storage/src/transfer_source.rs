@@ -1,5 +1,6 @@
 //! The side of a copy between servers that has the extents.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use epochfs_protocol::peer::{
 use epochfs_runtime::attach_permit;
 use epochfs_store::{FragmentError, StoredExtent};
 use epochfs_transport::{Request, Responder};
-use epochfs_types::{Extent, ExtentKind, MAX_EXTENT_BYTES, compute_checksums};
+use epochfs_types::{Extent, ExtentKind, MAX_EXTENT_BYTES, compute_checksums, split_into_blocks};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -90,10 +91,22 @@ impl TransferSource {
         let permits = timeout(HOLD_TIMEOUT, self.acquire_fetch_permits(purpose, payload_bytes)).await;
         let (mut memory_permit, disk_permit) = permits.map_err(|_| PeerRefusal::Busy)?;
         let (mut parts, mut payloads) = (FetchedExtents::default(), Vec::new());
-        for (part, stored) in self.find_parts(&fence, &extents)? {
+        let mut pending_parts = VecDeque::from(self.find_parts(&fence, &extents)?);
+        while let Some((part, stored)) = pending_parts.pop_front() {
             let mut payload = Bytes::new();
             if part.kind == ExtentKind::Data {
                 let result = self.node.groups.store.read_extent_once(&stored, part.get_range()).await;
+                if result.is_err() {
+                    // A superseded block is never repaired, so the reply omits it like a reclaimed one.
+                    let blocks = self.lock_source(&fence)?.list_live_blocks(&part);
+                    if !blocks.is_empty() && blocks.len() < split_into_blocks(part.get_range()).count() {
+                        self.find_parts(&fence, &blocks)?
+                            .into_iter()
+                            .rev()
+                            .for_each(|block| pending_parts.push_front(block));
+                        continue;
+                    }
+                }
                 // The reply does not wait for the repair, which could otherwise wait for this server in turn.
                 payload = result.map_err(|error| {
                     self.repairer.report_corrupt_extent(fence.group, &stored, &error);
