@@ -26,6 +26,7 @@ crate::define_methods! {
     280, Server: SubmitInventory => Result<InventoryResponse, PeerRefusal>;
     281, Server: RequestInventory => Result<(), PeerRefusal>;
     282, Server: FetchFragment => Result<FetchedFragment, PeerRefusal>;
+    283, Server: HasDescriptor => Result<bool, PeerRefusal>;
     380, Server: ReportCodedGroups => LeaderResponse<()>;
     480, Administrator: SetCoding => LeaderResponse<Result<(), AdminRefusal>>;
     481, Administrator: ListDamagedCodedGroups => LeaderResponse<Vec<GroupIndex>>;
@@ -175,6 +176,17 @@ pub struct RequestInventory {
     pub groups: Vec<GroupIndex>,
     /// The sender's epoch. The holder catches up to it, so that it knows the sender's groups.
     pub epoch: Epoch,
+}
+
+/// Asks whether a member stores a descriptor, and has thus reserved the space for its conversion.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HasDescriptor {
+    /// The intended receiver.
+    pub server_id: ServerId,
+    /// The descriptor's group.
+    pub group: GroupIndex,
+    /// The descriptor's version.
+    pub version: Version,
 }
 
 /// Like [`ReadFragment`], for a conversion.

@@ -158,6 +158,7 @@ impl Server {
         routes.add_method(&self.transfer_source, TransferSource::handle_list_extents);
         routes.add_method(&self.space, Space::handle_hold_space);
         routes.add_method(&self.space, Space::handle_release_space);
+        routes.add_method(&self.space, Space::handle_has_descriptor);
         routes.add_method(&self.node, Node::handle_ping);
         routes.add_method(&self.map_updater, MapUpdater::handle_get_map_delta);
         routes.use_read_threads::<Read>();

@@ -13,12 +13,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use epochfs_protocol::coding::SpaceNeed;
+use epochfs_protocol::coding::{HasDescriptor, SpaceNeed};
 use epochfs_protocol::map::SpacePolicy;
 use epochfs_protocol::peer::{HoldResponse, HoldSpace, PeerRefusal, ReleaseSpace, Shortage};
+use epochfs_replication::CodedIndex;
 use epochfs_runtime::{Safeguard, get_random_u64, is_safeguard_enabled, record_coverage, record_measurement};
 use epochfs_store::Usage;
-use epochfs_types::{Epoch, MAX_EXTENT_BYTES};
+use epochfs_types::{Epoch, MAX_EXTENT_BYTES, Version, VersionRange};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -30,8 +31,11 @@ use crate::peer::Peer;
 const MAX_USED_TO_AVAILABLE_RATIO: u64 = 3;
 /// Time after which a member forgets a hold whose release was lost.
 const HOLD_LIFETIME: Duration = Duration::from_secs(30);
-/// Time after which a [`Shortage::Temporary`] refuses a write. It exceeds [`HOLD_LIFETIME`].
+/// Duration of a [`ShortagePeriod`] after which the server is full. It exceeds [`HOLD_LIFETIME`].
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Time after which a write fails although no member is full. It exceeds [`SHORTAGE_TIMEOUT`], because a member that
+/// gains space during the wait starts a new [`ShortagePeriod`].
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(120);
 /// Time without a write that does not fit, after which a server's shortage has ended. It exceeds the retry delay.
 const SHORTAGE_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -183,6 +187,14 @@ impl Space {
         })
     }
 
+    pub async fn handle_has_descriptor(self: Arc<Self>, request: HasDescriptor) -> Result<bool, PeerRefusal> {
+        let HasDescriptor { server_id, group, version } = request;
+        self.node.admit_peer_request(server_id, Epoch(0), [group]).await?;
+        let after = Version { sequence: version.sequence.checked_sub(1).ok_or(PeerRefusal::Invalid)?, ..version };
+        let locked = self.node.groups.lock(group);
+        Ok(!CodedIndex::list_descriptors(&locked, VersionRange { after, until: version }).is_empty())
+    }
+
     /// Classifies the shortage for a write of `bytes` that does not fit now, and starts compaction if that can end it.
     fn handle_shortage(&self, bytes: u64) -> Shortage {
         let usage = self.node.groups.store.get_usage();
@@ -217,7 +229,7 @@ impl Space {
                 Err(Shortage::Temporary) => record_coverage("write: waited for space"),
             }
             let (start_time, backoff) = retry_state.get_or_insert_with(|| (Instant::now(), create_backoff()));
-            if start_time.elapsed() > SHORTAGE_TIMEOUT {
+            if start_time.elapsed() > RESERVATION_TIMEOUT {
                 return None;
             }
             backoff.wait_for_retry().await;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use epochfs_map::MigrationSettings;
+use epochfs_protocol::coding::HasDescriptor;
 use epochfs_protocol::peer::FetchPurpose;
 use epochfs_replication::{Assessment, Assignment, CodedIndex, ConversionReason, DueConversion, Phase};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
@@ -17,7 +18,7 @@ use super::get_conditions;
 use super::reconstruction::{DecodedRanges, HolderSource, Interruption};
 use crate::append::{Replication, Replicator};
 use crate::deletion::Deleter;
-use crate::node::{HOLD_TIMEOUT, Node};
+use crate::node::{CALL_TIMEOUT, HOLD_TIMEOUT, Node};
 use crate::pacer::{Activity, Fetch, POLL_INTERVAL, Priority};
 use crate::space::{Reservation, reserve_peer_space};
 use crate::transfer::Fetcher;
@@ -212,7 +213,17 @@ impl Converter {
         let active =
             self.node.groups.lock(job.group).get_primary_configuration().cloned().ok_or(Interruption::Cancelled)?;
         let peers = self.node.peers.get_other_members(&active).ok_or(Interruption::Cancelled)?;
-        let needs_space = [1, 2].map(|index| !active.is_complete[index] && job.version <= active.base_version);
+        let mut needs_space = [1, 2].map(|index| !active.is_complete[index] && job.version <= active.base_version);
+        if let Ok(reservations) = reserve_peer_space(&peers, needs_space, bytes).await {
+            return Ok(reservations);
+        }
+        // A full member may need this conversion to release its fragments, so it must not reserve `bytes` twice.
+        for (peer, needs_space) in peers.iter().zip(&mut needs_space) {
+            let request = HasDescriptor { server_id: peer.server_id, group: job.group, version: job.version };
+            if *needs_space && matches!(peer.call_watched(&request, CALL_TIMEOUT).await, Some(Ok(true))) {
+                *needs_space = false;
+            }
+        }
         reserve_peer_space(&peers, needs_space, bytes).await.map_err(|_| {
             record_coverage("conversion: no space on a new member");
             Interruption::Failed
