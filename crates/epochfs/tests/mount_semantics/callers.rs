@@ -188,7 +188,7 @@ impl WrappedMounts {
                 0 => assert!(read_range(&local_file, 0, 6000) == expected, "read of {name}"),
                 1 => assert_eq!(local_file.metadata().unwrap().len(), 5000, "{name}"),
                 2 => {
-                    let copy = tempfile::tempfile().unwrap();
+                    let copy = File::from(rustix::fs::memfd_create("copy", rustix::fs::MemfdFlags::CLOEXEC).unwrap());
                     assert_eq!(rustix::fs::sendfile(&copy, &local_file, Some(&mut 0), 6000), Ok(5000));
                     assert!(read_range(&copy, 0, 6000) == expected, "sendfile of {name}");
                 }
