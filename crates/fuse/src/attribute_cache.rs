@@ -91,11 +91,15 @@ impl AttributeCache {
         inspector: &CallInspector,
     ) -> Option<Attributes> {
         let last_lookup = self.looked_up_files.lock().get(&thread_id).copied();
-        if let Some((attributes, time)) = last_lookup.filter(|entry| entry.0.inode_id == inode_id && open_count == 0)
+        if let Some((attributes, time)) = last_lookup.filter(|_| open_count == 0)
             && attributes.has_writers
             && time.elapsed() < LINK_LIFETIME
             && inspector.find_system_call(thread_id).is_some_and(|call| call.is_link())
         {
+            // `link` checks the directories of the new path first, and needs the entry afterwards.
+            if attributes.inode_id != inode_id {
+                return None;
+            }
             self.forget_lookup(thread_id);
             return Some(attributes);
         }

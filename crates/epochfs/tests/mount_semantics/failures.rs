@@ -204,3 +204,20 @@ fn stat_of_a_paused_mounts_file_blocks_no_change_of_its_directory() {
     assert_eq!((has_stat_returned, stat_thread.join().unwrap()), (false, 17));
     writer.sync_all().expect("the mount was not evicted");
 }
+
+/// The directories' attributes expire while the lookup waits for the size, so the kernel requests them during `link`.
+#[test]
+fn link_to_a_paused_mounts_file_returns_before_the_eviction() {
+    let cluster = Arc::new(TestCluster::start(3, 2));
+    let directory = SharedDirectory::create_on(cluster.clone());
+    let pid = rustix::process::Pid::from_raw(cluster.get_node("mount-0").pid.unwrap()).unwrap();
+    let writer = directory.open_file(0, "partial");
+    writer.write_all_at(b"uncommitted", 0).unwrap();
+
+    rustix::process::kill_process(pid, Signal::STOP).unwrap();
+    let result = std::fs::hard_link(directory.get_path(1, "partial"), directory.get_path(1, "link"));
+    rustix::process::kill_process(pid, Signal::CONT).unwrap();
+    result.unwrap();
+    writer.sync_all().expect("the mount was not evicted");
+    assert_eq!(std::fs::read(directory.get_path(1, "link")).unwrap(), b"uncommitted");
+}
