@@ -16,6 +16,8 @@ members exited and could not restart. A deletion needs a log entry and copied pa
 | Another program fills the disk | Releasing a reserve at a threshold: that program would take it | A failed write shrinks the reserve by 64 KiB and is repeated |
 
 Purging the log early would free more, but a follower that lags would then need a snapshot, which takes twice the state's space.
+But never purging early was wrong: after the deletions, new files grew the log to 34 of the 64 MiB, and in 3 of 40 runs the
+member stayed full. Once deletions have made room, a member now purges every second while its space is short.
 
 ## Result
 

@@ -57,6 +57,7 @@ impl Member {
         // The file rarely shrinks. After deletions it has free pages, until it grows beyond this size.
         let mut reusable_until_bytes = 0;
         let (mut next_reclamation_time, mut reclaimed_log_id) = (Instant::now(), None);
+        let mut next_purge_time = Instant::now();
         loop {
             let (disk, file) = (self.disk.clone(), state_file.clone());
             let (space, state_bytes) = run_blocking(move || {
@@ -86,8 +87,31 @@ impl Member {
                 next_reclamation_time =
                     Instant::now() + CHECK_INTERVAL + start_time.elapsed() * RECLAMATION_PAUSE_FACTOR;
                 reclaimed_log_id = applied_log_id;
+                tracing::debug!(available_bytes, state_bytes, new_state_bytes, used_bytes, has_room, "reclaimed space");
+                self.request_snapshot().await;
+            } else if reusable_until_bytes > 0 && available_bytes < 3 * headroom_bytes && start_time >= next_purge_time
+            {
+                // A growing log would take the space that deletions have freed, and no deletion shrinks the log.
+                self.purge_log_to_snapshot().await;
+                self.request_snapshot().await;
+                next_purge_time = start_time + CHECK_INTERVAL;
             }
             sleep(if is_nearly_full { SHORT_CHECK_INTERVAL } else { CHECK_INTERVAL }).await;
+        }
+    }
+
+    /// Starts a snapshot, unless the last one includes every applied entry.
+    async fn request_snapshot(&self) {
+        if self.read_metrics(|metrics| metrics.snapshot < metrics.last_applied) {
+            // A trigger fails only after Raft has stopped, which the node reports.
+            drop(self.raft.trigger().snapshot().await);
+        }
+    }
+
+    /// Lets new log entries reuse the pages of those that the last snapshot includes.
+    async fn purge_log_to_snapshot(&self) {
+        if let Some(log_id) = self.read_metrics(|metrics| metrics.snapshot.filter(|&id| Some(id) > metrics.purged)) {
+            drop(self.raft.trigger().purge_log(log_id.index).await);
         }
     }
 

@@ -69,7 +69,7 @@ fn full_namespace_refuses_files_and_reuses_the_space_of_deleted_ones() {
             for index in 0..file_count {
                 client.remove_path(&format!("/{index}")).await.unwrap();
             }
-            for index in 0..file_count / 2 {
+            for index in 0..file_count * 3 / 4 {
                 wait_until(async || create_file(&client, index).await).await;
             }
         },
