@@ -16,6 +16,6 @@ pub use credentials::{Credential, CredentialKind, CredentialTable, Revocation};
 pub use group::{Configuration, DataLoss, ExistingFiles, FormerMember, Group, Member, Proposal};
 pub use placement::Layout;
 pub use planner::{
-    Candidate, GroupPlacement, compute_pool_bytes, compute_replica_quotas, limit_weights, plan_placement,
+    Candidate, GroupPlacement, compute_pool_bytes, compute_replica_quotas, limit_weights, plan_placement, round_shares,
 };
 pub use routing::{Route, RoutingDelta, RoutingMap, RoutingServer};

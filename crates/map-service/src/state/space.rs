@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochfs_map::{Candidate, Server, ServerState, compute_pool_bytes, compute_replica_quotas, limit_weights};
+use epochfs_map::{
+    Candidate, Server, ServerState, compute_pool_bytes, compute_replica_quotas, limit_weights, round_shares,
+};
 use epochfs_protocol::map::{Capacity, ServerStatistics};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::ServerId;
@@ -177,10 +179,22 @@ impl<'a> PoolSpace<'a> {
         });
         let [Some(first), Some(second), Some(third)] = quotas else { return Vec::new() };
         let target_counts = self.state.count_targets();
+        let get_count =
+            |candidate: &Candidate| target_counts.get(&candidate.server_id).map_or(0, |count| *count as usize);
+        let counts = Vec::from_iter(candidates.iter().map(get_count));
+        let planned_candidates = self.limit_candidates(&candidates, &usable_bytes, PLANNED_GROWTH);
+        let Some(planned_counts) = round_shares(&planned_candidates, self.state.map.groups.len() as u32, &counts)
+        else {
+            return Vec::new();
+        };
         let has_pool_space =
             self.get_data_bytes() < compute_pool_bytes(&candidates, &usable_bytes) / 100 * PLANNED_FILL_PERCENTAGE;
         let is_unbalanced = |(index, server_id): &(usize, ServerId)| {
-            let count = target_counts.get(server_id).map_or(0, |count| *count as usize);
+            let count = counts[*index];
+            // The planner rounds shares toward the current counts. Writes must not wait for a plan that changes nothing.
+            if planned_counts[*index] == count {
+                return false;
+            }
             let (quotas, tolerance) =
                 ([first[*index], second[*index], third[*index]], 1 + count / QUOTA_TOLERANCE_DIVISOR);
             // With few groups, a single one too many can fill a server, and writes would fail although the pool has space.

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use epochfs_types::{REPLICA_COUNT, ServerId};
 
 pub use capacity::{compute_pool_bytes, limit_weights};
-pub use quotas::compute_replica_quotas;
+pub use quotas::{compute_replica_quotas, round_shares};
 
 /// The servers of one group, primary first.
 pub type GroupPlacement = [ServerId; REPLICA_COUNT];
@@ -45,7 +45,7 @@ pub fn plan_placement(
     let domains = compute_domain_indexes(candidates);
     replicas::vacate_duplicate_domains(&mut holders, &domains);
     let mut assignment = assignment::Assignment::new(holders, candidates.len());
-    let quotas = quotas::round_shares(candidates, group_count, &assignment.get_counts())?;
+    let quotas = round_shares(candidates, group_count, &assignment.get_counts())?;
     replicas::assign_replicas(&mut assignment, &domains, &quotas);
 
     let groups = primaries::order_members(&assignment, &quotas);

@@ -12,7 +12,7 @@ pub fn compute_replica_quotas(candidates: &[Candidate], group_count: u32) -> Opt
 }
 
 /// Rounds each candidate's share up or down. Those whose `current_counts` exceed their share are rounded up first.
-pub(super) fn round_shares(candidates: &[Candidate], group_count: u32, current_counts: &[usize]) -> Option<Vec<usize>> {
+pub fn round_shares(candidates: &[Candidate], group_count: u32, current_counts: &[usize]) -> Option<Vec<usize>> {
     let domains = compute_domain_indexes(candidates);
     let shares = compute_shares(candidates, &domains, group_count)?;
     let mut quotas: Vec<_> = shares.iter().map(|(numerator, denominator)| (numerator / denominator) as usize).collect();
