@@ -228,7 +228,8 @@ impl Space {
                 Err(Shortage::Full) => return None,
                 Err(Shortage::Temporary) => record_coverage("write: waited for space"),
             }
-            let (start_time, backoff) = retry_state.get_or_insert_with(|| (Instant::now(), create_backoff()));
+            let (start_time, backoff, _) = retry_state
+                .get_or_insert_with(|| (Instant::now(), create_backoff(), self.node.pacer.start_blocked_write(bytes)));
             if start_time.elapsed() > RESERVATION_TIMEOUT {
                 return None;
             }
