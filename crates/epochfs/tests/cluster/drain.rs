@@ -7,7 +7,8 @@ use crate::workload::Checkpoint;
 
 #[test]
 fn drain_below_three_copies_is_refused_and_changes_nothing() {
-    let cluster = TestCluster::start(4, 0);
+    // With the capacity of a mostly occupied file system, the first space reports can start an epoch that moves groups.
+    let cluster = TestCluster::start_with_options(4, 0, &["--capacity", "1GiB"]);
     let epoch = cluster.get_status()["epoch"].clone();
     assert_contains(
         &cluster.run_refused(&["server", "drain", "storage-0", "storage-1"]),
