@@ -1,6 +1,6 @@
 //! A namespace that fills the disk of the metadata service.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::sync::Arc;
 
 use epochfs_client::{Client, Error, OpenOptions};
@@ -16,7 +16,7 @@ struct SmallDisk(Arc<dyn Disk>);
 
 impl Disk for SmallDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.0.open_file(name)
+        Ok(Arc::new(UnsyncedFile(self.0.open_file(name)?)))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
@@ -42,6 +42,40 @@ impl Disk for SmallDisk {
             total_bytes: TOTAL_BYTES,
             available_bytes: available_bytes.expect("the files exceed TOTAL_BYTES"),
         })
+    }
+}
+
+/// Skips `sync_data`. The test makes thousands of commits in sequence, and crashes nothing.
+#[derive(Debug)]
+struct UnsyncedFile(Arc<dyn DiskFile>);
+
+impl DiskFile for UnsyncedFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(offset, buffer)
+    }
+
+    fn write_at(&self, offset: u64, buffers: &mut [IoSlice<'_>]) -> io::Result<()> {
+        self.0.write_at(offset, buffers)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.0.get_length()
+    }
+
+    fn get_allocated_bytes(&self) -> io::Result<u64> {
+        self.0.get_allocated_bytes()
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.0.set_length(length)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn reload_from_disk(&self) -> io::Result<()> {
+        self.0.reload_from_disk()
     }
 }
 
