@@ -78,8 +78,6 @@ struct State {
     /// Bytes of all client writes that have ended.
     written_bytes: u64,
     busy_end_time: Option<Instant>,
-    /// The part of `unsynced_write_bytes` that waits for space.
-    blocked_write_bytes: u64,
     last_read_time: Option<Instant>,
     /// Client bytes against which backfill has not yet claimed its share.
     credit_bytes: i64,
@@ -91,8 +89,7 @@ struct State {
 
 impl State {
     fn is_busy(&self, now: Instant) -> bool {
-        self.unsynced_write_bytes.saturating_sub(self.blocked_write_bytes) >= BUSY_WRITE_BYTES
-            || self.busy_end_time.is_some_and(|time| now < time)
+        self.unsynced_write_bytes >= BUSY_WRITE_BYTES || self.busy_end_time.is_some_and(|time| now < time)
     }
 
     fn add_credit(&mut self, bytes: u64) {
@@ -179,18 +176,6 @@ impl Drop for ClientWrite<'_> {
     }
 }
 
-/// A client's write while it waits for space. It does not make the server busy, because paced work frees that space.
-pub struct BlockedWrite<'a> {
-    pacer: &'a Pacer,
-    bytes: u64,
-}
-
-impl Drop for BlockedWrite<'_> {
-    fn drop(&mut self) {
-        self.pacer.state.lock().blocked_write_bytes -= self.bytes;
-    }
-}
-
 /// Permission for backfill to read from or write to the disk.
 pub struct DiskPermit<'a> {
     pacer: &'a Pacer,
@@ -221,11 +206,6 @@ impl Pacer {
         state.unsynced_write_bytes += bytes;
         state.add_credit(bytes);
         ClientWrite { pacer: self, bytes }
-    }
-
-    pub fn start_blocked_write(&self, bytes: u64) -> BlockedWrite<'_> {
-        self.state.lock().blocked_write_bytes += bytes;
-        BlockedWrite { pacer: self, bytes }
     }
 
     pub fn get_written_bytes(&self) -> u64 {

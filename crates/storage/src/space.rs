@@ -228,8 +228,7 @@ impl Space {
                 Err(Shortage::Full) => return None,
                 Err(Shortage::Temporary) => record_coverage("write: waited for space"),
             }
-            let (start_time, backoff, _) = retry_state
-                .get_or_insert_with(|| (Instant::now(), create_backoff(), self.node.pacer.start_blocked_write(bytes)));
+            let (start_time, backoff) = retry_state.get_or_insert_with(|| (Instant::now(), create_backoff()));
             if start_time.elapsed() > RESERVATION_TIMEOUT {
                 return None;
             }
