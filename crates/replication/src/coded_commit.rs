@@ -57,19 +57,7 @@ mod tests {
         session: &SessionState,
         change_holder: fn(&mut Server),
     ) -> Result<(), Refusal> {
-        let create_server = |index: u32| Server {
-            store_id: 0,
-            name: String::new(),
-            address: String::new(),
-            failure_domain: index.to_string(),
-            weight: 1,
-            capacity_bytes: 1,
-            state: ServerState::Active,
-            incarnation: Incarnation(1),
-            down_since: None,
-            exclusion: None,
-        };
-        let mut servers = BTreeMap::from_iter((0..4).map(|index| (ServerId(index), create_server(index))));
+        let mut servers = crate::test_servers::create_servers(4);
         change_holder(servers.get_mut(&ServerId(2)).unwrap());
         let create_receipt = |&server_id| Receipt { server_id, incarnation: Incarnation(1), epoch: Epoch(5) };
         let descriptor = Descriptor {

@@ -17,6 +17,8 @@ mod reconfiguration;
 mod replica;
 mod sessions;
 #[cfg(test)]
+mod test_servers;
+#[cfg(test)]
 mod tests;
 mod version_set;
 

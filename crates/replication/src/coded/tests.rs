@@ -46,19 +46,7 @@ struct Primary {
 
 impl Primary {
     fn new() -> Self {
-        let create_server = |index: u32| Server {
-            store_id: 0,
-            name: String::new(),
-            address: String::new(),
-            failure_domain: index.to_string(),
-            weight: 1,
-            capacity_bytes: 1,
-            state: ServerState::Active,
-            incarnation: Incarnation(1),
-            down_since: None,
-            exclusion: None,
-        };
-        let servers = BTreeMap::from_iter((0..5).map(|index| (ServerId(index), create_server(index))));
+        let servers = crate::test_servers::create_servers(5);
         let create_receipt =
             |index| Receipt { server_id: ServerId(index), incarnation: Incarnation(1), epoch: Epoch(1) };
         let descriptor = Arc::new(Descriptor {
