@@ -242,10 +242,15 @@ impl DiagnosisKind {
     }
 }
 
-/// Replaces a kind that a program of [`FeatureVersion::V1`] cannot decode, so that it still prints the message.
+/// Replaces a kind that a program of an earlier [`FeatureVersion`] cannot decode, so that it still prints the message.
 fn serialize_kind<S: serde::Serializer>(kind: &DiagnosisKind, serializer: S) -> Result<S::Ok, S::Error> {
+    let is_known = match FeatureVersion::get_encoding() {
+        FeatureVersion::V1 => *kind <= DiagnosisKind::MemberDown,
+        FeatureVersion::V2 => *kind <= DiagnosisKind::CodedDataUnconfirmed,
+        FeatureVersion::V3 => true,
+    };
     let known_kind = match kind.get_health() {
-        _ if *kind <= DiagnosisKind::MemberDown || FeatureVersion::get_encoding() >= FeatureVersion::V2 => *kind,
+        _ if is_known => *kind,
         Health::Unavailable => DiagnosisKind::WritesBlocked,
         Health::Degraded | Health::Ok => DiagnosisKind::ServerDown,
     };

@@ -141,9 +141,11 @@ async fn run_server(
 
 /// Raises the store's format version once the cluster can no longer return to the previous release.
 async fn raise_store_format(node: Arc<Node>) {
-    node.follower.wait_for_view(|view| view.feature_version >= FeatureVersion::V2).await;
-    if let Err(error) = node.groups.store.raise_format_version().await {
-        tracing::warn!(%error, "cannot raise the store's format version; the next start tries again");
+    for version in FeatureVersion::ALL.into_iter().skip(1) {
+        node.follower.wait_for_view(|view| view.feature_version >= version).await;
+        if let Err(error) = node.groups.store.raise_format_version(version).await {
+            tracing::warn!(%error, "cannot raise the store's format version; the next start tries again");
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use epochfs_runtime::Disk;
+use epochfs_types::FeatureVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
@@ -12,8 +13,9 @@ use crate::record::{decode_value, encode_value};
 
 /// The format version of a new store. The version is the first value in the label, in every format.
 pub(crate) const INITIAL_FORMAT_VERSION: u32 = 1;
-/// Adds the records of coded writes. Release 0.1 refuses this label, and would take those records for damage.
-const LATEST_FORMAT_VERSION: u32 = 2;
+/// The format version follows the cluster's feature version. An earlier release refuses the label, and would take the
+/// later records, such as those of coded writes, for damage.
+const LATEST_FORMAT_VERSION: u32 = FeatureVersion::LATEST as u32;
 const LABEL_NAME: &str = "label";
 const TEMPORARY_LABEL_NAME: &str = "label.new";
 const LABEL_SALT: u64 = 0;
@@ -38,13 +40,17 @@ pub(crate) fn write_labels(disks: &[Arc<dyn Disk>], store_id: u64, format_versio
     Ok(())
 }
 
-/// Durably gives every label the latest format version.
-pub(crate) fn raise_format_version(disks: &[Arc<dyn Disk>], store_id: u64) -> Result<(), StoreError> {
+/// Durably gives every label at least `format_version`.
+pub(crate) fn raise_format_version(
+    disks: &[Arc<dyn Disk>],
+    store_id: u64,
+    format_version: u32,
+) -> Result<(), StoreError> {
     let labels = disks.iter().map(read_label).collect::<Result<Vec<_>, _>>()?;
-    if labels.iter().flatten().all(|label| label.format_version == LATEST_FORMAT_VERSION) {
+    if labels.iter().flatten().all(|label| label.format_version >= format_version) {
         return Ok(());
     }
-    write_labels(disks, store_id, LATEST_FORMAT_VERSION)
+    write_labels(disks, store_id, format_version)
 }
 
 /// Returns the store ID if `disks` are exactly one store's directories, in the original order.

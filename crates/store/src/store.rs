@@ -92,10 +92,10 @@ impl<M: GroupMetadata> Store<M> {
         self.shared.store_id
     }
 
-    /// Marks the store as one that may have the records of coded writes, so that release 0.1 refuses it by its version.
-    pub async fn raise_format_version(&self) -> Result<(), StoreError> {
+    /// Marks the store as one that may have the records of `version`, so that earlier releases refuse it.
+    pub async fn raise_format_version(&self, version: epochfs_types::FeatureVersion) -> Result<(), StoreError> {
         let shared = self.shared.clone();
-        run_blocking(move || raise_format_version(&shared.log.files.disks, shared.store_id)).await
+        run_blocking(move || raise_format_version(&shared.log.files.disks, shared.store_id, version as u32)).await
     }
 
     /// Returns the last record that was put, which is empty after formatting.

@@ -115,8 +115,8 @@ pub(crate) struct Frame {
     pub header: Header,
     /// In the encoding of the latest version.
     pub body: Vec<u8>,
-    /// Present if the peer may support only the first version.
-    v1_body: Option<Vec<u8>>,
+    /// The encodings of the earlier versions that the connection may have.
+    older_bodies: Vec<(FeatureVersion, Vec<u8>)>,
     pub payload: Payload,
 }
 
@@ -131,19 +131,21 @@ impl Frame {
         check_lengths(body.len(), payload.len())?;
         let (body_length, payload_length) = (U32::new(body.len() as u32), U32::new(payload.len() as u32));
         let header = Header { kind, method_id: U16::ZERO, call_id: call_id.into(), body_length, payload_length };
-        Ok(Self { header, body, v1_body: None, payload })
+        Ok(Self { header, body, older_bodies: Vec::new(), payload })
     }
 
-    /// Adds the first version's encoding of the frame's `message`, unless the connection's `version` is known to be later.
+    /// Adds the encoding of the frame's `message` in the connection's `version`, or in every version if it is unknown.
     pub fn add_older_encoding(&mut self, message: &impl Serialize, version: Option<FeatureVersion>) {
-        if version != Some(FeatureVersion::LATEST) {
-            self.v1_body = FeatureVersion::V1.run_with_encoding(|| encode_body(message)).ok();
-        }
+        self.older_bodies = FeatureVersion::ALL
+            .into_iter()
+            .filter(|older| *older < FeatureVersion::LATEST && version.is_none_or(|version| version == *older))
+            .filter_map(|older| Some((older, older.run_with_encoding(|| encode_body(message)).ok()?)))
+            .collect();
     }
 
     /// Makes `body` the encoding of `version`.
     pub fn select_encoding(&mut self, version: FeatureVersion) {
-        if let Some(body) = self.v1_body.take().filter(|_| version == FeatureVersion::V1) {
+        if let Some((_, body)) = self.older_bodies.drain(..).find(|(older, _)| *older == version) {
             (self.header.body_length, self.body) = (U32::new(body.len() as u32), body);
         }
     }

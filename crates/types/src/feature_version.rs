@@ -2,7 +2,7 @@
 //!
 //! postcard has no field names, so a program cannot skip a field that it does not know. A field with
 //! `#[serde(with = "epochfs_types::since_v2")]` is therefore absent from the encoding of [`FeatureVersion::V1`], and
-//! decodes as its default.
+//! decodes as its default. A field with `since_v3` is absent from that of [`FeatureVersion::V2`] as well.
 
 use std::cell::Cell;
 use std::fmt;
@@ -17,10 +17,14 @@ pub enum FeatureVersion {
     V1 = 1,
     /// Release 0.2.
     V2 = 2,
+    /// Release 0.3.
+    V3 = 3,
 }
 
 /// Starts a stored value of [`FeatureVersion::V2`]. It is an overlong varint, with which no value of `V1` starts.
 const V2_PREFIX: [u8; 2] = [0x80, 0x00];
+/// Starts a stored value of [`FeatureVersion::V3`]. It is a longer overlong varint.
+const V3_PREFIX: [u8; 3] = [0x80, 0x80, 0x00];
 
 thread_local! {
     /// serde passes no context to the fields of a derived implementation.
@@ -29,11 +33,32 @@ thread_local! {
 
 impl FeatureVersion {
     /// The version of a new cluster, and the highest that this program supports.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
+    /// Every version, in ascending order.
+    pub const ALL: [Self; 3] = [Self::V1, Self::V2, Self::V3];
 
     /// Returns the highest version whose number is at most `number`, or the first version.
     pub fn from_number(number: u16) -> Self {
-        if number >= Self::V2 as u16 { Self::V2 } else { Self::V1 }
+        Self::ALL.into_iter().rfind(|version| *version as u16 <= number).unwrap_or_default()
+    }
+
+    fn get_stored_prefix(self) -> &'static [u8] {
+        match self {
+            Self::V1 => &[],
+            Self::V2 => &V2_PREFIX,
+            Self::V3 => &V3_PREFIX,
+        }
+    }
+
+    /// Returns the version in whose encoding [`Self::encode_stored`] has produced `bytes`.
+    pub fn detect_stored(bytes: &[u8]) -> Self {
+        Self::ALL.into_iter().rfind(|version| bytes.starts_with(version.get_stored_prefix())).unwrap_or_default()
+    }
+
+    /// The `serialize_with` function of a `since_v2` field that reports a supported version. It encodes at most the
+    /// version of the encoding, because the reader cannot decode a later one.
+    pub fn serialize_supported<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        since_v2::serialize(&Self::get_encoding().min(*self), serializer)
     }
 
     /// Returns the version whose encoding the current call of serde uses.
@@ -55,9 +80,7 @@ impl FeatureVersion {
 
     /// Appends `value` to `buffer` in this version's encoding, which [`decode_stored`] recognizes.
     pub fn append_stored(self, mut buffer: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
-        if self >= Self::V2 {
-            buffer.extend_from_slice(&V2_PREFIX);
-        }
+        buffer.extend_from_slice(self.get_stored_prefix());
         // `postcard::to_extend` would copy byte by byte.
         self.run_with_encoding(|| postcard::serialize_with_flavor(value, buffer))
             .expect("encoding into memory cannot fail")
@@ -79,31 +102,39 @@ impl fmt::Display for FeatureVersion {
 pub fn decode_stored<'a, T: Deserialize<'a>>(
     bytes: &'a [u8],
 ) -> Result<T, impl std::error::Error + Send + Sync + use<T> + 'static> {
-    let (version, bytes) =
-        bytes.strip_prefix(&V2_PREFIX).map_or((FeatureVersion::V1, bytes), |rest| (FeatureVersion::V2, rest));
-    version.run_with_encoding(|| postcard::from_bytes(bytes))
+    let version = FeatureVersion::detect_stored(bytes);
+    version.run_with_encoding(|| postcard::from_bytes(&bytes[version.get_stored_prefix().len()..]))
 }
 
-/// The `serde(with)` module of a field that [`FeatureVersion::V1`] lacks.
-pub mod since_v2 {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+macro_rules! define_field_module {
+    ($name:ident, $version:ident) => {
+        #[doc = concat!("The `serde(with)` module of a field that [`FeatureVersion::", stringify!($version), "`] adds.")]
+        pub mod $name {
+            use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::{ENCODING_VERSION, FeatureVersion};
+            use super::FeatureVersion;
 
-    /// Encodes `value`, or no bytes.
-    pub fn serialize<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
-        if ENCODING_VERSION.get() >= FeatureVersion::V2 {
-            value.serialize(serializer)
-        } else {
-            serializer.serialize_unit()
+            fn is_encoded() -> bool {
+                FeatureVersion::get_encoding() >= FeatureVersion::$version
+            }
+
+            /// Encodes `value`, or no bytes.
+            pub fn serialize<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
+                if is_encoded() { value.serialize(serializer) } else { serializer.serialize_unit() }
+            }
+
+            /// Decodes the value, or returns its default.
+            pub fn deserialize<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
+                deserializer: D,
+            ) -> Result<T, D::Error> {
+                if is_encoded() { T::deserialize(deserializer) } else { Ok(T::default()) }
+            }
         }
-    }
-
-    /// Decodes the value, or returns its default.
-    pub fn deserialize<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(deserializer: D) -> Result<T, D::Error> {
-        if ENCODING_VERSION.get() >= FeatureVersion::V2 { T::deserialize(deserializer) } else { Ok(T::default()) }
-    }
+    };
 }
+
+define_field_module!(since_v2, V2);
+define_field_module!(since_v3, V3);
 
 #[cfg(test)]
 mod tests {
@@ -114,17 +145,38 @@ mod tests {
         first: u32,
         #[serde(with = "since_v2")]
         added: Vec<u32>,
+        #[serde(with = "since_v3")]
+        added_later: u32,
         last: u32,
     }
 
     #[test]
-    fn added_field_is_stored_only_from_version_2() {
+    fn added_field_is_stored_only_from_its_version() {
         for first in [0, 1, 127, 128, 16_384] {
-            let row = Row { first, added: vec![7], last: 9 };
-            let v1_bytes = FeatureVersion::V1.encode_stored(&row);
+            let create_row = |added: &[u32], added_later| Row { first, added: added.to_vec(), added_later, last: 9 };
+            let [v1_bytes, v2_bytes, v3_bytes] =
+                FeatureVersion::ALL.map(|version| version.encode_stored(&create_row(&[7], 8)));
             assert_eq!(v1_bytes, postcard::to_vec(&(first, 9u32)).unwrap());
-            assert_eq!(decode_stored::<Row>(&v1_bytes).unwrap(), Row { added: Vec::new(), ..row });
-            assert_eq!(decode_stored::<Row>(&FeatureVersion::V2.encode_stored(&row)).unwrap(), row);
+            assert_eq!(v2_bytes, postcard::to_vec(&(V2_PREFIX, first, vec![7u32], 9u32)).unwrap());
+            assert_eq!(decode_stored::<Row>(&v1_bytes).unwrap(), create_row(&[], 0));
+            assert_eq!(decode_stored::<Row>(&v2_bytes).unwrap(), create_row(&[7], 0));
+            assert_eq!(decode_stored::<Row>(&v3_bytes).unwrap(), create_row(&[7], 8));
+        }
+    }
+
+    #[test]
+    fn supported_version_is_limited_to_the_encoding() {
+        #[derive(Serialize, Deserialize)]
+        struct Report(
+            #[serde(
+                serialize_with = "FeatureVersion::serialize_supported",
+                deserialize_with = "since_v2::deserialize"
+            )]
+            FeatureVersion,
+        );
+        for version in FeatureVersion::ALL {
+            let bytes = version.encode_stored(&(1u32, Report(FeatureVersion::LATEST)));
+            assert_eq!(decode_stored::<(u32, Report)>(&bytes).unwrap().1.0, version);
         }
     }
 }

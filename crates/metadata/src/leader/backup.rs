@@ -48,7 +48,7 @@ impl Leader {
         self.confirm_leadership().await?;
         let (leader, request_time) = (self.clone(), Instant::now());
         let part = self.convert_result(run_blocking(move || leader.read_backup_part(request, request_time)).await)?;
-        Ok(BackupPart { bytes: part.encode(), is_last: part.is_last() })
+        Ok(BackupPart { bytes: part.encode(self.get_feature_version()), is_last: part.is_last() })
     }
 
     fn read_backup_part(

@@ -1,6 +1,6 @@
 //! Raises the feature version, once every client supports it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use epochfs_protocol::metadata::MetadataError;
 use epochfs_types::{FeatureVersion, SessionId};
@@ -11,7 +11,7 @@ use crate::state::Change;
 
 /// The sessions that have shown this leader that they support a higher feature version than the cluster's.
 #[derive(Default)]
-pub struct UpgradedSessions(Mutex<BTreeSet<SessionId>>);
+pub struct UpgradedSessions(Mutex<BTreeMap<SessionId, FeatureVersion>>);
 
 impl Leader {
     pub fn get_feature_version(&self) -> FeatureVersion {
@@ -20,14 +20,14 @@ impl Leader {
 
     pub(super) fn record_supported_version(&self, session_id: SessionId, supported_version: FeatureVersion) {
         if supported_version > self.get_feature_version() {
-            self.upgraded_sessions.0.lock().insert(session_id);
+            self.upgraded_sessions.0.lock().insert(session_id, supported_version);
         }
     }
 
     /// Returns the highest feature version that the session is known to support.
     pub(super) fn get_supported_version(&self, session_id: SessionId) -> FeatureVersion {
-        let is_upgraded = self.upgraded_sessions.0.lock().contains(&session_id);
-        if is_upgraded { FeatureVersion::LATEST } else { self.get_feature_version() }
+        let reported_version = self.upgraded_sessions.0.lock().get(&session_id).copied();
+        reported_version.unwrap_or_default().max(self.get_feature_version())
     }
 
     pub async fn raise_feature_version(&self, version: FeatureVersion) -> RequestResult<()> {

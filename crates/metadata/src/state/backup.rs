@@ -44,8 +44,9 @@ enum Record {
 }
 
 impl Part {
-    pub fn encode(&self) -> Vec<u8> {
-        FeatureVersion::LATEST.append_stored(vec![BACKUP_FORMAT_VERSION], self)
+    /// Returns the encoding of `version`, which every release that may run in such a cluster can restore.
+    pub fn encode(&self, version: FeatureVersion) -> Vec<u8> {
+        version.append_stored(vec![BACKUP_FORMAT_VERSION], self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, MetadataError> {

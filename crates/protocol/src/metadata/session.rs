@@ -43,7 +43,8 @@ pub struct PollSession {
     /// Whether the client's leases have run out, so that it needs the reply at once.
     pub is_urgent: bool,
     /// The highest feature version that the client supports.
-    #[serde(with = "epochfs_types::since_v2")]
+    #[serde(serialize_with = "FeatureVersion::serialize_supported")]
+    #[serde(deserialize_with = "epochfs_types::since_v2::deserialize")]
     pub supported_version: FeatureVersion,
     /// The client's recent rates, for operators.
     #[serde(with = "epochfs_types::since_v2")]

@@ -114,7 +114,7 @@ async fn write_coded_fixture() {
     for (sequence, journal_bytes) in [(1, 1), (2, 32 * KIB)] {
         let options = StoreOptions { journal_bytes: Some(journal_bytes), ..StoreOptions::default() };
         let (store, extents) = (open_store(&disks, &options).await.unwrap(), list_coded_extents(sequence));
-        store.raise_format_version().await.unwrap();
+        store.raise_format_version(epochfs_types::FeatureVersion::V2).await.unwrap();
         let content = ExtentContent::Coded(create_descriptor(&extents));
         let operations = extents.map(|extent| Operation::Put(NewExtent { extent, content: content.clone() }));
         store.lock_group(GROUP).commit(operations.into(), None).unwrap();

@@ -56,7 +56,7 @@ fn peer_without_a_common_version_is_refused_with_both_ranges() {
                 .err()
                 .unwrap()
                 .to_string();
-        assert!(message.contains("versions 1 to 2, and this program supports 8 to 9"), "{message}");
+        assert!(message.contains("versions 1 to 3, and this program supports 8 to 9"), "{message}");
     });
 }
 

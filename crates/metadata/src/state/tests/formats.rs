@@ -72,7 +72,7 @@ fn read_backup(database: &Database, backup_id: u64) -> Vec<Vec<u8>> {
     while !parts.last().is_some_and(Part::is_last) {
         parts.push(reader.read_part(parts.len() as u64).unwrap());
     }
-    parts.iter().map(Part::encode).collect()
+    parts.iter().map(|part| part.encode(epochfs_types::FeatureVersion::LATEST)).collect()
 }
 
 fn restore_parts(fixture: &mut Fixture, parts: &[Vec<u8>]) -> Result<(), MetadataError> {
