@@ -508,31 +508,21 @@ impl Filesystem for FileSystem {
         self.run_on_file(request, reply, handle, operation, ReplyLseek::offset);
     }
 
+    /// `ENOSYS` makes the kernel copy with reads and writes. After a successful reply, it would discard the target's
+    /// pages, including the stores to their other bytes. See `journal/copy-file-range.md`.
     fn copy_file_range(
         &self,
-        request: &Request,
+        _: &Request,
         _: INodeNo,
-        source_handle: FileHandle,
-        source_offset: u64,
+        _: FileHandle,
+        _: u64,
         _: INodeNo,
-        handle: FileHandle,
-        offset: u64,
-        length: u64,
+        _: FileHandle,
+        _: u64,
+        _: u64,
         _: CopyFileRangeFlags,
         reply: ReplyCopyFileRange,
     ) {
-        let state = self.state.clone();
-        let operation = async move |file: Arc<OpenFile>| {
-            let source = state.files.get_file(source_handle)?;
-            source.get_inode().retained_writes.wait_for_tails_with_timeout(&(source_offset..u64::MAX)).await;
-            // The kernel has limited `length` to its size of the source, and does the same with the next call.
-            if source_offset + length >= source.get_inode().kernel_size.get_lower_bound() {
-                state.refresh_kernel_size(&source).await?;
-            }
-            let copied_bytes = file.copy_from(&source, source_offset, offset, length).await?;
-            file.get_inode().kernel_size.record_growth(if copied_bytes > 0 { offset + copied_bytes } else { 0 });
-            Ok(copied_bytes)
-        };
-        self.change_file(request, reply, handle, operation, ReplyCopyFileRange::copied);
+        reply.error(Errno::ENOSYS);
     }
 }

@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochfs_client::metadata::LockKind;
-use epochfs_client::{Error, File, get_total_length};
-use epochfs_types::MAX_EXTENT_BYTES;
+use epochfs_client::{Error, File};
 use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, LockOwner};
 use parking_lot::Mutex;
 
@@ -14,9 +13,6 @@ use crate::locks::{get_flock_owner, release_locks};
 use crate::open_inode::OpenInode;
 use crate::split_read::SplitReads;
 use crate::split_write::SplitWrites;
-
-/// Upper limit of one `copy_file_range`, which holds the target's inode lock.
-const MAX_COPY_BYTES: u64 = 256 * 1024 * 1024;
 
 pub struct OpenFile {
     handle: FileHandle,
@@ -161,28 +157,5 @@ impl OpenFile {
             self.inode.kernel_size.record_growth(offset + length);
         }
         Ok(())
-    }
-
-    /// `copy_file_range`. Returns the number of bytes copied, or an error if none were.
-    pub async fn copy_from(&self, source: &Self, source_offset: u64, offset: u64, length: u64) -> Result<u64, Errno> {
-        let length = length.min(MAX_COPY_BYTES);
-        let mut copied_bytes = 0;
-        while copied_bytes < length {
-            // Steps end at the target's block boundaries, so that no block is written in two parts.
-            let step_offset = offset + copied_bytes;
-            let step_bytes = (MAX_EXTENT_BYTES - step_offset % MAX_EXTENT_BYTES).min(length - copied_bytes);
-            let step = async {
-                let chunks = source.file.read(source_offset + copied_bytes, step_bytes).await?;
-                let read_bytes = get_total_length(&chunks);
-                self.file.write_chunks(step_offset, chunks).await.map(|()| read_bytes)
-            };
-            match step.await {
-                Ok(read_bytes) if read_bytes == step_bytes => copied_bytes += read_bytes,
-                Ok(read_bytes) => return Ok(copied_bytes + read_bytes),
-                Err(error) if copied_bytes == 0 => return Err(convert_error(error)),
-                Err(_) => break,
-            }
-        }
-        Ok(copied_bytes)
     }
 }
