@@ -107,12 +107,15 @@ fn copies_are_equal_after_a_continuation_from_old_disks_and_the_return_of_the_th
     assert_eq!(cluster.get_server_status("storage-2")["state"], "active");
 }
 
-/// Overwrites a file of which only `storage-2` is a complete member, and continues without it from two old disks.
+fn wait_for_proposals(cluster: &TestCluster) {
+    wait_until("no group is changing its members", || cluster.get_status()["groups"]["changing"] == 0);
+}
+
+/// Overwrites a file of which only `storage-2` is a complete member, kills all servers, and gives the other two members
+/// their disks from before. Returns the old and the new data.
 ///
-/// The former members `storage-0` and `storage-1` have the old data, and are down. Returns the old and the new data.
-fn continue_from_incomplete_members(cluster: &TestCluster) -> [Vec<u8>; 2] {
-    let wait_for_proposals =
-        || wait_until("no group is changing its members", || cluster.get_status()["groups"]["changing"] == 0);
+/// Returns `None` if a server was down in between, as after a slow copy. The groups then have other members.
+fn crash_with_incomplete_members(cluster: &TestCluster) -> Option<[Vec<u8>; 2]> {
     for _ in 0..3 {
         cluster.run_local("add-server", &[]);
     }
@@ -122,28 +125,42 @@ fn continue_from_incomplete_members(cluster: &TestCluster) -> [Vec<u8>; 2] {
     cluster.run_command(&["migration", "pause"]);
     cluster.run_command(&["server", "add", "storage-3", "storage-4"]);
     cluster.run_command(&["server", "drain", "storage-0", "storage-1"]);
-    wait_for_proposals();
+    wait_for_proposals(cluster);
+    let status = cluster.get_status();
     let backups = ["storage-3", "storage-4"].map(|name| Backup::create(cluster, name, ""));
     // The second overwrite tells every member that the first is durable, so that `storage-2` reclaims `old_data`.
     overwrite_file(cluster, MIB);
     let new_data = overwrite_file(cluster, MIB);
+    if status["health"] != "ok" || cluster.get_status()["epoch"] != status["epoch"] {
+        return None;
+    }
     // Stopping all servers first prevents a configuration change between the crashes.
     let names = [0, 1, 2, 3, 4].map(|index| format!("storage-{index}"));
     names.iter().for_each(|name| cluster.send_signal(name, Signal::STOP));
     names.iter().for_each(|name| cluster.kill_node(name));
     backups.into_iter().for_each(Backup::restore_directory);
+    Some([old_data, new_data])
+}
+
+/// Continues without `storage-2`, the only complete member, from two old disks.
+///
+/// The former members `storage-0` and `storage-1` have the old data, and are down. Returns the old and the new data.
+fn continue_from_incomplete_members() -> (TestCluster, [Vec<u8>; 2]) {
+    let (cluster, data) = (0..5)
+        .map(|_| start_three_servers(&[]))
+        .find_map(|cluster| crash_with_incomplete_members(&cluster).map(|data| (cluster, data)))
+        .expect("a server was down during the set-up of each of 5 clusters");
     cluster.run_local("start", &["storage-3", "storage-4"]);
-    wait_for_continuation_command(cluster);
+    wait_for_continuation_command(&cluster);
     cluster.run_command(&["server", "add", "storage-5"]);
     cluster.run_command(&["server", "continue-without", "storage-2"]);
-    wait_for_proposals();
-    [old_data, new_data]
+    wait_for_proposals(&cluster);
+    (cluster, data)
 }
 
 #[test]
 fn skipped_member_restores_the_saved_data_after_a_continuation_from_incomplete_members() {
-    let cluster = start_three_servers(&[]);
-    let [_, new_data] = continue_from_incomplete_members(&cluster);
+    let (cluster, [_, new_data]) = continue_from_incomplete_members();
     cluster.run_local("start", &["storage-2"]);
     wait_until("every group is available", || cluster.get_status()["health"] != "unavailable");
     check_file(&cluster, &new_data);
@@ -151,8 +168,7 @@ fn skipped_member_restores_the_saved_data_after_a_continuation_from_incomplete_m
 
 #[test]
 fn continuation_from_incomplete_members_accepts_writes_once_the_skipped_member_is_lost() {
-    let cluster = start_three_servers(&[]);
-    let [old_data, _] = continue_from_incomplete_members(&cluster);
+    let (cluster, [old_data, _]) = continue_from_incomplete_members();
     assert_eq!(cluster.get_status()["health"], "unavailable");
     assert_contains(&cluster.run_command(&["status"]), "wait for storage-2: no other member has a complete copy");
     cluster.run_local("start", &["storage-0", "storage-1"]);
