@@ -1,0 +1,1 @@
+"""What the regression cases share. See ../README.md."""

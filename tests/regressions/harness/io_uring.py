@@ -1,0 +1,36 @@
+"""Operations through io_uring."""
+
+import ctypes
+import mmap
+import struct
+
+
+class Ring:
+    """An io_uring that runs one operation at a time."""
+
+    READ, WRITE = 22, 23
+
+    def __init__(self):
+        self.libc, parameters = ctypes.CDLL(None, use_errno=True), (ctypes.c_uint32 * 30)()
+        self.descriptor = self.libc.syscall(425, 1, parameters)
+        assert self.descriptor >= 0, f"io_uring_setup failed with errno {ctypes.get_errno()}"
+        self.words = memoryview(mmap.mmap(self.descriptor, 4096)).cast("I")
+        self.entries = mmap.mmap(self.descriptor, 64, offset=0x10000000)
+        self.submission_tail, self.completion_head = parameters[11] // 4, parameters[20] // 4
+        self.completion_tail, self.completions, self.completion_count = (
+            parameters[21] // 4,
+            parameters[25] // 4,
+            parameters[1],
+        )
+
+    def run_operation(self, opcode, descriptor, address, length, offset, flags=0):
+        self.entries[:] = struct.pack("BBHiQQII32x", opcode, 0, 0, descriptor, offset, address, length, flags)
+        self.words[self.submission_tail] += 1
+        submit_count = 1
+        while self.words[self.completion_head] == self.words[self.completion_tail]:
+            self.libc.syscall(426, self.descriptor, submit_count, 1, 1, None, ctypes.c_size_t(0))
+            submit_count = 0
+        index = self.words[self.completion_head] % self.completion_count
+        result = ctypes.c_int32(self.words[self.completions + 4 * index + 2]).value
+        self.words[self.completion_head] += 1
+        return result

@@ -1,0 +1,126 @@
+"""The operator's procedures."""
+
+import os
+import re
+import signal
+import subprocess
+import time
+
+from harness.cluster import (
+    empty_directories,
+    get_json,
+    list_names,
+    mount_all,
+    run_epochfs,
+    serve_node,
+    show_epochfs,
+    spawn_node,
+    start_nodes,
+    stop_nodes,
+    unmount_all,
+)
+from harness.environment import BINARY, CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY, log_message
+from harness.processes import wait_until
+
+
+def reset_service(role):
+    """Stops all members of the service `role`, empties their directories, and starts them."""
+    names = list_names(role)
+    stop_nodes(names)
+    empty_directories(names)
+    start_nodes(names)
+
+
+def restore_namespace(backup_path):
+    unmount_all()
+    reset_service("metadata")
+    show_epochfs("restore", "namespace", backup_path).check_returncode()
+    mount_all()
+
+
+def replace_member(service, name, index):
+    """Follows "Replace a member of a service" in docs/operations.md, and updates [cluster] in every file."""
+    new_name, address = f"new-{service}-{index}", f"127.0.0.1:{(7100 if service == 'map' else 7200) + index}"
+    run_epochfs(
+        "init",
+        CLUSTER_DIRECTORY,
+        f"--{service}",
+        f"{new_name}={address}",
+        "--data-directory",
+        CLUSTER_DIRECTORY / "data",
+    )
+    serve_node(service, new_name)
+    time.sleep(1.5)
+    result = run_epochfs("member", "add", service, address, "--replace", name)
+    line = re.search(rf"{service}_addresses = .*", result.stdout + result.stderr).group(0)
+    log_message(f"replaced {name} with {new_name}")
+    time.sleep(2)
+    stop_nodes([name], signal.SIGTERM)
+    os.unlink(CLUSTER_DIRECTORY / f"{name}.toml")
+    for path in CLUSTER_DIRECTORY.glob("*.toml"):
+        path.write_text(re.sub(rf"(?m)^{service}_addresses = .*", line, path.read_text()))
+    time.sleep(2)
+
+
+def are_members_reachable():
+    if run_epochfs("member", "list", check=False).returncode != 0:
+        return False
+    return all(member["is_reachable"] for member in get_json("member", "list"))
+
+
+def upgrade_nodes():
+    """Restarts the storage servers and the members in turn with BINARY. The mounts keep running."""
+    for name in list_names("storage") + list_names("map") + list_names("metadata"):
+        if name.startswith("storage"):
+            wait_for_command("server", "ok-to-stop", name)
+        wait_until(are_members_reachable, 60, "all members")
+        stop_nodes([name], signal.SIGTERM)
+        start_nodes([name])
+    wait_until(are_members_reachable, 60, "all members")
+
+
+def wait_for_command(*arguments, timeout=60):
+    """Repeats `epochfs ARGUMENTS` until it succeeds."""
+    wait_until(lambda: run_epochfs(*arguments, check=False).returncode == 0, timeout, f"the success of {arguments}")
+
+
+def start_other_cluster(storage_address):
+    """Starts a second cluster, whose only storage server has `storage_address`."""
+    directory = STATE_DIRECTORY / "other"
+    services = ["--map", "other-map=127.0.0.1:7100", "--metadata", "other-metadata=127.0.0.1:7200"]
+    run_epochfs(
+        "init",
+        directory,
+        *services,
+        "--storage",
+        f"other-storage={storage_address}",
+        "--data-directory",
+        directory / "data",
+        "--groups",
+        16,
+    )
+    processes = [
+        subprocess.Popen(
+            [BINARY, "serve", role, "--config", directory / f"other-{role}.toml"], stderr=subprocess.DEVNULL
+        )
+        for role in ("map", "metadata", "storage")
+    ]
+    time.sleep(4)
+    assert all(process.poll() is None for process in processes), "a node of the other cluster has exited"
+
+
+def mount_outside_pid_namespace():
+    """Starts a mount that cannot inspect this process, like one in a container. Returns its mount point."""
+    os.mkdir(mount_point := f"{CLUSTER_DIRECTORY}/extra-mount")
+    prefix = [] if IS_CONTROL else ["unshare", "--pid", "--fork"]
+    spawn_node(
+        "extra-mount",
+        "--config",
+        CLUSTER_DIRECTORY / "client.toml",
+        "mount",
+        "--foreground",
+        mount_point,
+        prefix=prefix,
+    )
+    wait_until(lambda: os.path.ismount(mount_point), 60, "the mount")
+    return mount_point

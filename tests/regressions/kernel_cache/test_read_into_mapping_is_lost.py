@@ -1,0 +1,64 @@
+"""Bytes that read() puts into a shared mapping are lost if the mount drops the mapping's pages during the call.
+
+One process reads 16 KiB of a source file into a shared mapping of a target file, as readinto() does with a NumPy
+memmap, and calls msync and fsync. Meanwhile (1) a process on the same mount calls stat on the target, (2) it
+opens the target read-only, or (3) another mount only keeps the target open. No node fails. With CONTROL=1 the
+bytes pass through a buffer.
+"""
+
+import mmap
+import os
+import random
+import time
+
+import pytest
+from harness.cluster import get_mount_path, start_cluster
+from harness.environment import IS_CONTROL, KIB, MIB
+
+RECORD_BYTES, DURATION_SECONDS = 16 * KIB, 8
+
+
+def count_lost_reads(source_path, source_data, target_path, disturb):
+    source, target = os.open(source_path, os.O_RDONLY), os.open(target_path, os.O_RDWR)
+    mapping, end_time = mmap.mmap(target, RECORD_BYTES), time.monotonic() + DURATION_SECONDS
+    if (child_pid := os.fork()) == 0:
+        while time.monotonic() < end_time:
+            disturb(target_path)
+            time.sleep(0.02)
+        os._exit(0)
+    read_count = lost_count = 0
+    while time.monotonic() < end_time:
+        offset = random.randrange(len(source_data) - RECORD_BYTES)
+        if IS_CONTROL:
+            mapping[:] = os.pread(source, RECORD_BYTES, offset)
+        else:
+            assert os.preadv(source, [mapping], offset) == RECORD_BYTES
+        mapping.flush()
+        os.fsync(target)
+        read_count += 1
+        lost_count += os.pread(target, RECORD_BYTES, 0) != source_data[offset : offset + RECORD_BYTES]
+    os.waitpid(child_pid, 0)
+    return lost_count, read_count
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_read_into_mapping_is_lost():
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
+    source_data, total_count = os.urandom(64 * MIB), 0
+    cases = {
+        "stat": os.stat,
+        "open": lambda path: os.close(os.open(path, os.O_RDONLY)),
+        "other-mount": lambda path: None,
+    }
+    for name, disturb in cases.items():
+        for file_name, data in [(f"source-{name}", source_data), (name, bytes(RECORD_BYTES))]:
+            with open(get_mount_path(1, file_name), "wb") as file:
+                file.write(data)
+        if name == "other-mount":
+            os.open(get_mount_path(1, name), os.O_RDWR)
+        lost_count, read_count = count_lost_reads(
+            get_mount_path(0, f"source-{name}"), source_data, get_mount_path(0, name), disturb
+        )
+        print(f"{name}: {lost_count} of {read_count} reads are not in the saved file")
+        total_count += lost_count
+    assert total_count == 0, f"{total_count} saved records are lost"

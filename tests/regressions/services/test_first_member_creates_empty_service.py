@@ -1,0 +1,93 @@
+"""A service that was extended from one member to five is created again, empty, when that member loses its disk.
+
+CONTROL=1 extends the services from three members.
+"""
+
+import os
+import shutil
+import time
+
+import pytest
+from harness.cluster import get_status, run_epochfs, serve_node, show_epochfs, stop_nodes
+from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY, log_message
+from harness.processes import run_shell, wait_until
+
+
+def mount_cluster(index):
+    os.mkdir(f"{STATE_DIRECTORY}/mount-{index}")
+    return show_epochfs(
+        "mount",
+        f"{STATE_DIRECTORY}/mount-{index}",
+        "--config",
+        f"{CLUSTER_DIRECTORY}/client.toml",
+        "--connect-timeout",
+        "20s",
+    )
+
+
+def create_cluster(initial_count):
+    """Creates services with `initial_count` members, and extends both to five with `member add`."""
+    hosts = [f"127.0.1.{index}" for index in range(1, 6)]
+    storage_hosts = ",".join(f"127.0.2.{index}" for index in range(1, 6))
+    run_epochfs(
+        "init",
+        CLUSTER_DIRECTORY,
+        "--map",
+        ",".join(hosts[:initial_count]),
+        "--storage",
+        storage_hosts,
+        "--groups",
+        64,
+        "--data-directory",
+        f"{STATE_DIRECTORY}/data",
+    )
+    for index in range(5):
+        serve_node("storage", f"storage-{index}")
+    for index in range(initial_count):
+        serve_node("map", f"map-{index}")
+        serve_node("metadata", f"metadata-{index}")
+    time.sleep(2)
+    wait_until(lambda: len(get_status()["servers"]) == 5, 30, "the storage servers")
+    run_epochfs("server", "add", "--wait", *(f"storage-{index}" for index in range(5)))
+    for index in range(initial_count, 5):
+        run_epochfs(
+            "init",
+            CLUSTER_DIRECTORY,
+            "--map",
+            hosts[index],
+            "--metadata",
+            hosts[index],
+            "--data-directory",
+            f"{STATE_DIRECTORY}/data",
+        )
+        for service, port in [("map", 7100), ("metadata", 7200)]:
+            serve_node(service, f"{service}-{index}")
+            time.sleep(1)
+            run_epochfs("member", "add", service, f"{hosts[index]}:{port}")
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_first_member_creates_empty_service():
+    create_cluster(3 if IS_CONTROL else 1)
+    assert mount_cluster(0).returncode == 0
+    status, output = run_shell(
+        f"head -c 16M /dev/urandom > {STATE_DIRECTORY}/expected && "
+        f"dd if={STATE_DIRECTORY}/expected of={STATE_DIRECTORY}/mount-0/saved bs=4M conv=fsync status=none"
+    )
+    assert status == 0, output
+    show_epochfs("member", "list")
+    assert get_status()["health"] == "ok" and len(get_status()["members"]) == 10
+    log_message("metadata-0 loses its directory, and starts empty at the same address")
+    stop_nodes(["metadata-0"])
+    shutil.rmtree(f"{STATE_DIRECTORY}/data/metadata-0")
+    time.sleep(5)
+    serve_node("metadata", "metadata-0")
+    time.sleep(20)
+    show_epochfs("member", "list")
+    health = show_epochfs("status").stdout.splitlines()[:1]
+    failures = []
+    for index in [0, 1] if mount_cluster(1).returncode == 0 else [0]:
+        status, output = run_shell(f"cmp {STATE_DIRECTORY}/expected {STATE_DIRECTORY}/mount-{index}/saved", 40)
+        log_message(f"mount-{index} ({'new' if index else 'running'}): cmp has exit status {status} {output}")
+        failures += [f"mount-{index}: {output.split(': ')[-1] or 'timeout'}"] if status else []
+    assert not (failures), f"the saved file is unreadable after the loss of one of five members: {failures}; {health}"
