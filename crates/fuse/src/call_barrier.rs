@@ -14,6 +14,7 @@ use epochfs_client::metadata::InodeId;
 use fuser::{Errno, FileAttr, FileType, INodeNo};
 
 use crate::attributes::PREFERRED_IO_BYTES;
+use crate::io_uring::probe::{PROBE_INODE_ID, build_probe_attributes};
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::open_inode::OpenInode;
@@ -64,26 +65,14 @@ impl OpenInode {
 impl MountState {
     /// Answers the lookup of an alias without a request to the cluster.
     pub fn lookup_alias(&self, inode_id: InodeId) -> Result<KernelAttributes, Errno> {
+        if inode_id == PROBE_INODE_ID {
+            return Ok(build_probe_attributes());
+        }
         let file = self.files.find_file(inode_id, |_| true).ok_or(Errno::ENOENT)?;
         // The kernel then ignores all attributes of the reply except the type.
         self.page_cache.invalidate_attributes(inode_id);
-        let attributes = FileAttr {
-            ino: INodeNo(inode_id.0),
-            size: file.get_inode().retained_writes.get_end_offset().max(file.get_file().get_known_size()),
-            blocks: 0,
-            atime: UNIX_EPOCH,
-            mtime: UNIX_EPOCH,
-            ctime: UNIX_EPOCH,
-            crtime: UNIX_EPOCH,
-            kind: FileType::RegularFile,
-            perm: 0,
-            nlink: 1,
-            uid: 0,
-            gid: 0,
-            rdev: 0,
-            blksize: PREFERRED_IO_BYTES,
-            flags: 0,
-        };
+        let size = file.get_inode().retained_writes.get_end_offset().max(file.get_file().get_known_size());
+        let attributes = build_alias_attributes(inode_id, size);
         Ok(KernelAttributes { attributes, lifetime: Duration::ZERO })
     }
 
@@ -127,6 +116,26 @@ impl MountState {
                 inode.retained_writes.wait_for_tails_with_timeout(&(0..u64::MAX)).await;
             }
         });
+    }
+}
+
+pub fn build_alias_attributes(inode_id: InodeId, size: u64) -> FileAttr {
+    FileAttr {
+        ino: INodeNo(inode_id.0),
+        size,
+        blocks: 0,
+        atime: UNIX_EPOCH,
+        mtime: UNIX_EPOCH,
+        ctime: UNIX_EPOCH,
+        crtime: UNIX_EPOCH,
+        kind: FileType::RegularFile,
+        perm: 0,
+        nlink: 1,
+        uid: 0,
+        gid: 0,
+        rdev: 0,
+        blksize: PREFERRED_IO_BYTES,
+        flags: 0,
     }
 }
 

@@ -1,18 +1,26 @@
 //! The arguments of the system call behind a read or write request, which the kernel may have split.
 
 use bytes::Buf;
+use epochfs_client::metadata::InodeId;
 use nix::sys::uio::RemoteIoVec;
 use procfs::process::{LimitValue, Process};
 
 use crate::caller::{SystemCall, gather_memory, read_memory};
+use crate::descriptor_info::find_descriptor;
 use crate::request_limit::{MAX_SEGMENT_COUNT, RequestLimit};
 
 /// The bytes at the end of a request that are compared with the caller's memory.
 const COMPARED_BYTE_COUNT: usize = 256;
-/// `IOCB_CMD_PREAD` and `IOCB_CMD_PWRITE`.
+/// `IOCB_CMD_PREAD` and `IOCB_CMD_PWRITE`, by [`Direction`].
 const AIO_PLAIN_OPCODES: [u16; 2] = [0, 1];
-/// `IOCB_CMD_PREADV` and `IOCB_CMD_PWRITEV`.
+/// `IOCB_CMD_PREADV` and `IOCB_CMD_PWRITEV`, by [`Direction`].
 const AIO_VECTORED_OPCODES: [u16; 2] = [7, 8];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Read,
+    Write,
+}
 
 /// A range of the caller's memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +56,21 @@ fn find_signature(system_call: SystemCall) -> Option<(Signature, usize)> {
     })
 }
 
+/// Returns the direction of a call that has a signature, and whether its fourth argument is a file offset.
+fn find_direction(system_call: SystemCall) -> (Direction, bool) {
+    match system_call.number {
+        libc::SYS_read | libc::SYS_readv => (Direction::Read, false),
+        libc::SYS_write | libc::SYS_writev => (Direction::Write, false),
+        libc::SYS_pread64 | libc::SYS_preadv | libc::SYS_preadv2 => (Direction::Read, true),
+        libc::SYS_pwrite64 | libc::SYS_pwritev | libc::SYS_pwritev2 => (Direction::Write, true),
+        // The i386 numbers, in the same order.
+        3 | 145 => (Direction::Read, false),
+        4 | 146 => (Direction::Write, false),
+        180 | 333 | 378 => (Direction::Read, true),
+        _ => (Direction::Write, true),
+    }
+}
+
 /// Returns the length to which the kernel shortens a longer call (`MAX_RW_COUNT`).
 fn compute_max_call_bytes(page_size_bytes: u64) -> u64 {
     (1 << 31) - page_size_bytes
@@ -57,10 +80,11 @@ fn compute_max_call_bytes(page_size_bytes: u64) -> u64 {
 #[derive(Debug)]
 pub struct DataCall {
     thread_id: u32,
+    descriptor: i32,
     segments: Vec<Segment>,
     /// The `RWF_` flags.
     flags: i32,
-    /// The file offset of an operation that was submitted with others.
+    /// The file offset in the arguments. That of an append is kept only if it was submitted with other operations.
     start_offset: Option<u64>,
 }
 
@@ -73,19 +97,44 @@ impl DataCall {
     /// Returns the call that has caused a request for the file offset `offset`, or `None` if that is not certain.
     ///
     /// `has_append_flag` says that the request is a write to a descriptor with `O_APPEND`.
-    pub fn decode(thread_id: u32, system_call: SystemCall, offset: u64, has_append_flag: bool) -> Option<Self> {
+    pub fn decode(
+        thread_id: u32,
+        system_call: SystemCall,
+        direction: Direction,
+        offset: u64,
+        has_append_flag: bool,
+    ) -> Option<Self> {
         let (signature, word_bytes) = find_signature(system_call)?;
-        let [_, address, count, _, _, flags] =
+        let [descriptor, address, count, low_offset, high_offset, flags] =
             system_call.arguments.map(|value| value & (u64::MAX >> (64 - 8 * word_bytes)));
+        let (call_direction, has_offset) = find_direction(system_call);
         let (segments, flags) = match signature {
+            Signature::ControlBlocks => {
+                return find_submitted_operation(thread_id, system_call, direction, offset, has_append_flag);
+            }
+            _ if call_direction != direction => return None,
             Signature::Buffer => (vec![Segment { address, length: count }], 0),
             Signature::Vector => (read_segments(thread_id, address, count, word_bytes)?, 0),
             Signature::VectorWithFlags => (read_segments(thread_id, address, count, word_bytes)?, flags as i32),
-            Signature::ControlBlocks => {
-                return find_submitted_operation(thread_id, system_call, offset, has_append_flag);
-            }
         };
-        Some(Self { thread_id, segments, flags, start_offset: None })
+        let call = Self { thread_id, descriptor: descriptor as i32, segments, flags, start_offset: None };
+        let start_offset = if word_bytes == 4 { low_offset | high_offset << 32 } else { low_offset };
+        let is_append = direction == Direction::Write && call.is_append(has_append_flag);
+        if !has_offset || start_offset == u64::MAX || is_append {
+            return Some(call);
+        }
+        call.covers_offset(start_offset, offset).then_some(Self { start_offset: Some(start_offset), ..call })
+    }
+
+    fn covers_offset(&self, start_offset: u64, offset: u64) -> bool {
+        (start_offset..start_offset.saturating_add(self.get_byte_count())).contains(&offset)
+    }
+
+    /// Returns whether the call's descriptor refers to `inode_id`.
+    ///
+    /// The kernel issues linked io_uring operations on a thread whose `/proc/TID/syscall` shows an unrelated call.
+    pub fn uses_file(&self, inode_id: InodeId) -> bool {
+        find_descriptor(self.thread_id, self.descriptor, inode_id).is_some()
     }
 
     /// Returns false if an earlier request of the call was not recognized, so that its progress is unknown.
@@ -115,7 +164,7 @@ impl DataCall {
     }
 
     /// Returns the number of bytes in the first `limit.page_count` pages of the segments.
-    fn get_first_request_length(&self, limit: RequestLimit) -> u64 {
+    pub fn get_first_request_length(&self, limit: RequestLimit) -> u64 {
         let (mut length, mut free_page_count) = (0, limit.page_count);
         for segment in self.segments.iter().filter(|segment| segment.length > 0) {
             let page_offset = segment.address % limit.page_size_bytes;
@@ -163,6 +212,7 @@ impl DataCall {
 fn find_submitted_operation(
     thread_id: u32,
     system_call: SystemCall,
+    direction: Direction,
     offset: u64,
     has_append_flag: bool,
 ) -> Option<DataCall> {
@@ -176,18 +226,20 @@ fn find_submitted_operation(
         let [_, key_and_flags, opcode_and_descriptor, address, count, start_offset] =
             read_words(thread_id, address, 6, 8)?.try_into().ok()?;
         let segments = match opcode_and_descriptor as u16 {
-            opcode if AIO_PLAIN_OPCODES.contains(&opcode) => vec![Segment { address, length: count }],
-            opcode if AIO_VECTORED_OPCODES.contains(&opcode) => read_segments(thread_id, address, count, 8)?,
+            opcode if opcode == AIO_PLAIN_OPCODES[direction as usize] => vec![Segment { address, length: count }],
+            opcode if opcode == AIO_VECTORED_OPCODES[direction as usize] => {
+                read_segments(thread_id, address, count, 8)?
+            }
             _ => continue,
         };
         let call = DataCall {
             thread_id,
+            descriptor: (opcode_and_descriptor >> 32) as i32,
             segments,
             flags: (key_and_flags >> 32) as i32,
             start_offset: (operation_count > 1).then_some(start_offset),
         };
-        let covers_offset = (start_offset..start_offset.saturating_add(call.get_byte_count())).contains(&offset);
-        if covers_offset || call.is_append(has_append_flag) || operation_count == 1 {
+        if call.covers_offset(start_offset, offset) || call.is_append(has_append_flag) {
             candidates.push(call);
         }
     }
@@ -226,7 +278,13 @@ mod tests {
         let limit = RequestLimit { page_count: 256, page_size_bytes: 4096 };
         let storage = vec![1u8; 2 << 20];
         let address = (storage.as_ptr() as u64).next_multiple_of(4096);
-        let build_call = |segments| DataCall { thread_id: std::process::id(), segments, flags: 0, start_offset: None };
+        let build_call = |segments| DataCall {
+            thread_id: std::process::id(),
+            descriptor: 0,
+            segments,
+            flags: 0,
+            start_offset: None,
+        };
         for (segments, expected_length) in [
             (vec![Segment { address: address + 16, length: 1 << 20 }], (1 << 20) - 16),
             (vec![Segment { address: address + 4095, length: 2 }; 1024], 256),
@@ -237,6 +295,16 @@ mod tests {
             assert!(!call.starts_with_request(&vec![1; expected_length - 1], limit));
             assert!(!call.starts_with_request(&vec![2; expected_length], limit));
         }
+    }
+
+    #[test]
+    fn call_with_an_offset_causes_only_requests_within_its_range() {
+        let system_call = SystemCall { number: libc::SYS_pwrite64, arguments: [3, 4096, 100, 1000, 0, 0] };
+        let is_decoded = |(offset, has_append_flag)| {
+            DataCall::decode(1, system_call, Direction::Write, offset, has_append_flag).is_some()
+        };
+        let requests = [(999, false), (1000, false), (1099, false), (1100, false), (5000, true)];
+        assert_eq!(requests.map(is_decoded), [false, true, true, false, true]);
     }
 
     #[test]
@@ -253,7 +321,10 @@ mod tests {
         let inspector = CallInspector::new(2);
         let system_call = inspector.find_system_call(thread_id).unwrap();
         assert!(inspector.is_blocked_in(thread_id, libc::SYS_writev));
-        let call = DataCall::decode(thread_id, system_call, 0, false).unwrap();
+        assert!(DataCall::decode(thread_id, system_call, Direction::Read, 0, false).is_none());
+        let call = DataCall::decode(thread_id, system_call, Direction::Write, 0, false).unwrap();
+        let pipe_id = rustix::fs::fstat(&reader).unwrap().st_ino;
+        assert_eq!([pipe_id, pipe_id + 1].map(|id| call.uses_file(InodeId(id))), [true, false]);
         let mut tail = [0; 6];
         assert_eq!((call.copy_bytes((4 << 20) + 2, &mut tail), &tail), (5, b"\x07\x07end\0"));
 

@@ -8,12 +8,16 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use epochfs_client::get_total_length;
 use epochfs_client::metadata::{EntryName, InodeId, LockKind, NewNode, RenameMode};
 use fuser::*;
 
 use crate::attributes::{build_node, build_permissions};
 use crate::create::CreateRequest;
+use crate::data_call::Direction;
 use crate::dispatcher::{Dispatcher, send_ok};
+use crate::io_uring::DirectRequest;
+use crate::io_uring::probe::{PROBE_CONTENTS, PROBE_HANDLE, PROBE_INODE_ID};
 use crate::kernel_inodes::convert_deleted_directory;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
@@ -210,6 +214,9 @@ impl Filesystem for FileSystem {
         should_clear_set_id_bits: bool,
         reply: ReplyOpen,
     ) {
+        if inode.0 == PROBE_INODE_ID.0 {
+            return reply.opened(PROBE_HANDLE, FopenFlags::FOPEN_DIRECT_IO);
+        }
         let (thread_id, open_flags) = (request.pid(), self.choose_open_flags(request, flags));
         let (inode_id, truncates) = (InodeId(inode.0), flags.0 & libc::O_TRUNC != 0);
         let may_be_read = truncates && (flags.0 & libc::O_WRONLY == 0 || self.state.files.count_files(inode_id) > 0);
@@ -267,17 +274,23 @@ impl Filesystem for FileSystem {
         handle: FileHandle,
         offset: u64,
         length: u32,
-        _: OpenFlags,
+        open_flags: OpenFlags,
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        if handle == PROBE_HANDLE {
+            return reply.data(PROBE_CONTENTS);
+        }
         self.state.poller.record_transfer(length);
         let (thread_id, length, limit) = (request.pid(), u64::from(length), self.request_limit);
         let operation = async move |state: Arc<MountState>| {
             let file = state.files.get_file(handle)?;
             // Only direct I/O names its lock owner.
             if owner.is_some() {
-                return ReadRequest { thread_id, offset, length }.read(&state, &file, limit).await;
+                let read = ReadRequest { thread_id, offset, length }.read(&state, &file, limit);
+                let request =
+                    DirectRequest { direction: Direction::Read, thread_id, offset, length, open_flags, limit };
+                return request.run_guarded(&state, &file, read, |chunks| get_total_length(chunks)).await;
             }
             state.read_pages(&file, offset, length, thread_id).await
         };
@@ -303,6 +316,23 @@ impl Filesystem for FileSystem {
         };
         let write = WriteRequest { file, offset, thread_id: request.pid(), write_flags, open_flags: flags };
         self.run(request, reply, |state| write.start_write(state, data, self.request_limit), ReplyWrite::written);
+    }
+
+    fn poll(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        events: PollEvents,
+        _: Option<PollNotifier>,
+        reply: ReplyPoll,
+    ) {
+        if handle == PROBE_HANDLE {
+            return reply.poll(events);
+        }
+        self.state.io_uring.record_poll();
+        // The kernel then sends no further polls. io_uring would send 255 before each write.
+        reply.error(Errno::ENOSYS);
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {

@@ -11,6 +11,7 @@ use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use tokio::sync::oneshot;
 
 use crate::file_system::FileSystem;
+use crate::io_uring::probe::run_probe;
 use crate::kernel_settings::is_supported_release;
 use crate::mount_state::MountState;
 use crate::remote_saves::KernelCache;
@@ -130,6 +131,7 @@ impl Mount {
                 result_sender.send(session.run()).ok();
             })
             .map_err(|error| MountError::Failed(mount_point.clone(), error))?;
+        run_probe(state.clone());
         Ok(Self { mount_point, state, unmounter, session_result, _tasks: tasks })
     }
 

@@ -17,6 +17,7 @@ use crate::caller::CallInspector;
 use crate::convert_error;
 use crate::deferred_create::DeferredCreates;
 use crate::file_table::FileTable;
+use crate::io_uring::IoUringSupport;
 use crate::kernel_inodes::{KernelInodes, convert_deleted_directory};
 use crate::name_prediction::NamePredictor;
 use crate::open_file::OpenFile;
@@ -35,6 +36,7 @@ pub struct MountState {
     pub files: FileTable,
     pub kernel_inodes: KernelInodes,
     pub inspector: CallInspector,
+    pub io_uring: IoUringSupport,
     pub write_counters: WriteCounters,
     pub truncating_opens: TruncatingOpens,
     pub inode_aliases: InodeAliases,
@@ -64,6 +66,7 @@ impl MountState {
             files: FileTable::default(),
             kernel_inodes: KernelInodes::default(),
             inspector: CallInspector::new(fuse_thread_count),
+            io_uring: IoUringSupport::default(),
             write_counters: WriteCounters::default(),
             truncating_opens: TruncatingOpens::default(),
             inode_aliases: InodeAliases::new(mount_point.clone()),

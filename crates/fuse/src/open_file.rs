@@ -9,6 +9,7 @@ use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, LockOwner};
 use parking_lot::Mutex;
 
 use crate::convert_error;
+use crate::io_uring::IoUringOperations;
 use crate::locks::{get_flock_owner, release_locks};
 use crate::open_inode::OpenInode;
 use crate::split_read::SplitReads;
@@ -22,6 +23,7 @@ pub struct OpenFile {
     is_released: AtomicBool,
     pub split_reads: SplitReads,
     pub split_writes: SplitWrites,
+    pub io_uring_operations: IoUringOperations,
     /// Whether the kernel may run write calls on it under a shared inode lock.
     has_parallel_writes: AtomicBool,
     /// The number of the inode's tails that were lost before the open.
@@ -41,6 +43,7 @@ impl OpenFile {
             is_released: AtomicBool::new(false),
             split_reads: SplitReads::default(),
             split_writes: SplitWrites::default(),
+            io_uring_operations: IoUringOperations::default(),
             has_parallel_writes: AtomicBool::new(true),
             deferred_error: Mutex::default(),
         }

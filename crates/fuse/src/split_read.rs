@@ -17,7 +17,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::caller::SystemCall;
 use crate::convert_error;
-use crate::data_call::DataCall;
+use crate::data_call::{DataCall, Direction};
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::request_limit::RequestLimit;
@@ -81,6 +81,13 @@ impl SplitReads {
         blocks.remove(index)
     }
 
+    /// Records that io_uring has repeated a refused read of `thread_id` at another offset than that of the refusal.
+    pub fn record_misplaced_repetition(&self, thread_id: u32) {
+        let mut blocks = self.split_blocks.lock();
+        let index = blocks.iter().rposition(|block| block.thread_id == thread_id && block.was_refused);
+        index.map(|index| blocks.remove(index));
+    }
+
     fn record_block(&self, block: SplitBlock) {
         let mut blocks = self.split_blocks.lock();
         if blocks.len() == MAX_SPLIT_BLOCK_COUNT {
@@ -111,7 +118,7 @@ impl ReadRequest {
         let system_call = needs_inspection.then(|| state.inspector.find_system_call(self.thread_id)).flatten();
         let read = match unfinished_read {
             Some(read) if Some(read.system_call) == system_call && read.offset == self.offset => Some(read),
-            _ if let Some(system_call) = system_call => self.start_call(state, system_call).await,
+            _ if let Some(system_call) = system_call => self.start_call(state, file, system_call, limit).await,
             _ => None,
         };
         let start_offset = self.offset - self.offset % BLOCK_SIZE_BYTES;
@@ -180,13 +187,25 @@ impl ReadRequest {
     }
 
     /// Returns `None` unless the length of the call is known.
-    async fn start_call(self, state: &MountState, system_call: SystemCall) -> Option<UnfinishedRead> {
-        let decode = move || DataCall::decode(self.thread_id, system_call, self.offset, false);
+    async fn start_call(
+        self,
+        state: &MountState,
+        file: &OpenFile,
+        system_call: SystemCall,
+        limit: RequestLimit,
+    ) -> Option<UnfinishedRead> {
+        let decode = move || DataCall::decode(self.thread_id, system_call, Direction::Read, self.offset, false);
         let call = match state.inspector.try_permit_inspection(DataCall::may_read_memory(system_call, false)) {
             Some(_permit) => decode(),
             None => epochfs_runtime::run_blocking(decode).await,
         };
         let call = call.filter(|call| call.may_start_at(self.offset) && call.get_byte_count() >= self.length)?;
+        let is_split = call.get_byte_count() > self.length;
+        if (is_split && call.get_first_request_length(limit) != self.length)
+            || ((is_split || limit.may_split(self.length, 1)) && !call.uses_file(file.get_file().get_inode()))
+        {
+            return None;
+        }
         let call_end_offset = self.offset + call.get_byte_count();
         Some(UnfinishedRead {
             system_call,

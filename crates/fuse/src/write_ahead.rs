@@ -89,6 +89,7 @@ mod tests {
 
     use super::*;
     use crate::caller::SystemCall;
+    use crate::data_call::Direction;
 
     fn generate_segment_lengths() -> impl Strategy<Value = Vec<usize>> {
         prop_oneof![
@@ -111,7 +112,7 @@ mod tests {
             let (data, segments) = (parts.concat(), Vec::from_iter(parts.into_iter().map(IoSlice::new)));
             let arguments = [0, segments.as_ptr() as u64, segments.len() as u64, 0, 0, 0];
             let system_call = SystemCall { number: libc::SYS_writev, arguments };
-            let call = DataCall::decode(std::process::id(), system_call, start_offset, is_append).unwrap();
+            let call = DataCall::decode(std::process::id(), system_call, Direction::Write, start_offset, is_append).unwrap();
             let mut received_data = &data[..received_length.min(data.len())];
             let mut chunks = WriteAhead::new(call, start_offset..start_offset + received_data.len() as u64, u64::MAX, is_append);
 

@@ -17,6 +17,14 @@ use crate::caller::MAX_CACHED_FILE_COUNT;
 pub struct RequestRole {
     pub starts_call: bool,
     pub ends_call: bool,
+    /// An upper bound of the length of a call that has started since the thread's last recorded request, or 0.
+    pub max_call_bytes: u64,
+}
+
+impl RequestRole {
+    pub fn may_start_call_of(self, byte_count: u64) -> bool {
+        self.max_call_bytes == 0 || byte_count <= self.max_call_bytes
+    }
 }
 
 #[derive(Default)]
@@ -32,7 +40,11 @@ impl ThreadCounter {
         let increase = value.saturating_sub(std::mem::replace(&mut self.last_value, value));
         let bound = if increase > 0 { increase } else { self.remaining_bytes };
         self.remaining_bytes = bound.saturating_sub(length);
-        RequestRole { starts_call: increase >= length && increase < value, ends_call: bound == length }
+        RequestRole {
+            starts_call: increase >= length && increase < value,
+            ends_call: bound == length,
+            max_call_bytes: increase,
+        }
     }
 }
 
@@ -97,7 +109,10 @@ mod tests {
             // The kernel has not counted this call.
             (650, 100, false, false),
         ] {
-            assert_eq!(counter.record_request(value, length), RequestRole { starts_call, ends_call }, "{value}");
+            let role = counter.record_request(value, length);
+            assert_eq!((role.starts_call, role.ends_call), (starts_call, ends_call), "{value}");
         }
+        let role = counter.record_request(750, 50);
+        assert_eq!([100, 101].map(|byte_count| role.may_start_call_of(byte_count)), [true, false]);
     }
 }

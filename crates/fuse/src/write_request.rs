@@ -3,6 +3,7 @@
 mod pipe_filling;
 mod single_request;
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,7 +11,8 @@ use epochfs_runtime::{Buffer, run_blocking};
 use fuser::{Errno, OpenFlags, WriteFlags};
 
 use crate::caller::{SystemCall, is_thread_alive};
-use crate::data_call::DataCall;
+use crate::data_call::{DataCall, Direction};
+use crate::io_uring::DirectRequest;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::request_limit::RequestLimit;
@@ -72,7 +74,16 @@ impl WriteRequest {
         limit: RequestLimit,
     ) -> impl Future<Output = Result<u32, Errno>> + use<> {
         let Self { file, offset, thread_id, write_flags, open_flags } = self;
-        let work = if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+        let request = DirectRequest {
+            direction: Direction::Write,
+            thread_id,
+            offset,
+            length: data.len() as u64,
+            open_flags,
+            limit,
+        };
+        let call_context = (!write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)).then(|| (state.clone(), file.clone()));
+        let work = if call_context.is_none() {
             RemainingWork::WritePages(file, Bytes::copy_from_slice(data))
         } else {
             let position =
@@ -91,7 +102,7 @@ impl WriteRequest {
             }
             .copy_data(data)
         };
-        async move {
+        let write = async move {
             let end_offset = match work {
                 RemainingWork::WritePages(file, pages) => {
                     let range = offset..offset + pages.len() as u64;
@@ -106,6 +117,12 @@ impl WriteRequest {
                 RemainingWork::Reply(result) => result,
             };
             Ok((end_offset? - offset) as u32)
+        };
+        async move {
+            match call_context {
+                Some((state, file)) => request.run_guarded(&state, &file, write, |count| (*count).into()).await,
+                None => write.await,
+            }
         }
     }
 }
@@ -155,19 +172,28 @@ impl CallRequest {
     fn plan_write(&self, data: &[u8]) -> WritePlan {
         let (RequestPosition { thread_id, system_call, offset }, length) = (self.position, data.len() as u64);
         let has_append_flag = self.open_flags.0 & libc::O_APPEND != 0;
-        let call = system_call.and_then(|call| DataCall::decode(thread_id, call, offset, has_append_flag));
+        let call =
+            system_call.and_then(|call| DataCall::decode(thread_id, call, Direction::Write, offset, has_append_flag));
+        // A call on another file that has the request's length and kind leads to the same plan.
+        let call = call.filter(|call| {
+            (call.get_byte_count() == length && !self.is_full() && call.is_append(has_append_flag) == has_append_flag)
+                || call.uses_file(self.file.get_file().get_inode())
+        });
+        let counted_role = LazyCell::new(|| self.state.write_counters.record_request(thread_id, length));
         let is_append = call.as_ref().map_or(has_append_flag, |call| call.is_append(has_append_flag));
         let rest = match call.filter(|call| !self.may_continue_call && call.may_start_at(offset)) {
             Some(call) if call.get_byte_count() == length => RestOfCall::Empty,
             Some(call)
                 if call.starts_with_request(data, self.limit)
-                    && let Some(size_limit) = call.get_file_size_limit() =>
+                    && let Some(size_limit) = call.get_file_size_limit()
+                    // The thread's finished call is still shown while the kernel issues an io_uring operation.
+                    && counted_role.may_start_call_of(call.get_byte_count().min(size_limit.saturating_sub(offset))) =>
             {
                 let mut chunks = WriteAhead::new(call, offset..self.end_offset, size_limit, is_append);
                 return WritePlan { data: chunks.copy_chunk(data).1, is_append, rest: RestOfCall::InMemory(chunks) };
             }
             _ => {
-                let mut role = self.state.write_counters.record_request(thread_id, length);
+                let mut role = *counted_role;
                 role.ends_call |= !self.limit.may_split_any_call(length)
                     || (system_call.is_some_and(SystemCall::is_splice) && !self.is_full());
                 RestOfCall::Unknown(role)
