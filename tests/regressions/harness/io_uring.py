@@ -2,7 +2,15 @@
 
 import ctypes
 import mmap
+import os
 import struct
+
+import pytest
+
+# Kernels differ in how io_uring issues and repeats the operations on a FUSE file.
+xfail_on_untested_kernel = pytest.mark.xfail(
+    os.uname().release != "7.3.0-fc-v793", reason="the case has not been verified on this kernel"
+)
 
 
 class Ring:

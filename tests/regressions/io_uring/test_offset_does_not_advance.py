@@ -7,10 +7,9 @@ it passes explicit offsets. The same steps run on a local file system first.
 import ctypes
 import os
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL
-from harness.io_uring import Ring
+from harness.io_uring import Ring, xfail_on_untested_kernel
 
 RECORDS = [b"record %d\n" % index for index in range(10)]
 
@@ -41,7 +40,7 @@ def check_records(path):
     return stored_data == written_data, b"".join(RECORDS).startswith(read_data)
 
 
-@pytest.mark.xfail(reason="known issue")
+@xfail_on_untested_kernel
 def test_offset_does_not_advance():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     assert all(check_records(f"{CLUSTER_DIRECTORY}/local-file")), "the local file system fails the test"
