@@ -1,6 +1,5 @@
 //! The client, which replaces its session after an eviction.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochfs_data_client::{Statistics, StorageClient};
@@ -30,8 +29,6 @@ struct Shared {
     session_handle: Mutex<Option<SessionHandle>>,
     /// Held while the session is replaced or closed.
     replacement_mutex: tokio::sync::Mutex<()>,
-    /// The directories in which an evicted session had deferred removals, until a sync has reported that.
-    unsaved_directory_ids: Mutex<BTreeSet<InodeId>>,
 }
 
 impl Client {
@@ -40,8 +37,7 @@ impl Client {
         options.check_values()?;
         let resources = Arc::new(Resources::new(endpoint, options));
         let session_handle = Mutex::new(Some(Session::open(resources.clone()).await?));
-        let (replacement_mutex, unsaved_directory_ids) = Default::default();
-        Ok(Self { shared: Arc::new(Shared { resources, session_handle, replacement_mutex, unsaved_directory_ids }) })
+        Ok(Self { shared: Arc::new(Shared { resources, session_handle, replacement_mutex: Default::default() }) })
     }
 
     /// Saves the writes of all files, and ends the session. Later calls fail with [`Error::SessionEnded`].
@@ -55,18 +51,9 @@ impl Client {
         .await
     }
 
-    /// Returns when all removals of this client are durable.
-    ///
-    /// It fails once with [`Error::SessionEnded`] if an eviction may have undone a removal from `directory_id`.
-    pub async fn sync_directory(&self, directory_id: InodeId) -> Result<(), Error> {
-        let result = self.get_session().await?.session.commit_removals().await;
-        if result == Err(Error::SessionEnded) {
-            // The replacement of the session records the affected directories.
-            self.get_session().await?;
-        } else {
-            result?;
-        }
-        if self.shared.unsaved_directory_ids.lock().remove(&directory_id) { Err(Error::SessionEnded) } else { Ok(()) }
+    /// `fsync` of a directory. Changes of names are durable when they return, so it fails only if the client is closed.
+    pub async fn sync_directory(&self, _directory_id: InodeId) -> Result<(), Error> {
+        self.find_session().map(drop).ok_or(Error::SessionEnded)
     }
 
     /// Returns the current session, which may have ended.
@@ -118,11 +105,6 @@ impl Client {
             if self.shared.session_handle.lock().as_ref().is_some_and(is_current) {
                 record_coverage("session: replaced after an eviction");
                 tracing::warn!(session_id = %session_handle.session.id, "the session was evicted; opening a new one");
-                let directory_ids = session_handle.session.list_unsaved_directories();
-                if !directory_ids.is_empty() {
-                    tracing::warn!(?directory_ids, "the last removals from these directories may be lost");
-                    self.shared.unsaved_directory_ids.lock().extend(directory_ids);
-                }
                 let new_handle = Session::open(self.shared.resources.clone()).await?;
                 *self.shared.session_handle.lock() = Some(new_handle);
             }

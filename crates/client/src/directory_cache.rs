@@ -83,12 +83,6 @@ impl DirectoryCache {
         self.directories.contains_key(&inode_id)
     }
 
-    /// Like [`Self::contains_directory`], for a lease that covers the attributes of the file `entry`.
-    pub fn contains_file(&self, entry: &EntryName) -> bool {
-        let inode_id = self.directories.get(&entry.parent_id).and_then(|directory| directory.entries.get(&entry.name));
-        inode_id.is_some_and(|inode_id| self.files.contains_key(inode_id))
-    }
-
     /// Returns the directory whose lease covers `inode_id`, if that is a regular file of at most one block.
     pub fn find_small_file_parent(&self, inode_id: InodeId) -> Option<InodeId> {
         let (parent_id, attributes) = self.files.get(&inode_id)?;
@@ -243,7 +237,7 @@ impl DirectoryCache {
     /// Applies the `result` of `operation`, and ends the suspension of its `changed_ids`.
     pub fn finish_mutation(&mut self, changed_ids: &[InodeId], operation: &Operation, result: &Result<Outcome, Error>) {
         match (operation, result) {
-            (_, Err(Error::Metadata(_))) | (Operation::AcquireRemovalLease(_), _) => {}
+            (_, Err(Error::Metadata(_))) => {}
             (
                 Operation::OpenEntry { entry, .. } | Operation::CreateReserved { entry, .. },
                 Ok(Outcome::Opened(opened)),
@@ -296,12 +290,6 @@ impl DirectoryCache {
             minimum_write_timestamp: time,
             ..attributes
         });
-    }
-
-    /// Removes the entry of a file before the commit of that removal.
-    pub fn apply_deferred_removal(&mut self, entry: &EntryName, time: Timestamp) {
-        self.change_entry(entry, None, Some(time));
-        self.record_change(entry.parent_id);
     }
 
     pub fn record_listing(&mut self, directory_id: InodeId) {

@@ -34,7 +34,6 @@ mod options;
 mod path;
 mod read_ahead;
 mod read_cache;
-mod removal_queue;
 mod request_batching;
 mod reserved_inode;
 mod resources;

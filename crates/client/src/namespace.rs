@@ -7,7 +7,6 @@ use epochfs_protocol::metadata::{
     MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MetadataError, MetadataResponse, Name,
     NewNode, Operation, Permissions, PromptAttributes, ReadDirectory, ReadLink, RenameMode, ResolvePath, User,
 };
-use epochfs_runtime::get_boot_time;
 use epochfs_types::FeatureVersion;
 
 use crate::session::run_to_completion;
@@ -192,8 +191,6 @@ impl Client {
     }
 
     /// Removes an entry that is not a directory.
-    ///
-    /// Every client sees that at once. In a series of removals it becomes durable later: see [`Self::sync_directory`].
     pub async fn unlink(&self, parent_id: InodeId, name: &[u8]) -> Result<(), Error> {
         self.remove_entry_as(None, parent_id, name, false).await
     }
@@ -212,34 +209,8 @@ impl Client {
         is_directory: bool,
     ) -> Result<(), Error> {
         let entry = build_entry(parent_id, name)?;
-        if is_directory {
-            self.mutate(Operation::RemoveDirectory(entry, user)).await
-        } else if self.defer_removal(&entry, user.as_ref()).await? {
-            Ok(())
-        } else {
-            let result = self.mutate(Operation::Unlink(entry, user)).await;
-            if let Some(session) = self.find_session() {
-                session.directories.removals.lock().finish_removal(get_boot_time());
-            }
-            result
-        }
-    }
-
-    /// Returns whether `entry` was removed under a removal lease.
-    async fn defer_removal(&self, entry: &EntryName, user: Option<&User>) -> Result<bool, Error> {
-        let (session, parent_id) = (self.get_session().await?.session, entry.parent_id);
-        session.directories.removals.lock().begin_removal(get_boot_time());
-        let is_worthwhile =
-            |has_subdirectories| session.directories.removals.lock().is_lease_worthwhile(has_subdirectories);
-        if !is_worthwhile(false) || !session.directories.cache.lock().contains_file(entry) {
-            return Ok(false);
-        }
-        // This renews an expired lease, and reads the directory's times after a removal that was not deferred.
-        self.get_attributes(parent_id).await?;
-        if self.find_leased_attributes(parent_id).is_some_and(|directory| is_worthwhile(directory.link_count > 2)) {
-            session.acquire_removal_lease(parent_id).await;
-        }
-        Ok(session.try_defer_removal(entry, user))
+        let build_operation = if is_directory { Operation::RemoveDirectory } else { Operation::Unlink };
+        self.mutate(build_operation(entry, user)).await
     }
 
     /// Renames an entry atomically.

@@ -38,7 +38,6 @@ const MAX_CONCURRENT_OPEN_COUNT: usize = SLOT_COUNT as usize / 2;
 
 pub(crate) struct Session {
     pub id: SessionId,
-    this: Weak<Self>,
     pub resources: Arc<Resources>,
     pub directories: DirectoryLeases,
     /// Its eviction flag is the record of whether this session has ended.
@@ -93,8 +92,7 @@ impl Session {
             }
         };
         let writer = Writer::new(resources.storage.clone(), session_id, resources.options.min_coded_write_bytes).await;
-        let session = Arc::new_cyclic(|this| Self {
-            this: this.clone(),
+        let session = Arc::new(Self {
             directories: DirectoryLeases::default(),
             id: session_id,
             writer,
@@ -117,7 +115,6 @@ impl Session {
         let inodes = self.list_inodes();
         let sync_inode = async |inode: &Arc<Inode>| inode.sync(inode.get_error_count()).await;
         let sync_result = join_all(inodes.iter().map(sync_inode)).await.into_iter().collect();
-        let sync_result = self.commit_removals().await.and(sync_result);
         self.writer.mark_evicted();
         let has_unsaved_writes = self.list_inodes().iter().any(|inode| !inode.is_clean());
         self.resources.call_metadata(&CloseSession { session_id: self.id, has_unsaved_writes }).await?;
@@ -176,14 +173,8 @@ impl Session {
         })
     }
 
-    /// Like [`Self::send_request`], after the commit of the deferred removals.
-    pub async fn call_metadata<T, M: Method<Response = MetadataResponse<T>>>(&self, request: &M) -> Result<T, Error> {
-        self.order_after_removals().await?;
-        self.send_request(request).await
-    }
-
     /// Sends `request` until it has a result or the session has ended.
-    async fn send_request<T, M: Method<Response = MetadataResponse<T>>>(&self, request: &M) -> Result<T, Error> {
+    pub async fn call_metadata<T, M: Method<Response = MetadataResponse<T>>>(&self, request: &M) -> Result<T, Error> {
         self.observe_result(self.run_until_ended(self.resources.call_metadata(request)).await?)
     }
 
@@ -195,28 +186,13 @@ impl Session {
     pub async fn send_mutation(&self, operation: Operation) -> Result<(Outcome, RequestGuard<'_>), Error> {
         let changed_ids = operation.list_changed_inodes();
         self.directories.cache.lock().begin_mutation(&changed_ids);
-        let update_cache = |operation: &Operation, result: &Result<Outcome, Error>| {
-            self.directories.cache.lock().finish_mutation(&changed_ids, operation, result);
-        };
-        if let Err(error) = self.order_after_removals().await {
-            update_cache(&operation, &Err(error.clone()));
-            return Err(error);
-        }
-        self.send_in_slot(operation, update_cache).await
-    }
-
-    async fn send_in_slot(
-        &self,
-        operation: Operation,
-        on_result: impl FnOnce(&Operation, &Result<Outcome, Error>),
-    ) -> Result<(Outcome, RequestGuard<'_>), Error> {
         let _permit = self.slot_permits.acquire().await.expect("the semaphore is never closed");
         // The ID is assigned after the slot, so it is above that of the slot's previous request.
         let slot = self.requests.lock().take_slot();
         let guard = self.begin_request();
         let request = Mutate { session_id: self.id, slot, request_id: guard.request_id, operation };
-        let result = self.send_request(&request).await;
-        on_result(&request.operation, &result);
+        let result = self.call_metadata(&request).await;
+        self.directories.cache.lock().finish_mutation(&changed_ids, &request.operation, &result);
         self.requests.lock().free_slot(slot);
         if self.resources.options.busy_poll {
             expect_more_events();

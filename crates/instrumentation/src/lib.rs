@@ -135,12 +135,6 @@ pub enum Safeguard {
     CacheSuspension,
     /// A client ignores a grant that can predate its own change.
     OutdatedGrantCheck,
-    /// A request waits for another session's removal lease.
-    RemovalRecall,
-    /// A client commits its deferred removals before its next request.
-    RemovalOrder,
-    /// A new metadata leader enforces the removal leases that its predecessors have granted.
-    InheritedRemovals,
     /// A file that leaves a directory is not deleted until the retention leases of that have ended.
     FileRetention,
     /// A client gets the handles of its open files before it confirms the recall of a directory.

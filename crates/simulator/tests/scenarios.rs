@@ -152,13 +152,6 @@ fn missing_rules_of_read_leases_on_directories_are_detected() {
 }
 
 #[test]
-fn missing_rules_of_deferred_removals_are_detected() {
-    require_detection(Safeguard::RemovalRecall, "directory_leases_during_faults");
-    require_detection(Safeguard::RemovalOrder, "directory_leases_during_faults");
-    require_detection(Safeguard::InheritedRemovals, "paused_directory_lease_holders");
-}
-
-#[test]
 fn missing_rules_of_deferred_opens_are_detected() {
     require_detection(Safeguard::FileRetention, "changes_of_a_file_without_a_handle");
     require_detection(Safeguard::DeferredOpenRecall, "changes_of_a_file_without_a_handle");

@@ -192,10 +192,8 @@ impl Session {
             }
             // `apply_directory_recalls` has handled it.
             Notification::RecallDirectory { .. } => Ok(()),
-            Notification::RecallRemovalLease { inode_id } => {
-                self.directories.removals.lock().record_recall(inode_id);
-                Ok(())
-            }
+            // Only older clients acquire removal leases.
+            Notification::RecallRemovalLease { .. } => Ok(()),
             Notification::LeaseAvailable { inode_id, handle_id } => {
                 tokio::time::sleep(UPGRADE_DELAY).await;
                 let Some(inode) = self.find_inode(inode_id) else { return Ok(()) };

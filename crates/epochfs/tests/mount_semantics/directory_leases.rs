@@ -1,4 +1,4 @@
-//! Names and attributes that a mount caches, and removals that it defers, under directory leases.
+//! Names and attributes that a mount caches under directory leases.
 
 use std::fs::{self, File, Permissions};
 use std::io::{ErrorKind, Write};

@@ -4,7 +4,7 @@ use epochfs_protocol::metadata::{
     Attributes, ConfirmRecalls, EntryName, FileType, InodeId, LeaseGrant, LeasedDirectory, LeasedEntry, MetadataError,
     Mutate, Name, Operation, ReadDirectory, RecallCursor,
 };
-use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
+use epochfs_runtime::record_coverage;
 use epochfs_types::{FeatureVersion, SessionId};
 use tokio::time::timeout_at;
 
@@ -235,9 +235,6 @@ impl Leader {
 
     /// Records the files whose removal the holders of an earlier leader's leases may have deferred.
     pub(super) fn load_removable_files(&self) -> RequestResult<()> {
-        if !is_safeguard_enabled(Safeguard::InheritedRemovals) {
-            return Ok(());
-        }
         self.read_state(|state| {
             for (directory_id, holder_id) in state.list_removal_leases() {
                 let inode_ids = state.list_entry_inodes(directory_id)?;

@@ -276,7 +276,7 @@ impl LeaseTable {
         if !std::mem::replace(&mut directory.is_removal_lease_recalled, true) {
             self.events.push(Event::Notify(holder_id, Notification::RecallRemovalLease { inode_id }));
         }
-        is_safeguard_enabled(Safeguard::RemovalRecall).then_some(Conflict::Removals(inode_id))
+        Some(Conflict::Removals(inode_id))
     }
 
     /// Follows the replicated state.

@@ -53,8 +53,8 @@ async fn fill_directory(node: &Node, path: &'static str) -> (InodeId, InodeId) {
     .await
 }
 
-/// A paused reader hardly delays a create. The deferred removals of a paused client are visible and are not lost, also
-/// if the leader changes meanwhile.
+/// A paused reader hardly delays a create. The removals of a paused client are visible without a wait for it, also if
+/// the leader changes meanwhile.
 pub(super) async fn paused_directory_lease_holders(injector: Arc<Injector>) {
     let (cluster, world) = (&injector.cluster, &injector.cluster.world);
     let [holder, other] = world.take_items(cluster.list_nodes(&[NodeKind::Client]));
@@ -81,7 +81,9 @@ pub(super) async fn paused_directory_lease_holders(injector: Arc<Injector>) {
             injector.power_off_nodes(&cluster.list_nodes(&[NodeKind::Metadata]), Duration::ZERO).await;
         }
         run_without_error(&other, |client| async move {
+            let start_time = Instant::now();
             let (file, entries) = join(client.get_attributes(file_id), client.list_path("/removed")).await;
+            assert!(start_time.elapsed() < PAUSE_TIME / 2, "a paused client's removals have delayed a listing");
             assert_eq!(file.map_err(|error| error.get_errno()), Err(libc::ESTALE), "a removed file exists");
             assert_eq!(entries?, [], "removed names exist");
             Ok(())
@@ -89,7 +91,6 @@ pub(super) async fn paused_directory_lease_holders(injector: Arc<Injector>) {
         .await;
     };
     join(injector.pause_node(&holder, PAUSE_TIME), check_removals).await;
-    run_without_error(&holder, |client| async move { client.sync_directory(directory_id).await }).await;
 }
 
 /// The only member of the metadata service restarts before the leases that it has granted expire.

@@ -203,8 +203,7 @@ impl Directory {
             self.apply_change(call, |version| _ = version.remove(name)).await?;
             sleep(self.cluster.world.draw_duration(10)).await;
         }
-        wait_between_calls(&self.cluster).await;
-        self.cluster.check_result(client.sync_directory(self.id).await)
+        Some(())
     }
 
     async fn extend_file(&self, client: &Client, name: &'static str, inode_id: InodeId) -> Option<()> {
@@ -222,7 +221,7 @@ impl Directory {
         let Some(&inode) = version.get(name) else { return self.create_entry(client, name).await };
         let inode_id = self.history.lock().inode_ids[&inode.user_id];
         match world.draw_value(0..5) {
-            0 => self.apply_deferred_changes(self.remove_entries(client, [(name, inode)].into())).await,
+            0 => self.remove_entries(client, [(name, inode)].into()).await,
             1 if inode.link_count == 1 => self.apply_deferred_changes(self.extend_file(client, name, inode_id)).await,
             2 if version.get(new_name).is_none_or(|replaced| replaced.link_count == inode.link_count) => {
                 let call = client.rename(self.id, name.as_bytes(), self.id, new_name.as_bytes(), RenameMode::Replace);
@@ -234,7 +233,7 @@ impl Directory {
                     self.create_entry(client, name).await?;
                 }
                 self.check_listing(client).await?;
-                self.apply_deferred_changes(self.remove_entries(client, self.get_last_version())).await
+                self.remove_entries(client, self.get_last_version()).await
             }
             _ => {
                 let changed = ModelInode { group_id: inode.group_id + 1, ..inode };
