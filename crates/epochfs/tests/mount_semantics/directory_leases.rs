@@ -87,16 +87,20 @@ fn every_kind_of_change_is_visible_on_a_mount_that_has_listed_the_directory() {
 }
 
 #[test]
-fn listing_and_removing_files_needs_no_request_per_file() {
+fn listing_files_needs_no_request_per_file_and_removing_them_two() {
     let (cluster, directory) = create_files();
     let (open_file, initial_count) =
         (File::open(directory.get_path(0, "99")).unwrap(), count_metadata_requests(&cluster));
     assert!(initial_count >= FILE_COUNT);
+    list_attributes(&directory.get_path(1, ""));
+    let listing_count = count_metadata_requests(&cluster) - initial_count;
+    assert!(listing_count < FILE_COUNT, "the listing of {FILE_COUNT} files took {listing_count} requests");
     remove_files(&directory, 1);
     assert_eq!(open_file.metadata().unwrap().nlink(), 0);
     assert_eq!(list_attributes(&directory.get_path(0, "")), []);
+    // Each removal commits, and the next one reads the directory's new times.
     let request_count = count_metadata_requests(&cluster) - initial_count;
-    assert!(request_count < FILE_COUNT, "{FILE_COUNT} files took {request_count} requests");
+    assert!(request_count < 3 * FILE_COUNT, "{FILE_COUNT} files took {request_count} requests");
 }
 
 #[test]
@@ -128,6 +132,17 @@ fn removals_of_a_stopped_mount_are_neither_invisible_nor_lost() {
     });
     File::open(directory.get_path(1, "")).unwrap().sync_all().unwrap();
     assert_eq!(Vec::from_iter(list_attributes(&directory.get_path(1, "")).into_iter().map(|entry| entry.0)), ["98"]);
+}
+
+#[test]
+fn removals_survive_the_crash_of_their_mount() {
+    let (cluster, directory) = create_files();
+    let process_id = rustix::process::Pid::from_raw(cluster.get_node("mount-1").pid.unwrap()).unwrap();
+    remove_files(&directory, 1);
+    rustix::process::kill_process(process_id, Signal::KILL).unwrap();
+    assert_eq!(list_attributes(&directory.get_path(0, "")), []);
+    let session_count = cluster.run_json(&["client", "list"]).to_string().matches("session_id").count();
+    assert_eq!(session_count, 2, "the listing has waited for an eviction");
 }
 
 #[test]
