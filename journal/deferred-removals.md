@@ -19,6 +19,8 @@ that code; the unit tests of the lease table and of the state do. The exhaustion
 
 **Tests.** `directory_leases::removals_survive_the_crash_of_their_mount`. The simulator's directory workload no longer
 excuses an undone removal, and `paused_directory_lease_holders` requires that a listing does not wait for the paused client.
+Without deferred removals, a grant can follow the reply to a later mutation only through a race of threads, which the
+simulator lacks. Its switch for that check is gone; a unit test of the directory cache covers the check.
 
 **Cost.** Removing 400 files took 807 metadata requests instead of fewer than 400 with the listing: a commit, and a read of the
 directory's times, for each. The rate was not measured.

@@ -39,7 +39,6 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::LeaderGracePeriod,
     Safeguard::MutationPin,
     Safeguard::CacheSuspension,
-    Safeguard::OutdatedGrantCheck,
     Safeguard::FileRetention,
     Safeguard::DeferredOpenRecall,
     Safeguard::PredecessorCheck,

@@ -144,8 +144,8 @@ fn missing_save_at_the_end_of_a_stripe_is_detected() {
 
 #[test]
 fn missing_rules_of_read_leases_on_directories_are_detected() {
-    use Safeguard::{CacheSuspension, DirectoryLeaseExpiry, DirectoryRecall, MutationPin, OutdatedGrantCheck};
-    for safeguard in [DirectoryRecall, DirectoryLeaseExpiry, MutationPin, CacheSuspension, OutdatedGrantCheck] {
+    use Safeguard::{CacheSuspension, DirectoryLeaseExpiry, DirectoryRecall, MutationPin};
+    for safeguard in [DirectoryRecall, DirectoryLeaseExpiry, MutationPin, CacheSuspension] {
         require_detection(safeguard, "directory_leases_during_faults");
     }
     require_detection(Safeguard::LeaderGracePeriod, "quick_metadata_restarts");
