@@ -25,7 +25,7 @@ pub enum DataError {
     /// No server returned data that matches its checksums.
     #[error("no reachable server has a valid copy of the data")]
     Unreadable,
-    /// The server rejects the credentials or the request itself.
+    /// The credential is revoked, or the server rejects the request itself.
     #[error("a storage server rejected the request: {0}")]
     Rejected(String),
 }
@@ -66,6 +66,8 @@ impl Failure {
             Self::Refused(refusal @ (Refusal::Duplicate | Refusal::Invalid(_))) => {
                 Err(DataError::Rejected(refusal.to_string()))
             }
+            // The address can have another owner by now. Another member, or a newer map, leads to the data.
+            Self::Transport(error) if error.is_wrong_peer() => Ok(()),
             Self::Transport(error) if error.is_permanent() => Err(DataError::Rejected(error.to_string())),
             Self::Refused(_) | Self::Transport(_) | Self::SlowConnection => Ok(()),
         }

@@ -43,6 +43,11 @@ impl TransportError {
     pub fn is_permanent(&self) -> bool {
         matches!(self, Self::Unauthorized | Self::Revoked | Self::Incompatible(_) | Self::InvalidMessage(_))
     }
+
+    /// Returns whether a program answers at the address, and is not the expected kind of node of this cluster.
+    pub fn is_wrong_peer(&self) -> bool {
+        matches!(self, Self::Unauthorized | Self::Incompatible(_))
+    }
 }
 
 impl From<io::Error> for TransportError {

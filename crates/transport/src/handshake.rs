@@ -103,12 +103,15 @@ impl Hello {
 }
 
 fn convert_tls_error(error: io::Error) -> TransportError {
-    use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
+    use rustls::AlertDescription::BadRecordMac;
+    use rustls::Error::{AlertReceived, DecryptError, InvalidCertificate, NoCertificatesPresented};
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         // The error is not permanent, because a node with a valid credential can take over the address.
         Some(InvalidCertificate(CertificateError::Revoked)) => {
             TransportError::Unreachable("the node at the address has a revoked credential".to_owned())
         }
+        // The network has changed a record.
+        Some(DecryptError | AlertReceived(BadRecordMac)) => TransportError::Disconnected,
         Some(InvalidCertificate(_) | NoCertificatesPresented | AlertReceived(_)) => TransportError::Unauthorized,
         Some(cause) => TransportError::Incompatible(format!("it is not an epochfs program: {cause}")),
         None => error.into(),

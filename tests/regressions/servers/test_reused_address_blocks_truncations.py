@@ -16,7 +16,6 @@ from harness.operations import start_other_cluster
 CALL_TIMEOUT_SECONDS, FILE_COUNT = 40, 5
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_reused_address_blocks_truncations():
     start_cluster("--servers", 6, "--mounts", 1, "--capacity", "512MiB")
     paths = [CLUSTER_DIRECTORY / "mount-0" / f"file-{index}" for index in range(FILE_COUNT)]

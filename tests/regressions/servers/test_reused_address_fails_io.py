@@ -10,7 +10,6 @@ import re
 import signal
 import time
 
-import pytest
 from harness.cluster import get_node, get_status, run_epochfs, serve_node, start_cluster, stop_nodes
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, KIB, log_message
 from harness.operations import start_other_cluster
@@ -38,7 +37,6 @@ def find_primary(path):
     return re.search(r"storage-\d+", run_epochfs("locate", path).stdout).group()
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_reused_address_fails_io():
     start_cluster("--servers", 6, "--mounts", 3, "--groups", 64, "--capacity", "512MiB")
     writer_mount, reader_mount, audit_mount = (CLUSTER_DIRECTORY / f"mount-{index}" for index in range(3))

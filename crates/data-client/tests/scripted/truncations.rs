@@ -1,6 +1,9 @@
 use epochfs_data_client::{DataError, Truncation};
+use epochfs_protocol::Role;
 use epochfs_protocol::storage::{Refusal, StoredFiles};
-use epochfs_types::{Epoch, Generation, GroupIndex};
+use epochfs_runtime::listen;
+use epochfs_transport::{Authority, Endpoint, Router};
+use epochfs_types::{ClusterId, Epoch, Generation, GroupIndex};
 use tokio::task::JoinHandle;
 
 use crate::servers::{LAYOUT, Servers, receive_next};
@@ -46,4 +49,28 @@ async fn later_configuration_that_has_lost_the_file_is_not_truncated() {
     answer_search(&mut servers, 3, Epoch(2), 0).await;
     assert_eq!(truncation.await.unwrap(), Ok(true));
     assert!(servers.truncations.is_empty());
+}
+
+#[tokio::test]
+async fn search_ignores_a_server_whose_address_leads_to_another_cluster() {
+    let mut servers = Servers::start().await;
+    let listener = listen("127.0.0.1:0").await.unwrap();
+    servers.set_address(3, listener.get_local_address().unwrap());
+    let credentials = Authority::generate(ClusterId(2)).unwrap().issue_credentials(Role::Server).unwrap();
+    let _other_node =
+        Endpoint::new(credentials, Default::default()).serve(listener, Router::default(), Default::default());
+    let mut truncation = start_truncation(&servers, true);
+    // The first search has no answer from the primary, so it waits for that of every other server.
+    let answer_second_search = async {
+        while receive_next(&mut servers.searches).await.server_index != 0 {}
+        answer_search(&mut servers, 0, Epoch(1), 0).await;
+    };
+    tokio::select! {
+        biased;
+        () = answer_second_search => {}
+        result = &mut truncation => panic!("the truncation has ended with {result:?}"),
+    }
+    // This abandons the other servers' pending searches.
+    servers.searches.close();
+    assert_eq!(truncation.await.unwrap(), Ok(true));
 }
