@@ -7,7 +7,7 @@ use std::time::Duration;
 use epochfs_map::{Layout, Route, RoutingMap};
 use epochfs_protocol::storage::{FindStoredFiles, Refusal, StoredFiles, Truncate};
 use epochfs_runtime::record_coverage;
-use epochfs_types::{DataId, Epoch, Generation, GroupIndex, ServerId, VersionRange};
+use epochfs_types::{DataId, Epoch, Generation, GroupIndex, MAX_FILE_SIZE_BYTES, ServerId, VersionRange};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -88,6 +88,11 @@ impl StorageClient {
         mut truncations: Vec<Truncation>,
         confirm_pending: impl Fn() -> F,
     ) -> Result<bool, DataError> {
+        // No byte lies beyond the largest size, and the servers refuse it.
+        truncations.retain(|truncation| truncation.size < MAX_FILE_SIZE_BYTES);
+        if truncations.is_empty() {
+            return Ok(true);
+        }
         truncations.sort_unstable_by_key(|truncation| truncation.layout.data_id);
         let data_ids = Vec::from_iter(truncations.iter().map(|truncation| truncation.layout.data_id));
         let group_count = self.get_routing(Epoch(0)).await.routes.len() as u32;

@@ -43,7 +43,6 @@ def list_blocked_commands(processes):
     return [description for description, process in processes.items() if process.poll() != 0]
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_trim_of_largest_file_blocks_truncations():
     start_cluster("--servers", 4, "--mounts", 3, "--groups", 64, "--capacity", "512MiB")
     mounts = [CLUSTER_DIRECTORY / f"mount-{index}" for index in range(3)]

@@ -1,6 +1,6 @@
 //! Runs truncations and size recoveries on the storage servers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use epochfs_data_client::{DataError, Truncation};
@@ -18,6 +18,9 @@ const MAX_CONCURRENT_REPAIR_COUNT: usize = 64;
 /// If a writer has not answered a `FenceWrites` within this time, all groups are truncated.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A file, and the contents and the size of its [`Repair::TruncateStoredGroups`].
+type BatchedFile = (InodeId, Contents, u64);
 
 fn build_truncation(Contents { layout, generation }: Contents, size: u64) -> Truncation {
     Truncation { layout, generation, size }
@@ -43,29 +46,49 @@ impl Leader {
     }
 
     /// Runs each [`Repair::TruncateStoredGroups`]. The files of a batch share one search of the storage servers.
+    ///
+    /// The files of a refused batch are repeated one at a time, in turn with the batches of the other files.
     pub(super) async fn run_batched_truncations(&self) -> RequestResult<()> {
+        let mut refused_files = VecDeque::<BatchedFile>::new();
         loop {
             let files = self.wait_for_state(&[Topic::Repairs], |state| {
-                let files = state.list_batched_truncations().take(FindStoredFiles::MAX_FILE_COUNT);
-                Ok(Some(Vec::from_iter(files)).filter(|files| !files.is_empty()))
+                let is_refused = |file: &BatchedFile| refused_files.iter().any(|refused| refused.0 == file.0);
+                let files = state.list_batched_truncations().filter(|file| !is_refused(file));
+                let files = Vec::from_iter(files.take(FindStoredFiles::MAX_FILE_COUNT));
+                Ok((!files.is_empty() || !refused_files.is_empty()).then_some(files))
             });
-            self.truncate_batch(&files.await?).await?;
+            let files = files.await?;
+            if !files.is_empty() && self.truncate_batch(&files).await?.is_err() {
+                refused_files.extend(files);
+            }
+            let Some(file) = refused_files.pop_front() else { continue };
+            if self.read_state(|state| Ok(state.list_batched_truncations().any(|pending| pending == file)))?
+                && let Err(error) = self.truncate_batch(&[file]).await?
+            {
+                tracing::warn!(inode_id = %file.0, %error, "a storage server refused a truncation; retrying");
+                refused_files.push_back(file);
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
         }
     }
 
-    /// Finishes the truncations of `files`, unless the leadership cannot be confirmed.
-    async fn truncate_batch(&self, files: &[(InodeId, Contents, u64)]) -> RequestResult<()> {
+    /// Finishes the truncations of `files`, unless the leadership cannot be confirmed or a storage server refuses one.
+    async fn truncate_batch(&self, files: &[BatchedFile]) -> RequestResult<Result<(), DataError>> {
         let truncations = Vec::from_iter(files.iter().map(|&(_, contents, size)| build_truncation(contents, size)));
         // Only a later leader can have finished them.
         let confirm_pending = || async { self.confirm_leadership().await.is_ok() };
-        let storage = &self.service.storage;
-        if !self.call_storage(|| storage.truncate_stored_groups(truncations.clone(), confirm_pending)).await? {
-            tokio::time::sleep(RETRY_DELAY).await;
-            return Ok(());
+        self.wait_for_minimum_epoch().await?;
+        match self.service.storage.truncate_stored_groups(truncations, confirm_pending).await {
+            Ok(true) => {}
+            Ok(false) => {
+                tokio::time::sleep(RETRY_DELAY).await;
+                return Ok(Ok(()));
+            }
+            Err(error) => return Ok(Err(error)),
         }
         self.service.metrics.truncations.inc_by(files.len() as u64);
         let finish = |&(inode_id, contents, _)| self.propose_small(Change::FinishTruncation { inode_id, contents });
-        try_join_all(files.iter().map(finish)).await.map(drop)
+        try_join_all(files.iter().map(finish)).await.map(|_| Ok(()))
     }
 
     /// Runs the file's next repair, and returns `inode_id`.
@@ -115,12 +138,18 @@ impl Leader {
         Ok(EndOffset { contents, writes })
     }
 
-    /// Repeats `call` until it succeeds, with a map at which evicted sessions are refused.
+    /// Waits for a map at which evicted sessions are refused.
+    async fn wait_for_minimum_epoch(&self) -> RequestResult<()> {
+        self.service.storage.get_routing(self.read_state(|state| Ok(state.get_minimum_epoch()))?).await;
+        Ok(())
+    }
+
+    /// Repeats `call` until it succeeds.
     async fn call_storage<T, F: Future<Output = Result<T, DataError>>>(
         &self,
         call: impl Fn() -> F,
     ) -> RequestResult<T> {
-        self.service.storage.get_routing(self.read_state(|state| Ok(state.get_minimum_epoch()))?).await;
+        self.wait_for_minimum_epoch().await?;
         loop {
             match call().await {
                 Ok(value) => return Ok(value),
