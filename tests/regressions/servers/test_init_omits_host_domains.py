@@ -12,8 +12,6 @@ from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY, 
 from harness.processes import poll_until, run_shell, wait_until
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_init_omits_host_domains():
     host_lists = [",".join([f"127.0.2.{index}"] * 3) for index in range(1, 5)]
     for hosts in [",".join(host_lists)] if IS_CONTROL else host_lists:

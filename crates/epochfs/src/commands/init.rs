@@ -1,6 +1,7 @@
 //! `epochfs init`.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -69,7 +70,8 @@ pub fn create_configs(global: &GlobalArguments, arguments: InitArguments) -> Res
     arguments.plan_new_nodes(&mut nodes)?;
     let cluster = arguments.get_cluster_config(&files, &nodes)?;
     let storage_hosts: BTreeSet<_> = iter_role(&nodes, NodeRole::Storage).map(|node| &node.address.host).collect();
-    let has_host_domains = storage_hosts.len() >= REPLICA_COUNT;
+    // Any other cluster can get more hosts from a later run, which does not change the existing files.
+    let has_host_domains = !is_on_one_loopback_host(&nodes);
 
     let mut client_config = files.issue_config(&cluster, Role::Client)?;
     client_config.process.metrics_address = Some(arguments.get_metrics_address(CLIENT_METRICS_PORT));
@@ -91,7 +93,15 @@ pub fn create_configs(global: &GlobalArguments, arguments: InitArguments) -> Res
         .map(|(path, name, config)| NewFile::new(path, name, config))
         .collect();
     global.print_result(&new_files, |new_files| format_new_files(new_files))?;
-    print_warnings(&nodes, has_host_domains || arguments.rack.is_some());
+    print_warnings(&nodes);
+    if arguments.rack.is_none() && (1..REPLICA_COUNT).contains(&storage_hosts.len()) {
+        print_message(match has_host_domains {
+            true => {
+                "warning: the storage servers are on fewer than 3 hosts; `epochfs server add` needs 3 hosts or racks"
+            }
+            false => "warning: the storage servers are on one host, so it holds all copies",
+        });
+    }
     Ok(())
 }
 
@@ -158,6 +168,12 @@ impl InitArguments {
     }
 }
 
+fn is_on_one_loopback_host(nodes: &[NodeConfig]) -> bool {
+    let is_loopback =
+        |host: &str| host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback());
+    nodes.iter().all(|node| node.address.host == nodes[0].address.host && is_loopback(&node.address.host))
+}
+
 fn iter_role(nodes: &[NodeConfig], role: NodeRole) -> impl Iterator<Item = &NodeConfig> {
     nodes.iter().filter(move |node| node.role == role)
 }
@@ -197,7 +213,7 @@ fn format_new_files(files: &[NewFile]) -> String {
     text
 }
 
-fn print_warnings(nodes: &[NodeConfig], has_failure_domains: bool) {
+fn print_warnings(nodes: &[NodeConfig]) {
     for role in [NodeRole::Map, NodeRole::Metadata] {
         let count = iter_role(nodes, role).count();
         if count < RECOMMENDED_MEMBER_COUNT {
@@ -205,8 +221,5 @@ fn print_warnings(nodes: &[NodeConfig], has_failure_domains: bool) {
                 "warning: the {role} service needs 5 members to survive two crashes, and has {count}"
             ));
         }
-    }
-    if iter_role(nodes, NodeRole::Storage).next().is_some() && !has_failure_domains {
-        print_message("warning: the storage servers are on fewer than 3 hosts, so one host can hold several copies");
     }
 }
