@@ -6,13 +6,11 @@ CONTROL=1 leaves the variable unset.
 import json
 import os
 
-import pytest
 from harness.cluster import run_epochfs, show_epochfs
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY
 from harness.processes import run_shell
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_locate_uses_other_cluster():
     for directory, size in [(CLUSTER_DIRECTORY, 1000), (f"{STATE_DIRECTORY}/second", 7)]:
         run_epochfs("local", "up", directory, "--servers", 3, "--mounts", 1, "--groups", 64)

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use epochfs_admin::{DamagedFile, FileLocation};
+use epochfs_config::Config;
 
 use crate::arguments::GlobalArguments;
 use crate::output::{escape_text, format_bytes, format_table};
@@ -35,7 +36,7 @@ pub async fn locate_files(global: &GlobalArguments, arguments: LocateArguments) 
     let path = match translate_mounted_path(&path)? {
         Some((path, config_path)) => {
             // The mount names its cluster, and a client's credentials suffice.
-            global.config.get_or_insert(config_path);
+            check_same_cluster(global.config.get_or_insert(config_path.clone()), &config_path)?;
             path
         }
         None => path,
@@ -57,6 +58,19 @@ pub async fn discard_lost_data(global: &GlobalArguments) -> Result<()> {
             "{group_count} groups continue without their older data. Delete the files that `epochfs locate --damaged` lists."
         ),
     })
+}
+
+/// Fails if the mount belongs to another cluster. A user who cannot read its file needs the other configuration.
+fn check_same_cluster(config_path: &Path, mount_config_path: &Path) -> Result<()> {
+    let load_cluster_id = |path| anyhow::Ok(Config::load(path)?.load_credentials()?.get_cluster_id());
+    let cluster_id = load_cluster_id(config_path)?;
+    ensure!(
+        load_cluster_id(mount_config_path).ok().is_none_or(|mount_cluster_id| mount_cluster_id == cluster_id),
+        "the path is in a mount of another cluster than that of {}; pass --config {}",
+        config_path.display(),
+        mount_config_path.display()
+    );
+    Ok(())
 }
 
 /// If `path` exists in a mount, returns its path from the file system's root, and the mount's configuration file.
