@@ -1,7 +1,9 @@
 //! Creates the addresses, configuration files and directories of a local cluster's nodes.
 
+use std::fs::Permissions;
 use std::net::TcpListener;
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -117,7 +119,13 @@ pub(crate) fn write_cluster_files(directory: &Path, manifest: &Manifest) -> Resu
             new_directories.push(get_node_directory(node));
         }
     }
+    let is_new_cluster = !ClusterDirectory::exists(directory);
     files.write_configs(&configs)?;
+    if is_new_cluster {
+        // The directory may have existed. Its mode alone keeps other users out of the mounts.
+        std::fs::set_permissions(directory, Permissions::from_mode(0o700))
+            .with_context(|| format!("cannot set mode 0700 on {}", directory.display()))?;
+    }
     new_directories.iter().try_for_each(|path| std::fs::create_dir_all(directory.join(path)))?;
     manifest.save(directory)
 }

@@ -5,13 +5,11 @@ CONTROL=1 lets `local up` create the directory.
 
 import os
 
-import pytest
 from harness.cluster import show_epochfs
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY, log_message
 from harness.processes import run_shell
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_local_directory_keeps_mode():
     os.umask(0o022)
     os.chmod(STATE_DIRECTORY, 0o755)
