@@ -192,7 +192,14 @@ impl Coordinator {
         let groups: Vec<_> = tails.iter().map(|(group, _)| *group).collect();
         let request = StageTails { member, coordinator: self.node.identity.server_id, tails };
         let copies = match self.node.peers.get_peer(member.server_id) {
-            Some(peer) => peer.call_watched(&request, DISK_CALL_TIMEOUT).await,
+            Some(peer) => {
+                let result = peer.call_watched(&request, DISK_CALL_TIMEOUT).await;
+                if matches!(result, Some(Err(_))) {
+                    // The refusal can come from another server that answers at the member's address.
+                    peer.suspect_failure();
+                }
+                result
+            }
             None => Some(self.stager.clone().handle_stage_tails(request).await),
         };
         let copies = copies.and_then(Result::ok).unwrap_or_default().into_iter().chain(std::iter::repeat(None));

@@ -151,7 +151,9 @@ impl Peer {
             self.health.lock().failure = None;
             return waiters;
         }
-        self.record_failure(matches!(reply, Ok(Err(_)) | Err(TransportError::ConnectionRefused)));
+        let is_unanswered =
+            reply.is_err_and(|error| error != TransportError::ConnectionRefused && !error.is_wrong_peer());
+        self.record_failure(!is_unanswered);
         Vec::new()
     }
 

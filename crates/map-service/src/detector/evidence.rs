@@ -60,6 +60,8 @@ pub struct Evidence {
     pub is_probing: bool,
     /// The result of the last probe since the last heartbeat.
     pub probe_result: Option<ProbeResult>,
+    /// Whether another program answered the last probe. A heartbeat does not refute that.
+    pub has_wrong_address: bool,
 }
 
 impl Evidence {
@@ -81,6 +83,7 @@ impl Evidence {
             probe_time: None,
             is_probing: false,
             probe_result: None,
+            has_wrong_address: false,
         }
     }
 
@@ -140,6 +143,7 @@ impl Evidence {
             Liveness::Unstable => (Liveness::Healthy, since.max(self.continuous_since) + UNSTABLE_TIME * get_factor(2)),
             Liveness::Slow => (Liveness::Healthy, since + SLOW_TIME * get_factor(1)),
         };
-        (self.last_report.is_some() && self.heartbeat_time > end_time && !self.is_silent(now)).then_some(liveness)
+        let is_running = self.last_report.is_some() && self.heartbeat_time > end_time && !self.is_silent(now);
+        (is_running && !self.has_wrong_address).then_some(liveness)
     }
 }

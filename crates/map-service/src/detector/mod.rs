@@ -3,6 +3,7 @@
 //! | Evidence | Verdict | After |
 //! |---|---|---|
 //! | A missed heartbeat or a peer's refused connection, and a refused probe | Down | At most 0.35 s |
+//! | The same suspicion, and another program answers the probe | Down, despite heartbeats, while that lasts | At most 0.35 s |
 //! | No heartbeat, no answer to probes, and no reply to its peers | Down | 1.6 s; up to 10 s after late heartbeats |
 //! | No heartbeat, but it answers, or most servers are silent and no peer complains | Down | 10 s |
 //! | Heartbeats, but servers cannot reach each other | Partitioned | See `partition` |
@@ -56,8 +57,10 @@ pub struct Actions {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProbeResult {
     Answered,
-    /// No process, or another server, listens at the address.
+    /// No process listens at the address.
     Refused,
+    /// Another server, or another program, answers at the address.
+    WrongPeer,
     Unanswered,
 }
 
@@ -88,6 +91,7 @@ impl Detector {
     pub fn record_probe(&mut self, member: Member, result: ProbeResult) {
         if let Some(evidence) = self.servers.get_mut(&member.server_id).filter(|evidence| evidence.member == member) {
             (evidence.is_probing, evidence.probe_result) = (false, Some(result));
+            evidence.has_wrong_address = result == ProbeResult::WrongPeer;
         }
     }
 
@@ -174,6 +178,7 @@ impl Detector {
             let is_replying = self.now - evidence.peer_reply_time + SILENT_TIME < timeout;
             let is_corroborated = !is_replying && (!is_majority_silent || complaints.contains_key(server_id));
             match evidence.probe_result {
+                _ if evidence.has_wrong_address => true,
                 Some(ProbeResult::Refused) => true,
                 Some(ProbeResult::Unanswered) if is_corroborated && silence >= timeout => true,
                 _ => silence >= MAX_SILENCE_TIMEOUT,
@@ -188,7 +193,12 @@ impl Detector {
             let is_suspected = evidence.is_silent(self.now) || complaints.get(server_id) == Some(&true);
             let is_due =
                 !evidence.is_probing && evidence.probe_time.is_none_or(|time| self.now - time >= PROBE_INTERVAL);
-            if is_suspected && is_due && evidence.liveness != Liveness::Down {
+            // A server with a wrong address is up again only after a probe with another result.
+            let needs_probe = match evidence.liveness {
+                Liveness::Down => evidence.has_wrong_address && !evidence.is_silent(self.now),
+                _ => is_suspected,
+            };
+            if needs_probe && is_due {
                 (evidence.is_probing, evidence.probe_time) = (true, Some(self.now));
                 members.push(evidence.member);
             }

@@ -17,6 +17,8 @@ struct Faults {
     frozen: Vec<u32>,
     /// Servers that answer probes, and have not found the leader.
     redirecting: Vec<u32>,
+    /// Servers that send heartbeats, while another program answers at their address.
+    misaddressed: Vec<u32>,
     /// Pairs that cannot reach each other.
     broken_links: Vec<[u32; 2]>,
     /// Servers that only the leader cannot reach.
@@ -71,6 +73,11 @@ impl Leader {
             unreachable_peers: peers()
                 .filter(is_cut)
                 .map(|id| PeerFailure { server_id: ServerId(id), is_refused: false })
+                .chain(
+                    peers()
+                        .filter(|id| faults.misaddressed.contains(id))
+                        .map(|id| PeerFailure { server_id: ServerId(id), is_refused: true }),
+                )
                 .collect(),
             written_bytes: *written_bytes,
             stall,
@@ -99,6 +106,7 @@ impl Leader {
             for member in probes {
                 let result = match member.server_id.0 {
                     index if faults.killed.contains(&index) => ProbeResult::Refused,
+                    index if faults.misaddressed.contains(&index) => ProbeResult::WrongPeer,
                     index if faults.frozen.contains(&index) || faults.cut_from_leader.contains(&index) => {
                         ProbeResult::Unanswered
                     }
@@ -291,4 +299,13 @@ fn recent_stalls_of_other_servers_lengthen_the_timeout() {
     let faults = Faults { stalled: vec![2], ..Faults::default() };
     assert_eq!(leader.run(4000, &faults), []);
     assert_eq!(leader.run(2000, &faults).len(), 1);
+}
+
+#[test]
+fn server_with_a_wrong_address_stays_down_until_it_answers_a_probe() {
+    let mut leader = Leader::new();
+    let verdicts = leader.run(30_000, &Faults { misaddressed: vec![2], ..Faults::default() });
+    assert!(matches!(verdicts[..], [(2, Liveness::Down, ..1000)]), "{verdicts:?}");
+    let verdicts = leader.run(30_000, &Faults::default());
+    assert!(matches!(verdicts[..], [.., (2, Liveness::Healthy, _)]), "{verdicts:?}");
 }
