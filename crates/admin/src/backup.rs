@@ -100,6 +100,10 @@ impl AdminClient {
 
     /// Writes a backup of the map service, and returns its bytes. `path` changes only on success.
     pub async fn back_up_map(&self, path: &Path) -> Result<u64> {
+        ensure!(
+            self.get_map().await?.is_in_use(),
+            "the map service has no group table: it is new, or waits for `epochfs restore map FILE`"
+        );
         let backup = self.call_service(Service::Map, &ReadMapBackup).await?;
         self.write_backup(path, MAP_MAGIC, async |writer| Ok(write_section(writer, &backup)?)).await
     }
@@ -107,7 +111,11 @@ impl AdminClient {
     /// Rebuilds an empty map service, and returns its epoch.
     pub async fn restore_map(&self, path: &Path) -> Result<Epoch> {
         let mut reader = PartReader::open(path, MAP_MAGIC, self.endpoint.get_credentials().get_cluster_id())?;
-        Ok(self.call_service(Service::Map, &RestoreMap { backup: reader.read_section()? }).await??)
+        Ok(self
+            .clone()
+            .with_long_attempts()
+            .call_service(Service::Map, &RestoreMap { backup: reader.read_section()? })
+            .await??)
     }
 
     async fn write_backup(

@@ -14,6 +14,8 @@ use epochfs_transport::{Endpoint, ServiceClient};
 use crate::status::get_name_sort_key;
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+/// For requests that wait for other nodes, and whose result a repeated attempt would not get sooner.
+const LONG_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -43,6 +45,7 @@ pub struct AdminClient {
     map_service: ServiceClient,
     metadata_service: ServiceClient,
     timeout: Duration,
+    attempt_timeout: Duration,
 }
 
 impl AdminClient {
@@ -56,12 +59,17 @@ impl AdminClient {
 
     /// Creates a client from existing connections.
     pub fn from_services(endpoint: Endpoint, map_service: ServiceClient, metadata_service: ServiceClient) -> Self {
-        Self { endpoint, map_service, metadata_service, timeout: DEFAULT_TIMEOUT }
+        Self { endpoint, map_service, metadata_service, timeout: DEFAULT_TIMEOUT, attempt_timeout: ATTEMPT_TIMEOUT }
     }
 
     /// Sets the time for which each request waits for a leader's reply.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// Lets the leader take up to [`LONG_ATTEMPT_TIMEOUT`] for each attempt.
+    pub(crate) fn with_long_attempts(self) -> Self {
+        Self { attempt_timeout: LONG_ATTEMPT_TIMEOUT, ..self }
     }
 
     pub(crate) fn get_service_client(&self, service: Service) -> &ServiceClient {
@@ -77,7 +85,7 @@ impl AdminClient {
         M: Method<Response = LeaderResponse<T>>,
     {
         let client = self.get_service_client(service);
-        match tokio::time::timeout(self.timeout, client.call_leader(request, ATTEMPT_TIMEOUT)).await {
+        match tokio::time::timeout(self.timeout, client.call_leader(request, self.attempt_timeout)).await {
             Ok(result) => result.with_context(|| {
                 format!("the {service} service refused the request; check that --config is this cluster's admin.toml")
             }),
@@ -112,9 +120,7 @@ impl AdminClient {
     /// Returns the current map.
     pub async fn get_map(&self) -> Result<ClusterMap> {
         let delta = self.call_service(Service::Map, &GetMap).await?;
-        let mut map = ClusterMap::default();
-        map.apply_delta(std::sync::Arc::unwrap_or_clone(delta));
-        Ok(map)
+        Ok(ClusterMap::from_delta(std::sync::Arc::unwrap_or_clone(delta)))
     }
 
     /// Applies `changes` in one epoch, or with `is_dry_run` only reports their effect.

@@ -231,6 +231,7 @@ mod tests {
             state: ServerState::Active,
             incarnation: Incarnation(if index == 0 { 2 } else { 1 }),
             down_since: None,
+            old_disk_incarnation: Default::default(),
             exclusion: None,
         };
         let map = ClusterMap {

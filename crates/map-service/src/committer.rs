@@ -7,9 +7,10 @@ use epochfs_raft::MAX_COMMAND_BYTES;
 use epochfs_runtime::{get_random_u64, get_wall_time, record_coverage, run_blocking};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::leader::Observations;
 use crate::replica::split_update;
 use crate::service::Service;
-use crate::state::{Command, Operation, Outcome, StateUpdate};
+use crate::state::{Command, CredentialOperation, Operation, Outcome, StateUpdate};
 
 pub const MAX_QUEUED_COMMANDS: usize = 256;
 /// Leaves room for the other fields of a log entry.
@@ -22,7 +23,12 @@ impl Service {
     /// Commits the effect of `command`. After `NotLeader` it may or may not take effect.
     pub async fn commit_command(&self, command: Command) -> LeaderResponse<Outcome> {
         let (sender, receiver) = oneshot::channel();
-        if self.node.watch_leadership().borrow().is_none() {
+        // A restore keeps the revocations.
+        let survives_restore = matches!(
+            command.operation,
+            Operation::Restore(_) | Operation::ChangeCredentials(CredentialOperation::Revoke(_))
+        );
+        if self.node.watch_leadership().borrow().is_none() || (self.is_state_lost() && !survives_restore) {
             return Err(self.node.get_not_leader());
         }
         self.command_queue.send((command, sender)).await.map_err(|_| self.node.get_not_leader())?;
@@ -38,6 +44,10 @@ impl Service {
         while queue.recv_many(&mut batch, MAX_QUEUED_COMMANDS).await > 0 {
             let (commands, senders): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
             let outcomes = self.commit_batch(commands).await.unwrap_or_default();
+            if outcomes.iter().any(|outcome| matches!(outcome, Outcome::Restored(Ok(_)))) {
+                let revision = self.get_view().state.map.revision;
+                _ = self.access_observations(|observations| *observations = Observations::new(revision));
+            }
             senders.into_iter().zip(outcomes).for_each(|(sender, outcome)| _ = sender.send(outcome));
         }
     }

@@ -23,7 +23,8 @@ impl Service {
         router.add_handler(move |request, responder| service.clone().handle_heartbeat(request, responder));
         self.add_method(router, Self::watch_credentials);
         self.add_method(router, Self::record_credential);
-        self.add_method(router, Self::revoke_credential);
+        let service = self.clone();
+        router.add_handler(move |request, responder| service.clone().handle_revocation(request, responder));
     }
 
     async fn handle_registration(
@@ -75,7 +76,30 @@ impl Service {
         self.change_credentials(CredentialOperation::Record(vec![request.0])).await
     }
 
-    async fn revoke_credential(self: Arc<Self>, request: RevokeCredential) -> LeaderResponse<Result<(), AdminRefusal>> {
+    async fn handle_revocation(
+        self: Arc<Self>,
+        request: Request<RevokeCredential>,
+        responder: Responder<RevokeCredential>,
+    ) {
+        let response = self.revoke_credential(request.message, responder.get_caller_credential_id()).await;
+        responder.send(&response);
+    }
+
+    async fn revoke_credential(
+        &self,
+        request: RevokeCredential,
+        caller_id: Option<CredentialId>,
+    ) -> LeaderResponse<Result<(), AdminRefusal>> {
+        // Only the storage servers can tell an emptied service whether the caller is revoked.
+        if !self.get_view().state.map.is_in_use() {
+            let offers = self.wait_for_offers().await?;
+            if let Err(refusal) = offers.check_caller(caller_id) {
+                return Ok(Err(refusal));
+            }
+            if !offers.newest_map.is_in_use() && self.get_view().state.map.servers.is_empty() {
+                return Ok(Err(AdminRefusal("no storage server is running. Start one, and retry.".to_owned())));
+            }
+        }
         let id = request.0.id;
         self.change_credentials(CredentialOperation::Revoke(request.0)).await?;
         let revocation = self.get_view().state.map.credentials.get(id).and_then(|row| row.revocation);

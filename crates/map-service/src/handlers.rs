@@ -7,7 +7,7 @@ use epochfs_map::{MapDelta, MigrationSettings, RoutingDelta};
 use epochfs_protocol::admin::{
     AdminRefusal, ChangeReport, ChangeServers, CheckStop, ContinuationReport, ContinueWithoutServers, CorruptData,
     DamagedGroup, DiscardLostData, GetHistory, GetMap, GetStatus, History, ListCorruptData, ListDamagedGroups,
-    RaiseMapVersion, ServerChange, SetMigration, Status,
+    RaiseMapVersion, ServerChange, SetMigration, Status, rank_diagnoses,
 };
 use epochfs_protocol::map::{
     Capacity, EndSessions, GetCapacity, GetRevision, GetUnrepairableData, Heartbeat, HeartbeatResponse, RegisterServer,
@@ -18,9 +18,11 @@ use epochfs_protocol::{LeaderResponse, Method};
 use epochfs_runtime::run_blocking;
 use epochfs_transport::Router;
 use epochfs_types::{Epoch, Revision};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use crate::backup::LOST_STATE_REFUSAL;
 use crate::detector::SILENT_TIME;
+use crate::leader::Observations;
 use crate::replica::View;
 use crate::service::Service;
 use crate::state::{MapState, Operation, Outcome, PoolSpace, validate_labels};
@@ -55,8 +57,7 @@ impl Service {
         self.add_method(router, Self::list_damaged_groups);
         self.add_method(router, Self::discard_lost_data);
         self.add_method(router, Self::raise_feature_version);
-        self.add_method(router, Self::read_backup);
-        self.add_method(router, Self::restore_backup);
+        self.add_backup_handlers(router);
     }
 
     pub fn add_method<M: Method, F: Future<Output = M::Response> + Send + 'static>(
@@ -75,6 +76,14 @@ impl Service {
         if let Err(reason) = validate_labels(&request) {
             return Ok(Err(RegistrationRefusal::Invalid(reason)));
         }
+        let is_state_lost = self.access_observations(|observations| {
+            let map = &self.get_view().state.map;
+            observations.offers.record_revision(map, request.store_id, request.saved_revision, Instant::now())
+        })?;
+        // The refusal makes the server offer its saved map. A new store has none, and retries.
+        if is_state_lost && request.stored_incarnation.0 > 0 {
+            return Ok(Err(RegistrationRefusal::Invalid(LOST_STATE_REFUSAL.to_owned())));
+        }
         match self.commit_command(self.create_informed_command(Operation::Register(request))?).await? {
             Outcome::Registered(result) => Ok(result),
             outcome => unreachable!("a registration has the outcome {outcome:?}"),
@@ -82,8 +91,17 @@ impl Service {
     }
 
     async fn watch_map(self: Arc<Self>, WatchMap { known_revision }: WatchMap) -> LeaderResponse<Arc<MapDelta>> {
-        self.access_observations(|_| ())?;
+        // A delta is valid only for a map of this service's history.
+        if known_revision > self.access_observations(|observations| observations.offers.published_revision)? {
+            return Err(self.node.get_not_leader());
+        }
         let view = self.wait_for_view(WATCH_TIMEOUT, |view| view.state.map.revision > known_revision).await;
+        if self.is_state_lost() {
+            return Err(self.node.get_not_leader());
+        }
+        self.access_observations(|Observations { offers, .. }| {
+            offers.published_revision = offers.published_revision.max(view.state.map.revision);
+        })?;
         self.metrics.server_map_requests.inc();
         Ok(view.get_map_delta(known_revision))
     }
@@ -107,12 +125,15 @@ impl Service {
         let has_refusal = heartbeat.unreachable_peers.iter().any(|failure| failure.is_refused);
         let response = self.access_observations(|observations| {
             let needs_coded_reports = observations.awaited_primaries.contains(&heartbeat.member.server_id);
-            observations.record_heartbeat(&view.state, heartbeat);
-            HeartbeatResponse {
-                revision: view.state.map.revision,
-                space_policy: observations.space_policy,
-                needs_coded_reports,
+            let (map, offers) = (&self.get_view().state.map, &mut observations.offers);
+            if heartbeat.revision > offers.published_revision && !map.is_in_use() {
+                offers.record_evidence(map, Instant::now());
             }
+            // A revision below the sender's makes it offer its map.
+            let revision =
+                if offers.is_state_lost(map, Instant::now()) { Revision(0) } else { offers.published_revision };
+            observations.record_heartbeat(&view.state, heartbeat);
+            HeartbeatResponse { revision, space_policy: observations.space_policy, needs_coded_reports }
         })?;
         if has_refusal {
             self.failure_suspected.notify_one();
@@ -154,7 +175,7 @@ impl Service {
     }
 
     async fn end_sessions(self: Arc<Self>, request: EndSessions) -> LeaderResponse<Epoch> {
-        if self.get_view().state.map.servers.is_empty() {
+        if !self.get_view().state.map.is_in_use() {
             // The service may be waiting for a restore. No running server would follow its epochs, so the caller retries.
             return Err(self.node.get_not_leader());
         }
@@ -194,7 +215,12 @@ impl Service {
             space_policy: observations.space_policy,
             client_request_count: self.metrics.client_map_requests.get(),
         })?;
-        Ok(status::create_status(&state, &live_figures))
+        let mut status = status::create_status(&state, &live_figures);
+        if self.is_state_lost() {
+            status.diagnoses = vec![status::diagnose_lost_state(&state)];
+            status.health = rank_diagnoses(&mut status.diagnoses);
+        }
+        Ok(status)
     }
 
     async fn get_history(self: Arc<Self>, _: GetHistory) -> LeaderResponse<History> {
@@ -212,6 +238,9 @@ impl Service {
         self: Arc<Self>,
         request: ChangeServers,
     ) -> LeaderResponse<Result<ChangeReport, AdminRefusal>> {
+        if self.is_state_lost() {
+            return Ok(Err(AdminRefusal(LOST_STATE_REFUSAL.to_owned())));
+        }
         let declares_loss = request
             .changes
             .iter()

@@ -11,13 +11,14 @@ use epochfs_protocol::map::{HEARTBEAT_INTERVAL, Heartbeat, SpacePolicy};
 use epochfs_protocol::peer::Ping;
 use epochfs_runtime::{Task, get_wall_time, spawn_owned};
 use epochfs_transport::TransportError;
-use epochfs_types::ServerId;
+use epochfs_types::{Revision, ServerId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::coded_reports::CodedReports;
 use crate::detector::{Detector, ProbeResult};
+use crate::offers::MapOffers;
 use crate::service::Service;
 use crate::space_monitor::SpaceMonitor;
 use crate::state::{MapState, Operation};
@@ -38,9 +39,14 @@ pub struct Observations {
     pub coded_reports: CodedReports,
     /// The servers that are asked to send their coded reports again.
     pub awaited_primaries: BTreeSet<ServerId>,
+    pub offers: MapOffers,
 }
 
 impl Observations {
+    pub fn new(revision: Revision) -> Self {
+        Self { offers: MapOffers::new(revision), ..Self::default() }
+    }
+
     pub fn record_heartbeat(&mut self, state: &MapState, heartbeat: Heartbeat) {
         if state.is_current(heartbeat.member) {
             self.traffic.record_statistics(heartbeat.member, heartbeat.statistics);
@@ -68,7 +74,18 @@ impl Service {
             self.commit_operation(format.clone()).await?;
         }
         tracing::info!(epoch = %self.get_view().state.map.epoch, "this member leads the map service");
-        *self.observations.lock() = Some(Observations::default());
+        *self.observations.lock() = Some(Observations::new(self.get_view().state.map.revision));
+        loop {
+            let Err(not_leader) = self.monitor_cluster().await;
+            if !self.is_state_lost() {
+                return Err(not_leader);
+            }
+            self.wait_for_restore().await?;
+        }
+    }
+
+    /// Fails when a commit fails, or when the state is found to be lost.
+    async fn monitor_cluster(self: &Arc<Self>) -> LeaderResponse<Infallible> {
         tokio::select! {
             biased;
             result = self.monitor_space() => result,
@@ -115,6 +132,9 @@ impl Service {
                 self.commit_command(self.create_informed_command(Operation::BalanceSpace)?).await?;
             }
             sleep(HEARTBEAT_INTERVAL).await;
+            if self.is_state_lost() {
+                return Err(self.node.get_not_leader());
+            }
         }
     }
 

@@ -6,6 +6,7 @@
 //! | `detector` | The leader's verdicts about which servers are down, partitioned, stalled or slow | No |
 //! | `space_monitor` | The leader's decisions to replace full servers and to change weights | No |
 //! | `coded_reports` | Each group's newest report on its coded extents, and what follows from all of them | No |
+//! | `offers` | The evidence that the service has lost its state, and the storage servers' maps | No |
 //! | `traffic` | The leader's bandwidth samples and migration rate | No |
 //! | `status` | Health, diagnoses and `ok-to-stop` | No |
 //! | `replica` | The state's tables, and its published views | Disk |
@@ -20,6 +21,7 @@ mod detector;
 mod handlers;
 mod leader;
 mod metrics;
+mod offers;
 mod progress;
 mod replica;
 mod service;

@@ -176,6 +176,10 @@ fn store_changes(transaction: &WriteTransaction, previous: &MapState, state: &mu
             table.insert(index.to_be_bytes().as_slice(), version.encode_stored(&chunk).as_slice())?;
         }
     }
+    // A restore can bring a shorter group table than the one with which the empty service was formatted.
+    for index in iter_chunks(state).count()..iter_chunks(previous).count() {
+        table.remove((index as u32).to_be_bytes().as_slice())?;
+    }
     let groups = (std::mem::take(&mut state.map.groups), std::mem::take(&mut state.group_records));
     let header = version.encode_stored(state);
     (state.map.groups, state.group_records) = groups;

@@ -78,11 +78,11 @@ impl Service {
         let mut views = self.node.get_state().view.subscribe();
         loop {
             let map = &self.get_view().state.map;
-            // A service without servers may be waiting for the restore of an older cluster.
-            self.endpoint.require_feature_version(if map.servers.is_empty() {
-                FeatureVersion::V1
-            } else {
+            // A service whose map is not in use may be waiting for the restore of an older cluster.
+            self.endpoint.require_feature_version(if map.is_in_use() {
                 map.feature_version
+            } else {
+                FeatureVersion::V1
             });
             views.changed().await.expect("the service holds the sender");
         }

@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CodingSettings, CredentialTable, Group, Route, RoutingDelta, RoutingServer};
 
+/// What a restore adds to the epoch, the revision and the next server ID. It exceeds what the lost service can have
+/// issued without any server seeing it.
+pub const RESTORE_MARGIN: u32 = 1_000_000;
+
 /// The administrative state of a storage server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ServerState {
@@ -47,6 +51,9 @@ pub struct Server {
     pub down_since: Option<SystemTime>,
     /// Set while other servers substitute for it, because it is down, partitioned, slow or unstable.
     pub exclusion: Option<Exclusion>,
+    /// The last incarnation that started with an old disk. It is in the map so that a restore does not trust that disk.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub old_disk_incarnation: Incarnation,
 }
 
 /// A period for which a server is not healthy.
@@ -159,6 +166,18 @@ pub struct MapDelta {
 }
 
 impl ClusterMap {
+    /// Returns the map of a delta from revision 0.
+    pub fn from_delta(delta: MapDelta) -> Self {
+        let mut map = Self::default();
+        map.apply_delta(delta);
+        map
+    }
+
+    /// Returns whether any group has had members. Otherwise the cluster is new, or its map service waits for a restore.
+    pub fn is_in_use(&self) -> bool {
+        self.groups.iter().any(|group| group.configuration.is_some() || group.data_loss.is_some())
+    }
+
     /// Returns the groups with their indexes.
     pub fn iter_groups(&self) -> impl Iterator<Item = (GroupIndex, &Group)> {
         (0..).map(GroupIndex).zip(&self.groups)

@@ -10,7 +10,7 @@ mod placement;
 mod planner;
 mod routing;
 
-pub use cluster_map::{ClusterMap, Exclusion, MapDelta, MigrationSettings, Server, ServerState};
+pub use cluster_map::{ClusterMap, Exclusion, MapDelta, MigrationSettings, RESTORE_MARGIN, Server, ServerState};
 pub use coding::{CodingSettings, HolderPlacement, WidthLimit};
 pub use credentials::{Credential, CredentialKind, CredentialTable, Revocation};
 pub use group::{Configuration, DataLoss, ExistingFiles, FormerMember, Group, Member, Proposal};

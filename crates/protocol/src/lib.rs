@@ -7,7 +7,7 @@
 //! |---|---|
 //! | 100 to 199 | [`storage`]: clients to storage servers |
 //! | 200 to 299 | [`peer`]: storage servers to each other |
-//! | 300 to 399 | [`map`]: nodes and clients to the map service; 370 is in [`credentials`] |
+//! | 300 to 399 | [`map`]: nodes and clients to the map service; 340 is in [`map_offer`], and 370 in [`credentials`] |
 //! | 400 to 499 | [`admin`]: operators to the map service; 470 and 471 are in [`credentials`] |
 //! | 500 to 599 | [`metadata`]: clients and operators to the metadata service |
 //! | 600 to 699 | [`reclamation`]: storage servers to the metadata service |
@@ -19,6 +19,7 @@ pub mod admin;
 pub mod coding;
 pub mod credentials;
 pub mod map;
+pub mod map_offer;
 pub mod metadata;
 mod method;
 pub mod peer;

@@ -58,6 +58,9 @@ pub struct RegisterServer {
     /// For each data directory, the mount point of its file system.
     #[serde(with = "epochfs_types::since_v2")]
     pub mount_points: BTreeMap<String, String>,
+    /// The revision of the map that the server has saved, or 0.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub saved_revision: Revision,
 }
 
 /// The reason why a [`RegisterServer`] had no effect.
@@ -178,7 +181,7 @@ pub struct CodingStatistics {
 /// The reply to a [`Heartbeat`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HeartbeatResponse {
-    /// The leader's revision.
+    /// The leader's revision, or a lower one than the sender's if the leader does not have the sender's map.
     pub revision: Revision,
     /// How the sender must use its remaining space.
     #[serde(with = "epochfs_types::since_v2")]

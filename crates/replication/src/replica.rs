@@ -58,6 +58,11 @@ impl Replica {
         }
     }
 
+    /// Returns the epoch of the last configuration that this copy has installed, unless it has since left the group.
+    pub fn get_installed_epoch(&self) -> Option<Epoch> {
+        self.history.installed_epoch
+    }
+
     /// Returns the active configuration, if this copy has installed it.
     pub fn get_installed_configuration(&self) -> Option<&Configuration> {
         self.row.configuration.as_ref().filter(|active| Some(active.epoch) == self.history.installed_epoch)

@@ -19,7 +19,7 @@ const SEQUENCE_SIGNAL_COUNT: usize = 4096;
 
 /// A replica as the store's per-group metadata.
 #[derive(Default, Serialize, Deserialize)]
-pub struct StoredReplica(Replica);
+pub struct StoredReplica(pub(crate) Replica);
 
 impl GroupMetadata for StoredReplica {
     type Update = Update;

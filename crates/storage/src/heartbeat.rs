@@ -40,6 +40,9 @@ impl HeartbeatSender {
             let call = map_service.call_leader(&heartbeat, 2 * HEARTBEAT_INTERVAL);
             if let Ok(Ok(response)) = timeout(8 * HEARTBEAT_INTERVAL, call).await {
                 self.space.set_policy(response.space_policy);
+                if response.revision < heartbeat.revision {
+                    self.node.outdated_leader_found.notify_one();
+                }
                 if response.needs_coded_reports {
                     self.node.groups.scan_requests.request_all_reports();
                 }

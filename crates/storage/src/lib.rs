@@ -3,7 +3,7 @@
 //! | Concern | Modules |
 //! |---|---|
 //! | Process | `startup`, `server`, `node`, `group`, `heartbeat`, `metrics`, `failure_log` |
-//! | Map | `map_follower`, `fence` |
+//! | Map | `map_follower`, `fence`, `map_saver`, `map_file`, `map_offer` |
 //! | Writes | `write`, `record_content`, `retention`, `admission`, `window`, `append`, `peer`, `space` |
 //! | Coded writes | `holder`, `coded` |
 //! | Reads | `read`, `confirmation`, `end_offset`, `stored_files` |
@@ -26,7 +26,10 @@ mod fence;
 mod group;
 mod heartbeat;
 mod holder;
+mod map_file;
 mod map_follower;
+mod map_offer;
+mod map_saver;
 mod metrics;
 mod node;
 mod pacer;

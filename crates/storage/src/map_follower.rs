@@ -183,7 +183,7 @@ impl MapUpdater {
         loop {
             let request = WatchMap { known_revision: self.node.follower.get_view().revision };
             let delta = self.node.map_service.call_leader(&request, CALL_TIMEOUT).await?;
-            self.apply_map_delta(Arc::unwrap_or_clone(delta))?;
+            self.accept_map_delta(Arc::unwrap_or_clone(delta)).await?;
         }
     }
 
@@ -197,7 +197,7 @@ impl MapUpdater {
             if let Ok(delta) = peer.control.call(&GetMapDelta { known_revision: view.revision }, HOLD_TIMEOUT / 2).await
             {
                 record_coverage("map: asked a storage server");
-                self.apply_map_delta(delta)?;
+                self.accept_map_delta(delta).await?;
             }
         }
     }
@@ -206,20 +206,37 @@ impl MapUpdater {
         self.node.follower.state.lock().map.compute_delta(request.known_revision)
     }
 
+    /// Saves and applies `delta`. A map that does not have this process changes neither the saved map nor the groups.
+    pub async fn accept_map_delta(self: &Arc<Self>, delta: MapDelta) -> Result<(), Error> {
+        let (node, view) = (&self.node, self.node.follower.get_view().clone());
+        node.endpoint.revoke_credentials(delta.credentials.iter_revoked_ids());
+        if delta.revision <= view.revision || delta.epoch < view.epoch {
+            return Ok(());
+        }
+        let is_own_row = |server: &epochfs_map::Server| {
+            (server.store_id, server.incarnation) == (node.groups.store.get_store_id(), node.identity.incarnation)
+        };
+        if (delta.servers.iter()).any(|(_, servers)| !servers.get(&node.identity.server_id).is_some_and(is_own_row)) {
+            return Err(Error::Removed);
+        }
+        // A restore needs the configuration under which this server has stored data.
+        let mut configurations = delta.groups.iter().flat_map(|(_, row)| &row.configuration);
+        let has_activation =
+            configurations.any(|active| active.epoch > view.epoch && active.members.contains(&node.identity));
+        if node.map_saver.add_delta(delta.clone()) && has_activation {
+            node.map_saver.wait_until_saved(delta.revision).await;
+        }
+        self.apply_map_delta(delta)
+    }
+
     /// Applies `delta` to the groups, and only then publishes its epoch. A request that has caught up to an epoch
     /// therefore finds every group at that epoch or later.
-    pub fn apply_map_delta(self: &Arc<Self>, delta: MapDelta) -> Result<(), Error> {
+    fn apply_map_delta(self: &Arc<Self>, delta: MapDelta) -> Result<(), Error> {
         let FollowedMap { map, sets, routing_deltas } = &mut *self.node.follower.state.lock();
         let (previous_epoch, previous_revision) = (map.epoch, map.revision);
         let changed_groups: Vec<_> = delta.groups.iter().map(|(group, _)| *group).collect();
-        self.node.endpoint.revoke_credentials(delta.credentials.iter_revoked_ids());
         if !map.apply_delta(delta) {
             return Ok(());
-        }
-        if map.servers.get(&self.node.identity.server_id).map(|server| server.incarnation)
-            != Some(self.node.identity.incarnation)
-        {
-            return Err(Error::Removed);
         }
         self.node.endpoint.require_feature_version(map.feature_version);
         let mut view = self.node.follower.get_view().clone();

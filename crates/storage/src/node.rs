@@ -1,5 +1,6 @@
 //! The state that all parts of a storage server share.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_map::Member;
@@ -9,10 +10,12 @@ use epochfs_transport::{Endpoint, ServiceClient};
 use epochfs_types::SessionId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::group::Groups;
 use crate::map_follower::MapFollower;
+use crate::map_saver::MapSaver;
 use crate::metrics::Metrics;
 use crate::pacer::Pacer;
 use crate::peer::Peers;
@@ -36,6 +39,9 @@ pub struct Node {
     pub start_time: Instant,
     pub groups: Groups,
     pub follower: MapFollower,
+    pub map_saver: Arc<MapSaver>,
+    /// Signals that the leader of the map service does not have this server's map.
+    pub outdated_leader_found: Notify,
     pub endpoint: Endpoint,
     pub map_service: ServiceClient,
     pub peers: Peers,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use epochfs_map::MapDelta;
+use epochfs_map::{ClusterMap, MapDelta};
 use epochfs_protocol::map::{RegisterServer, Registration, RegistrationRefusal, WatchMap};
 use epochfs_runtime::{get_random_u64, limit_spare_buffers, spawn_isolated, spawn_owned};
 use epochfs_store::Store;
@@ -15,6 +15,8 @@ use tokio::time::Instant;
 
 use crate::group::{Groups, StoredReplica};
 use crate::map_follower::MapFollower;
+use crate::map_offer::{load_saved_map, offer_current_map, offer_saved_map};
+use crate::map_saver::MapSaver;
 use crate::metrics::Metrics;
 use crate::node::{CALL_TIMEOUT, Node, create_backoff};
 use crate::pacer::Pacer;
@@ -87,12 +89,21 @@ async fn run_server(
 ) -> Result<Infallible, Error> {
     let NodeResources { endpoint, listener, disks, registry } = resources;
     let mount_points = disks.iter().filter_map(|disk| Some((disk.get_name(), disk.get_mount_point()?))).collect();
-    let store = Store::open(disks, options.store.clone()).await?;
+    let store = Store::open(disks.clone(), options.store.clone()).await?;
     observe_store(&store);
     let (mut record, has_stopped_cleanly) = ServerRecord::load(&store, endpoint.get_credentials().get_cluster_id())?;
     let map_service = ServiceClient::new(endpoint.clone(), options.map_addresses.clone());
-    let registration =
-        register_server(&options, &store, &map_service, record.incarnation, has_stopped_cleanly, mount_points).await?;
+    let saved_map = load_saved_map(disks[0].clone()).await;
+    let (request, registration) = register_server(
+        &options,
+        &store,
+        &map_service,
+        record.incarnation,
+        has_stopped_cleanly,
+        mount_points,
+        saved_map,
+    )
+    .await?;
     record.incarnation = registration.member.incarnation;
     // A server that joins in mid-checkpoint sees no other sync without a queue.
     let sync_start_time = Instant::now();
@@ -108,6 +119,8 @@ async fn run_server(
         start_time: Instant::now(),
         follower: MapFollower::new(store.list_groups()),
         groups: Groups::new(store, map.group_count),
+        map_saver: MapSaver::new(disks[0].clone()),
+        outdated_leader_found: Default::default(),
         endpoint: endpoint.clone(),
         map_service,
         peers: Peers::new(registration.member.server_id),
@@ -117,12 +130,14 @@ async fn run_server(
     });
     let server = Server::new(node.clone(), &options, sync_latency);
     server.repairer.report_missing_extents();
-    server.map_updater.apply_map_delta(map)?;
+    let _map_saves = spawn_owned(node.map_saver.clone().save_maps());
+    server.map_updater.accept_map_delta(map).await?;
     tracing::info!(server_id = %node.identity.server_id, incarnation = %record.incarnation, "storage server started");
 
     let server_options = ServerOptions { receive_buffer_bytes: budget_bytes, ..Default::default() };
     let _listener = endpoint.serve(listener, server.create_router(), server_options);
     let _heartbeats = spawn_isolated("heartbeat", server.heartbeats.send_heartbeats());
+    let _map_offers = spawn_owned(offer_current_map(node.clone(), request));
     let _format_upgrade = spawn_owned(raise_store_format(node.clone()));
     let _backfill = spawn_owned(server.backfill.run_backfill());
     let _repairs = spawn_owned(server.repairer.run_repairs());
@@ -149,6 +164,7 @@ async fn raise_store_format(node: Arc<Node>) {
     }
 }
 
+/// Returns the accepted request and its result. It waits while the map service waits for a restore.
 async fn register_server(
     options: &Options,
     store: &Store<StoredReplica>,
@@ -156,7 +172,8 @@ async fn register_server(
     stored_incarnation: Incarnation,
     has_stopped_cleanly: bool,
     mount_points: BTreeMap<String, String>,
-) -> Result<Registration, Error> {
+    saved_map: ClusterMap,
+) -> Result<(RegisterServer, Registration), Error> {
     let mut request = RegisterServer {
         store_id: store.get_store_id(),
         start_id: get_random_u64(),
@@ -169,13 +186,19 @@ async fn register_server(
         failure_domain: options.failure_domain.clone(),
         capacity_bytes: store.get_usage().capacity_bytes,
         mount_points,
+        saved_revision: saved_map.revision,
     };
     tracing::info!(map_addresses = ?options.map_addresses, "registering with the map service");
+    let mut is_refusal_final = false;
     loop {
         match map_service.call_leader(&request, CALL_TIMEOUT).await? {
-            Ok(registration) => return Ok(registration),
+            Ok(registration) => return Ok((request, registration)),
             Err(RegistrationRefusal::WrongPredecessor(predecessor)) => request.predecessor = predecessor,
-            Err(RegistrationRefusal::Invalid(reason)) => return Err(Error::Registration(reason)),
+            Err(RegistrationRefusal::Invalid(reason)) if is_refusal_final => return Err(Error::Registration(reason)),
+            // A restore can end between the refusal and the offer.
+            Err(RegistrationRefusal::Invalid(_)) => {
+                is_refusal_final = !offer_saved_map(map_service, &request, store, &saved_map).await;
+            }
         }
     }
 }

@@ -4,14 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochfs_map::RESTORE_MARGIN;
 use epochfs_protocol::map::{GetUnrepairableData, ReportUnrepairableData, UnrepairableData};
 use epochfs_protocol::peer::{FetchPurpose, PeerRefusal};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::{Extent, FeatureVersion, GroupIndex, MAX_FILE_SIZE_BYTES};
+use epochfs_types::{Epoch, Extent, FeatureVersion, GroupIndex, MAX_FILE_SIZE_BYTES};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use crate::map_follower::View;
 use crate::node::{CALL_TIMEOUT, Node};
 use crate::repair::Repairer;
 use crate::transfer::Fetcher;
@@ -69,16 +71,24 @@ impl UnrepairableReporter {
             self.check_reported_data(*entry).await;
         }
         let mut report = ReportUnrepairableData { member: self.node.identity, sequence: 0, entries };
+        let mut report_epoch = self.node.follower.get_view().epoch;
         while is_safeguard_enabled(Safeguard::UnrepairableReport) {
             let entries = self.list_unrepairable_data(&report.entries).await;
-            if entries != report.entries {
+            // A restored map service has the report of its backup.
+            let is_restored = |view: &View, since: Epoch| view.epoch.0 >= since.0 + u64::from(RESTORE_MARGIN);
+            if entries != report.entries || is_restored(&self.node.follower.get_view(), report_epoch) {
+                report_epoch = self.node.follower.get_view().epoch;
                 record_coverage("scrub: unrepairable data reported");
                 (report.entries, report.sequence) = (entries, report.sequence + 1);
                 let _ = self.node.map_service.call_leader(&report, CALL_TIMEOUT).await;
             }
             let delay =
                 if self.repairer.failed_repairs.blocks.lock().is_empty() { Duration::MAX } else { CHECK_INTERVAL };
-            let _ = timeout(delay, self.repairer.failed_repairs.inserted.notified()).await;
+            tokio::select! {
+                biased;
+                _ = timeout(delay, self.repairer.failed_repairs.inserted.notified()) => {}
+                () = self.node.follower.wait_for_view(|view| is_restored(view, report_epoch)) => {}
+            }
         }
     }
 

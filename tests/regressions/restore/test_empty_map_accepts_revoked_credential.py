@@ -3,7 +3,6 @@
 import os
 import time
 
-import pytest
 from harness.cluster import (
     empty_directories,
     list_names,
@@ -16,7 +15,6 @@ from harness.cluster import (
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_empty_map_accepts_revoked_credential():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
     backup_path, names = f"{STATE_DIRECTORY}/backup", list_names("map")

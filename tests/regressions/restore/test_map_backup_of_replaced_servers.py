@@ -7,7 +7,6 @@ With CONTROL=1, one server of the backup remains in the cluster.
 import random
 import signal
 
-import pytest
 from harness.cluster import (
     get_mount_point,
     list_names,
@@ -25,7 +24,6 @@ from harness.operations import reset_service
 from harness.processes import call_with_timeout
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_map_backup_of_replaced_servers():
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 64)
     mount, backup_path, data = get_mount_point(0), f"{STATE_DIRECTORY}/backup", random.randbytes(8 * MIB)

@@ -29,7 +29,6 @@ from harness.operations import reset_service, wait_for_command
 from harness.processes import call_with_timeout
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_map_backup_without_servers():
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 256)
     mount, backup_path = get_mount_point(0), f"{STATE_DIRECTORY}/backup"

@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from harness.cluster import (
     get_mount_point,
     list_names,
@@ -20,7 +19,6 @@ from harness.operations import reset_service
 from harness.processes import call_with_timeout
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_map_restore_after_pool_restart():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
     paths = [f"{get_mount_point(index)}/file" for index in range(2)]

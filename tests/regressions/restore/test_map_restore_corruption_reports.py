@@ -45,7 +45,6 @@ def corrupt_all_copies():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_map_restore_corruption_reports():
     start_cluster("--servers", 5, "--mounts", 1, "--groups", 16)
     mount, backup_directory = get_mount_point(0), STATE_DIRECTORY

@@ -11,7 +11,6 @@ import re
 import signal
 import time
 
-import pytest
 from harness.cluster import (
     get_health,
     get_json,
@@ -35,7 +34,6 @@ def list_servers(path):
     return set(re.findall(r"storage-\d+", run_epochfs("locate", path).stdout.splitlines()[3]))
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_map_restore_overstates_copies():
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 16, "--stripe-size", "64KiB")
     mount, backup_path = get_mount_point(0), f"{STATE_DIRECTORY}/backup"

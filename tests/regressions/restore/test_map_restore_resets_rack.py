@@ -7,7 +7,6 @@ rack with `server set --rack`. With CONTROL=1, the map service is not lost and r
 import signal
 import time
 
-import pytest
 from harness.cluster import (
     get_health,
     get_json,
@@ -29,7 +28,6 @@ def get_racks(names):
     return [server["failure_domain"] for server in get_status()["servers"] if server["name"] in names]
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_map_restore_resets_rack():
     start_cluster("--servers", 4, "--mounts", 0, "--groups", 64)
     backup_path = f"{STATE_DIRECTORY}/backup"

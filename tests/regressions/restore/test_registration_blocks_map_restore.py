@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from harness.cluster import (
     empty_directories,
     get_mount_point,
@@ -17,7 +16,6 @@ from harness.files import write_file
 from harness.operations import reset_service
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_registration_blocks_map_restore():
 
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 64)

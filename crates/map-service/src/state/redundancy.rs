@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use epochfs_map::{Configuration, ServerState};
+use epochfs_map::{Configuration, Group, ServerState};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{GroupIndex, ServerId, Version};
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,33 @@ pub struct CopyHistory {
 }
 
 impl CopyHistory {
+    /// Returns what the row alone proves, for a restored map. It can understate the copies.
+    pub(super) fn infer_from_row(group: &Group) -> Self {
+        let mut history = Self::default();
+        let Some(active) = group.configuration.as_ref().filter(|_| !group.former_members.is_empty()) else {
+            return history;
+        };
+        let discarded_version = group.data_loss.as_ref().map_or(Version::ZERO, |loss| loss.last_version);
+        let range_ends = group.former_members.iter().map(|former| former.last_version).chain([active.base_version]);
+        for range_end in range_ends.filter(|version| *version > discarded_version) {
+            let has_left_before = |server_id| {
+                group
+                    .former_members
+                    .iter()
+                    .any(|former| former.server_id == server_id && former.last_version < range_end)
+            };
+            let holders = || group.iter_holders().filter(|(server_id, _)| !has_left_before(*server_id));
+            let complete_ids = BTreeSet::from_iter(holders().filter(|(_, is_complete)| *is_complete).map(|(id, _)| id));
+            if complete_ids.is_empty() {
+                // Any incomplete holder may have the only copy. An empty set would declare the range lost.
+                holders().for_each(|(server_id, _)| history.add_range([server_id].into()));
+            } else {
+                history.add_range(complete_ids);
+            }
+        }
+        history
+    }
+
     /// Records the range that a configuration ordered.
     fn add_range(&mut self, mut holders: BTreeSet<ServerId>) {
         if self.holder_sets.len() >= MAX_HOLDER_SETS {

@@ -10,6 +10,8 @@ use crate::text::validate_label;
 
 const DEFAULT_WEIGHT: u32 = 100;
 const MAX_SERVER_COUNT: usize = 8192;
+/// The [`ServerRecord::configured_failure_domain`] after a restore that could not learn it. It is no valid label.
+pub(super) const UNKNOWN_FAILURE_DOMAIN: &str = "";
 
 impl MapState {
     pub(super) fn register_server(
@@ -100,6 +102,7 @@ impl MapState {
             incarnation: Incarnation(0),
             down_since: None,
             exclusion: None,
+            old_disk_incarnation: Incarnation(0),
         };
         let configured_failure_domain =
             same_name_id.and_then(|id| self.server_records[&id].configured_failure_domain.clone());
@@ -119,11 +122,14 @@ impl MapState {
         };
         record.update_clean_incarnations(server.incarnation, &request);
         server.incarnation = Incarnation(server.incarnation.max(request.stored_incarnation).0.saturating_add(1));
-        let is_old_disk =
-            request.stored_incarnation < record.stored_incarnation || request.log_position < record.log_position;
+        let is_old_disk = record.is_old_disk(&request);
         if is_old_disk {
             record_coverage("map: old disk detected");
             record.old_disk_incarnation = server.incarnation;
+        }
+        server.old_disk_incarnation = record.old_disk_incarnation;
+        if record.configured_failure_domain.as_deref() == Some(UNKNOWN_FAILURE_DOMAIN) {
+            record.configured_failure_domain.clone_from(&request.failure_domain);
         }
         let has_new_domain = request.failure_domain != record.configured_failure_domain;
         if has_new_domain {
@@ -237,6 +243,11 @@ impl MapState {
 }
 
 impl ServerRecord {
+    /// Returns whether the store of `request` lacks what it is known to have synced.
+    pub(super) fn is_old_disk(&self, request: &RegisterServer) -> bool {
+        request.stored_incarnation < self.stored_incarnation || request.log_position < self.log_position
+    }
+
     /// Records what `request`, which follows `last_incarnation`, proves about the store's disk.
     fn update_clean_incarnations(&mut self, last_incarnation: Incarnation, request: &RegisterServer) {
         let (incarnations, stored_incarnation) = (&mut self.clean_incarnations, request.stored_incarnation);

@@ -4,6 +4,7 @@ mod availability;
 mod awaited_servers;
 mod coding;
 mod diagnoses;
+mod lost_state;
 mod stop;
 mod stores;
 
@@ -20,6 +21,7 @@ use crate::traffic::MigrationRate;
 use availability::{GroupSummary, summarize_groups};
 pub use availability::{list_corrupt_data, list_damaged_groups};
 pub use coding::depends_on_missing_reports;
+pub use lost_state::diagnose_lost_state;
 pub use stop::check_stop;
 
 /// The figures that only the leader has.

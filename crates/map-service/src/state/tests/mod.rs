@@ -8,6 +8,7 @@ mod health;
 mod random;
 mod recovery;
 mod restarts;
+mod restores;
 mod space;
 
 use std::time::SystemTime;
@@ -90,6 +91,7 @@ impl Cluster {
             failure_domain: None,
             capacity_bytes: CAPACITY_BYTES,
             mount_points: Default::default(),
+            saved_revision: Default::default(),
         }
     }
 

@@ -1,0 +1,95 @@
+//! The leader's evidence that storage servers have a map that the service has lost, and the maps that they offer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochfs_map::ClusterMap;
+use epochfs_protocol::admin::AdminRefusal;
+use epochfs_protocol::map_offer::{OfferMap, OfferResponse};
+use epochfs_types::{CredentialId, Revision};
+use tokio::time::Instant;
+
+/// Servers repeat their evidence about twice a second. For a map that is not in use it expires, so that an emptied pool
+/// can form a new cluster.
+const EVIDENCE_LIFETIME: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Default)]
+pub struct MapOffers {
+    /// The leader's revision at the start of its term, or the highest that it has since sent to a server. A server with
+    /// a higher one has it from a later leader, or from a history that the service has lost.
+    pub published_revision: Revision,
+    last_evidence_time: Option<Instant>,
+    /// The last offer of each store, without its map.
+    pub by_store_id: BTreeMap<u64, OfferMap>,
+    /// The offered map with the highest revision, or an empty one.
+    pub newest_map: ClusterMap,
+    /// The credential with which `newest_map` was offered.
+    source_id: Option<CredentialId>,
+    pub revoked_ids: BTreeSet<CredentialId>,
+}
+
+impl MapOffers {
+    pub fn new(published_revision: Revision) -> Self {
+        Self { published_revision, ..Self::default() }
+    }
+
+    /// Returns whether a server has a newer map than `map`, which is the service's.
+    pub fn is_state_lost(&self, map: &ClusterMap, now: Instant) -> bool {
+        self.last_evidence_time.is_some_and(|time| now - time < EVIDENCE_LIFETIME || map.is_in_use())
+    }
+
+    /// Records the revision of a store's map, and returns [`Self::is_state_lost`].
+    ///
+    /// A store that a map in use does not have is no evidence: it may be left over from an earlier cluster.
+    pub fn record_revision(&mut self, map: &ClusterMap, store_id: u64, revision: Revision, now: Instant) -> bool {
+        if revision > self.published_revision && map.servers.values().any(|server| server.store_id == store_id) {
+            self.record_evidence(map, now);
+        }
+        self.is_state_lost(map, now)
+    }
+
+    pub fn check_caller(&self, caller_id: Option<CredentialId>) -> Result<(), AdminRefusal> {
+        match caller_id.is_some_and(|id| self.revoked_ids.contains(&id)) {
+            true => Err(AdminRefusal("the credential in --config is revoked. Use a valid one.".to_owned())),
+            false => Ok(()),
+        }
+    }
+
+    pub fn record_evidence(&mut self, map: &ClusterMap, now: Instant) {
+        if !self.is_state_lost(map, now) {
+            *self = Self::new(self.published_revision);
+        }
+        self.last_evidence_time = Some(now);
+    }
+
+    pub fn record_offer(
+        &mut self,
+        map: &ClusterMap,
+        mut offer: OfferMap,
+        caller_id: Option<CredentialId>,
+        now: Instant,
+    ) -> OfferResponse {
+        if !map.is_in_use() {
+            self.record_evidence(map, now);
+        }
+        if !self.record_revision(map, offer.registration.store_id, offer.revision, now) {
+            return OfferResponse::NotNeeded;
+        }
+        self.revoked_ids.extend(&offer.revoked_ids);
+        let is_revoked = |id: Option<CredentialId>| id.is_some_and(|id| self.revoked_ids.contains(&id));
+        if is_revoked(self.source_id) {
+            (self.newest_map, self.source_id) = Default::default();
+        }
+        if is_revoked(caller_id) {
+            return OfferResponse::Recorded;
+        }
+        if let Some(delta) = offer.map.take().filter(|delta| delta.revision > self.newest_map.revision) {
+            (self.newest_map, self.source_id) = (ClusterMap::from_delta(delta), caller_id);
+        }
+        if offer.revision > self.newest_map.revision {
+            return OfferResponse::NeedsMap;
+        }
+        self.by_store_id.insert(offer.registration.store_id, offer);
+        OfferResponse::Recorded
+    }
+}

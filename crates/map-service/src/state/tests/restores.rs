@@ -1,0 +1,58 @@
+//! What a restored state assumes about the time after its backup.
+
+use super::*;
+use crate::state::Restoration;
+
+/// Returns the cluster that results from restoring `backup` and the map of `lost` into `empty`.
+fn restore_cluster(mut empty: Cluster, backup: MapState, lost: &Cluster) -> Cluster {
+    let restoration = Restoration::new(backup, lost.state.map.clone(), &Default::default());
+    assert!(matches!(empty.apply(Operation::Restore(Box::new(restoration))), Outcome::Restored(Ok(_))));
+    Cluster { next_start_id: 1000, ..empty }
+}
+
+#[test]
+fn former_member_does_not_count_for_versions_after_its_departure() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.add_servers(3..4, 0..1).unwrap();
+    cluster.activate_proposals();
+    cluster.add_servers(4..5, 3..4).unwrap();
+    cluster.activate_proposals();
+    let restored = restore_cluster(Cluster::default(), cluster.state.clone(), &cluster);
+    let restored_sets = restored.state.list_holder_sets(GroupIndex(0));
+    for holders in cluster.state.list_holder_sets(GroupIndex(0)) {
+        assert!(restored_sets.iter().any(|set| set.is_subset(&holders)), "{restored_sets:?} overstates {holders:?}");
+    }
+    assert!(restored.state.list_groups_with_lost_data().is_empty());
+}
+
+#[test]
+fn old_disk_stays_untrusted_although_the_backup_predates_it() {
+    let mut cluster = Cluster::new(3, 1);
+    let (backup, member) = (cluster.state.clone(), cluster.get_member(0));
+    cluster.start_server_on_old_disk(0);
+    assert!(!restore_cluster(Cluster::default(), backup, &cluster).state.has_trusted_disk(member));
+}
+
+#[test]
+fn disk_that_predates_a_configuration_is_old_after_a_restore() {
+    let mut cluster = Cluster::new(3, 1);
+    let (backup, old_request) = (cluster.state.clone(), cluster.create_registration(0));
+    let member = cluster.start_server(0);
+    cluster.finish_migration();
+    let mut restored = restore_cluster(Cluster::default(), backup, &cluster);
+    restored.register(RegisterServer { predecessor: Some(member), ..old_request }).unwrap();
+    assert!(!restored.state.has_trusted_disk(member));
+}
+
+#[test]
+fn new_store_that_registered_with_the_empty_service_replaces_its_predecessor() {
+    let (lost, mut empty) = (Cluster::new(4, 4), Cluster::format_without_coding(64));
+    let request = RegisterServer { store_id: 77, ..empty.create_registration(3) };
+    let stored_incarnation = empty.register(request).unwrap().incarnation;
+    let mut restored = restore_cluster(empty, lost.state.clone(), &lost);
+    let request = RegisterServer { store_id: 77, stored_incarnation, ..restored.create_registration(3) };
+    let server_id = restored.register(request).unwrap().server_id;
+    restored.finish_migration();
+    assert_eq!(restored.state.find_server(&get_name(3)), Some(server_id));
+    assert!(restored.state.is_in_service(server_id) && restored.get_status().migration.is_complete);
+}

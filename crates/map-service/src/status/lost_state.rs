@@ -1,0 +1,18 @@
+//! Reports that the storage servers have a map that the service has lost.
+
+use epochfs_protocol::admin::{Diagnosis, DiagnosisKind};
+
+use crate::state::MapState;
+
+pub fn diagnose_lost_state(state: &MapState) -> Diagnosis {
+    let remedy = match state.map.is_in_use() {
+        true => "It takes over their map as soon as all but two storage servers run. Start those that are down.",
+        false => "Run `epochfs restore map FILE`. Keep the storage servers' directories.",
+    };
+    Diagnosis {
+        kind: DiagnosisKind::WritesBlocked,
+        server_names: Vec::new(),
+        message: "The map service has lost its state: storage servers have a newer map.".to_owned(),
+        remedy: remedy.to_owned(),
+    }
+}
