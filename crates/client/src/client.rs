@@ -83,6 +83,14 @@ impl Client {
         self.shared.resources.lease_losses.subscribe()
     }
 
+    /// Returns the value of `CLOCK_BOOTTIME` until which the current session cannot be evicted without its knowledge.
+    ///
+    /// After an eviction, saves no longer wait for the [`ExternalCache`], so it must be unused from then until a renewal.
+    pub fn get_lease_deadline(&self) -> std::time::Duration {
+        let session_handle = self.shared.session_handle.lock();
+        session_handle.as_ref().map(|handle| handle.session.get_lease_deadline()).unwrap_or_default()
+    }
+
     /// Makes other clients' saves update `cache`, for the files that are opened afterwards. It fails if one is set.
     pub fn set_external_cache(&self, cache: Arc<dyn ExternalCache>) -> Result<(), Error> {
         let result = self.shared.resources.external_cache.set(cache);

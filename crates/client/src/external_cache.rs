@@ -7,7 +7,14 @@ use futures::future::BoxFuture;
 pub trait ExternalCache: Send + Sync {
     /// Drops the file's data, including that of running reads, and makes its size at least `size`.
     ///
-    /// The file may also have shrunk. Another client's save waits for the result, for at most
-    /// [`crate::metadata::INVALIDATION_TIMEOUT`]. The call can precede the return of the file's open.
+    /// The file may also have shrunk. Another client's save waits for the result, so the call must not wait for a save
+    /// of this client. It can precede the return of the file's open.
     fn invalidate_file(&self, inode_id: InodeId, size: u64) -> BoxFuture<'_, ()>;
+
+    /// Stops all use of the file's data and size, because its session has ended and no invalidation will follow.
+    ///
+    /// The default does nothing, which suits a cache that checks [`crate::File::is_active`] at each use.
+    fn discard_file(&self, _: InodeId) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
 }

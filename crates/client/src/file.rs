@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_map::Layout;
@@ -140,6 +141,12 @@ impl File {
         self.acquire_handle().await?.watch_data().await
     }
 
+    /// Waits until the session cannot have been evicted, and returns [`crate::Client::get_lease_deadline`].
+    pub async fn wait_for_valid_session(&self) -> Result<Duration, Error> {
+        self.session_handle.session.wait_valid().await?;
+        Ok(self.session_handle.session.get_lease_deadline())
+    }
+
     /// Returns whether no other client can change the file before [`crate::Client::subscribe_lease_losses`] reports it.
     pub fn is_cacheable(&self) -> bool {
         self.inode.get_lease() >= Lease::Read && self.session_handle.session.is_valid()
@@ -225,6 +232,12 @@ impl File {
         Ok(())
     }
 
+    /// Like [`Self::write`], but it omits the bytes beyond the end of the file, also beside a truncation.
+    pub async fn write_within_size(&self, offset: u64, data: Bytes) -> Result<(), Error> {
+        self.check_writable().await?;
+        self.inode.write_within_size(offset, &[data]).await
+    }
+
     /// Writes `data` at the end of the file, atomically among all clients, and returns its offset.
     pub async fn append(&self, data: Bytes) -> Result<u64, Error> {
         self.append_chunks(vec![data]).await
@@ -289,23 +302,38 @@ impl File {
 
     /// Shrinks the file, or extends it with a hole.
     pub async fn set_size(&self, size: u64) -> Result<(), Error> {
+        self.set_size_unannounced(size).await?;
+        self.announce_changes().await
+    }
+
+    /// Like [`Self::set_size`], but other clients' external caches can lack the change until [`Self::announce_changes`].
+    pub async fn set_size_unannounced(&self, size: u64) -> Result<(), Error> {
         self.resize(check_range(0, size)?.end, false).await
+    }
+
+    /// Waits until the other clients' external caches include this client's saved changes.
+    pub async fn announce_changes(&self) -> Result<(), Error> {
+        let inode = self.inode.clone();
+        run_to_completion(async move { inode.announce_save().await }).await
     }
 
     /// Extends the file with a hole if it ends before `offset + length`. It reserves no space.
     pub async fn allocate(&self, offset: u64, length: u64) -> Result<(), Error> {
-        self.resize(check_range(offset, length)?.end, true).await
+        self.resize(check_range(offset, length)?.end, true).await?;
+        self.announce_changes().await
     }
 
     /// Makes a range read as zeros and frees its space. The size stays the same.
     pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<(), Error> {
+        self.punch_hole_unannounced(offset, length).await?;
+        self.announce_changes().await
+    }
+
+    /// Like [`Self::set_size_unannounced`], for [`Self::punch_hole`].
+    pub async fn punch_hole_unannounced(&self, offset: u64, length: u64) -> Result<(), Error> {
         self.check_writable().await?;
         let (inode, range) = (self.inode.clone(), check_range(offset, length)?);
-        run_to_completion(async move {
-            inode.punch_hole(range).await?;
-            inode.announce_save().await
-        })
-        .await
+        run_to_completion(async move { inode.punch_hole(range).await }).await
     }
 
     /// Acquires, converts or releases a lock, among all clients.
@@ -346,11 +374,7 @@ impl File {
             return Err(Error::NotWritable);
         }
         let (inode, known_error_count) = (self.inode.clone(), self.initial_error_count);
-        run_to_completion(async move {
-            inode.resize(size, is_grow_only, known_error_count).await?;
-            inode.announce_save().await
-        })
-        .await
+        run_to_completion(async move { inode.resize(size, is_grow_only, known_error_count).await }).await
     }
 
     async fn check_writable(&self) -> Result<(), Error> {

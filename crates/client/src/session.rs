@@ -135,6 +135,10 @@ impl Session {
         !self.writer.is_evicted() && self.clock.lock().is_valid(get_boot_time())
     }
 
+    pub fn get_lease_deadline(&self) -> Duration {
+        self.clock.lock().get_deadline()
+    }
+
     /// Waits until [`Self::is_valid`], or fails when the session has ended.
     pub async fn wait_valid(&self) -> Result<(), Error> {
         while !self.is_valid() {

@@ -4,6 +4,7 @@ mod arguments;
 mod commands;
 mod credential_follower;
 mod output;
+mod page_guard;
 mod process;
 mod progress;
 
@@ -27,7 +28,9 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let mut config_option = epochfs_admin::ConfigOption::default();
-    let result = if commands::mount_helper::is_invoked_as_helper() {
+    let result = if page_guard::is_invoked_as_guard() {
+        page_guard::run_guard()
+    } else if commands::mount_helper::is_invoked_as_helper() {
         commands::mount_helper::run_helper()
     } else {
         let Arguments { global, command } = Arguments::parse();

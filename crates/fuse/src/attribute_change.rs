@@ -7,13 +7,15 @@ use epochfs_client::{Client, Error, OpenOptions};
 use fuser::{SetAttr, TimeOrNow};
 
 use crate::open_file::OpenFile;
+use crate::size_changes::SizeChange;
 
-/// Applies `request`. `file` is the descriptor of an `ftruncate`.
+/// Applies `request`. `file` is the descriptor of an `ftruncate`. A truncation needs its `size_change`.
 pub async fn change_attributes(
     client: &Client,
     inode_id: InodeId,
     file: Option<Arc<OpenFile>>,
     request: SetAttr,
+    size_change: Option<&SizeChange<'_>>,
 ) -> Result<Attributes, Error> {
     let convert_time = |time| match time {
         TimeOrNow::Now => NewTime::Now,
@@ -26,10 +28,10 @@ pub async fn change_attributes(
         access_time: request.atime.map(convert_time),
         modification_time: request.mtime.map(convert_time),
     };
-    if let Some(size) = request.size {
+    if let Some((size, size_change)) = request.size.zip(size_change) {
         match file {
-            Some(file) => file.get_file().set_size(size).await?,
-            None => client.open_inode(inode_id, OpenOptions::WRITE).await?.set_size(size).await?,
+            Some(file) => size_change.truncate_file(file.get_file(), size).await?,
+            None => size_change.truncate_file(&client.open_inode(inode_id, OpenOptions::WRITE).await?, size).await?,
         }
         // Setting the size has set the modification time.
         changes.modification_time.take_if(|time| *time == NewTime::Now);

@@ -97,7 +97,13 @@ impl MountState {
             entries.by_inode_id.insert(inode.get_id(), completion.clone());
         }
         let attributes = build_provisional_attributes(inode.get_id(), request.permissions);
-        send_created(reply, handle, request.reply_flags, KernelAttributes { attributes, lifetime: Duration::ZERO });
+        send_created(
+            reply,
+            fuser::Generation(0),
+            handle,
+            request.reply_flags,
+            KernelAttributes { attributes, lifetime: Duration::ZERO },
+        );
         epochfs_runtime::start_detached_task(async move {
             let result = self.commit_create(request, inode, handle).await;
             self.deferred_creates.0.lock().by_name.remove(&entry);

@@ -55,7 +55,9 @@ impl Filesystem for FileSystem {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         if let Some(inode_id) = self.state.inode_aliases.parse_name(name) {
-            return self.run(request, reply, async move |state| state.lookup_alias(inode_id), send_entry);
+            let generation = self.state.generations.publish_generation(inode_id);
+            let send = move |reply, attributes| send_entry(reply, generation, attributes);
+            return self.run(request, reply, async move |state| state.lookup_alias(inode_id), send);
         }
         let caller = request.into();
         let operation = async move |state: Arc<MountState>, EntryName { parent_id, name }| {
@@ -160,13 +162,8 @@ impl Filesystem for FileSystem {
 
     fn link(&self, request: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let operation = async move |state: Arc<MountState>, EntryName { parent_id, name }| {
-            let mut entry =
-                state.add_entry(parent_id, &name, state.client.link(InodeId(inode.0), parent_id, &name)).await?;
-            // The committed size would make the kernel discard the mapped pages beyond it.
-            if let Some(file) = state.files.find_active_file(InodeId(inode.0)) {
-                entry.attributes.size = entry.attributes.size.max(file.get_file().get_known_size());
-            }
-            Ok(entry)
+            let link = async { Ok(state.add_known_size(state.client.link(InodeId(inode.0), parent_id, &name).await?)) };
+            state.add_entry(parent_id, &name, link).await
         };
         self.reply_with_entry(request, (parent, name), reply, false, operation);
     }
@@ -174,7 +171,7 @@ impl Filesystem for FileSystem {
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (caller, entry) = (request.into(), (InodeId(parent.0), name.as_bytes().to_vec()));
         let call = async move |state: Arc<MountState>| state.remove_entry(caller, entry, false).await;
-        self.call_client(request, reply, call, send_ok);
+        self.call_client(request, reply, call, self.begin_removal(request));
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -203,7 +200,7 @@ impl Filesystem for FileSystem {
         let (caller, source) = (request.into(), (InodeId(parent.0), name.as_bytes().to_vec()));
         let target = (InodeId(new_parent.0), new_name.as_bytes().to_vec());
         let call = async move |state: Arc<MountState>| state.rename_entry(caller, source, target, mode).await;
-        self.call_client(request, reply, call, send_ok);
+        self.call_client(request, reply, call, self.begin_removal(request));
     }
 
     fn open(
@@ -217,28 +214,24 @@ impl Filesystem for FileSystem {
         if inode.0 == PROBE_INODE_ID.0 {
             return reply.opened(PROBE_HANDLE, FopenFlags::FOPEN_DIRECT_IO);
         }
-        let (thread_id, open_flags) = (request.pid(), self.choose_open_flags(request, flags));
-        let (inode_id, truncates) = (InodeId(inode.0), flags.0 & libc::O_TRUNC != 0);
-        let may_be_read = truncates && (flags.0 & libc::O_WRONLY == 0 || self.state.files.count_files(inode_id) > 0);
-        if truncates {
-            self.state.truncating_opens.insert_open(inode_id, thread_id, may_be_read);
-        }
+        let (inode_id, thread_id, open_flags) =
+            (InodeId(inode.0), request.pid(), self.choose_open_flags(request, flags));
+        let generation = self.state.generations.find_generation(inode_id);
         let operation = async move |state: Arc<MountState>| {
             state.repeated_calls.take_failure(thread_id);
-            let _pin = state.repeated_calls.take_pin(thread_id, InodeId(inode.0));
-            let result = state.open_file(inode_id, flags, should_clear_set_id_bits).await;
-            if truncates {
-                state.truncating_opens.finish_request(inode_id, thread_id, result.is_ok().then_some(may_be_read));
+            let _pin = state.repeated_calls.take_pin(thread_id, inode_id);
+            let file = state.open_file(inode_id, flags, should_clear_set_id_bits).await?;
+            // The kernel's inode belongs to an ended session. The kernel repeats the lookup, which replaces it.
+            if generation.is_none() || state.generations.find_generation(inode_id) != generation {
+                return Err(Errno::ESTALE);
             }
-            Ok((result?, state))
+            Ok((file, state))
         };
         self.run(request, reply, operation, move |reply, (file, state)| {
-            let file = state.register_file(file, open_flags);
-            let send = || reply.opened(file.get_handle(), open_flags);
-            if !truncates {
-                return send();
-            }
-            state.send_truncating_reply(thread_id, InodeId(inode.0), send);
+            let (file, mut open_flags) = (state.register_file(file, open_flags), open_flags);
+            // Another descriptor has kept these pages current, and a read into a mapping may have pinned them.
+            open_flags.set(FopenFlags::FOPEN_KEEP_CACHE, file.get_inode().kernel_size.has_cached_pages());
+            reply.opened(file.get_handle(), open_flags);
         });
     }
 
@@ -418,19 +411,6 @@ impl Filesystem for FileSystem {
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, buffer_bytes: u32, reply: ReplyXattr) {
         let (inode_id, thread_id) = (InodeId(inode.0), request.pid());
         let is_notice = crate::write_rollback::is_truncation_notice(name, buffer_bytes);
-        if is_notice && self.state.truncating_opens.contains_open(inode_id, thread_id) {
-            return self.run(
-                request,
-                reply,
-                async |state| Ok(state),
-                move |reply, state| {
-                    state.clone().send_truncating_reply(thread_id, inode_id, || {
-                        state.truncating_opens.remove_open(inode_id, thread_id);
-                        reply.error(Errno::EOPNOTSUPP);
-                    })
-                },
-            );
-        }
         let name = extended_attributes::check_name(name);
         let operation = async move |state: Arc<MountState>| {
             if is_notice {
@@ -524,7 +504,10 @@ impl Filesystem for FileSystem {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.change_file(request, reply, handle, async move |file| file.allocate(offset, length, mode).await, send_ok);
+        let state = self.state.clone();
+        let operation =
+            async move |file: Arc<OpenFile>| state.allocate_range(&file, offset..offset + length, mode).await;
+        self.change_file(request, reply, handle, operation, send_ok);
     }
 
     fn lseek(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {

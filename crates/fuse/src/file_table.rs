@@ -36,7 +36,7 @@ impl FileTable {
             inode.kernel_size.record_unknown_initial_size();
         }
         handles.insert(handle);
-        inode.kernel_size.record_growth(kernel_size);
+        inode.kernel_size.record_applied_growth(kernel_size);
         let open_file = Arc::new(OpenFile::new(handle, file, inode.clone(), is_writable));
         entries.files.insert(handle, open_file.clone());
         open_file
@@ -46,12 +46,24 @@ impl FileTable {
         let mut entries = self.0.write();
         let file = entries.files.remove(&handle)?;
         let inode_id = file.get_file().get_inode();
-        let (_, handles) = entries.inodes.get_mut(&inode_id).expect("every open file has an inode entry");
-        handles.remove(&handle);
-        if handles.is_empty() {
+        if let Some((_, handles)) = entries.inodes.get_mut(&inode_id)
+            && handles.remove(&handle)
+            && handles.is_empty()
+        {
             entries.inodes.remove(&inode_id);
         }
         Some(file)
+    }
+
+    /// Returns whether `inode_id` has open files, and all of them belong to an ended session.
+    pub fn has_only_evicted_files(&self, inode_id: InodeId) -> bool {
+        self.find_active_file(inode_id).is_none()
+            && self.find_file(inode_id, |file| !file.get_file().is_active()).is_some()
+    }
+
+    /// Makes the present files of `inode_id` reachable only by their handles. Later ones get a new [`OpenInode`].
+    pub fn detach_files(&self, inode_id: InodeId) {
+        self.0.write().inodes.remove(&inode_id);
     }
 
     pub fn get_file(&self, handle: FileHandle) -> Result<Arc<OpenFile>, Errno> {

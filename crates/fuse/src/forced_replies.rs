@@ -1,9 +1,11 @@
 //! The replies whose size the kernel adopts even if the mount has raised it since the request: those to `SETATTR`,
-//! `LINK` and `CREATE`, and to an `OPEN` that truncates.
+//! `LINK` and `CREATE`.
 //!
-//! The kernel applies a reply when its caller runs again. Invariant: each such reply includes the saves of other mounts
-//! so far, and a later save raises the size only after the reply has been applied.
+//! The kernel applies a reply when its caller runs again. If the size differs from its own, it then discards the pages
+//! beyond the lower one, dirty or not. Invariant: unless the file has shrunk, such a reply has the highest size that the
+//! kernel was given, and the mount raises the size again only after the reply has been applied.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochfs_client::metadata::InodeId;
@@ -42,13 +44,27 @@ impl ForcedReplies {
 }
 
 impl MountState {
-    /// Passes `reply` to `send`, with a size that includes the saves that were announced during the request.
-    pub fn send_forced_reply(&self, thread_id: u32, mut reply: KernelAttributes, send: impl FnOnce(KernelAttributes)) {
-        let Some(file) = self.files.find_active_file(InodeId(reply.attributes.ino.0)) else { return send(reply) };
-        file.get_inode().forced_replies.send_reply(thread_id, || {
-            reply.attributes.size = reply.attributes.size.max(file.get_file().get_stable_size());
-            file.get_inode().kernel_size.record_reply(reply.attributes.size);
-            send(reply);
+    /// Passes `reply` to `send`, with a size that includes the growth during the request.
+    pub fn send_forced_reply(
+        self: &Arc<Self>,
+        thread_id: u32,
+        mut reply: KernelAttributes,
+        send: impl FnOnce(KernelAttributes) + Send + 'static,
+    ) {
+        let (state, inode_id) = (self.clone(), InodeId(reply.attributes.ino.0));
+        let Some(open_file) = self.files.find_active_file(inode_id) else { return send(reply) };
+        epochfs_runtime::start_detached_task(async move {
+            let (file, kernel_size) = (open_file.get_file(), &open_file.get_inode().kernel_size);
+            let _raise_guard = kernel_size.raise_lock.write().await;
+            let mut size = reply.attributes.size.max(kernel_size.get_upper_bound().min(file.get_known_size()));
+            if !kernel_size.has_cached_pages() {
+                size = size.max(file.get_stable_size());
+            } else if size > kernel_size.get_lower_bound() {
+                state.notify_size(inode_id, size).await;
+            }
+            reply.attributes.size = size;
+            kernel_size.record_reply(size);
+            kernel_size.forced_replies.send_reply(thread_id, || send(reply));
         });
     }
 }

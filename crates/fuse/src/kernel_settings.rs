@@ -7,16 +7,16 @@ use procfs::KernelVersion;
 
 use crate::request_limit::RequestLimit;
 
-/// Without these, locks would hold on one machine only, or `O_TRUNC` would not be atomic with its open.
+/// Without these, locks would hold on one machine only.
+///
+/// With `FUSE_ATOMIC_O_TRUNC`, the kernel would set its size to 0 after an open, whatever has been written since.
 const REQUIRED_FEATURES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
-    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
     .union(InitFlags::FUSE_MAX_PAGES);
 
 const OPTIONAL_FEATURES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
-    .union(InitFlags::FUSE_AUTO_INVAL_DATA)
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     .union(InitFlags::FUSE_HAS_SYNCFS);
 

@@ -6,16 +6,19 @@
 //! Invariant: the size is raised only while no cached page ends with the zeros that follow an earlier end of the file.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_client::metadata::{Attributes, InodeId};
 use epochfs_client::{File, get_total_length};
 use fuser::Errno;
+use tokio::task::JoinHandle;
 
 use crate::convert_error;
+use crate::forced_replies::ForcedReplies;
+use crate::kernel_calls::start_kernel_call;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 
@@ -24,7 +27,10 @@ pub const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 /// What the mount knows about the kernel's copy of one inode.
 #[derive(Default)]
 pub struct KernelSize {
+    /// It includes the writes whose replies the kernel has not applied yet.
     lower_bound: AtomicU64,
+    /// Like `lower_bound`, without those writes.
+    applied_bound: AtomicU64,
     /// The lowest `lower_bound` since the last request under the exclusive inode lock.
     min_rollback_size: AtomicU64,
     /// The highest size that the kernel was given since the open, or since its size was last lowered.
@@ -33,8 +39,10 @@ pub struct KernelSize {
     is_initial_size_unknown: AtomicBool,
     /// The highest end offset of a read into the page cache.
     page_read_end_offset: AtomicU64,
-    /// Held shared from the choice of a size until the kernel has it.
-    raise_lock: tokio::sync::RwLock<()>,
+    /// Held shared from the choice of a size until the kernel has it, and exclusively for a forced reply. No holder
+    /// waits for a page.
+    pub raise_lock: tokio::sync::RwLock<()>,
+    pub forced_replies: ForcedReplies,
 }
 
 impl KernelSize {
@@ -82,6 +90,12 @@ impl KernelSize {
         self.upper_bound.fetch_max(size, Ordering::SeqCst);
     }
 
+    /// Records that the kernel has a size of at least `size`.
+    pub fn record_applied_growth(&self, size: u64) {
+        self.record_growth(size);
+        self.applied_bound.fetch_max(size, Ordering::SeqCst);
+    }
+
     /// Records a notification of `size` that the kernel has not received yet.
     pub fn record_pending_growth(&self, size: u64) {
         self.upper_bound.fetch_max(size, Ordering::SeqCst);
@@ -90,6 +104,7 @@ impl KernelSize {
     /// Records a reply with `size`, which the kernel may adopt or ignore.
     pub fn record_reply(&self, size: u64) {
         self.lower_bound.fetch_min(size, Ordering::SeqCst);
+        self.applied_bound.fetch_min(size, Ordering::SeqCst);
         self.min_rollback_size.fetch_min(size, Ordering::SeqCst);
         self.upper_bound.fetch_max(size, Ordering::SeqCst);
     }
@@ -105,24 +120,50 @@ impl MountState {
     /// Makes the kernel's size of `file` at least `size`. It waits for page reads, so none may wait for it.
     pub async fn raise_kernel_size(&self, file: &File, kernel_size: &KernelSize, size: u64) {
         let has_grown = size > kernel_size.get_lower_bound();
-        // Without a lease, a delayed `setattr` reply may have lowered the size again.
-        if size == 0 || (!has_grown && (file.is_cacheable() || file.find_leased_size() == Some(size))) {
+        let is_applied = size <= kernel_size.applied_bound.load(Ordering::SeqCst);
+        // Without a lease, a delayed reply may have lowered the size again.
+        if size == 0 || (is_applied && (file.is_cacheable() || file.find_leased_size() == Some(size))) {
             return;
         }
         if has_grown && kernel_size.has_cached_pages() {
             self.page_cache.invalidate_inodes(vec![file.get_inode()]).await;
         }
-        self.send_size(file, kernel_size, size).await;
+        // A caller that returned earlier could occupy one more thread with each call.
+        if let Some(notification) = self.send_size(file, kernel_size, size).await {
+            notification.await.ok();
+        }
     }
 
     /// Like [`Self::raise_kernel_size`], for a caller that has dropped the pages since the file has had `size`.
-    pub async fn send_size(&self, file: &File, kernel_size: &KernelSize, size: u64) {
-        let (page_cache, inode_id) = (self.page_cache.clone(), file.get_inode());
+    ///
+    /// It waits for no page, and returns the result of [`Self::notify_size`].
+    pub async fn send_size(&self, file: &File, kernel_size: &KernelSize, size: u64) -> Option<JoinHandle<()>> {
         let _raise_guard = kernel_size.raise_lock.read().await;
+        kernel_size.forced_replies.wait_until_applied().await;
         // A truncation may have finished meanwhile.
         let size = size.min(file.get_known_size());
-        epochfs_runtime::run_blocking(move || page_cache.raise_size(inode_id, size)).await;
-        kernel_size.record_growth(size);
+        kernel_size.record_pending_growth(size);
+        let notification = self.notify_size(file.get_inode(), size).await;
+        kernel_size.record_applied_growth(size);
+        notification
+    }
+
+    /// Raises the kernel's size of `inode_id` to at least `size`.
+    ///
+    /// The notification then waits for the last page, which a read may have locked. In that case it is returned.
+    pub async fn notify_size(&self, inode_id: InodeId, size: u64) -> Option<JoinHandle<()>> {
+        let (page_cache, thread_id) = (self.page_cache.clone(), Arc::new(OnceLock::new()));
+        let shared_thread_id = thread_id.clone();
+        let mut notification = start_kernel_call(move || {
+            shared_thread_id.get_or_init(|| nix::unistd::gettid().as_raw() as u32);
+            page_cache.raise_size(inode_id, size);
+        });
+        while tokio::time::timeout(BLOCKED_CHECK_INTERVAL, &mut notification).await.is_err() {
+            if thread_id.get().is_some_and(|thread_id| self.inspector.is_blocked_in(*thread_id, libc::SYS_writev)) {
+                return Some(notification);
+            }
+        }
+        None
     }
 
     /// Drops the pages that a write of `range` has outdated, before anything raises the kernel's size to include it.
@@ -132,7 +173,7 @@ impl MountState {
         let kernel_size = &file.get_inode().kernel_size;
         if kernel_size.has_cached_pages() {
             let start_offset = range.start.min(kernel_size.get_lower_bound());
-            self.page_cache.invalidate_range(file.get_file().get_inode(), start_offset..range.end).await;
+            self.drop_pages_around_reads(file, start_offset..range.end).await;
         }
     }
 
@@ -166,7 +207,7 @@ impl MountState {
         thread_id: u32,
     ) -> Result<Vec<Bytes>, Errno> {
         let read = || self.read_pages_once(file, offset, length, thread_id);
-        file.get_inode().page_reads.run_read(offset + length, read).await
+        file.get_inode().page_reads.run_read(offset..offset + length, read).await
     }
 
     async fn read_pages_once(
@@ -179,38 +220,25 @@ impl MountState {
         let (file, kernel_size) = (open_file.get_file(), &open_file.get_inode().kernel_size);
         let (end_offset, was_cacheable) = (offset + length, file.is_cacheable());
         kernel_size.page_read_end_offset.fetch_max(end_offset, Ordering::SeqCst);
+        open_file.get_inode().guard_slot.get_or_init(|| self.guard_table.insert_inode(file.get_inode()));
         file.watch_data().await.map_err(convert_error)?;
         if end_offset >= kernel_size.get_lower_bound() {
             let size = file.get_size().await.map_err(convert_error)?;
             let is_last_page = kernel_size.page_read_end_offset.load(Ordering::SeqCst) == end_offset;
             // After a truncation, the page that ends with zeros can lie before this read.
             if is_last_page && (offset..size).contains(&kernel_size.get_lower_bound()) {
-                self.raise_size_during_page_read(file, size).await;
-                kernel_size.record_growth(size);
+                self.send_size(file, kernel_size, size).await;
             }
         }
         let chunks = self.read_within_kernel_size(open_file, offset, length, thread_id).await?;
         if get_total_length(&chunks) < length {
             kernel_size.record_reply(file.get_known_size().min(offset + get_total_length(&chunks)));
         }
+        // Without a lease of the session, a save can have returned without an invalidation.
+        self.guard_table.extend_deadline(file.wait_for_valid_session().await.map_err(convert_error)?);
         if !was_cacheable {
             self.page_cache.schedule_invalidation(file.get_inode());
         }
         Ok(chunks)
-    }
-
-    /// The notification raises the size and then waits for the last page, which the running read may have locked.
-    /// This function therefore returns as soon as the notification blocks.
-    async fn raise_size_during_page_read(&self, file: &File, size: u64) {
-        let (page_cache, inode_id) = (self.page_cache.clone(), file.get_inode());
-        let (thread_id_sender, thread_id) = tokio::sync::oneshot::channel();
-        let notification = tokio::task::spawn_blocking(move || {
-            thread_id_sender.send(nix::unistd::gettid().as_raw() as u32).ok();
-            page_cache.raise_size(inode_id, size);
-        });
-        let Ok(thread_id) = thread_id.await else { return };
-        while !notification.is_finished() && !self.inspector.is_blocked_in(thread_id, libc::SYS_writev) {
-            tokio::time::sleep(BLOCKED_CHECK_INTERVAL).await;
-        }
     }
 }

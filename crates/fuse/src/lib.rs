@@ -25,9 +25,12 @@ mod file_system;
 mod file_table;
 mod forced_replies;
 mod io_uring;
+mod kernel_calls;
+mod kernel_generations;
 mod kernel_inodes;
 mod kernel_settings;
 mod kernel_size;
+mod link_counts;
 mod locks;
 mod lookup;
 mod mount;
@@ -37,6 +40,8 @@ mod name_prediction;
 mod open_file;
 mod open_inode;
 mod page_cache;
+mod page_guard;
+mod page_writes;
 mod path_descriptors;
 mod path_prefetch;
 mod remote_saves;
@@ -45,10 +50,10 @@ mod replies;
 mod request_limit;
 mod request_poller;
 mod retained_writes;
+mod size_changes;
 mod size_reduction;
 mod split_read;
 mod split_write;
-mod truncating_open;
 mod watchdog;
 mod write_ahead;
 mod write_counter;
@@ -56,6 +61,7 @@ mod write_request;
 mod write_rollback;
 
 pub use mount::{Mount, MountError, MountOptions};
+pub use page_guard::run_page_guard;
 
 fn convert_error(error: epochfs_client::Error) -> fuser::Errno {
     fuser::Errno::from_i32(error.get_errno())

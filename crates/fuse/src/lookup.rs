@@ -35,6 +35,7 @@ impl MountState {
         if attributes.file_type == FileType::Directory && call.is_some_and(|call| call.system_call.is_rename()) {
             self.drop_former_entry(attributes.inode_id, parent_id).await;
         }
+        self.order_link_count(&attributes).await;
         self.raise_size_of_cached_file(&attributes).await;
         self.predictor.record_kernel_entry(parent_id, name);
         Ok(self.publish_attributes(&attributes))
@@ -86,17 +87,23 @@ impl MountState {
                 PromptAttributes::Current(attributes) => attributes,
                 // The permission check of `link` holds the lock of the new entry's directory.
                 PromptAttributes::Committed(attributes) if call.is_some_and(|call| call.system_call.is_link()) => {
-                    attributes
+                    self.add_known_size(attributes)
                 }
                 // They have no lifetime, so the kernel asks for current ones after it has unlocked the directory.
                 PromptAttributes::Committed(attributes) => {
                     self.attribute_cache.forget_lookup(caller.thread_id);
-                    return Ok(attributes);
+                    return Ok(self.add_known_size(attributes));
                 }
             },
         };
         self.attribute_cache.record_lookup(&attributes, caller.thread_id);
         Ok(attributes)
+    }
+
+    /// The committed size would make the kernel discard the mapped pages beyond it.
+    pub fn add_known_size(&self, attributes: Attributes) -> Attributes {
+        let file = self.files.find_active_file(attributes.inode_id);
+        Attributes { size: attributes.size.max(file.map_or(0, |file| file.get_file().get_known_size())), ..attributes }
     }
 
     /// Returns `None` if the name needs a request of its own.

@@ -1,5 +1,6 @@
 //! Mounting and unmounting.
 
+use std::ffi::OsString;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
@@ -14,6 +15,7 @@ use crate::file_system::FileSystem;
 use crate::io_uring::probe::run_probe;
 use crate::kernel_settings::is_supported_release;
 use crate::mount_state::MountState;
+use crate::page_guard::GuardTable;
 use crate::remote_saves::KernelCache;
 use crate::watchdog::Watchdog;
 
@@ -40,6 +42,9 @@ pub struct MountOptions {
     pub busy_poll: bool,
     /// The source that `df` and `/proc/mounts` show.
     pub source_name: String,
+    /// A program and its arguments. It must pass two more arguments to [`crate::run_page_guard`]. Without it, mappings
+    /// keep their pages while this process is stopped or cut off.
+    pub page_guard_command: Vec<OsString>,
 }
 
 impl Default for MountOptions {
@@ -54,6 +59,7 @@ impl Default for MountOptions {
             thread_count,
             busy_poll: false,
             source_name: "epochfs".to_owned(),
+            page_guard_command: vec!["true".into()],
         }
     }
 }
@@ -90,7 +96,7 @@ pub struct Mount {
     state: Arc<MountState>,
     unmounter: SessionUnmounter,
     session_result: oneshot::Receiver<io::Result<()>>,
-    _tasks: [Task; 2],
+    _tasks: [Task; 3],
 }
 
 impl Mount {
@@ -104,7 +110,8 @@ impl Mount {
         check_mount_point(&mount_point)?;
         let absolute_path =
             mount_point.canonicalize().map_err(|error| MountError::BadMountPoint(mount_point.clone(), error))?;
-        let state = Arc::new(MountState::new(client, absolute_path, options.thread_count.max(1)));
+        let guard_table = GuardTable::create().map_err(|error| MountError::Failed(mount_point.clone(), error))?;
+        let state = Arc::new(MountState::new(client, absolute_path, guard_table, options.thread_count.max(1)));
         let mut session = Session::new(FileSystem::new(state.clone()), &mount_point, &build_config(options))
             .map_err(|error| MountError::Refused(mount_point.clone(), error))?;
         let clone_device =
@@ -118,9 +125,13 @@ impl Mount {
         let tasks = [
             spawn_owned(state.page_cache.clone().send_invalidations()),
             spawn_owned(state.clone().forward_invalidations()),
+            spawn_owned(state.clone().publish_deadlines()),
         ];
-        let watchdog = state.path_descriptors.identify_mount().and_then(Watchdog::start).inspect_err(|error| {
-            tracing::warn!(%error, "cannot start the watchdog: if this process is killed, calls can hang until `umount -f`");
+        let guard_descriptors = [session.as_fd(), state.guard_table.get_descriptor()];
+        let start_watchdog = |id| Watchdog::start(id, options.page_guard_command.clone(), guard_descriptors);
+        let watchdog = state.path_descriptors.identify_mount().and_then(start_watchdog).inspect_err(|error| {
+            tracing::warn!(%error, "cannot start the watchdog: if this process is killed, calls can hang until `umount -f`, \
+                and if it is evicted while stopped or cut off, mappings can return old data");
         });
         let unmounter = session.unmount_callable();
         let (result_sender, session_result) = oneshot::channel();

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_client::metadata::{Attributes, InodeId, MetadataError};
@@ -18,17 +19,20 @@ use crate::convert_error;
 use crate::deferred_create::DeferredCreates;
 use crate::file_table::FileTable;
 use crate::io_uring::IoUringSupport;
+use crate::kernel_generations::KernelGenerations;
 use crate::kernel_inodes::{KernelInodes, convert_deleted_directory};
+use crate::link_counts::Removals;
 use crate::name_prediction::NamePredictor;
 use crate::open_file::OpenFile;
 use crate::page_cache::PageCache;
+use crate::page_guard::{DEADLINE_CHECK_INTERVAL, GuardTable};
 use crate::path_descriptors::PathDescriptors;
 use crate::path_prefetch::PathPrefetcher;
 use crate::repeated_call::RepeatedCalls;
 use crate::replies::KernelAttributes;
 use crate::request_poller::RequestPoller;
+use crate::size_changes::SizeChanges;
 use crate::size_reduction::ReducingThreads;
-use crate::truncating_open::TruncatingOpens;
 use crate::write_counter::WriteCounters;
 
 pub struct MountState {
@@ -38,7 +42,10 @@ pub struct MountState {
     pub inspector: CallInspector,
     pub io_uring: IoUringSupport,
     pub write_counters: WriteCounters,
-    pub truncating_opens: TruncatingOpens,
+    pub generations: KernelGenerations,
+    pub guard_table: Arc<GuardTable>,
+    pub removals: Removals,
+    pub size_changes: SizeChanges,
     pub inode_aliases: InodeAliases,
     pub page_cache: Arc<PageCache>,
     pub path_descriptors: PathDescriptors,
@@ -60,7 +67,7 @@ pub struct NewFile {
 }
 
 impl MountState {
-    pub fn new(client: Client, mount_point: PathBuf, fuse_thread_count: usize) -> Self {
+    pub fn new(client: Client, mount_point: PathBuf, guard_table: Arc<GuardTable>, fuse_thread_count: usize) -> Self {
         Self {
             client,
             files: FileTable::default(),
@@ -68,7 +75,10 @@ impl MountState {
             inspector: CallInspector::new(fuse_thread_count),
             io_uring: IoUringSupport::default(),
             write_counters: WriteCounters::default(),
-            truncating_opens: TruncatingOpens::default(),
+            generations: KernelGenerations::default(),
+            guard_table,
+            removals: Removals::default(),
+            size_changes: SizeChanges::default(),
             inode_aliases: InodeAliases::new(mount_point.clone()),
             deferred_creates: DeferredCreates::default(),
             repeated_calls: RepeatedCalls::default(),
@@ -97,6 +107,14 @@ impl MountState {
                     self.page_cache.schedule_invalidation(inode_id);
                 }
             }
+        }
+    }
+
+    /// Keeps the page guard from dropping the pages while the session is renewed.
+    pub async fn publish_deadlines(self: Arc<Self>) {
+        loop {
+            self.guard_table.extend_deadline(self.client.get_lease_deadline());
+            tokio::time::sleep(DEADLINE_CHECK_INTERVAL).await;
         }
     }
 
@@ -141,6 +159,7 @@ impl MountState {
             Err(error) => return self.change_deleted_inode(inode_id, &SetAttr::default(), error),
         };
         if !self.reducing_threads.contains_thread(thread_id) {
+            self.order_link_count(&attributes).await;
             self.raise_size_of_open_file(inode_id, attributes.size).await;
         }
         Ok(self.publish_attributes(&attributes))
@@ -166,6 +185,7 @@ impl MountState {
             attributes.size = attributes.size.max(inode.retained_writes.get_end_offset());
             inode.record_set_id_bits(remove_set_id_bits(attributes.mode) != attributes.mode);
             inode.kernel_size.record_reply(attributes.size);
+            inode.link_count.store(attributes.link_count, Ordering::SeqCst);
         }
         let (attributes, lifetime) = (convert_attributes(attributes), get_kernel_lifetime(attributes));
         self.kernel_inodes.record_attributes(attributes);
@@ -180,6 +200,7 @@ impl MountState {
         should_clear_set_id_bits: bool,
         thread_id: u32,
     ) -> Result<KernelAttributes, Errno> {
+        let size_change = request.size.map(|_| self.size_changes.begin_change(inode_id));
         let (inode, file) =
             (self.files.find_inode(inode_id), handle.and_then(|handle| self.files.get_file(handle).ok()));
         if let Some(inode) = &inode {
@@ -191,7 +212,7 @@ impl MountState {
             {
                 clear_set_id_bits(&self.client, inode_id).await?;
             }
-            change_attributes(&self.client, inode_id, file, changes).await
+            change_attributes(&self.client, inode_id, file, changes, size_change.as_ref()).await
         };
         let attributes = match change.await {
             Ok(attributes) => attributes,
@@ -224,10 +245,13 @@ impl MountState {
         should_clear_set_id_bits: bool,
     ) -> Result<NewFile, Errno> {
         let options = convert_open_flags(flags);
+        self.fence_evicted_files(inode_id).await;
         if let Some(inode) = self.files.find_inode(inode_id).filter(|_| options.truncate) {
             inode.retained_writes.wait_for_tails_with_timeout(&(0..u64::MAX)).await;
         }
         let file = self.client.open_inode(inode_id, options).await.map_err(convert_error)?;
+        // The open may have waited for a new session.
+        self.fence_evicted_files(inode_id).await;
         if should_clear_set_id_bits {
             clear_set_id_bits(&self.client, inode_id).await.map_err(convert_error)?;
         }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochfs_client::metadata::LockKind;
 use epochfs_client::{Error, File};
-use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, LockOwner};
+use fuser::{Errno, FileHandle, FopenFlags, LockOwner};
 use parking_lot::Mutex;
 
 use crate::convert_error;
@@ -143,22 +143,5 @@ impl OpenFile {
             result = result.and(release_locks(&self.file, kind, owner).await);
         }
         result
-    }
-
-    /// `fallocate`. No space is reserved, so a call that would do nothing else fails.
-    pub async fn allocate(&self, offset: u64, length: u64, mode: FallocateFlags) -> Result<(), Errno> {
-        let clears_range = mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE);
-        let keeps_size = mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
-        if keeps_size && !clears_range {
-            return Err(Errno::EOPNOTSUPP);
-        }
-        if clears_range {
-            self.file.punch_hole(offset, length).await.map_err(convert_error)?;
-        }
-        if !keeps_size {
-            self.file.allocate(offset, length).await.map_err(convert_error)?;
-            self.inode.kernel_size.record_growth(offset + length);
-        }
-        Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! The state that all descriptors of one inode share on this mount.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use epochfs_client::File;
 use fuser::FileHandle;
@@ -8,8 +9,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::call_barrier::CallBarrier;
-use crate::forced_replies::ForcedReplies;
 use crate::kernel_size::KernelSize;
+use crate::page_guard::GuardSlot;
+use crate::page_writes::PageOrder;
 use crate::remote_saves::PageReads;
 use crate::retained_writes::RetainedWrites;
 use crate::write_rollback::TruncationNotices;
@@ -21,7 +23,11 @@ pub struct OpenInode {
     /// The result of `File::get_attribute_change_count` that `has_no_set_id_bits` reflects.
     attribute_change_count: AtomicU64,
     pub kernel_size: KernelSize,
-    pub forced_replies: ForcedReplies,
+    /// Set before the first page is cached.
+    pub guard_slot: OnceLock<GuardSlot>,
+    /// That of the last reply.
+    pub link_count: AtomicU32,
+    pub page_order: PageOrder,
     pub page_reads: PageReads,
     /// The owners that may hold `fcntl` locks, each with the descriptor of its last request.
     pub range_lock_owners: Mutex<FxHashMap<u64, FileHandle>>,

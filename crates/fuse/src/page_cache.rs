@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 
+use crate::kernel_calls::{run_kernel_call, start_kernel_call};
+
 /// Lifetime of the pages of a file that another client may be writing. Without it, each page fault could discard the
 /// pages that the previous one read ahead.
 const INVALIDATION_DELAY: Duration = Duration::from_millis(50);
@@ -24,6 +26,8 @@ const FUSE_NOTIFY_STORE: u32 = 4;
 #[derive(Default)]
 pub struct PageCache {
     stale_inodes: Mutex<FxHashSet<InodeId>>,
+    /// The inodes whose scheduled invalidations have started and not ended.
+    running_inodes: Mutex<FxHashSet<InodeId>>,
     has_stale_inodes: Notify,
     connection: OnceLock<(Notifier, OwnedFd)>,
 }
@@ -70,7 +74,7 @@ impl PageCache {
     pub async fn invalidate_entry(&self, parent_id: InodeId, name: Name) {
         let notifier = self.get_connection().0.clone();
         let invalidate = move || notifier.inval_entry(INodeNo(parent_id.0), OsStr::from_bytes(&name));
-        if let Err(error) = epochfs_runtime::run_blocking(invalidate).await {
+        if let Err(error) = run_kernel_call(invalidate).await {
             tracing::debug!(%parent_id, %error, "cannot invalidate a directory entry");
         }
     }
@@ -85,15 +89,23 @@ impl PageCache {
         loop {
             self.has_stale_inodes.notified().await;
             tokio::time::sleep(INVALIDATION_DELAY).await;
-            let inode_ids = Vec::from_iter(self.stale_inodes.lock().drain());
-            self.invalidate_inodes(inode_ids).await;
+            // A file whose pages wait for the cluster must not delay the others, or occupy a thread in each round.
+            let mut running_inodes = self.running_inodes.lock();
+            for inode_id in self.stale_inodes.lock().extract_if(|inode_id| running_inodes.insert(*inode_id)) {
+                let page_cache = self.clone();
+                start_kernel_call(move || {
+                    drop_pages(&page_cache.get_connection().0, inode_id, 0..0);
+                    page_cache.running_inodes.lock().remove(&inode_id);
+                    page_cache.has_stale_inodes.notify_one();
+                });
+            }
         }
     }
 
     /// Drops cached pages. It waits until the kernel's reads and writes of these pages are answered.
     pub async fn invalidate_inodes(&self, inode_ids: Vec<InodeId>) {
         let notifier = self.get_connection().0.clone();
-        epochfs_runtime::run_blocking(move || {
+        run_kernel_call(move || {
             inode_ids.into_iter().for_each(|inode_id| drop_pages(&notifier, inode_id, 0..0));
         })
         .await;
@@ -102,7 +114,7 @@ impl PageCache {
     /// Like [`Self::invalidate_inodes`], for the pages of one file that overlap `range`.
     pub async fn invalidate_range(&self, inode_id: InodeId, range: Range<u64>) {
         let notifier = self.get_connection().0.clone();
-        epochfs_runtime::run_blocking(move || drop_pages(&notifier, inode_id, range)).await;
+        run_kernel_call(move || drop_pages(&notifier, inode_id, range)).await;
     }
 }
 

@@ -9,7 +9,6 @@ use epochfs_client::metadata::InodeId;
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
 
 use crate::caller::CallInspector;
-use crate::replies::GENERATION;
 
 /// `FILEID_INO64_GEN`, the type of a FUSE file system's handles.
 const HANDLE_TYPE: u32 = 0x81;
@@ -34,11 +33,24 @@ impl PathDescriptors {
     /// Opens `inode_id` through the descriptor that `thread_id` seeks or sends, or else by its handle, which needs root.
     ///
     /// It can wait for a request to the mount.
-    pub fn open_inode(&self, inode_id: InodeId, inspector: &CallInspector, thread_id: u32) -> Option<OwnedFd> {
+    pub fn open_inode(
+        &self,
+        inode_id: InodeId,
+        generation: u64,
+        inspector: &CallInspector,
+        thread_id: u32,
+    ) -> Option<OwnedFd> {
         let is_inode = |descriptor: &OwnedFd| self.is_inode(descriptor, inode_id);
         open_caller_descriptor(inspector, thread_id)
             .filter(is_inode)
-            .or_else(|| self.open_handle(inode_id).filter(is_inode))
+            .or_else(|| self.open_handle(inode_id, generation).filter(is_inode))
+    }
+
+    /// Opens `inode_id` through any descriptor or mapping of `thread_id`. A mapping needs root.
+    pub fn search_process(&self, inode_id: InodeId, thread_id: u32) -> Option<OwnedFd> {
+        let directories = ["fd", "map_files"].map(|name| std::fs::read_dir(format!("/proc/{thread_id}/{name}")));
+        let mut entries = directories.into_iter().flatten().flatten().flatten();
+        entries.find_map(|entry| self.open_inode_by_path(inode_id, &entry.path()))
     }
 
     /// Opens `path`, which must refer to `inode_id`.
@@ -53,10 +65,10 @@ impl PathDescriptors {
     }
 
     #[allow(unsafe_code)]
-    fn open_handle(&self, inode_id: InodeId) -> Option<OwnedFd> {
+    fn open_handle(&self, inode_id: InodeId, generation: u64) -> Option<OwnedFd> {
         let root = std::fs::File::open(&self.mount_point).ok()?;
         // The layout of `struct file_handle`: the length of the payload, its type, and the payload.
-        let mut handle = [12, HANDLE_TYPE, (inode_id.0 >> 32) as u32, inode_id.0 as u32, GENERATION.0 as u32];
+        let mut handle = [12, HANDLE_TYPE, (inode_id.0 >> 32) as u32, inode_id.0 as u32, generation as u32];
         // SAFETY: `handle` has the length that it states, and a non-negative result is a new descriptor.
         unsafe {
             let result =
@@ -69,7 +81,7 @@ impl PathDescriptors {
 fn open_caller_descriptor(inspector: &CallInspector, thread_id: u32) -> Option<OwnedFd> {
     let call = inspector.find_system_call(thread_id)?;
     let descriptor = match call.number {
-        libc::SYS_lseek | libc::SYS_splice => call.arguments[0],
+        libc::SYS_lseek | libc::SYS_splice | libc::SYS_copy_file_range => call.arguments[0],
         libc::SYS_sendfile => call.arguments[1],
         _ => return None,
     };

@@ -2,23 +2,27 @@
 //!
 //! Nothing here takes the kernel's lock of the inode: a local `fsync` holds it while it waits for the other mounts.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use epochfs_client::ExternalCache;
 use epochfs_client::metadata::InodeId;
-use epochfs_runtime::{run_blocking, spawn};
-use futures::future::BoxFuture;
+use epochfs_runtime::spawn;
+use epochfs_types::MAX_FILE_SIZE_BYTES;
+use futures::StreamExt;
+use futures::future::{BoxFuture, join_all};
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
+use crate::page_writes::subtract_range;
 
-/// Time after which an update is assumed to wait for a page whose read waits for the storage servers.
+/// Time after which an update is assumed to wait for a page whose read waits for the cluster.
 const STALL_TIME: Duration = Duration::from_millis(250);
-/// Number of `STALL_TIME`s within the timeout of the save.
-const MAX_STALL_COUNT: usize = 4;
+/// Number of `STALL_TIME`s after which it is assumed to wait for a dirty page, which a truncation keeps in the kernel.
+const MAX_STALL_COUNT: usize = 20;
 
 pub struct KernelCache(pub Weak<MountState>);
 
@@ -26,87 +30,112 @@ impl ExternalCache for KernelCache {
     fn invalidate_file(&self, inode_id: InodeId, size: u64) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             let Some(state) = self.0.upgrade() else { return };
-            if size > 0 {
-                state.truncating_opens.wait_for_opens(inode_id).await;
-            }
             match state.files.find_active_file(inode_id) {
-                Some(file) => state.apply_remote_save(&file).await,
+                Some(file) => state.apply_remote_save(file).await,
                 // An open may already have set the size. The kernel drops the pages when that open returns.
-                None => run_blocking(move || state.page_cache.raise_size(inode_id, size)).await,
+                None => drop(state.notify_size(inode_id, size).await),
+            }
+        })
+    }
+
+    fn discard_file(&self, inode_id: InodeId) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            if let Some(state) = self.0.upgrade() {
+                state.fence_evicted_files(inode_id).await;
             }
         })
     }
 }
 
+struct PageRead {
+    id: u64,
+    range: Range<u64>,
+    /// Whether an update has skipped its pages since its last attempt started.
+    is_outdated: bool,
+}
+
+#[derive(Default)]
+struct ReadTable {
+    last_id: u64,
+    reads: Vec<PageRead>,
+}
+
 /// The running reads into the page cache of one inode. The kernel has locked their pages.
 #[derive(Default)]
-pub struct PageReads {
-    end_offsets: Mutex<Vec<u64>>,
-    /// Number of times that an update has skipped the pages of running reads.
-    skip_count: AtomicU64,
-}
+pub struct PageReads(Mutex<ReadTable>);
 
 impl PageReads {
     /// Runs `read`, and repeats it if a save may have returned without waiting for it. It is not cancel-safe.
-    pub async fn run_read<F: Future>(&self, end_offset: u64, read: impl Fn() -> F) -> F::Output {
-        self.end_offsets.lock().push(end_offset);
+    pub async fn run_read<F: Future>(&self, range: Range<u64>, read: impl Fn() -> F) -> F::Output {
+        let id = {
+            let table = &mut *self.0.lock();
+            table.last_id += 1;
+            table.reads.push(PageRead { id: table.last_id, range, is_outdated: false });
+            table.last_id
+        };
         loop {
-            let skip_count = self.skip_count.load(Ordering::SeqCst);
             let result = read().await;
-            if self.skip_count.load(Ordering::SeqCst) == skip_count {
-                self.end_offsets.lock().extract_if(.., |offset| *offset == end_offset).next();
+            let is_finished = |read: &mut PageRead| read.id == id && !std::mem::take(&mut read.is_outdated);
+            if self.0.lock().reads.extract_if(.., is_finished).next().is_some() {
                 return result;
             }
         }
     }
+
+    /// Has the running reads repeated, and returns the parts of `range` between them. It returns `None` unless one of them has an
+    /// ID above `last_skipped_id`.
+    fn skip_reads(&self, range: &Range<u64>, last_skipped_id: &mut u64) -> Option<Vec<Range<u64>>> {
+        let (mut table, mut ranges) = (self.0.lock(), Vec::from_iter(Some(range.clone())));
+        *last_skipped_id = table.reads.last().map(|read| read.id).filter(|id| id > last_skipped_id)?;
+        let page_bytes = rustix::param::page_size() as u64;
+        for read in &mut table.reads {
+            read.is_outdated = true;
+            subtract_range(&mut ranges, &(read.range.start..read.range.end.next_multiple_of(page_bytes)));
+        }
+        Some(ranges)
+    }
 }
 
 impl MountState {
-    /// Drops the kernel's pages of `file`, and gives it the size that the client library knows.
-    pub async fn apply_remote_save(self: &Arc<Self>, file: &OpenFile) {
-        let skip_stalled_reads = async {
-            for stall_index in 0..MAX_STALL_COUNT {
-                tokio::time::sleep(STALL_TIME).await;
-                self.skip_running_reads(file, stall_index > 0);
-            }
-            std::future::pending().await
-        };
-        tokio::select! {
-            () = self.update_kernel_inode(file) => {}
-            () = skip_stalled_reads => {}
-        }
-    }
-
-    async fn update_kernel_inode(self: &Arc<Self>, open_file: &OpenFile) {
-        let (file, inode) = (open_file.get_file(), open_file.get_inode());
-        let size = file.get_known_size();
-        inode.forced_replies.wait_until_applied().await;
-        inode.kernel_size.wait_for_raises().await;
+    /// Drops the kernel's pages of `open_file`, and gives it the size that the client library knows.
+    async fn apply_remote_save(self: &Arc<Self>, open_file: Arc<OpenFile>) {
+        let (file, kernel_size) = (open_file.get_file(), &open_file.get_inode().kernel_size);
+        let (inode_id, size) = (file.get_inode(), file.get_known_size());
         // Either call also makes the kernel ignore the replies that predate the save.
-        if inode.kernel_size.has_cached_pages() {
-            self.page_cache.invalidate_inodes(vec![file.get_inode()]).await;
+        if kernel_size.has_cached_pages() {
+            self.drop_pages_around_reads(&open_file, 0..MAX_FILE_SIZE_BYTES).await;
         } else {
-            self.page_cache.invalidate_attributes(file.get_inode());
+            self.page_cache.invalidate_attributes(inode_id);
         }
-        self.send_size(file, &inode.kernel_size, size).await;
-        if file.get_known_size() < inode.kernel_size.get_upper_bound() {
-            // After a failure, the next call that depends on the size tries again.
-            self.lower_kernel_size(open_file, 0).await.ok();
+        self.send_size(file, kernel_size, size).await;
+        // A size that is being sent can predate a truncation.
+        kernel_size.wait_for_raises().await;
+        if file.get_known_size() < kernel_size.get_upper_bound() {
+            // After a failure, or until it ends, each read that depends on the size lowers it too.
+            let (state, open_file) = (self.clone(), open_file.clone());
+            let reduction = spawn(async move { state.lower_kernel_size(&open_file, 0).await });
+            tokio::select! {
+                _ = reduction => {}
+                () = self.size_changes.wait_for_state(inode_id, true) => {}
+            }
         }
     }
 
-    /// The kernel drops pages in ascending order and waits at each locked one, so this starts again after each read.
-    fn skip_running_reads(&self, file: &OpenFile, should_raise_size: bool) {
-        let (inode_id, inode) = (file.get_file().get_inode(), file.get_inode());
-        inode.page_reads.skip_count.fetch_add(1, Ordering::SeqCst);
-        for offset in [0].into_iter().chain(inode.page_reads.end_offsets.lock().clone()) {
-            let page_cache = self.page_cache.clone();
-            spawn(async move { page_cache.invalidate_range(inode_id, offset..offset).await });
-        }
-        if should_raise_size {
-            let (page_cache, size) = (self.page_cache.clone(), file.get_file().get_stable_size());
-            inode.kernel_size.record_pending_growth(size);
-            spawn(run_blocking(move || page_cache.raise_size(inode_id, size)));
+    /// The kernel drops pages in ascending order and waits at each locked one. After a stall, this function therefore
+    /// drops the pages of `range` between the running reads, which are then repeated.
+    pub async fn drop_pages_around_reads(&self, file: &OpenFile, range: Range<u64>) {
+        let (inode_id, mut last_skipped_id) = (file.get_file().get_inode(), 0);
+        let drop_ranges = |ranges: Vec<Range<u64>>| {
+            join_all(ranges.into_iter().map(|range| self.page_cache.invalidate_range(inode_id, range)))
+        };
+        let mut attempts = FuturesUnordered::from_iter([drop_ranges(Vec::from_iter(Some(range.clone())))]);
+        let mut stall_count = 0;
+        while tokio::time::timeout(STALL_TIME, attempts.next()).await.is_err() {
+            attempts.extend(file.get_inode().page_reads.skip_reads(&range, &mut last_skipped_id).map(drop_ranges));
+            stall_count += 1;
+            if stall_count >= MAX_STALL_COUNT {
+                self.size_changes.interrupt_change(inode_id);
+            }
         }
     }
 }

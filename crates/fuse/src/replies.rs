@@ -11,8 +11,6 @@ use crate::attributes::{PREFERRED_IO_BYTES, convert_attributes};
 
 /// The kernel looks a name up each time that it uses it, because another client can change it.
 const NAME_LIFETIME: Duration = Duration::ZERO;
-/// Inode numbers are never reused.
-pub const GENERATION: Generation = Generation(0);
 /// The unit of the figures of `statfs`.
 const STATFS_UNIT_BYTES: u64 = 4096;
 
@@ -29,8 +27,12 @@ impl KernelAttributes {
     }
 }
 
-pub fn send_entry(reply: ReplyEntry, KernelAttributes { attributes, lifetime }: KernelAttributes) {
-    reply.entry_with_ttls(&lifetime, &NAME_LIFETIME, &attributes, GENERATION);
+pub fn send_entry(
+    reply: ReplyEntry,
+    generation: Generation,
+    KernelAttributes { attributes, lifetime }: KernelAttributes,
+) {
+    reply.entry_with_ttls(&lifetime, &NAME_LIFETIME, &attributes, generation);
 }
 
 pub fn send_attributes(reply: ReplyAttr, KernelAttributes { attributes, lifetime }: KernelAttributes) {
@@ -39,11 +41,12 @@ pub fn send_attributes(reply: ReplyAttr, KernelAttributes { attributes, lifetime
 
 pub fn send_created(
     reply: ReplyCreate,
+    generation: Generation,
     handle: FileHandle,
     flags: FopenFlags,
     KernelAttributes { attributes, lifetime }: KernelAttributes,
 ) {
-    reply.created_with_ttls(&lifetime, &NAME_LIFETIME, &attributes, GENERATION, handle, flags);
+    reply.created_with_ttls(&lifetime, &NAME_LIFETIME, &attributes, generation, handle, flags);
 }
 
 pub fn send_chunks(reply: ReplyData, chunks: Vec<Bytes>) {

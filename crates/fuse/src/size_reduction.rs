@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use rustix::fs::AtFlags;
 
+use crate::kernel_calls::{run_kernel_call, start_kernel_call};
 use crate::kernel_size::BLOCKED_CHECK_INTERVAL;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
@@ -34,12 +35,11 @@ impl ReducingThreads {
         self.0.lock().contains(&thread_id)
     }
 
-    /// Returns whether the kernel has adopted the current size of `inode`.
-    fn adopt_current_size(&self, inode: &OwnedFd) -> bool {
+    /// Returns whether the kernel has adopted the current size of `inode`, or `None` if `statx` fails.
+    fn adopt_current_size(&self, inode: &OwnedFd) -> Option<bool> {
         let thread_id = nix::unistd::gettid().as_raw() as u32;
         self.0.lock().insert(thread_id);
-        let current_sizes = std::iter::from_fn(|| query_size(inode, AtFlags::STATX_FORCE_SYNC));
-        let is_adopted = current_sizes.take(MAX_ATTEMPT_COUNT).any(|size| has_size_at_most(inode, size));
+        let is_adopted = query_size(inode, AtFlags::STATX_FORCE_SYNC).map(|size| has_size_at_most(inode, size));
         self.0.lock().remove(&thread_id);
         is_adopted
     }
@@ -55,7 +55,9 @@ impl MountState {
         thread_id: u32,
     ) -> Result<Vec<Bytes>, Errno> {
         for _ in 0..MAX_ATTEMPT_COUNT {
+            let access_guard = open_file.get_inode().page_order.begin_page_read(offset..offset + length).await;
             let chunks = open_file.read_with_retained_bytes(offset, length).await?;
+            drop(access_guard);
             let end_offset = offset + get_total_length(&chunks);
             if end_offset == offset + length || !open_file.get_inode().kernel_size.may_exceed(end_offset) {
                 return Ok(chunks);
@@ -70,25 +72,40 @@ impl MountState {
     /// `thread_id` is the caller of the request, or 0. A page read may wait for this function.
     pub async fn lower_kernel_size(self: &Arc<Self>, open_file: &OpenFile, thread_id: u32) -> Result<(), Errno> {
         let (file, kernel_size) = (open_file.get_file(), &open_file.get_inode().kernel_size);
-        let (state, inode_id, upper_bound) = (self.clone(), file.get_inode(), kernel_size.get_upper_bound());
-        let open_inode = move || state.path_descriptors.open_inode(inode_id, &state.inspector, thread_id);
-        let inode = Arc::new(match epochfs_runtime::run_blocking(open_inode).await {
+        let generation = self.generations.find_generation(file.get_inode()).filter(|_| file.is_active());
+        let (state, inode_id, generation) = (self.clone(), file.get_inode(), generation.ok_or(Errno::EIO)?);
+        let upper_bound = {
+            // A size that is being sent can predate the truncation.
+            let _raise_guard = kernel_size.raise_lock.write().await;
+            kernel_size.get_upper_bound()
+        };
+        let open_inode = move || state.path_descriptors.open_inode(inode_id, generation, &state.inspector, thread_id);
+        let inode = Arc::new(match run_kernel_call(open_inode).await {
             Some(inode) => inode,
             None if !kernel_size.may_exceed(file.get_known_size()) => return Ok(()),
-            None => self.open_alias(inode_id).await.ok_or_else(|| {
+            None => self.open_without_handle(inode_id, thread_id).await.ok_or_else(|| {
                 tracing::warn!(%inode_id, "cannot lower the kernel's size: the mount cannot search its mount point");
                 Errno::EIO
             })?,
         });
         let is_lowered = || has_size_at_most(&inode, file.get_known_size());
-        if !is_lowered() {
+        let mut attempt_count = 0;
+        'attempts: while !is_lowered() {
+            // The kernel ignores all replies during a change of the size.
+            let is_idle = self.size_changes.wait_for_state(inode_id, false);
+            if tokio::time::timeout(BLOCKED_CHECK_INTERVAL, is_idle).await.is_err() {
+                continue;
+            }
+            attempt_count += 1;
             let (state, inode) = (self.clone(), inode.clone());
-            let mut adoption = tokio::task::spawn_blocking(move || state.reducing_threads.adopt_current_size(&inode));
+            let mut adoption = start_kernel_call(move || state.reducing_threads.adopt_current_size(&inode));
             // The `statx` that lowers the size then waits for the pages beyond it, which a read may have locked.
             while !is_lowered() {
                 match tokio::time::timeout(BLOCKED_CHECK_INTERVAL, &mut adoption).await {
                     Err(_) => {}
-                    Ok(Ok(true)) => break,
+                    Ok(Ok(Some(true))) => break 'attempts,
+                    // After the reply to a change, the kernel can still wait for the page whose read has called this.
+                    Ok(Ok(Some(false))) if attempt_count < MAX_ATTEMPT_COUNT => break,
                     Ok(_) => {
                         tracing::warn!(%inode_id, "the kernel keeps a size from before a truncation");
                         return Err(Errno::EIO);
@@ -100,10 +117,19 @@ impl MountState {
         Ok(())
     }
 
+    /// Opens `inode_id` by its alias, or through `thread_id` if the mount is no longer at its mount point.
+    async fn open_without_handle(self: &Arc<Self>, inode_id: InodeId, thread_id: u32) -> Option<OwnedFd> {
+        if let Some(inode) = self.open_alias(inode_id).await {
+            return Some(inode);
+        }
+        let state = self.clone();
+        run_kernel_call(move || state.path_descriptors.search_process(inode_id, thread_id)).await
+    }
+
     async fn open_alias(self: &Arc<Self>, inode_id: InodeId) -> Option<OwnedFd> {
         let state = self.clone();
         let open = move || state.path_descriptors.open_inode_by_path(inode_id, &state.inode_aliases.get_path(inode_id));
-        tokio::time::timeout(ALIAS_OPEN_TIMEOUT, epochfs_runtime::run_blocking(open)).await.ok()?
+        tokio::time::timeout(ALIAS_OPEN_TIMEOUT, run_kernel_call(open)).await.ok()?
     }
 }
 

@@ -105,9 +105,8 @@ impl WriteRequest {
         let write = async move {
             let end_offset = match work {
                 RemainingWork::WritePages(file, pages) => {
-                    let range = offset..offset + pages.len() as u64;
-                    file.get_inode().retained_writes.wait_for_tails_with_timeout(&range).await;
-                    file.write_or_append(offset, vec![pages], false).await.map(|()| range.end)
+                    let end_offset = offset + pages.len() as u64;
+                    file.write_pages(offset, pages).await.map(|()| end_offset)
                 }
                 RemainingWork::Plan(request, data) => {
                     let plan = request.inspect_later(move |request| request.plan_write(&data)).await?;
@@ -221,8 +220,9 @@ impl CallRequest {
             RestOfCall::Unknown(role) => {
                 let prefix = self.get_block_prefix();
                 let last_block = role.ends_call.then(|| self.copy_last_block(&prefix, &data)).flatten();
-                let end_offset = self.write_single_request(prefix, data, is_append, role).await?;
-                self.state.drop_written_pages(&self.file, self.position.offset..end_offset).await;
+                let (range, write) =
+                    (self.position.offset..self.end_offset, self.write_single_request(prefix, data, is_append, role));
+                let end_offset = self.state.run_direct_change(&self.file, range, is_append, write).await?;
                 self.finish_write(end_offset, is_append).await?;
                 if let Some(block) = last_block {
                     self.record_progress(end_offset, Progress::Spliced(block));
@@ -260,11 +260,11 @@ impl CallRequest {
 
     async fn write_chunk(&self, (offset, data): (u64, Bytes), is_append: bool) -> Result<(), Errno> {
         let range = offset..offset + data.len() as u64;
-        let permit = self.file.get_inode().retained_writes.begin_write(range.clone(), false).await;
-        let result = self.file.write_or_append(offset, vec![data], is_append).await;
-        drop(permit);
-        self.state.drop_written_pages(&self.file, range).await;
-        result
+        let write = async {
+            let _permit = self.file.get_inode().retained_writes.begin_write(range.clone(), false).await;
+            self.file.write_or_append(offset, vec![data], is_append).await.map(|()| range.end)
+        };
+        self.state.run_direct_change(&self.file, range.clone(), is_append, write).await.map(drop)
     }
 
     /// Returns whether a call with a single buffer can continue after this request.

@@ -12,7 +12,7 @@ use crate::Error;
 
 /// Least time between two announcements for one file.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
-/// Longest time for which a write waits for its announcement. With that of a save, it is below 2 s.
+/// Longest time for which a write waits for its announcement.
 const WRITE_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Inode {
@@ -47,7 +47,7 @@ impl Inode {
     async fn run_growth_announcements(self: Arc<Self>, first_completion: oneshot::Sender<()>) {
         let mut first_completion = Some(first_completion);
         while let growth @ Some(_) = self.take_growth() {
-            let request = AnnounceChanges { session_id: self.session.id, inode_id: self.id, growth };
+            let request = AnnounceChanges { session_id: self.session.id, inode_id: self.id, growth, save_id: None };
             // The next save reports the error.
             self.session.call_metadata(&request).await.ok();
             first_completion.take();

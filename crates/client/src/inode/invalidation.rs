@@ -1,7 +1,7 @@
 //! Announces this client's saves, and applies those of other clients to its [`crate::ExternalCache`].
 
 use epochfs_protocol::metadata::{AnnounceChanges, Growth, Lease, StableSize, WatchFile};
-use epochfs_runtime::{Safeguard, is_safeguard_enabled};
+use epochfs_runtime::{Safeguard, get_random_u64, is_safeguard_enabled};
 
 use super::Inode;
 use super::size::ChangeCursor;
@@ -40,7 +40,12 @@ impl Inode {
             && self.session.has_invalidations()
             && is_safeguard_enabled(Safeguard::SaveAnnouncement)
         {
-            let request = AnnounceChanges { session_id: self.session.id, inode_id: self.id, growth: None };
+            let request = AnnounceChanges {
+                session_id: self.session.id,
+                inode_id: self.id,
+                growth: None,
+                save_id: Some(get_random_u64()),
+            };
             // The changes are saved, so the end of the session is no error.
             self.session.resources.call_metadata(&request).await?;
         }
@@ -58,6 +63,13 @@ impl Inode {
             *watched_count = invalidation_count.max(*watched_count);
         }
         Ok(())
+    }
+
+    /// Fences the external cache's copy of the file. The session must have ended.
+    pub async fn discard_external_cache(&self) {
+        if let Some(cache) = self.session.resources.external_cache.get() {
+            cache.discard_file(self.id).await;
+        }
     }
 
     async fn send_watch(&self) -> Result<StableSize, Error> {

@@ -9,7 +9,7 @@ use futures::future::join_all;
 
 use super::Inode;
 use super::size_bounds::Durability;
-use super::write::remove_written_pieces;
+use super::write::{clip_pieces, remove_written_pieces};
 use crate::Error;
 
 impl Inode {
@@ -86,8 +86,7 @@ impl Inode {
     /// Writes zeros in the parts of `pieces` that lie within the file, and removes the pieces that succeed.
     async fn write_zeros(self: &Arc<Self>, pieces: &mut Vec<Range<u64>>) -> Result<(), Error> {
         let (contents, size) = self.resolve_size().await?;
-        pieces.retain(|piece| piece.start < piece.end.min(size));
-        pieces.iter_mut().for_each(|piece| piece.end = piece.end.min(size));
+        clip_pieces(pieces, size);
         let start_piece =
             |piece: &Range<u64>| self.write_through(contents, WriteData::Zeros(piece.clone()), None, None);
         let results = join_all(Vec::from_iter(pieces.iter().map(start_piece))).await;

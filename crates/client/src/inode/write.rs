@@ -60,6 +60,12 @@ pub(super) fn remove_written_pieces(
     results.into_iter().collect()
 }
 
+/// Removes the parts of `pieces` beyond `size`.
+pub(super) fn clip_pieces(pieces: &mut Vec<Range<u64>>, size: u64) {
+    pieces.iter_mut().for_each(|piece| piece.end = piece.end.min(size));
+    pieces.retain(|piece| !piece.is_empty());
+}
+
 impl Inode {
     /// Writes `chunks` at `offset`, and returns when every later read sees them.
     ///
@@ -112,6 +118,29 @@ impl Inode {
                 // Like `check_hole`, it repeats the error of the lost write.
                 self.check_errors(predecessors.known_error_count)?;
             }
+            if !self.prepare_retry(&result).await? {
+                return result;
+            }
+        }
+    }
+
+    /// Like [`Self::write`], without the bytes beyond the end of the file. A truncation makes a write in the earlier
+    /// contents fail, so the size is checked again.
+    pub async fn write_within_size(self: &Arc<Self>, offset: u64, chunks: &[Bytes]) -> Result<(), Error> {
+        let (range, mut pieces) = (get_write_range(offset, chunks)?, self.split_into_pieces(offset, chunks)?);
+        let _lease_guard = self.lock_lease_shared().await?;
+        self.publish_shared_writes().await;
+        loop {
+            let (mut contents, mut size) = self.get_known_size();
+            if size < range.end {
+                (contents, size) = self.resolve_size().await?;
+            }
+            if self.get_lease() == Lease::Exclusive {
+                let chunks = slice_chunks(offset, chunks, &(offset..size.clamp(offset, range.end)));
+                return self.write_buffered(offset, &chunks, offset).await;
+            }
+            clip_pieces(&mut pieces, size);
+            let result = self.write_shared((contents, size), &mut pieces, offset, chunks, None).await;
             if !self.prepare_retry(&result).await? {
                 return result;
             }

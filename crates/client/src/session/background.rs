@@ -7,8 +7,10 @@ use epochfs_protocol::metadata::{
     CloseSession, ConfirmInvalidation, Notification, NotificationCursor, PollSession, ReportSize,
 };
 use epochfs_runtime::{get_boot_time, record_coverage, spawn};
+use epochfs_transport::TransportError;
 use epochfs_types::{FeatureVersion, RequestId};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::sync::mpsc;
 
@@ -99,6 +101,10 @@ impl Session {
                     }
                 }
                 Err(Error::SessionEnded) => is_refused = true,
+                Err(error @ Error::Transport(TransportError::Revoked)) => {
+                    tracing::warn!(session_id = %self.id, %error, "cannot renew the session again");
+                    self.writer.mark_evicted();
+                }
                 Err(error) => {
                     tracing::warn!(session_id = %self.id, %error, "cannot renew the session");
                     tokio::time::sleep(POLL_RETRY_DELAY).await;
@@ -111,6 +117,7 @@ impl Session {
             inode.discard_cached_data();
             self.resources.report_lease_loss(inode.id);
         }
+        join_all(self.list_inodes().iter().map(|inode| inode.discard_external_cache())).await;
         if is_refused {
             // Without this confirmation, an operator's eviction waits until the leases have run out.
             let _ = self.resources.call_metadata(&CloseSession { session_id: self.id, has_unsaved_writes: true }).await;

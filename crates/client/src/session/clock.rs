@@ -37,6 +37,10 @@ impl SessionClock {
         self.offset_nanoseconds = self.offset_nanoseconds.max(get_offset(service_time, now));
     }
 
+    pub fn get_deadline(&self) -> Duration {
+        self.valid_until
+    }
+
     pub fn is_valid(&self, now: Duration) -> bool {
         now < self.valid_until
     }

@@ -87,6 +87,7 @@ pub fn run_mount(global: &GlobalArguments, arguments: MountArguments) -> Result<
     let mut options = MountOptions {
         read_only: arguments.read_only,
         no_exec: arguments.noexec,
+        page_guard_command: crate::page_guard::build_command()?,
         security_context: arguments.context.clone(),
         source_name: config_path.display().to_string(),
         ..Default::default()

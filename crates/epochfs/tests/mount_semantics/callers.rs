@@ -80,7 +80,7 @@ const SPLIT_CALLS: &[(&str, WriteCall, usize)] = &[
 pub struct WrappedMounts {
     pub processes: Vec<ChildGuard>,
     mount_points: [PathBuf; 2],
-    _cluster: TestCluster,
+    pub cluster: TestCluster,
 }
 
 impl WrappedMounts {
@@ -101,7 +101,7 @@ impl WrappedMounts {
             process
         };
         let processes = mount_points.iter().map(start_mount).collect();
-        Self { processes, mount_points, _cluster: cluster }
+        Self { processes, mount_points, cluster }
     }
 
     pub fn open_file(&self, mount_index: usize, name: &str, flags: i32) -> File {

@@ -68,7 +68,8 @@ fn mount_that_is_killed_while_a_notification_waits_for_a_page_ends_its_calls() {
     // The mount then learns of the save only after the page fault has locked the page.
     cluster.send_signal("mount-0", Signal::STOP);
     writer.write_all_at(b" and new", 3).unwrap();
-    drop(writer);
+    let _closing_thread = std::thread::spawn(move || drop(writer));
+    crate::saved_reads::wait_for_blocked_save(&cluster);
     list_node_names(&cluster, "storage").iter().for_each(|name| cluster.send_signal(name, Signal::STOP));
     // The kernel reports a failed page fault in a system call as an error, and not as a signal.
     let (_pipe_reader, mut pipe_writer) = std::io::pipe().unwrap();

@@ -14,7 +14,7 @@ use crate::atomicity::BLOCK_BYTES;
 use crate::callers::{WITHOUT_PTRACE, WrappedMounts};
 use crate::directory::{SharedDirectory, read_range};
 use crate::kernel_size::run_beside;
-use crate::saved_reads::read_with_sendfile;
+use crate::saved_reads::{read_with_sendfile, wait_for_blocked_save};
 use crate::support::{Signal, generate_random_bytes, wait_until};
 
 fn assert_blocks_are_whole(data: &[u8]) {
@@ -45,9 +45,11 @@ fn rollback_to_a_size_that_was_raised_meanwhile_keeps_saved_data() {
             let wait_channel = std::fs::read_to_string(&call_path).unwrap();
             wait_channel.contains("request") || wait_channel.contains("fuse")
         });
-        let result = other_file.write_all_at(b" and new", 3).and_then(|()| other_file.sync_all());
+        let saving_thread =
+            scope.spawn(|| other_file.write_all_at(b" and new", 3).and_then(|()| other_file.sync_all()));
+        wait_for_blocked_save(&mounts.cluster);
         kill_process(mount_pid, Signal::CONT).unwrap();
-        result.unwrap();
+        saving_thread.join().unwrap().unwrap();
     });
     assert_eq!(read_range(&other_file, 0, 100), b"old and new");
 }

@@ -162,8 +162,15 @@ fn sum_metadata_metric(cluster: &TestCluster, name: &str) -> u64 {
     samples.map(|(_, value)| value.parse::<u64>().unwrap()).sum()
 }
 
+/// Waits until a save has waited for a confirmation for two more attempts. Unsaved growth can time out only once.
+pub fn wait_for_blocked_save(cluster: &TestCluster) {
+    let count_timeouts = || sum_metadata_metric(cluster, "invalidation_timeouts_total");
+    let initial_count = count_timeouts();
+    wait_until("the save waits for the stopped mount", || count_timeouts() >= initial_count + 3);
+}
+
 #[test]
-fn stopped_mount_does_not_block_saves_and_learns_of_them_afterwards() {
+fn save_waits_for_a_stopped_mount_whose_next_read_includes_it() {
     let cluster = Arc::new(TestCluster::start(3, 3));
     let directory = SharedDirectory::create_on(cluster.clone());
     let writer = directory.open_file(0, "file");
@@ -175,13 +182,16 @@ fn stopped_mount_does_not_block_saves_and_learns_of_them_afterwards() {
 
     let [stopped_reader, reader] = [1, 2].map(|index| File::open(directory.get_path(index, "file")).unwrap());
     assert_eq!(read_with_sendfile(&stopped_reader, 0), b"ol");
-    cluster.send_signal("mount-1", Signal::STOP);
-    let results = [b"new".as_slice(), b"newest"].map(|data| {
-        save_data(data);
-        read_with_sendfile(&reader, 0)
-    });
-    cluster.send_signal("mount-1", Signal::CONT);
-    assert_eq!(results, [b"new".as_slice(), b"newest"]);
-    wait_until("the mount has the last size", || read_with_sendfile(&stopped_reader, 3) == b"est");
+    for data in [b"new".as_slice(), b"newest"] {
+        cluster.send_signal("mount-1", Signal::STOP);
+        std::thread::scope(|scope| {
+            let saving_thread = scope.spawn(|| save_data(data));
+            wait_for_blocked_save(&cluster);
+            let has_save_returned = saving_thread.is_finished();
+            cluster.send_signal("mount-1", Signal::CONT);
+            assert!(!has_save_returned, "the save has returned without the stopped mount's confirmation");
+        });
+        assert_eq!([&stopped_reader, &reader].map(|file| read_with_sendfile(file, 0)), [data; 2]);
+    }
     assert!(count_announcements() >= 2);
 }

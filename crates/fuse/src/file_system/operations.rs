@@ -106,13 +106,20 @@ impl FileSystem {
             |_| operation,
             move |reply, result| {
                 state.kernel_inodes.record_entry(entry, result.attributes);
+                let generation = state.generations.publish_generation(InodeId(result.attributes.ino.0));
                 if is_lookup {
-                    send_entry(reply, result)
+                    send_entry(reply, generation, result)
                 } else {
-                    state.send_forced_reply(thread_id, result, |result| send_entry(reply, result))
+                    state.send_forced_reply(thread_id, result, move |result| send_entry(reply, generation, result))
                 }
             },
         );
+    }
+
+    /// Returns the function that sends the successful reply to a request that can remove a name of a file.
+    pub(super) fn begin_removal(&self, request: &Request) -> impl FnOnce(ReplyEmpty, ()) + use<> {
+        let (removal, thread_id) = (self.state.removals.begin_removal(), request.pid());
+        move |reply, ()| removal.send_reply(thread_id, || reply.ok())
     }
 
     pub(super) fn create_node(
@@ -142,7 +149,8 @@ impl FileSystem {
         let operation = async move |state: Arc<MountState>| state.create_file(create).await;
         self.run(request, reply, operation, move |reply, (file, attributes)| {
             let handle = state.register_file(file, reply_flags).get_handle();
-            let send = |attributes| send_created(reply, handle, reply_flags, attributes);
+            let generation = state.generations.publish_generation(attributes.inode_id);
+            let send = move |attributes| send_created(reply, generation, handle, reply_flags, attributes);
             state.send_forced_reply(thread_id, state.record_creation(&attributes, thread_id), send);
         });
     }

@@ -5,7 +5,8 @@
 use std::collections::BTreeSet;
 
 use epochfs_protocol::metadata::{
-    AnnounceChanges, ConfirmInvalidation, Growth, INVALIDATION_TIMEOUT, InodeId, Notification, StableSize, WatchFile,
+    AnnounceChanges, ConfirmInvalidation, Growth, INVALIDATION_TIMEOUT, InodeId, MetadataError, Notification,
+    StableSize, WatchFile,
 };
 use epochfs_runtime::{get_random_u64, record_coverage};
 use epochfs_types::{RequestId, SessionId};
@@ -28,6 +29,8 @@ struct FileCaches {
     written_size: Option<StableSize>,
     growth: Option<Growth>,
     save_count: u64,
+    /// The index of each waiting save, by its `save_id`. With a new index, each attempt could wait for new notifications.
+    save_indexes: FxHashMap<u64, u64>,
     /// The notifications that are due or unconfirmed, each with the index of the first save that needs it.
     unfinished: BTreeSet<(u64, SessionId)>,
     /// The first entry of `unfinished`, and the first one of another session.
@@ -133,7 +136,7 @@ impl Invalidations {
 
 impl Leader {
     pub async fn announce_changes(&self, request: AnnounceChanges) -> RequestResult<()> {
-        let AnnounceChanges { session_id, inode_id, growth } = request;
+        let AnnounceChanges { session_id, inode_id, growth, save_id } = request;
         let deadline = Instant::now() + INVALIDATION_TIMEOUT;
         let announcement = self.query_state(|state| {
             let mut holders = state.iter_holders(inode_id).filter(|(id, ..)| *id != session_id).peekable();
@@ -142,7 +145,11 @@ impl Leader {
             }
             let (saved, mut files) = (state.get_saved_size(inode_id)?, self.notifier.invalidations.0.lock());
             let file = files.entry(inode_id).or_default();
+            if let Some(save_index) = save_id.and_then(|save_id| file.save_indexes.get(&save_id)) {
+                return Ok(Some((Vec::new(), *save_index, file.oldest_notifications.subscribe())));
+            }
             let save_index = file.save_count;
+            file.save_indexes.extend(save_id.map(|save_id| (save_id, save_index)));
             file.save_count += 1;
             let has_grown = growth.is_some_and(|growth| file.record_growth(growth));
             let events = Vec::from_iter(holders.filter_map(|(holder_id, handle_id, is_reader)| {
@@ -161,6 +168,10 @@ impl Leader {
         if timeout_at(deadline, completion).await.is_err() {
             record_coverage("metadata_invalidation_timed_out");
             self.service.metrics.invalidation_timeouts.inc();
+            return if save_id.is_some() { Err(MetadataError::Pending.into()) } else { Ok(()) };
+        }
+        if let (Some(save_id), Some(file)) = (save_id, self.notifier.invalidations.0.lock().get_mut(&inode_id)) {
+            file.save_indexes.remove(&save_id);
         }
         Ok(())
     }

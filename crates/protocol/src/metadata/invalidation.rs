@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Contents, InodeId};
 
-/// Longest time for which an [`AnnounceChanges`] waits for other sessions. It is below [`super::MAX_WAIT`].
+/// Longest time for which one attempt of an [`AnnounceChanges`] waits for other sessions. It is below [`super::MAX_WAIT`].
 pub const INVALIDATION_TIMEOUT: Duration = Duration::from_millis(1400);
 
 /// A lower bound of a file's size that holds for as long as it has `contents`.
@@ -52,7 +52,7 @@ impl Growth {
     }
 }
 
-/// Returns when the other sessions' caches include the file's committed changes, or after [`INVALIDATION_TIMEOUT`].
+/// Returns when the other sessions' caches include the file's committed changes, or those sessions have ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AnnounceChanges {
     /// The caller. It may have closed the file, or have ended.
@@ -61,6 +61,10 @@ pub struct AnnounceChanges {
     pub inode_id: InodeId,
     /// If it is new, the sessions that have a read-only handle are notified too.
     pub growth: Option<Growth>,
+    /// A random number that all attempts for one save share. With it, the result after [`INVALIDATION_TIMEOUT`] is
+    /// [`super::MetadataError::Pending`]. Without it, as for unsaved growth and from older clients, it is success.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub save_id: Option<u64>,
 }
 
 /// Requests a notification at the next save of an open file, and returns its committed size.

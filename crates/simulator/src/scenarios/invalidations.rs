@@ -7,7 +7,7 @@ use std::time::Duration;
 use epochfs_client::metadata::InodeId;
 use epochfs_client::{Error, ExternalCache, File, OpenOptions};
 use epochfs_runtime::spawn_owned;
-use futures::future::{BoxFuture, join};
+use futures::future::{BoxFuture, join, join3};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -19,8 +19,8 @@ use crate::world::World;
 const PATH: &str = "/cached";
 const SAVE_COUNT: u8 = 30;
 const PAUSE_TIME: Duration = Duration::from_secs(25);
-/// A silent client may add 2 s to a save, which takes up to 3 s by itself.
-const MAX_SAVE_TIME: Duration = Duration::from_secs(5);
+/// It exceeds the leases of a directory.
+const SHORT_PAUSE_TIME: Duration = Duration::from_secs(5);
 const RECONNECTION_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Default)]
@@ -124,8 +124,8 @@ async fn check_caches(files: &[OpenFile], expected: &[u8]) {
     }
 }
 
-/// Every cache is current when a save returns. That of a paused client is current soon after it resumes, also if the
-/// leader that had its notifications has restarted.
+/// Every cache is current when a save returns. That includes the cache of a paused client, also if the leader that had
+/// its notifications restarts.
 pub(super) async fn saves_beside_external_caches(injector: Arc<Injector>) {
     let (cluster, world) = (&injector.cluster, &injector.cluster.world);
     let [first_node, second_node, third_node] = world.take_items(cluster.list_nodes(&[NodeKind::Client]));
@@ -153,15 +153,20 @@ pub(super) async fn saves_beside_external_caches(injector: Arc<Injector>) {
         for value in 1..=2 {
             let (start_time, size) = (Instant::now(), expected.len());
             files[0].save_write(&mut expected, size, vec![value; 100]).await;
-            assert!(start_time.elapsed() < MAX_SAVE_TIME, "a paused client has delayed a save of {PATH}");
+            assert!(start_time.elapsed() < PAUSE_TIME + RECONNECTION_TIME, "a save of {PATH} has outlasted the pause");
+            let cached = files[2].cache.update_file(files[2].file.get_inode(), |cached| cached.clone());
+            let is_current = cached.size >= expected.len() as u64 && cached.data.is_none_or(|data| data == expected);
+            assert!(is_current, "the paused client has a stale cache of {PATH}");
             check_caches(&files[1..2], &expected).await;
         }
+    };
+    let restart_during_pause = async {
         if world.draw_bool(0.5) {
+            sleep(SHORT_PAUSE_TIME).await;
             injector.power_off_nodes(&cluster.list_nodes(&[NodeKind::Metadata]), Duration::from_secs(1)).await;
         }
     };
-    join(injector.pause_node(&files[2].node, PAUSE_TIME), save_during_pause).await;
-    sleep(RECONNECTION_TIME).await;
+    join3(injector.pause_node(&files[2].node, PAUSE_TIME), save_during_pause, restart_during_pause).await;
     check_caches(&files[1..], &expected).await;
 }
 
@@ -200,7 +205,7 @@ pub(super) async fn changes_of_a_file_without_a_handle(injector: Arc<Injector>) 
 
     let file = open_without_handle(&reader).await;
     let removal = run_without_error(&writer, |client| async move { client.remove_path(PATH).await });
-    join(injector.pause_node(&reader, MAX_SAVE_TIME), removal).await;
+    join(injector.pause_node(&reader, SHORT_PAUSE_TIME), removal).await;
     let data = run_without_error(&reader, |_| async move { file.read(0, 100).await }).await;
     assert_eq!(data.concat(), [0; 10], "an open file has changed after its removal");
 }

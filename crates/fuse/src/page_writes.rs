@@ -1,0 +1,180 @@
+//! Orders the kernel's reads and writes of cached pages with this mount's direct changes of the same bytes.
+//!
+//! The kernel writes a dirty page as a whole. A page that was read before a write call or a hole punch has the bytes
+//! that the change has replaced, until the mount has made the kernel drop it.
+//!
+//! Invariant: a write of pages neither extends the file, nor restores replaced bytes, nor fails unrecorded.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use fuser::Errno;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::convert_error;
+use crate::mount_state::MountState;
+use crate::open_file::OpenFile;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum AccessKind {
+    DirectChange,
+    /// The kernel orders the reads and writes of one page.
+    PageTransfer,
+}
+
+struct Access {
+    id: u64,
+    kind: AccessKind,
+    /// The locked bytes. It is empty after a direct change has been applied.
+    range: Range<u64>,
+    /// The parts of an applied direct change that cached pages may lack.
+    stale_ranges: Vec<Range<u64>>,
+}
+
+#[derive(Default)]
+struct State {
+    last_id: u64,
+    /// In the order of their arrival.
+    accesses: Vec<Access>,
+}
+
+/// The range locks of one inode. No holder may wait for a notification to the kernel, or for another mount's.
+#[derive(Default)]
+pub struct PageOrder {
+    state: Mutex<State>,
+    range_unlocked: Notify,
+}
+
+pub struct AccessGuard<'a> {
+    order: &'a PageOrder,
+    id: u64,
+}
+
+impl AccessGuard<'_> {
+    /// Unlocks the range. Page writes omit `written_range` until the guard is dropped, or the pages are read again.
+    fn record_change(&self, written_range: Range<u64>) {
+        if let Some(access) = self.order.state.lock().accesses.iter_mut().find(|access| access.id == self.id) {
+            (access.range, access.stale_ranges) = (0..0, vec![written_range]);
+        }
+        self.order.range_unlocked.notify_waiters();
+    }
+}
+
+impl Drop for AccessGuard<'_> {
+    fn drop(&mut self) {
+        self.order.state.lock().accesses.retain(|access| access.id != self.id);
+        self.order.range_unlocked.notify_waiters();
+    }
+}
+
+/// Removes the offsets in `removed` from `ranges`.
+pub fn subtract_range(ranges: &mut Vec<Range<u64>>, removed: &Range<u64>) {
+    let split_range =
+        |range: &Range<u64>| [range.start..range.end.min(removed.start), range.start.max(removed.end)..range.end];
+    *ranges = ranges.iter().flat_map(split_range).filter(|range| !range.is_empty()).collect();
+}
+
+impl PageOrder {
+    /// Waits for the earlier accesses of the other kind that overlap `range`.
+    async fn lock_range(&self, kind: AccessKind, range: Range<u64>) -> AccessGuard<'_> {
+        let guard = {
+            let state = &mut *self.state.lock();
+            state.last_id += 1;
+            state.accesses.push(Access { id: state.last_id, kind, range: range.clone(), stale_ranges: Vec::new() });
+            AccessGuard { order: self, id: state.last_id }
+        };
+        let is_conflict = |other: &Access| {
+            other.id < guard.id && other.kind != kind && other.range.start < range.end && range.start < other.range.end
+        };
+        while let unlock = self.range_unlocked.notified()
+            && self.state.lock().accesses.iter().any(is_conflict)
+        {
+            unlock.await;
+        }
+        guard
+    }
+
+    /// Returns the guard of a read of `range` into the page cache, whose result includes all applied direct changes.
+    pub async fn begin_page_read(&self, range: Range<u64>) -> AccessGuard<'_> {
+        let guard = self.lock_range(AccessKind::PageTransfer, range.clone()).await;
+        self.state.lock().accesses.iter_mut().for_each(|access| subtract_range(&mut access.stale_ranges, &range));
+        guard
+    }
+
+    /// Returns the guard of a write of the pages in `range`, and the parts that no direct change has replaced.
+    async fn begin_page_write(&self, range: Range<u64>) -> (AccessGuard<'_>, Vec<Range<u64>>) {
+        let (guard, mut ranges) = (self.lock_range(AccessKind::PageTransfer, range.clone()).await, vec![range]);
+        for stale_range in self.state.lock().accesses.iter().flat_map(|access| &access.stale_ranges) {
+            subtract_range(&mut ranges, stale_range);
+        }
+        (guard, ranges)
+    }
+}
+
+impl MountState {
+    /// Runs `change`, which replaces the start of `range` and returns its end offset, and drops the outdated pages.
+    ///
+    /// An append needs no lock: it lies beyond the kernel's size, at which page writes end.
+    pub async fn run_direct_change(
+        &self,
+        file: &OpenFile,
+        range: Range<u64>,
+        is_append: bool,
+        change: impl Future<Output = Result<u64, Errno>>,
+    ) -> Result<u64, Errno> {
+        let order = &file.get_inode().page_order;
+        let guard =
+            if is_append { None } else { Some(order.lock_range(AccessKind::DirectChange, range.clone()).await) };
+        let result = change.await;
+        let guard = guard.zip(result.ok()).map(|(guard, end_offset)| {
+            guard.record_change(range.start..end_offset);
+            guard
+        });
+        self.drop_written_pages(file, range).await;
+        drop(guard);
+        result
+    }
+}
+
+impl OpenFile {
+    /// Writes the dirty `pages` at `offset`. The kernel reports an error only once, and any read can consume that report.
+    pub async fn write_pages(&self, offset: u64, pages: Bytes) -> Result<(), Errno> {
+        let (inode, range) = (self.get_inode(), offset..offset + pages.len() as u64);
+        let write = async {
+            inode.retained_writes.wait_for_tails_with_timeout(&range).await;
+            self.check_lost_tails()?;
+            let (_guard, parts) = inode.page_order.begin_page_write(range.clone()).await;
+            for part in parts {
+                let data = pages.slice((part.start - offset) as usize..(part.end - offset) as usize);
+                self.get_file().write_within_size(part.start, data).await.map_err(convert_error)?;
+            }
+            Ok(())
+        };
+        write.await.inspect_err(|errno| inode.retained_writes.record_loss(*errno))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn page_write_waits_for_a_direct_change_and_omits_it_until_the_page_is_read_again() {
+        let order = PageOrder::default();
+        let change = order.lock_range(AccessKind::DirectChange, 4000..4200).now_or_never().unwrap();
+        assert!(order.begin_page_write(0..4096).now_or_never().is_none());
+        assert!(order.begin_page_read(4096..8192).now_or_never().is_none());
+        assert!(order.begin_page_read(8192..12_288).now_or_never().is_some());
+
+        change.record_change(4000..4200);
+        let list_parts = || order.begin_page_write(0..8192).now_or_never().unwrap().1;
+        assert_eq!(list_parts(), [0..4000, 4200..8192]);
+        order.begin_page_read(0..4096).now_or_never().unwrap();
+        assert_eq!(list_parts(), [0..4096, 4200..8192]);
+        drop(change);
+        assert_eq!(list_parts().first(), Some(&(0..8192)));
+    }
+}
