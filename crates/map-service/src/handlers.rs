@@ -84,6 +84,9 @@ impl Service {
         if is_state_lost && request.stored_incarnation.0 > 0 {
             return Ok(Err(RegistrationRefusal::Invalid(LOST_STATE_REFUSAL.to_owned())));
         }
+        if let Err(reason) = self.check_identity(&request).await? {
+            return Ok(Err(RegistrationRefusal::Invalid(reason)));
+        }
         match self.commit_command(self.create_informed_command(Operation::Register(request))?).await? {
             Outcome::Registered(result) => Ok(result),
             outcome => unreachable!("a registration has the outcome {outcome:?}"),

@@ -8,16 +8,14 @@ use std::time::Duration;
 use epochfs_map::Member;
 use epochfs_protocol::LeaderResponse;
 use epochfs_protocol::map::{HEARTBEAT_INTERVAL, Heartbeat, SpacePolicy};
-use epochfs_protocol::peer::Ping;
 use epochfs_runtime::{Task, get_wall_time, spawn_owned};
-use epochfs_transport::TransportError;
 use epochfs_types::{Revision, ServerId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::coded_reports::CodedReports;
-use crate::detector::{Detector, ProbeResult};
+use crate::detector::Detector;
 use crate::offers::MapOffers;
 use crate::service::Service;
 use crate::space_monitor::SpaceMonitor;
@@ -25,7 +23,6 @@ use crate::state::{MapState, Operation};
 use crate::traffic::Traffic;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Time between two commits of the servers' log positions. A disk that is older by less may go undetected.
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
@@ -139,13 +136,7 @@ impl Service {
     }
 
     async fn probe_server(self: Arc<Self>, member: Member, address: String) {
-        // A new connection shows at once whether the process has ended.
-        let channel = self.endpoint.new_isolated().get_channel(&address, 0);
-        let result = match channel.call(&Ping { server_id: member.server_id }, PROBE_TIMEOUT).await {
-            Ok(Ok(_)) => ProbeResult::Answered,
-            Ok(Err(_)) | Err(TransportError::ConnectionRefused) => ProbeResult::Refused,
-            Err(_) => ProbeResult::Unanswered,
-        };
+        let result = self.probe_address(member.server_id, &address).await;
         _ = self.access_observations(|observations| observations.detector.record_probe(member, result));
     }
 

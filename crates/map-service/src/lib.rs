@@ -10,7 +10,7 @@
 //! | `traffic` | The leader's bandwidth samples and migration rate | No |
 //! | `status` | Health, diagnoses and `ok-to-stop` | No |
 //! | `replica` | The state's tables, and its published views | Disk |
-//! | `service`, `handlers`, `leader`, `progress`, `coding`, `committer`, `backup` | Requests, timers and Raft commands | Yes |
+//! | `service`, `handlers`, `identity`, `leader`, `progress`, `coding`, `committer`, `backup` | Requests, timers and Raft commands | Yes |
 
 mod backup;
 mod coded_reports;
@@ -19,6 +19,7 @@ mod committer;
 mod credentials;
 mod detector;
 mod handlers;
+mod identity;
 mod leader;
 mod metrics;
 mod offers;

@@ -11,7 +11,6 @@ from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY, 
 from harness.machines import deploy_cluster, host_processes, measure_io, start_host_node
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_cloned_config_replaces_running_server():
     deploy_cluster()
     run_epochfs("init", CLUSTER_DIRECTORY, "--storage", "s6", "--data-directory", f"{STATE_DIRECTORY}/disk")

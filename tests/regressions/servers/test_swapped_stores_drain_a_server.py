@@ -12,7 +12,6 @@ from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL
 from harness.processes import run_shell
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_swapped_stores_drain_a_server():
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 64)
     assert run_shell(f"head -c 32M /dev/urandom > {CLUSTER_DIRECTORY}/mount-0/saved")[0] == 0

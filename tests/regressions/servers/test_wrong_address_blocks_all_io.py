@@ -16,7 +16,6 @@ from harness.machines import deploy_cluster, measure_io, start_host_node
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_wrong_address_blocks_all_io():
     mistake = None if IS_CONTROL else os.environ.get("MISTAKE", "swap")
     deploy_cluster()

@@ -1,4 +1,4 @@
-//! Tells a server with new disks from one that has started without its disks. Both have empty directories.
+//! Tells a server with new disks from one that has started without its disks, or with those of another server.
 
 use std::path::Path;
 
@@ -9,6 +9,31 @@ use super::MapState;
 use crate::text::{format_bytes, join_arguments};
 
 impl MapState {
+    /// Refuses a known store under the name of another server that is in service.
+    pub(crate) fn check_store_name(&self, request: &RegisterServer) -> Result<(), String> {
+        let name = &request.name;
+        let is_name_in_service = self.find_server(name).is_some_and(|id| self.map.servers[&id].is_in_service());
+        let server = self.map.servers.values().find(|server| server.store_id == request.store_id);
+        // A replaced store is called NAME~ID, and may return under NAME.
+        match server.and_then(|server| server.name.split('~').next()) {
+            Some(owner_name) if owner_name != name && is_name_in_service => Err(format!(
+                "the data directories of {name} hold the store of {owner_name}. Give each server its own directories, \
+                 or start this store with the configuration file of {owner_name}."
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the server that is up at the address of `request`, unless that process has stopped and now restarts.
+    pub(crate) fn find_address_owner(&self, request: &RegisterServer) -> Option<ServerId> {
+        let (server_id, server, record) = self
+            .iter_servers()
+            .find(|(_, server, _)| server.down_since.is_none() && server.address == request.address)?;
+        let has_stopped = request.has_stopped_cleanly
+            && (server.store_id, server.incarnation) == (request.store_id, request.stored_incarnation);
+        (!has_stopped && record.start_id != request.start_id).then_some(server_id)
+    }
+
     /// Refuses the new store of `request` as the replacement of `old_id` if it seems to be on the wrong file system.
     pub(super) fn check_replacement(&self, request: &RegisterServer, old_id: ServerId) -> Result<(), String> {
         let (name, record) = (&request.name, &self.server_records[&old_id]);

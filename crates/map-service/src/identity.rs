@@ -1,0 +1,46 @@
+//! Finds out which program answers at a storage server's address.
+
+use std::time::Duration;
+
+use epochfs_protocol::LeaderResponse;
+use epochfs_protocol::map::RegisterServer;
+use epochfs_protocol::peer::Ping;
+use epochfs_transport::TransportError;
+use epochfs_types::ServerId;
+
+use crate::detector::ProbeResult;
+use crate::service::Service;
+
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Service {
+    pub async fn probe_address(&self, server_id: ServerId, address: &str) -> ProbeResult {
+        // A new connection shows at once whether the process has ended.
+        let channel = self.endpoint.new_isolated().get_channel(address, 0);
+        match channel.call(&Ping { server_id }, PROBE_TIMEOUT).await {
+            Ok(Ok(_)) => ProbeResult::Answered,
+            Ok(Err(_)) => ProbeResult::WrongPeer,
+            Err(error) if error.is_wrong_peer() => ProbeResult::WrongPeer,
+            Err(TransportError::ConnectionRefused) => ProbeResult::Refused,
+            Err(_) => ProbeResult::Unanswered,
+        }
+    }
+
+    /// Refuses a registration with another server's store, or with the address at which a server still answers.
+    ///
+    /// A node with a host name listens on every interface, so a copy of its file starts on any machine.
+    pub async fn check_identity(&self, request: &RegisterServer) -> LeaderResponse<Result<(), String>> {
+        self.access_observations(|_| ())?;
+        let (view, address) = (self.get_view(), &request.address);
+        if let Some(server_id) = view.state.find_address_owner(request)
+            && self.probe_address(server_id, address).await == ProbeResult::Answered
+        {
+            return Ok(Err(format!(
+                "server {} is running at {address}, which is also the address of this process. Stop it first, or give \
+                 this server its own configuration file from `epochfs init`.",
+                view.state.map.servers[&server_id].name
+            )));
+        }
+        Ok(view.state.check_store_name(request))
+    }
+}
