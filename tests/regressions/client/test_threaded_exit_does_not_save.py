@@ -27,8 +27,7 @@ os._exit(0)
 
 @pytest.mark.xfail(reason="known issue")
 def test_threaded_exit_does_not_save():
-    options = "--servers 6 --mounts 2 --disk-bandwidth 8MiB --session-timeout 10s".split()
-    start_cluster(*options)
+    start_cluster("--servers", 6, "--mounts", 2, "--disk-bandwidth", "8MiB", "--session-timeout", "10s")
     idle_thread_count, start_time = 0 if IS_CONTROL else 4, time.monotonic()
     path = f"{get_mount_point(0)}/output"
     subprocess.run([sys.executable, "-c", JOB_PROGRAM, path, str(idle_thread_count)], check=True)

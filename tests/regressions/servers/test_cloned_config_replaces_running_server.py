@@ -5,7 +5,6 @@ CONTROL=1 starts the new machine with its own file.
 
 import time
 
-import pytest
 from harness.cluster import get_status, run_epochfs, show_epochfs
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY, log_message
 from harness.machines import deploy_cluster, host_processes, measure_io, start_host_node

@@ -19,7 +19,7 @@ from harness.processes import call_with_timeout
 def write_files(prefix):
     """Returns the errors of 20 small writes."""
     paths = [f"{get_mount_point(0)}/{prefix}-{index}" for index in range(20)]
-    results = [call_with_timeout(lambda: write_file(path, b"x" * 64 * KIB), 10) for path in paths]
+    results = [call_with_timeout(lambda path=path: write_file(path, b"x" * 64 * KIB), 10) for path in paths]
     return [result for result in results if result is not None]
 
 
@@ -41,7 +41,7 @@ def test_ok_to_stop_ignores_full_server():
         stop_nodes(["storage-5"])
     for _ in range(2):
         if not IS_CONTROL:
-            subprocess.run(f"cat /dev/zero >> {disk_path}/other-program", shell=True, capture_output=True)
+            subprocess.run(f"cat /dev/zero >> {disk_path}/other-program", shell=True, capture_output=True, check=False)
         time.sleep(6)
         run_epochfs("migration", "wait")
     if errors := write_files("before"):

@@ -6,7 +6,6 @@ CONTROL=1 restarts them with their own directories.
 import signal
 import time
 
-import pytest
 from harness.cluster import get_status, run_epochfs, show_epochfs, start_cluster, stop_nodes
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL
 from harness.processes import run_shell

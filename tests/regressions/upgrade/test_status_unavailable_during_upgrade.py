@@ -52,7 +52,10 @@ def test_status_unavailable_during_upgrade():
     health_values = []
     for index in range(3):
         health_values.append(get_health())
-        if call_with_timeout(lambda: write_file(f"{get_mount_point(0)}/file-{index}", b"saved"), 4) is not None:
+        if (
+            call_with_timeout(lambda index=index: write_file(f"{get_mount_point(0)}/file-{index}", b"saved"), 4)
+            is not None
+        ):
             raise SetupError("a write has failed")
     if set(health_values) == {"unavailable"}:
         show_epochfs("status")
