@@ -7,7 +7,6 @@ import os
 import random
 import re
 
-import pytest
 from harness.cluster import (
     get_mount_point,
     mount_all,
@@ -23,7 +22,6 @@ from harness.operations import wait_for_command
 from harness.processes import call_with_timeout
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_rewritten_range_after_discard():
     start_cluster("--servers", 6, "--mounts", 2, "--groups", 16)
     write_file(f"{get_mount_point(0)}/file", random.randbytes(256 * KIB))

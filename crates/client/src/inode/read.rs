@@ -54,6 +54,8 @@ impl Inode {
         };
         let mut extents = match self.read_cached(contents.layout, size, &range, plan).await {
             Ok(extents) => extents,
+            // The cache widens its requests, and a group that has lost data refuses the bytes around a rewritten range.
+            Err(Error::Data(DataError::Unreadable)) => self.read_exact_range(contents.layout, &range).await?,
             // The cache may have held the error of an earlier read.
             Err(_) => self.read_cached(contents.layout, size, &range, &ReadPlan::default()).await?,
         };
@@ -79,6 +81,17 @@ impl Inode {
             let chunks = fetch.await.inspect_err(|_| self.discard_cached_data())?;
             extents.insert_chunks(offset, &chunks, range);
         }
+        Ok(extents)
+    }
+
+    async fn read_exact_range(&self, layout: Layout, range: &Range<u64>) -> Result<ExtentMap, Error> {
+        let results = self.read_pieces(layout, range.clone()).await?;
+        let mut extents = ExtentMap::default();
+        extents.insert_chunks(
+            range.start,
+            &Vec::from_iter(results.into_iter().flat_map(|result| result.chunks)),
+            range,
+        );
         Ok(extents)
     }
 
