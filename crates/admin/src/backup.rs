@@ -10,8 +10,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use epochfs_protocol::admin::{ReadMapBackup, RestoreMap};
-use epochfs_protocol::metadata::{MAX_BACKUP_PART_BYTES, ReadBackup, RestoreBackup};
-use epochfs_types::{ClusterId, Epoch, compute_checksum};
+use epochfs_protocol::metadata::{
+    CheckNamespace, MAX_BACKUP_PART_BYTES, ReadBackup, RestoreBackup, RestoreEmptyNamespace,
+};
+use epochfs_types::{ClusterId, Epoch, FeatureVersion, compute_checksum};
 
 use crate::survey::BackupSurvey;
 use crate::{AdminClient, MissingDataReport, Service};
@@ -77,6 +79,10 @@ impl AdminClient {
         let read_part = |part_index, suspends_deletions| async move {
             self.call_metadata(&ReadBackup { backup_id, part_index, suspends_deletions }).await
         };
+        // A replaced namespace can be backed up, but not over the backup of its successor.
+        if self.get_configured_map().await?.feature_version >= FeatureVersion::V3 && path.exists() {
+            self.call_metadata(&CheckNamespace).await?;
+        }
         let log_ends = self.read_log_ends().await?;
         let first_part = read_part(0, true).await?;
         // A request for part 1 keeps the backup open, and fails if it has ended.
@@ -124,6 +130,9 @@ impl AdminClient {
         magic: Magic,
         write_parts: impl AsyncFnOnce(&mut BufWriter<&File>) -> Result<()>,
     ) -> Result<u64> {
+        // The rename would replace a symbolic link or a special file, and leave the old backup where it is expected.
+        let path = &if path.symlink_metadata().is_ok() { path.canonicalize()? } else { path.to_owned() };
+        ensure!(!path.exists() || path.is_file(), "it is not a regular file");
         let directory = std::path::absolute(path)?.parent().context("the path is not a file name")?.to_owned();
         let temporary_file = tempfile::NamedTempFile::new_in(&directory)?;
         let mut writer = BufWriter::new(temporary_file.as_file());
@@ -144,18 +153,27 @@ impl AdminClient {
         while reader.read_part()?.is_some() {
             part_count += 1;
         }
+        self.check_surveyed_groups(&survey).await?;
+        self.check_restore_releases().await?;
         let (mut reader, mut restored_count) = (PartReader::open(path, NAMESPACE_MAGIC, cluster_id)?, 0);
         reader.read_section()?;
-        let (mut report, mut is_unfinished) = (MissingDataReport::default(), false);
+        let mut is_unfinished = false;
         while let Some(bytes) = reader.read_part()? {
             // The last part admits clients, which must never see a file whose data is gone.
             if is_unfinished && restored_count + 1 == part_count {
-                report = self.adjust_restored_files(&survey).await?;
+                self.adjust_restored_files(&survey).await?;
             }
             is_unfinished = self.call_metadata(&RestoreBackup { bytes }).await?;
             restored_count += 1;
             show_progress(restored_count, part_count);
         }
-        Ok(report)
+        Ok(MissingDataReport::from_pages(&self.read_report_pages().await?))
+    }
+
+    /// Gives an emptied metadata service an empty namespace, in place of the lost one.
+    pub async fn restore_empty_namespace(&self) -> Result<()> {
+        self.get_configured_map().await?;
+        self.check_restore_releases().await?;
+        self.call_metadata(&RestoreEmptyNamespace).await
     }
 }

@@ -6,10 +6,10 @@ use anyhow::Result;
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, Status};
 use epochfs_protocol::metadata::{ClientStatus, Connectivity, GetConnectivity};
 use epochfs_transport::TransportError;
-use epochfs_types::ServerId;
+use epochfs_types::{FeatureVersion, ServerId};
 
 use crate::status::SILENT_CLIENT_TIME;
-use crate::{AdminClient, MemberView};
+use crate::{AdminClient, MemberView, Service};
 
 /// Upper limit of the nodes that one diagnosis names.
 const MAX_NAMED_NODE_COUNT: usize = 4;
@@ -17,6 +17,9 @@ const MAX_NAMED_NODE_COUNT: usize = 4;
 impl AdminClient {
     /// Returns the partial failures that the metadata leader knows. A leader of an older release knows none.
     pub(crate) async fn get_connectivity(&self) -> Result<Connectivity> {
+        if self.is_leader_older(Service::Metadata, FeatureVersion::V2).await? {
+            return Ok(Connectivity::default());
+        }
         self.call_metadata(&GetConnectivity).await.or_else(|error| match error.downcast_ref() {
             Some(TransportError::Incompatible(_)) => Ok(Connectivity::default()),
             _ => Err(error),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, Health};
+use epochfs_protocol::namespace::{AbandonNamespace, GetNamespaceRecord};
 use epochfs_protocol::raft::{ContinueWithoutMembers, GetMemberState, MemberState};
 use futures::future::join_all;
 use serde::Serialize;
@@ -90,6 +91,25 @@ impl MemberStates {
         self.states.values().filter(|_| !has_leader).flat_map(|state| state.awaited_names.clone()).collect()
     }
 
+    fn is_behind_witness(&self) -> bool {
+        self.states.values().any(|state| state.is_behind_witness)
+    }
+
+    /// Returns the message and the remedy for members that are known to lack committed changes.
+    fn describe_known_loss(&self) -> (String, String) {
+        let (service, names) = (self.service, self.list_awaited_names());
+        let message = format!(
+            "The {service} service waits for {}, because the running members have old disks and lack saved changes.",
+            join_names(&names)
+        );
+        let remedy = format!(
+            "Start or reconnect each. If that is impossible, `{} --accept-data-loss` gives those changes up. Clients \
+             can then use the older namespace only after you have backed it up and restored it.",
+            format_continuation(service, &names)
+        );
+        (message, remedy)
+    }
+
     fn diagnose_wait(&self) -> Option<Diagnosis> {
         let (service, names) = (self.service, self.list_awaited_names());
         let message = format!(
@@ -101,6 +121,7 @@ impl MemberStates {
             format_continuation(service, &names),
             service.describe_continuation_risk()
         );
+        let (message, remedy) = if self.is_behind_witness() { self.describe_known_loss() } else { (message, remedy) };
         let (kind, server_names) = (DiagnosisKind::MemberAwaited, Vec::from_iter(names));
         (!server_names.is_empty()).then_some(Diagnosis { kind, server_names, message, remedy })
     }
@@ -152,6 +173,12 @@ impl AdminClient {
         }
     }
 
+    /// Returns the metadata members to which a client of an earlier release is connected.
+    pub(crate) async fn list_members_with_outdated_clients(&self) -> Vec<String> {
+        let states = self.fetch_member_states(Service::Metadata).await.states.into_values();
+        states.filter(|state| state.outdated_connection_count > 0).map(|state| state.name).collect()
+    }
+
     /// Returns the members' answers once `service` waits for a member.
     async fn poll_until_waiting(&self, service: Service) -> MemberStates {
         loop {
@@ -191,7 +218,17 @@ impl AdminClient {
     }
 
     /// Ends the wait of `service` for the members `names`, and returns its members once it has a leader.
-    pub async fn continue_without_members(&self, service: Service, names: BTreeSet<String>) -> Result<Vec<MemberView>> {
+    ///
+    /// If that is known to lose changes, it needs `accepts_data_loss`.
+    pub async fn continue_without_members(
+        &self,
+        service: Service,
+        names: BTreeSet<String>,
+        accepts_data_loss: bool,
+    ) -> Result<Vec<MemberView>> {
+        if service == Service::Metadata {
+            self.get_map().await.context("the members need the map service to check their disks")?;
+        }
         let answers = self.fetch_member_states(service).await;
         let member_names: BTreeSet<_> = answers.iter_members().map(|(_, name)| name.clone()).collect();
         if let Some(name) = names.difference(&member_names).next().filter(|_| !member_names.is_empty()) {
@@ -209,6 +246,13 @@ impl AdminClient {
                     join_names(&awaited_names),
                     format_continuation(service, &awaited_names)
                 );
+                if answers.is_behind_witness() {
+                    let (message, remedy) = answers.describe_known_loss();
+                    ensure!(accepts_data_loss, "{message} {remedy}");
+                    if let Some(position) = self.call_service(Service::Map, &GetNamespaceRecord).await?.log_position {
+                        self.call_service(Service::Map, &AbandonNamespace(position)).await?;
+                    }
+                }
                 for (address, state) in &answers.states {
                     let result = self.endpoint.get_channel(address, 0).call(&request, STATE_TIMEOUT).await;
                     result

@@ -7,30 +7,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::{
-    AdjustRestoredFiles, FileAdjustment, FileCursor, ListFiles, ListedFile, MAX_PAGE_ENTRY_COUNT,
+    AdjustRestoredFiles, AdjustedPath, FileAdjustment, FileCursor, ListFiles, MAX_PAGE_ENTRY_COUNT,
 };
 use epochfs_protocol::storage::GroupSurvey;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{DataId, GroupIndex};
-use serde::Serialize;
 
 use crate::AdminClient;
 use crate::files::count_stripes_by_group;
 use crate::survey::{BackupSurvey, FileGroups};
-
-/// The files of a backup of which the storage servers no longer have all data.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct MissingDataReport {
-    /// Files of which no data is left. They are not restored.
-    pub omitted_paths: Vec<String>,
-    /// Files whose end is gone, with their new sizes.
-    pub shortened_sizes: BTreeMap<String, u64>,
-    /// Files that have data after a part that is gone, with their paths in the quarantine directory.
-    pub quarantine_paths: BTreeMap<String, String>,
-}
 
 /// What the storage servers hold at the restore.
 #[derive(Default)]
@@ -38,6 +26,8 @@ struct StoredData {
     group_count: u32,
     /// Groups that have lost every copy of some data. Reading that data already fails.
     lost_groups: BTreeSet<GroupIndex>,
+    /// Groups that have continued without some data. They refuse the holes of the data IDs of that time.
+    discarded_groups: BTreeSet<GroupIndex>,
     /// The groups in which every complete copy has the file.
     file_groups: FileGroups,
     /// The groups in which the file's deletion has reached only some of the members and holders.
@@ -48,9 +38,27 @@ struct StoredData {
 }
 
 impl AdminClient {
+    /// Returns an error unless the map can tell what has become of the data of `backup`.
+    pub(crate) async fn check_surveyed_groups(&self, backup: &BackupSurvey) -> Result<()> {
+        let map = self.get_configured_map().await?;
+        for group in backup.log_ends.keys() {
+            ensure!(
+                map.groups.get(group.to_usize()).is_some_and(|row| row.configuration.is_some()),
+                "group {group} had servers at the backup, and has none in the map; run `epochfs restore map` first"
+            );
+        }
+        Ok(())
+    }
+
     /// Adjusts the files with missing data in a namespace whose restore lacks only its last part.
-    pub(crate) async fn adjust_restored_files(&self, backup: &BackupSurvey) -> Result<MissingDataReport> {
-        let mut data = StoredData { group_count: self.get_map().await?.groups.len() as u32, ..StoredData::default() };
+    pub(crate) async fn adjust_restored_files(&self, backup: &BackupSurvey) -> Result<()> {
+        let map = self.get_map().await?;
+        let discarded_groups = map.iter_groups().filter(|(_, row)| row.data_loss.is_some()).map(|(group, _)| group);
+        let mut data = StoredData {
+            group_count: map.groups.len() as u32,
+            discarded_groups: discarded_groups.collect(),
+            ..StoredData::default()
+        };
         let get_version = |group| Some(backup.log_ends.get(&group).copied().unwrap_or_default());
         let add_group = |group, copies: &[GroupSurvey]| data.add_group(group, copies);
         data.lost_groups = self.survey_groups(get_version, || async { Ok(()) }, add_group).await?;
@@ -68,27 +76,22 @@ impl AdminClient {
                 adjustments.extend(adjustment.map(|adjustment| (file, adjustment)));
             }
         }
-        let mut report = MissingDataReport::default();
+        let changed_files = adjustments.iter().filter(|(file, adjustment)| match *adjustment {
+            FileAdjustment::LimitSize(size) => size < file.size,
+            adjustment => adjustment != FileAdjustment::RenewDataId,
+        });
+        let paths = changed_files.map(|(file, adjustment)| AdjustedPath {
+            path: file.path.clone(),
+            inode_id: file.inode_id,
+            adjustment: *adjustment,
+        });
+        // The report goes first, because a repeated command cannot find the files that were adjusted.
+        self.extend_restore_report(paths.collect()).await?;
         for batch in adjustments.chunks(MAX_PAGE_ENTRY_COUNT as usize) {
             let files = batch.iter().map(|(file, adjustment)| (file.entry.clone(), *adjustment)).collect();
-            let quarantine_name = String::from_utf8(self.call_metadata(&AdjustRestoredFiles { files }).await?)?;
-            batch.iter().for_each(|(file, adjustment)| report.add_file(file, *adjustment, &quarantine_name));
+            self.call_metadata(&AdjustRestoredFiles { files }).await?;
         }
-        report.omitted_paths.sort();
-        Ok(report)
-    }
-}
-
-impl MissingDataReport {
-    fn add_file(&mut self, file: &ListedFile, adjustment: FileAdjustment, quarantine_name: &str) {
-        let path = String::from_utf8_lossy(&file.path).into_owned();
-        match adjustment {
-            FileAdjustment::Remove => self.omitted_paths.push(path),
-            FileAdjustment::LimitSize(size) => self.shortened_sizes.extend((size < file.size).then_some((path, size))),
-            FileAdjustment::Quarantine => {
-                self.quarantine_paths.insert(path, format!("/{quarantine_name}/{}", file.inode_id.0));
-            }
-        }
+        Ok(())
     }
 }
 
@@ -117,12 +120,20 @@ impl StoredData {
             discarded_ranges.iter().filter_map(|(group, range)| self.find_first_offset(layout, *group, range));
         let missing_offset = discarded_offsets.chain(self.find_deleted_offset(backup_groups, layout, size)).min();
         match missing_offset.filter(|offset| *offset < size) {
+            None if self.is_unwritten(layout, size) => Some(FileAdjustment::RenewDataId),
             // The servers' end offset of shared writes can also exceed the size if the data there was discarded.
             None => (data_end_offset > size || missing_offset.is_some()).then_some(FileAdjustment::LimitSize(size)),
             Some(offset) if data_end_offset > offset => Some(FileAdjustment::Quarantine),
-            Some(0) => Some(FileAdjustment::Remove),
+            Some(0) => Some(FileAdjustment::Omit),
             Some(offset) => Some(FileAdjustment::LimitSize(offset)),
         }
+    }
+
+    /// Returns whether no copy has anything of the file, and all of it reads as zeros.
+    fn is_unwritten(&self, layout: Layout, size: u64) -> bool {
+        let has_loss = |group| self.lost_groups.contains(&group) || self.discarded_groups.contains(&group);
+        !self.data_end_offsets.contains_key(&layout.data_id)
+            && !count_stripes_by_group(layout, size, self.group_count).any(|(group, _)| has_loss(group))
     }
 
     /// Returns the first offset below `size` whose group has deleted the file.
@@ -200,7 +211,7 @@ mod tests {
         assert_eq!(select_adjustment(&[0, 1, 2], only_first), Some(FileAdjustment::LimitSize(STRIPE_BYTES)));
         let one_copy_deleted = [first, [None, second[0].clone()], third];
         assert_eq!(select_adjustment(&[0, 2], one_copy_deleted), Some(FileAdjustment::Quarantine));
-        assert_eq!(select_adjustment(&[2], [absent.clone(), absent.clone(), absent]), Some(FileAdjustment::Remove));
+        assert_eq!(select_adjustment(&[2], [absent.clone(), absent.clone(), absent]), Some(FileAdjustment::Omit));
     }
 
     #[test]

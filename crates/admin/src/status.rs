@@ -8,6 +8,7 @@ use epochfs_protocol::admin::{
 };
 use epochfs_protocol::map::{Capacity, ServerStatistics};
 use epochfs_protocol::metadata::ClientStatus;
+use epochfs_protocol::metadata::{CheckNamespace, MetadataError};
 use serde::Serialize;
 
 use crate::client_view::{ClientView, select_busiest_clients};
@@ -102,6 +103,14 @@ impl AdminClient {
                 let diagnoses = diagnose_connectivity(&connectivity, &status, &clients, &metadata_members);
                 diagnoses.into_iter().for_each(|diagnosis| view.add_diagnosis(diagnosis));
                 view.add_members(metadata_members);
+                // Without servers, the leader cannot decide.
+                if !status.servers.is_empty() {
+                    metadata_client
+                        .diagnose_namespace()
+                        .await
+                        .into_iter()
+                        .for_each(|diagnosis| view.add_diagnosis(diagnosis));
+                }
                 view.client_count = Some(clients.len());
                 view.busiest_clients = select_busiest_clients(&clients);
                 diagnose_clients(&clients).into_iter().for_each(|diagnosis| view.add_diagnosis(diagnosis));
@@ -113,6 +122,18 @@ impl AdminClient {
             }
         }
         Ok(view)
+    }
+
+    async fn diagnose_namespace(&self) -> Option<Diagnosis> {
+        if self.is_leader_older(Service::Metadata, epochfs_types::FeatureVersion::V3).await.ok()? {
+            return None;
+        }
+        let Ok(Err(MetadataError::Invalid(remedy))) = self.call_service(Service::Metadata, &CheckNamespace).await
+        else {
+            return None;
+        };
+        let (message, remedy) = ("No client can use the namespace:".to_owned(), format!("{remedy}."));
+        Some(Diagnosis { kind: DiagnosisKind::RestoreAwaited, server_names: Vec::new(), message, remedy })
     }
 }
 

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use epochfs_map::ClusterMap;
 use epochfs_protocol::admin::ListDamagedGroups;
 use epochfs_protocol::storage::{GroupSurvey, SurveyGroups};
 use epochfs_types::{DataId, GroupIndex, Version};
@@ -42,6 +43,17 @@ pub(crate) struct BackupSurvey {
 }
 
 impl AdminClient {
+    /// Returns the map, unless it is that of an emptied map service, to which all data seems deleted.
+    pub(crate) async fn get_configured_map(&self) -> Result<ClusterMap> {
+        let map = self.get_map().await?;
+        ensure!(
+            map.is_in_use(),
+            "no group of the map has servers. If the map service was emptied, run `epochfs restore map` first; in a new \
+             cluster, run `epochfs server add`"
+        );
+        Ok(map)
+    }
+
     /// Calls `add_group` with the complete copies of each group. Returns the groups that have lost all copies instead.
     ///
     /// `get_version` returns a group's value for [`SurveyGroups::groups`]. `on_batch` runs before each batch of groups.
@@ -54,7 +66,7 @@ impl AdminClient {
         let damaged_groups = self.call_service(Service::Map, &ListDamagedGroups).await?.into_iter();
         let lost_groups: BTreeSet<_> =
             damaged_groups.filter(|row| row.down_server_names.is_empty()).map(|row| row.group).collect();
-        let mut map = self.get_map().await?;
+        let mut map = self.get_configured_map().await?;
         let groups =
             map.iter_groups().filter(|(group, row)| row.configuration.is_some() && !lost_groups.contains(group));
         let build_request = |fence, groups: Vec<GroupIndex>| SurveyGroups {

@@ -25,37 +25,85 @@ pub struct UpgradeStatus {
     pub outdated_names: Vec<String>,
     /// The nodes that did not answer. If they are outdated, they cannot return after the version is raised.
     pub unreachable_names: Vec<String>,
+    /// Those of `unreachable_names` that the cluster can reach.
+    #[serde(skip)]
+    running_names: Vec<String>,
 }
 
 impl AdminClient {
+    /// Returns the highest feature version that the node supports, if it answers.
+    async fn fetch_node_version(&self, address: &str) -> Option<FeatureVersion> {
+        let channel = self.endpoint.new_isolated().get_channel(address, 0);
+        tokio::time::timeout(CONNECT_TIMEOUT, channel.negotiate_version()).await.ok()
+    }
+
+    /// Returns whether the leader of `service` is known to run a release that lacks `version`.
+    ///
+    /// Such a leader does not answer a later method, and its followers keep redirecting to it.
+    pub async fn is_leader_older(&self, service: Service, version: FeatureVersion) -> Result<bool> {
+        let leader = self.list_members(service).await?.into_iter().find(|member| member.role == "leader");
+        let Some(leader) = leader else { return Ok(false) };
+        Ok(self.fetch_node_version(&leader.address).await.is_some_and(|supported| supported < version))
+    }
+
+    /// Returns an error if a node that takes part in a namespace restore runs a release that cannot.
+    pub(crate) async fn check_restore_releases(&self) -> Result<()> {
+        ensure!(
+            !self.is_leader_older(Service::Map, FeatureVersion::V3).await?,
+            "the map service's leader runs an earlier release; restart its members with this one"
+        );
+        for member in self.list_members(Service::Metadata).await? {
+            ensure!(
+                self.fetch_node_version(&member.address).await.is_none_or(|version| version >= FeatureVersion::V3),
+                "{} runs an earlier release; start every metadata member with this one",
+                member.name
+            );
+        }
+        Ok(())
+    }
+
     /// Connects to every node to learn its version, and asks the metadata service for those of the clients.
     pub async fn get_upgrade_status(&self) -> Result<UpgradeStatus> {
         let map = self.get_map().await?;
-        let mut nodes = Vec::from_iter(map.servers.into_values().map(|server| (server.name, server.address)));
+        let mut nodes = Vec::from_iter(
+            map.servers.into_values().map(|server| (server.name, server.address, server.down_since.is_none())),
+        );
         for service in [Service::Map, Service::Metadata] {
-            nodes.extend(self.list_members(service).await?.into_iter().map(|member| (member.name, member.address)));
+            nodes.extend(
+                self.list_members(service)
+                    .await?
+                    .into_iter()
+                    .map(|member| (member.name, member.address, member.is_reachable)),
+            );
         }
-        let endpoint = self.endpoint.new_isolated();
-        let versions = join_all(nodes.iter().map(async |(_, address)| {
-            tokio::time::timeout(CONNECT_TIMEOUT, endpoint.get_channel(address, 0).negotiate_version()).await
-        }))
-        .await;
+        let versions = join_all(nodes.iter().map(|(_, address, _)| self.fetch_node_version(address))).await;
         let mut status = UpgradeStatus {
             feature_version: map.feature_version as u16,
             latest_feature_version: FeatureVersion::LATEST as u16,
             outdated_names: Vec::new(),
             unreachable_names: Vec::new(),
+            running_names: Vec::new(),
         };
-        for ((name, _), version) in nodes.into_iter().zip(versions) {
+        for ((name, _, is_running), version) in nodes.into_iter().zip(versions) {
             match version {
-                Ok(FeatureVersion::LATEST) => {}
-                Ok(_) => status.outdated_names.push(name),
-                Err(_) => status.unreachable_names.push(name),
+                Some(FeatureVersion::LATEST) => {}
+                Some(_) => status.outdated_names.push(name),
+                None => {
+                    status.running_names.extend(is_running.then(|| name.clone()));
+                    status.unreachable_names.push(name);
+                }
             }
         }
         let clients = self.list_clients().await?.into_iter();
         let outdated_clients = clients.filter(|client| client.supported_version < FeatureVersion::LATEST);
         status.outdated_names.extend(outdated_clients.map(|client| client.client_name));
+        // An evicted client has no session until its next call. Its connection has no name, and may be a listed one's.
+        if status.outdated_names.is_empty() {
+            let member_names = self.list_members_with_outdated_clients().await.into_iter();
+            status
+                .outdated_names
+                .extend(member_names.map(|name| format!("an evicted client that is connected to {name}")));
+        }
         Ok(status)
     }
 
@@ -70,6 +118,12 @@ impl AdminClient {
             names.len(),
             FeatureVersion::LATEST,
             &names[..names.len().min(MAX_LISTED_NAME_COUNT)]
+        );
+        ensure!(
+            status.running_names.is_empty(),
+            "{:?} are running, but this machine cannot connect to them to learn their release. Repair the network path, \
+             or run this command on another machine",
+            status.running_names
         );
         // The metadata service goes first, because it repeats the check of the clients.
         self.call_metadata(&RaiseMetadataVersion(FeatureVersion::LATEST)).await?;

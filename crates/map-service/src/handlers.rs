@@ -33,6 +33,7 @@ pub const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
 impl Service {
     pub fn add_handlers(self: &Arc<Self>, router: &mut Router) {
         self.add_credential_handlers(router);
+        self.add_namespace_handlers(router);
         self.add_method(router, Self::watch_map);
         self.add_method(router, Self::activate_proposals);
         self.add_method(router, Self::report_complete);

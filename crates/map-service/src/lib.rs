@@ -22,6 +22,7 @@ mod handlers;
 mod identity;
 mod leader;
 mod metrics;
+mod namespace;
 mod offers;
 mod progress;
 mod replica;

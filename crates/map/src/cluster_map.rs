@@ -133,6 +133,9 @@ pub struct ClusterMap {
     /// The messages, records and leases that the cluster may use. It never decreases.
     #[serde(with = "epochfs_types::since_v2")]
     pub feature_version: FeatureVersion,
+    /// Identifies the namespace whose files the servers store. No other one admits clients or deletes data.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub namespace_id: Option<u64>,
 }
 
 /// The parts of a [`ClusterMap`] that changed after `base_revision`.
@@ -163,6 +166,9 @@ pub struct MapDelta {
     /// The messages, records and leases that the cluster may use. It never decreases.
     #[serde(with = "epochfs_types::since_v2")]
     pub feature_version: FeatureVersion,
+    /// Identifies the namespace whose files the servers store. No other one admits clients or deletes data.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub namespace_id: Option<u64>,
 }
 
 impl ClusterMap {
@@ -204,6 +210,7 @@ impl ClusterMap {
             migration: self.migration.clone(),
             coding: self.coding,
             feature_version: self.feature_version,
+            namespace_id: self.namespace_id,
         }
     }
 
@@ -214,6 +221,7 @@ impl ClusterMap {
         }
         (self.revision, self.epoch, self.migration) = (delta.revision, delta.epoch, delta.migration);
         (self.feature_version, self.coding) = (delta.feature_version, delta.coding);
+        self.namespace_id = delta.namespace_id;
         self.groups.resize(delta.group_count as usize, Group::default());
         for (index, group) in delta.groups {
             self.groups[index.to_usize()] = group;

@@ -12,6 +12,7 @@
 
 mod leader;
 mod metrics;
+mod namespace_record;
 mod options;
 mod replica;
 mod request_threads;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use epochfs_protocol::metadata::*;
 use epochfs_protocol::reclamation::{FindDeletedData, GetDeletions};
-use epochfs_protocol::{LeaderResponse, Method};
+use epochfs_protocol::{LeaderResponse, Method, Role};
 use epochfs_runtime::expect_more_events;
 use epochfs_transport::{Request, Responder, Router};
 use epochfs_types::SessionId;
@@ -189,12 +189,25 @@ impl Routes<'_> {
         self.add_method("release_unreferenced_data", |leader, _: ReleaseUnreferencedData| async move {
             leader.release_unreferenced_data().await
         });
+        self.add_method("write_restore_report", |leader, request: WriteRestoreReport| async move {
+            leader.write_restore_report(request).await
+        });
+        self.add_method("read_restore_report", |leader, request: ReadRestoreReport| async move {
+            leader.query_state(|state| state.read_restore_report(request.min_page_id)).await
+        });
+        self.add_method("restore_empty_namespace", |leader, _: RestoreEmptyNamespace| async move {
+            leader.restore_empty_namespace().await
+        });
+        self.add_method("check_namespace", |leader, _: CheckNamespace| async move { leader.check_namespace().await });
     }
 
     /// Most mutations wait for nothing but their commit. The proposer answers those, which saves a task and a timer.
     fn add_mutate_method(&mut self) {
         self.add_handler("mutate", |request: Mutate, reply| {
             let (leader, session_id) = (reply.leader.clone(), request.session_id);
+            if let Err(error) = leader.check_not_suspended() {
+                return reply.send(Ok(Err(error)));
+            }
             let on_result = move |reply: Reply<Mutate>, result| match result {
                 Ok(Applied::Complete(outcome)) => reply.send(Ok(Ok(outcome))),
                 Err(error) => reply.send(Ok(Err(error))),
@@ -208,13 +221,24 @@ impl Routes<'_> {
     }
 
     /// Adds a method that answers `Pending` if `handler` takes longer than [`MAX_WAIT`].
+    ///
+    /// A client's request is refused unless the namespace is the cluster's: a missing file would be a wrong answer.
     fn add_method<M, T, F>(&mut self, name: &'static str, handler: impl Fn(Arc<Leader>, M) -> F + Send + Sync + 'static)
     where
         M: Method<Response = MetadataResponse<T>>,
         T: Send + 'static,
         F: Future<Output = RequestResult<T>> + Send + 'static,
     {
-        self.add_leader_method(name, move |leader, request: M| limit_wait(handler(leader, request)));
+        let needs_namespace = M::ROLE == Role::Client && ![GetStatistics::ID, CloseSession::ID].contains(&M::ID);
+        self.add_leader_method(name, move |leader, request: M| {
+            let handling = handler(leader.clone(), request);
+            limit_wait(async move {
+                if needs_namespace {
+                    leader.check_namespace().await?;
+                }
+                handling.await
+            })
+        });
     }
 
     /// Adds a method whose `handler` bounds its own duration.

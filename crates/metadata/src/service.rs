@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::leader::Leader;
 use crate::metrics::{Metrics, register_state_metrics};
+use crate::namespace_record::RecordFollower;
 use crate::replica::Replica;
 use crate::request_threads::RequestThreads;
 use crate::{Options, routes};
@@ -46,6 +47,7 @@ pub struct Service {
     pub proposer_executor: Arc<Executor>,
     pub workers: Workers,
     pub map_service: ServiceClient,
+    pub record_follower: Arc<RecordFollower>,
     pub storage: StorageClient,
     pub metrics: Metrics,
     /// Present while the member leads.
@@ -70,8 +72,13 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let request_threads = RequestThreads::start(options.raft.busy_poll);
     let proposer_executor = request_threads.get_first_executor();
     router.set_default_executor(move |role| (role != Role::Server).then(|| request_threads.choose_executor()));
-    let raft_options =
-        epochfs_raft::Options { request_executor: Some(proposer_executor.clone()), ..options.raft.clone() };
+    let map_service = ServiceClient::new(endpoint.clone(), options.map_addresses.clone());
+    let record_follower = Arc::new(RecordFollower::new(map_service.clone(), replica.clone()));
+    let raft_options = epochfs_raft::Options {
+        request_executor: Some(proposer_executor.clone()),
+        witness: Some(record_follower.clone()),
+        ..options.raft.clone()
+    };
     let raft = RaftNode::start(raft_options, replica.clone(), disk, &endpoint, &mut router).await?;
     raft.register_metrics(&mut registry.lock());
     register_state_metrics(&replica, &mut registry.lock());
@@ -80,7 +87,8 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         raft,
         proposer_executor,
         workers: Workers::get_current(),
-        map_service: ServiceClient::new(endpoint.clone(), options.map_addresses.clone()),
+        record_follower,
+        map_service,
         storage: StorageClient::new(endpoint.clone(), options.map_addresses.clone()),
         metrics: Metrics::register(&mut registry.lock()),
         leader: RwLock::default(),
@@ -96,6 +104,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         error = service.raft.run_until_failed() => Err(error.into()),
         Some(error) = fatal_error_receiver.recv() => Err(error),
         result = refresh_capacity(&service) => result,
+        never = service.record_follower.refresh_record() => match never {},
         never = follow_feature_version(&replica, &endpoint) => match never {},
         never = follow_leadership(&service) => match never {},
     }

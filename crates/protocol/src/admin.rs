@@ -216,6 +216,8 @@ pub enum DiagnosisKind {
     FragmentsMissing,
     /// Some groups have not reported on their coded data since the last failure or restart.
     CodedDataUnconfirmed,
+    /// The metadata service waits for a restore of the namespace. `epochfs status` adds this kind.
+    RestoreAwaited,
 }
 
 impl DiagnosisKind {
@@ -237,6 +239,7 @@ impl DiagnosisKind {
             | Self::MigrationPaused
             | Self::MigrationStalled
             | Self::ServerStandby
+            | Self::RestoreAwaited
             | Self::ClientSilent => Health::Ok,
         }
     }

@@ -13,6 +13,7 @@
 //! | 600 to 699 | [`reclamation`]: storage servers to the metadata service |
 //! | 700 to 799 | [`raft`]: operators to either service; from 750, the members of a service to each other |
 //! | 180 to 189, 280 to 289, 380 to 389, 480 to 489 | [`coding`]: the same parties, about coded extents |
+//! | 350 to 359 | [`namespace`]: the metadata service and operators to the map service |
 //! | 10,100 to 10,199 | [`relay`]: the methods from 100 to 199, through another storage server |
 
 pub mod admin;
@@ -22,6 +23,7 @@ pub mod map;
 pub mod map_offer;
 pub mod metadata;
 mod method;
+pub mod namespace;
 pub mod peer;
 pub mod raft;
 pub mod reclamation;

@@ -127,6 +127,10 @@ crate::define_methods! {
     555, Administrator: ReleaseUnreferencedData => MetadataResponse<()>;
     556, Administrator: AdjustRestoredFiles => MetadataResponse<Name>;
     557, Administrator: PrepareDataLoss => MetadataResponse<epochfs_map::ExistingFiles>;
+    590, Administrator: WriteRestoreReport => MetadataResponse<()>;
+    591, Administrator: ReadRestoreReport => MetadataResponse<Option<RestoreReportPage>>;
+    592, Administrator: RestoreEmptyNamespace => MetadataResponse<()>;
+    593, Administrator: CheckNamespace => MetadataResponse<()>;
     575, Administrator: RaiseMetadataVersion => MetadataResponse<()>;
     560, Client: AnnounceChanges => MetadataResponse<()>;
     561, Client: WatchFile => MetadataResponse<StableSize>;

@@ -30,6 +30,23 @@ pub struct MemberState {
     pub awaited_names: BTreeSet<String>,
     /// While the member is full, the free space that its file system lacks.
     pub missing_bytes: Option<u64>,
+    /// Whether only the members of `awaited_names` have a change that is known to be committed.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub is_behind_witness: bool,
+    /// Its open connections of clients that do not support the latest feature version.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub outdated_connection_count: u64,
+}
+
+/// Identifies a log entry. A log that ends at or after a committed entry's position contains that entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The term of the leader that has created the entry.
+    pub term: u64,
+    /// That leader's member ID.
+    pub leader_id: u64,
+    /// The entry's index.
+    pub index: u64,
 }
 
 /// Makes one member stop waiting for other members. They remain members, but entries that only they have are lost.

@@ -16,14 +16,20 @@ pub(crate) struct AwaitedMembers {
     pub names: BTreeMap<MemberId, String>,
     /// The operator has accepted the loss of what only these members have. A restart forgets that.
     skipped_ids: BTreeSet<MemberId>,
+    /// Whether the witness has proved that only these members have a committed entry. They cannot be skipped then.
+    is_behind_witness: bool,
     /// The term in which this member continues without `skipped_ids`.
     pub continuation_term: Option<u64>,
 }
 
 impl AwaitedMembers {
     /// Replaces the awaited members with those of `survey`, and returns whether this member must keep waiting.
-    pub fn update_members(&mut self, survey: &Survey) -> bool {
-        let awaited_ids = &survey.list_awaited_members() - &self.skipped_ids;
+    pub fn update_members(&mut self, survey: &Survey, is_behind_witness: bool) -> bool {
+        self.is_behind_witness = is_behind_witness;
+        let awaited_ids = match is_behind_witness {
+            true => survey.list_decisive_members(),
+            false => &survey.list_awaited_members() - &self.skipped_ids,
+        };
         let nodes = survey.get_membership().nodes().filter(|(id, _)| awaited_ids.contains(id));
         let names: BTreeMap<_, _> = nodes.map(|(&id, node)| (id, node.name.clone())).collect();
         if !names.is_empty() && names != self.names {
@@ -38,12 +44,15 @@ impl AwaitedMembers {
 impl Member {
     pub fn get_member_state(&self) -> MemberState {
         let membership = self.get_membership();
+        let awaited_members = self.awaited_members.lock();
         MemberState {
             name: self.options.name.clone(),
             is_leader: self.leadership.borrow().is_some(),
             member_names: membership.nodes().map(|(_, node)| (node.address.clone(), node.name.clone())).collect(),
-            awaited_names: self.awaited_members.lock().names.values().cloned().collect(),
+            awaited_names: awaited_members.names.values().cloned().collect(),
             missing_bytes: *self.space.missing_bytes.borrow(),
+            is_behind_witness: awaited_members.is_behind_witness && !awaited_members.names.is_empty(),
+            outdated_connection_count: self.endpoint.count_outdated_clients() as u64,
         }
     }
 

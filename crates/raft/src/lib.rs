@@ -38,7 +38,9 @@ mod state_store;
 mod storage_tests;
 mod survey;
 mod types;
+mod witness;
 
 pub use node::{MAX_COMMAND_BYTES, RaftError, RaftNode};
 pub use options::Options;
 pub use state_machine::{Changes, StateError, StateMachine, Table};
+pub use witness::Witness;

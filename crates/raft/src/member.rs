@@ -29,6 +29,7 @@ use crate::reserve::DiskWithReserve;
 use crate::snapshot::IncomingSnapshot;
 use crate::space::{ReportFull, SpaceState};
 use crate::types::{Raft, RaftMetrics, Snapshot, TypeConfig, Vote};
+use crate::witness::WitnessState;
 
 /// Least time between two checks of openraft's metrics, which change several times for each entry.
 pub(crate) const METRICS_INTERVAL: Duration = Duration::from_millis(2);
@@ -45,6 +46,7 @@ pub(crate) struct Member {
     /// See [`Description::has_shutdown_record`].
     pub has_shutdown_record: AtomicBool,
     pub awaited_members: Mutex<AwaitedMembers>,
+    pub witness_state: WitnessState,
     /// The reason why the member must stop.
     pub failure: watch::Sender<Option<String>>,
     /// The sender of the last Raft request. It may have joined after the end of this member's log.

@@ -142,7 +142,9 @@ impl<S: StateMachine> RaftNode<S> {
         let operation = async {
             let (responder, receiver) = ProgressResponder::complete_only();
             self.member.raft.write(Command(bytes.into())).with_leader(leader_id).responder(responder).await.ok()?;
-            receiver.await.ok()?.ok()?.data.value
+            let response = receiver.await.ok()?.ok()?;
+            self.member.record_exposed_commit(response.log_id).await;
+            response.data.value
         };
         let response = self.member.run_as_leader(term, operation).await?;
         Ok(*response.downcast().expect("the state machine returns its own response type"))
@@ -204,6 +206,7 @@ impl<S: StateMachine> RaftNode<S> {
                 error = store.run_transactions() => RaftError::Stopped(error.to_string()),
                 Err(error) = member.monitor_space(&store) => RaftError::Stopped(error.to_string()),
                 never = member.report_while_full() => match never {},
+                never = member.report_to_witness() => match never {},
                 Some(error) = wait_for_divergence => RaftError::Stopped(error),
                 () = member.options.shutdown_request.notified() => shut_down_member(&member).await,
             }
@@ -239,6 +242,7 @@ async fn start_member(
         raft: raft.map_err(|error| RaftError::Stopped(error.to_string()))?,
         has_shutdown_record: log.was_shut_down.into(),
         awaited_members: Default::default(),
+        witness_state: Default::default(),
         failure: watch::Sender::new(None),
         log,
         disk,

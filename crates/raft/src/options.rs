@@ -31,6 +31,8 @@ pub struct Options {
     pub request_executor: Option<Arc<Executor>>,
     /// After `notify_one`, the member records its position, and stops with [`crate::RaftError::ShutDown`].
     pub shutdown_request: Arc<Notify>,
+    /// Tells restarted members that a missing member has committed entries which they lack.
+    pub witness: Option<Arc<dyn crate::Witness>>,
 }
 
 impl Default for Options {
@@ -46,6 +48,7 @@ impl Default for Options {
             busy_poll: true,
             request_executor: None,
             shutdown_request: Arc::default(),
+            witness: None,
         }
     }
 }

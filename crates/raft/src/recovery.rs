@@ -3,7 +3,7 @@
 //! A member cannot tell from its directory whether that is old. After every restart it therefore surveys the other
 //! voters, adopts the highest vote among them, and treats the longest log among them as its own when it votes.
 //! The members that do not answer are fenced, see [`crate::fence`]. It waits for them if they may have the only
-//! current log, see [`crate::survey`].
+//! current log, see [`crate::survey`] and [`crate::witness`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -97,8 +97,9 @@ impl Member {
             self.awaited_members.lock().names.clear();
             return false;
         }
-        let must_wait = self.awaited_members.lock().update_members(survey);
-        !must_wait && self.adopt_highest_vote(survey).await
+        let is_behind_witness = self.is_behind_witness(survey).await;
+        let must_wait = self.awaited_members.lock().update_members(survey, is_behind_witness == Some(true));
+        !must_wait && is_behind_witness.is_some() && self.adopt_highest_vote(survey).await
     }
 
     fn require_log(&self, required_log_id: Option<LogId>) {

@@ -43,13 +43,22 @@ impl Survey {
     ///
     /// That is possible if the missing voters and those with an old directory can form a majority.
     pub fn list_awaited_members(&self) -> BTreeSet<MemberId> {
+        self.list_silent_voters(|description| self.is_verified(description))
+    }
+
+    /// Like [`Self::list_awaited_members`], but distrusts shutdown records, which a block-level snapshot preserves.
+    pub fn list_decisive_members(&self) -> BTreeSet<MemberId> {
+        self.list_silent_voters(|description| description.is_recovered)
+    }
+
+    fn list_silent_voters(&self, is_current: impl Fn(&Description) -> bool) -> BTreeSet<MemberId> {
         let (membership, missing_ids) = (self.get_membership(), self.list_missing_members());
         let is_silent =
             |id: &MemberId| membership.get_node(id).is_some_and(|node| self.silent_addresses.contains(&node.address));
         let mut awaited_ids = BTreeSet::new();
         for voters in membership.get_joint_config() {
             let (silent_ids, emptied_ids): (Vec<_>, Vec<_>) = (voters & &missing_ids).into_iter().partition(is_silent);
-            let unverified_count = self.iter_answers(voters).filter(|other| !self.is_verified(other)).count();
+            let unverified_count = self.iter_answers(voters).filter(|other| !is_current(other)).count();
             let max_old_count = unverified_count.min(MAX_DAMAGED_COUNT.saturating_sub(emptied_ids.len()));
             if silent_ids.len() + emptied_ids.len() + max_old_count > voters.len() / 2
                 && is_safeguard_enabled(Safeguard::MemberWait)

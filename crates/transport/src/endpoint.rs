@@ -32,6 +32,8 @@ pub(crate) struct Settings {
     hello: Hello,
     /// Peers that do not support this version are refused. Isolated endpoints share it.
     required_version: Arc<AtomicU16>,
+    /// Each incoming connection of a client that lacks the latest feature version holds a receiver.
+    pub outdated_clients: tokio::sync::watch::Sender<()>,
     /// Runs the outgoing connections. Without it, each runs on the runtime of its first call.
     pub executor: Option<Arc<Executor>>,
 }
@@ -67,6 +69,7 @@ impl Endpoint {
             revocations: Arc::default(),
             hello,
             required_version: Arc::default(),
+            outdated_clients: Default::default(),
             executor: None,
         };
         Self { settings: Arc::new(settings), channels: Arc::default() }
@@ -86,6 +89,11 @@ impl Endpoint {
     /// Refuses the peers that do not support the cluster's `version`, also on the connections that they have opened.
     pub fn require_feature_version(&self, version: FeatureVersion) {
         self.settings.required_version.store(version as u16, Relaxed);
+    }
+
+    /// Returns the number of open connections of clients that do not support the latest feature version.
+    pub fn count_outdated_clients(&self) -> usize {
+        self.settings.outdated_clients.receiver_count()
     }
 
     /// Closes the incoming and outgoing connections of the peers that hold one of `ids`, and refuses new ones.

@@ -174,6 +174,8 @@ impl Server {
             Box::pin(handshake::accept(stream, &self.settings.credentials, &hello, &self.settings.revocations));
         let (mut wire, role) = self.handshake_queue.run_handshake(handshake).await?;
         drop(handshake_permit);
+        let is_outdated_client = role == Role::Client && wire.writer.version < FeatureVersion::LATEST;
+        let _outdated_client_token = is_outdated_client.then(|| self.settings.outdated_clients.subscribe());
         let guard = CloseGuard(Arc::new(IncomingConnection {
             outbox: Outbox::default(),
             version: wire.writer.version,

@@ -1,6 +1,5 @@
 """`member continue-without` with two old disks loses a saved file. With CONTROL=1, the disks are current."""
 
-import pytest
 from harness.cluster import (
     get_mount_point,
     list_names,
@@ -18,7 +17,6 @@ from harness.files import read_file, write_file
 from harness.processes import call_with_timeout, poll_until
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_member_continuation_loses_files():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
     paths = [f"{get_mount_point(index)}/file" for index in range(2)]

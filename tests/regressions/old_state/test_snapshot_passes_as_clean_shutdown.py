@@ -4,7 +4,6 @@ import signal
 import subprocess
 import time
 
-import pytest
 from harness.cluster import (
     get_mount_point,
     list_names,
@@ -20,7 +19,6 @@ from harness.files import read_file, write_file
 from harness.processes import call_with_timeout
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_snapshot_passes_as_clean_shutdown():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
     paths = [f"{get_mount_point(index)}/file" for index in range(2)]

@@ -12,7 +12,6 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from harness.cluster import get_json, get_mount_point, mount_all, run_epochfs, start_cluster, unmount_all
 from harness.environment import BINARY, CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY, SetupError, log_message
 from harness.files import read_file, write_file
@@ -21,7 +20,6 @@ from harness.operations import reset_service, wait_for_command
 FILE_COUNT = 6000
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_interrupted_restore_omits_list():
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 256)
     mount, backup_path = get_mount_point(0), f"{STATE_DIRECTORY}/backup"

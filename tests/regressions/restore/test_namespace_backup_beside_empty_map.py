@@ -7,7 +7,6 @@ after `restore map`.
 import os
 import time
 
-import pytest
 from harness.cluster import (
     get_mount_point,
     mount_all,
@@ -22,7 +21,6 @@ from harness.files import read_file, write_file
 from harness.operations import reset_service
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_namespace_backup_beside_empty_map():
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 64)
     mount, map_path, backup_path = get_mount_point(0), f"{STATE_DIRECTORY}/map", f"{STATE_DIRECTORY}/namespace"

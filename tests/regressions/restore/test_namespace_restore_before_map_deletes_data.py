@@ -33,7 +33,6 @@ def get_stored_bytes():
     return sum(server["stored_bytes"] for server in get_status()["servers"])
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_namespace_restore_before_map_deletes_data():
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 256)
     mount, backup_directory = get_mount_point(0), STATE_DIRECTORY

@@ -25,7 +25,6 @@ from harness.operations import reset_service, upgrade_nodes
 
 
 @pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of release 0.1.0")
-@pytest.mark.xfail(reason="known issue")
 def test_namespace_restore_during_upgrade():
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 64, binary=OLD_BINARY)
     mount, backup_path = get_mount_point(0), f"{STATE_DIRECTORY}/backup"

@@ -8,7 +8,6 @@ yet reachable. With CONTROL=1, `restore release-data` runs only after the succes
 import random
 import time
 
-import pytest
 from harness.cluster import get_mount_point, mount_all, run_epochfs, show_epochfs, start_cluster, unmount_all
 from harness.environment import IS_CONTROL, MIB, STATE_DIRECTORY
 from harness.files import read_file, write_file
@@ -16,7 +15,6 @@ from harness.operations import reset_service
 from harness.processes import call_with_timeout
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_release_data_without_restore():
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 256)
     mount, backup_path = get_mount_point(0), f"{STATE_DIRECTORY}/backup"

@@ -9,7 +9,6 @@ import os
 import signal
 import time
 
-import pytest
 from harness.cluster import (
     get_json,
     get_mount_point,
@@ -29,7 +28,6 @@ BLOCK_BYTES = 64 * KIB
 STALE_NAMES = ["mount-1", "mount-2", "mount-3"]
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_restore_does_not_fence_old_sessions():
     start_cluster("--servers", 6, "--mounts", 4, "--groups", 256)
     mount, backup_path = get_mount_point(0), f"{STATE_DIRECTORY}/backup"

@@ -9,7 +9,6 @@ import os
 import random
 import time
 
-import pytest
 from harness.cluster import (
     get_health,
     get_mount_point,
@@ -27,7 +26,6 @@ from harness.files import read_file, write_file
 from harness.operations import reset_service
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_restore_revives_deleted_data():
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 64, "--stripe-size", "64KiB")
     mount, backup_path = get_mount_point(0), f"{STATE_DIRECTORY}/backup"

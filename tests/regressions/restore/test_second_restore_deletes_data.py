@@ -5,7 +5,6 @@ import random
 import signal
 import time
 
-import pytest
 from harness.cluster import get_mount_point, list_names, run_epochfs, start_cluster, start_nodes, stop_nodes
 from harness.environment import IS_CONTROL, KIB, STATE_DIRECTORY
 from harness.files import read_file, write_file
@@ -13,7 +12,6 @@ from harness.operations import restore_namespace
 from harness.processes import call_with_timeout
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_second_restore_deletes_data():
 
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 64)

@@ -8,7 +8,6 @@ first restore is omitted.
 
 import os
 
-import pytest
 from harness.cluster import get_health, get_mount_point, mount_all, run_epochfs, start_cluster, unmount_all
 from harness.environment import IS_CONTROL, MIB, STATE_DIRECTORY, log_message
 from harness.files import read_file, write_file
@@ -16,7 +15,6 @@ from harness.operations import restore_namespace
 from harness.processes import Worker
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_second_restore_repeats_ids():
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 256)
     mount, backup_path = get_mount_point(0), f"{STATE_DIRECTORY}/backup"

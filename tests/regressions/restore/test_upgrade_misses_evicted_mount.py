@@ -16,7 +16,6 @@ from harness.processes import Worker, wait_until
 
 
 @pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of release 0.1.0")
-@pytest.mark.xfail(reason="known issue")
 def test_upgrade_misses_evicted_mount():
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 64, "--session-timeout", "20s", binary=OLD_BINARY)
     mount = get_mount_point(0)

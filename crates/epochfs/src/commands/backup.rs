@@ -32,6 +32,8 @@ pub enum RestoreCommand {
         /// A file from `epochfs backup namespace`
         file: PathBuf,
     },
+    /// Give up all files of a lost namespace that has no backup, and start with an empty one
+    EmptyNamespace,
     /// Rebuild an empty map service from a backup and the running storage servers. Do not restart them first
     Map {
         /// A file from `epochfs backup map`
@@ -70,6 +72,10 @@ impl RestoreCommand {
                 let inode_count = client.call_metadata(&GetStatistics).await?.inode_count;
                 let result = json!({ "inode_count": inode_count, "missing_data": report });
                 global.print_result(&result, |_| format_restore_result(global, inode_count, &report))
+            }
+            Self::EmptyNamespace => {
+                client.restore_empty_namespace().await?;
+                global.print_result(&json!({}), |_| format_restore_result(global, 1, &MissingDataReport::default()))
             }
             Self::Map { file } => {
                 let epoch =

@@ -36,14 +36,17 @@ pub enum MemberCommand {
     },
     /// Let a restarted service continue without the members that `epochfs status` says it waits for
     ///
-    /// If a running member has an old copy of its disk, the latest changes are lost: saved files can vanish, and the
-    /// epoch can go backward. The named members keep their directories, and remain members.
+    /// If a running member has an old copy of its disk, the latest changes are lost. The command is refused if the
+    /// map service knows of such a change. The named members keep their directories, and remain members.
     ContinueWithout {
         #[arg(value_enum, ignore_case = true)]
         service: Service,
         /// The members' names
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
+        /// Continue although saved changes are known to be lost. The namespace then needs a backup and a restore
+        #[arg(long)]
+        accept_data_loss: bool,
     },
 }
 
@@ -56,12 +59,19 @@ impl MemberCommand {
                     tokio::try_join!(admin.list_members(Service::Map), admin.list_members(Service::Metadata))?;
                 return global.print_result(&[map, metadata].concat(), |members| format_members(members));
             }
-            Self::ContinueWithout { service, names } => {
+            Self::ContinueWithout { service, names, accept_data_loss } => {
                 print_message(format_args!(
                     "warning: this ends the {service} service's wait for missing members. {}",
                     service.describe_continuation_risk()
                 ));
-                let members = admin.continue_without_members(service, names.into_iter().collect()).await?;
+                let members =
+                    admin.continue_without_members(service, names.into_iter().collect(), accept_data_loss).await?;
+                if accept_data_loss
+                    && service == Service::Metadata
+                    && let Err(error) = admin.call_metadata(&epochfs_protocol::metadata::CheckNamespace).await
+                {
+                    print_message(format_args!("warning: {error:#}"));
+                }
                 return global.print_result(&members, |members| format_members(members));
             }
             Self::Add { service, address, replace } => {

@@ -26,7 +26,7 @@ impl UpgradeCommand {
 }
 
 fn format_status(status: &UpgradeStatus) -> String {
-    let UpgradeStatus { feature_version, latest_feature_version, outdated_names, unreachable_names } = status;
+    let UpgradeStatus { feature_version, latest_feature_version, outdated_names, unreachable_names, .. } = status;
     let mut lines =
         vec![format!("The cluster uses feature version {feature_version}; the latest is {latest_feature_version}.")];
     lines.extend(outdated_names.iter().map(|name| format!("runs an older release: {}", escape_text(name))));

@@ -12,6 +12,7 @@ mod corruption;
 mod credentials;
 mod data_loss;
 mod members;
+mod namespace;
 mod reconciliation;
 mod redundancy;
 mod registration;
@@ -42,6 +43,7 @@ use serde::{Deserialize, Serialize};
 use crate::coded_reports::CodedSummary;
 use change::Change;
 pub use credentials::CredentialOperation;
+pub use namespace::NamespaceOperation;
 use redundancy::CopyHistory;
 pub use registration::validate_labels;
 pub use restore::Restoration;
@@ -89,6 +91,7 @@ pub enum Operation {
     },
     EndSessions(EndSessions),
     ChangeCredentials(CredentialOperation),
+    ChangeNamespace(NamespaceOperation),
     ChangeServers(Vec<(String, ServerChange)>, Box<CodedSummary>),
     SetMigration(SetMigration),
     SetCoding(SetCoding),
@@ -254,6 +257,9 @@ pub struct MapState {
     /// `None` if coding has never been on. Nothing then waits for reports.
     #[serde(with = "epochfs_types::since_v2")]
     pub holder_epoch: Option<Epoch>,
+    /// An entry that the metadata service has committed while some of its members lagged.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub namespace_position: Option<epochfs_protocol::raft::LogPosition>,
 }
 
 impl MapState {
@@ -283,6 +289,7 @@ impl MapState {
                 completions.iter().for_each(|report| self.record_completions(report, &mut change));
             }
             Operation::ChangeCredentials(operation) => self.change_credentials(operation, &mut change),
+            Operation::ChangeNamespace(operation) => self.change_namespace(operation, &mut change),
             Operation::EndSessions(request) => self.end_sessions(&request, &mut change),
             Operation::ChangeServers(changes, coded) => {
                 return Outcome::ServersChanged(self.change_servers(&changes, &coded, change));

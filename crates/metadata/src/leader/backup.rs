@@ -5,16 +5,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    AdjustRestoredFiles, BackupPart, MAX_BACKUP_PART_BYTES, MAX_NAME_BYTES, MAX_PAGE_ENTRY_COUNT, MetadataError, Name,
-    ReadBackup, RestoreBackup,
+    AdjustRestoredFiles, BackupPart, FileAdjustment, MAX_BACKUP_PART_BYTES, MAX_NAME_BYTES, MAX_PAGE_ENTRY_COUNT,
+    MetadataError, Name, ReadBackup, RestoreBackup, WriteRestoreReport,
 };
-use epochfs_runtime::run_blocking;
+use epochfs_protocol::namespace::{FenceNamespace, GetNamespaceRecord};
+use epochfs_runtime::{get_random_u64, run_blocking};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Leader, RequestResult};
 use crate::rows::Rows;
-use crate::state::{BackupReader, Change, Part, StateResult};
+use crate::state::{BackupReader, Change, NameHash, Part, StateResult};
 
 /// An open backup keeps the database from reusing pages, so an abandoned one must end.
 const BACKUP_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -46,6 +47,10 @@ impl OpenBackup {
 impl Leader {
     pub async fn read_backup(self: Arc<Self>, request: ReadBackup) -> RequestResult<BackupPart> {
         self.confirm_leadership().await?;
+        // The backup of an emptied service would replace a good one.
+        if self.get_identity().is_unused {
+            self.check_namespace().await?;
+        }
         let (leader, request_time) = (self.clone(), Instant::now());
         let part = self.convert_result(run_blocking(move || leader.read_backup_part(request, request_time)).await)?;
         Ok(BackupPart { bytes: part.encode(self.get_feature_version()), is_last: part.is_last() })
@@ -78,13 +83,63 @@ impl Leader {
             let message = format!("a backup part has {} bytes; the limit is {MAX_BACKUP_PART_BYTES}", bytes.len());
             return Err(MetadataError::Invalid(message).into());
         }
-        self.propose(Change::RestorePart(Box::new(Part::decode(&bytes)?)), bytes.len()).await?;
+        match Part::decode(&bytes)? {
+            part if part.is_first() => self.start_restore(part).await?,
+            part => drop(self.propose(Change::RestorePart(Box::new(part)), bytes.len()).await?),
+        }
         self.query_state(|state| Ok(state.is_restoring())).await
+    }
+
+    pub async fn restore_empty_namespace(&self) -> RequestResult<()> {
+        let [first_part, last_part] = Part::create_empty_backup(NameHash::new(get_random_u64()));
+        self.start_restore(first_part).await?;
+        self.propose_small(Change::RestorePart(Box::new(last_part))).await.map(drop)
+    }
+
+    /// Applies the first part, and has the storage servers refuse every earlier session. It can be repeated.
+    ///
+    /// The fence follows the part, because a restore that the state refuses must not evict anyone.
+    async fn start_restore(&self, part: Part) -> RequestResult<()> {
+        let record = self.request_record(&GetNamespaceRecord).await?;
+        if !record.has_servers {
+            let message = "the map service has no storage servers; run `epochfs restore map` first";
+            return Err(MetadataError::Invalid(message.to_owned()).into());
+        }
+        if self.get_identity().is_unused {
+            self.adopt_feature_version(&record).await?;
+        }
+        let last_ended_session_id = record.last_ended_session_id;
+        self.propose_small(Change::StartRestore { part: Box::new(part), last_ended_session_id }).await?;
+        // No session opens during a restore, so every repetition has the same identity.
+        if let Some(identity) = self.read_state(|state| Ok(state.is_restoring().then(|| state.get_identity())))? {
+            let record = self.request_record(&FenceNamespace(identity)).await?;
+            if !record.has_servers {
+                return Err(MetadataError::Pending.into());
+            }
+            if record.excludes(&identity) {
+                let message = "a later restore has replaced this one; empty the metadata members, and restore again";
+                return Err(MetadataError::Invalid(message.to_owned()).into());
+            }
+            self.propose_small(Change::RaiseEvictionEpoch(record.epoch)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn write_restore_report(
+        &self,
+        WriteRestoreReport { page_id, paths }: WriteRestoreReport,
+    ) -> RequestResult<()> {
+        let size_bytes = postcard::to_vec(&paths).map_or(usize::MAX, |bytes| bytes.len());
+        if size_bytes > MAX_BACKUP_PART_BYTES {
+            let message = format!("a report page has {size_bytes} bytes; the limit is {MAX_BACKUP_PART_BYTES}");
+            return Err(MetadataError::Invalid(message).into());
+        }
+        self.propose(Change::WriteRestoreReport { page_id, paths }, size_bytes + 16).await.map(drop)
     }
 
     pub async fn adjust_restored_files(
         &self,
-        AdjustRestoredFiles { files }: AdjustRestoredFiles,
+        AdjustRestoredFiles { mut files }: AdjustRestoredFiles,
     ) -> RequestResult<Name> {
         if files.len() > MAX_PAGE_ENTRY_COUNT as usize {
             let message = format!("the request has {} files; the limit is {MAX_PAGE_ENTRY_COUNT}", files.len());
@@ -93,12 +148,22 @@ impl Leader {
         if files.iter().any(|(entry, _)| entry.name.len() > MAX_NAME_BYTES) {
             return Err(MetadataError::NameTooLong.into());
         }
+        for (_, adjustment) in files.iter_mut().filter(|(_, adjustment)| *adjustment == FileAdjustment::Remove) {
+            *adjustment = FileAdjustment::Omit;
+        }
         let size_bytes = files.len() * 2 * MAX_NAME_BYTES;
         self.propose(Change::AdjustRestoredFiles(files), size_bytes).await?;
         self.read_state(|state| Ok(state.get_quarantine_name()))
     }
 
     pub async fn release_unreferenced_data(&self) -> RequestResult<()> {
+        if !self.query_state(|state| Ok(state.has_finished_restore())).await? {
+            let message = "no restore has finished in this metadata service, and without one the servers would delete \
+                           the contents of every lost file; run `epochfs restore namespace` first";
+            return Err(MetadataError::Invalid(message.to_owned()).into());
+        }
+        self.request_record(&GetNamespaceRecord).await?;
+        self.check_namespace().await?;
         self.propose_small(Change::ReleaseUnreferencedData).await.map(drop)
     }
 }

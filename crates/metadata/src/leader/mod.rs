@@ -7,6 +7,7 @@ mod awaited_reports;
 mod backup;
 mod data_loss;
 mod directory_leases;
+mod identity;
 mod invalidations;
 mod lease_table;
 mod links;
@@ -24,13 +25,13 @@ mod topics;
 mod upgrade;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use backup::OpenBackup;
 pub use directory_leases::LeaseScope;
 use epochfs_protocol::NotLeader;
 use epochfs_protocol::metadata::{MetadataError, Timestamp};
 use epochfs_runtime::get_random_u64;
-use epochfs_types::FeatureVersion;
 use links::LinkReports;
 pub use notifier::Notifier;
 use proposer::Proposal;
@@ -72,6 +73,8 @@ pub struct Leader {
     claim_tables: ClaimTables,
     upgraded_sessions: upgrade::UpgradedSessions,
     link_reports: LinkReports,
+    /// Is set until this leader has found that its namespace is not replaced.
+    is_suspended: AtomicBool,
     /// Its sender is dropped when the leadership ends.
     stop_signal: watch::Receiver<()>,
 }
@@ -103,6 +106,7 @@ impl Leader {
             claim_tables,
             upgraded_sessions: Default::default(),
             link_reports: LinkReports::default(),
+            is_suspended: AtomicBool::new(true),
             stop_signal,
         });
         let proposer = service.proposer_executor.spawn_owned(leader.clone().run_proposer(proposal_receiver));
@@ -120,15 +124,21 @@ impl Leader {
             max_inode_count: options.max_inode_count,
             max_deletion_count: options.max_deletion_count,
         };
-        if !self.read_state(|state| Ok(state.is_formatted()))? {
-            self.propose_small(Change::RaiseFeatureVersion(FeatureVersion::LATEST)).await?;
-        }
         self.propose_small(Change::Configure { settings, name_hash: NameHash::new(get_random_u64()) }).await?;
         self.load_range_holders()?;
         self.load_removable_files()?;
         let _publication = Publication(&self.service);
         *self.service.leader.write() = Some(self.clone());
         tracing::info!(term = self.term, "serving as the metadata leader");
+        self.wait_while_replaced().await;
+        tokio::select! {
+            biased;
+            () = self.wait_for_replacement() => Ok(()),
+            result = self.run_tasks() => result,
+        }
+    }
+
+    async fn run_tasks(self: &Arc<Self>) -> RequestResult<()> {
         futures::try_join!(
             self.run_timeouts(),
             self.report_ended_sessions(),

@@ -49,6 +49,7 @@ impl Leader {
         let start_time = Instant::now();
         // Any later leader starts its timeouts after this confirmation, and so after the client sent the request.
         self.confirm_leadership().await?;
+        self.check_not_suspended()?;
         let session_timeout = self.notifier.renew_session(session_id, cursor, rates)?;
         self.record_supported_version(session_id, supported_version);
         let topics = [Topic::Notifications(session_id)];

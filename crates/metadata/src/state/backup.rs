@@ -4,7 +4,7 @@
 
 use epochfs_protocol::metadata::{InodeId, MetadataError, Name};
 use epochfs_raft::StateError;
-use epochfs_types::{FeatureVersion, Generation};
+use epochfs_types::{FeatureVersion, Generation, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::attributes::{ExtendedAttributes, load_extended_attributes};
@@ -16,6 +16,10 @@ use crate::rows::{Key, Rows};
 
 /// The first byte of each part.
 const BACKUP_FORMAT_VERSION: u8 = 1;
+
+/// The IDs that a restore skips. It exceeds what a lost namespace can have issued after its backup or its last ended
+/// session, including the margins of the restores of earlier releases, which the map does not record.
+const RESTORE_ID_MARGIN: u64 = 1 << 44;
 
 const MAX_PART_ROW_COUNT: usize = 2048;
 
@@ -61,6 +65,19 @@ impl Part {
             ),
         };
         Err(MetadataError::Invalid(message))
+    }
+
+    /// Returns the parts of a backup without files. All such backups have one ID, so that their restore can be repeated.
+    pub fn create_empty_backup(name_hash: NameHash) -> [Self; 2] {
+        [(0, Content::Start { name_hash, last_id: 0 }), (1, Content::End)].map(|(index, content)| Self {
+            backup_id: 0,
+            index,
+            content,
+        })
+    }
+
+    pub fn is_first(&self) -> bool {
+        matches!(self.content, Content::Start { .. })
     }
 
     pub fn is_last(&self) -> bool {
@@ -155,9 +172,41 @@ impl State {
         self.header.check_not_restoring().is_err()
     }
 
+    pub fn check_not_restoring(&self) -> Result<(), MetadataError> {
+        self.header.check_not_restoring()
+    }
+
+    pub(super) fn check_restoring(&self) -> StateResult<()> {
+        super::require(
+            self.is_restoring(),
+            MetadataError::Invalid("another command has finished the restore".to_owned()),
+        )
+    }
+
+    pub fn has_finished_restore(&self) -> bool {
+        self.header.restore.is_some() && !self.is_restoring()
+    }
+
     /// Returns the name of the quarantine directory. It has the backup's random ID, so the backup cannot contain it.
     pub fn get_quarantine_name(&self) -> Name {
         format!("lost+found-{:016x}", self.header.restore.map_or(0, |restore| restore.backup_id)).into_bytes()
+    }
+
+    /// Starts the inode, data and session IDs and the generations at one base. The map then ends the sessions up to it,
+    /// which is how the next restore learns of it.
+    pub(super) fn restore_first_part(&mut self, part: Part, last_ended_session_id: SessionId) -> StateResult<()> {
+        let is_repeated = self.header.restore.is_some_and(|restore| restore.backup_id == part.backup_id);
+        self.restore_part(part)?;
+        if !is_repeated {
+            let header = &mut self.header;
+            let base = header.last_id.max(header.last_session_id).max(last_ended_session_id.0);
+            let base = base.saturating_add(RESTORE_ID_MARGIN).min(u64::MAX - 1);
+            (header.last_id, header.last_session_id, header.protected_id_end) = (base, base, base + 1);
+            for (key, ()) in self.rows.scan(RowKind::RestoreReport.get_keys_from(0, 0), usize::MAX)? {
+                self.rows.remove(key);
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn restore_part(&mut self, Part { backup_id, index, content }: Part) -> StateResult<()> {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    CloseSession, Contents, EntryName, FileAdjustment, InodeId, MetadataError, Mutate, Notification, OpenSession,
-    Outcome, Timestamp,
+    AdjustedPath, CloseSession, Contents, EntryName, FileAdjustment, InodeId, MetadataError, Mutate, Notification,
+    OpenSession, Outcome, Timestamp,
 };
 use epochfs_protocol::storage::WriteSummary;
 use epochfs_types::{Epoch, FeatureVersion, SessionId};
@@ -77,6 +77,19 @@ pub enum Change {
         inode_id: InodeId,
         contents: Contents,
         used_size: u64,
+    },
+    /// The first part of a restore, which also skips the IDs of every earlier namespace.
+    ///
+    /// A restore uses this change and the next two at any feature version, so it needs this release on every member.
+    StartRestore {
+        part: Box<Part>,
+        last_ended_session_id: SessionId,
+    },
+    /// The storage servers refuse the sessions of the earlier namespaces from this epoch on.
+    RaiseEvictionEpoch(Epoch),
+    WriteRestoreReport {
+        page_id: u64,
+        paths: Vec<AdjustedPath>,
     },
 }
 

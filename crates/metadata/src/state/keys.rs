@@ -36,6 +36,8 @@ pub enum RowKind {
     RetentionLease = 11,
     /// Directory, file: nothing.
     RetainedFile = 12,
+    /// Page ID, 0: the `AdjustedPath` values.
+    RestoreReport = 20,
 }
 
 impl RowKind {

@@ -21,6 +21,7 @@ mod queries;
 mod removal_leases;
 mod rename;
 mod repairs;
+mod restore_report;
 mod restored_files;
 mod retention_leases;
 mod sessions;
@@ -36,6 +37,7 @@ pub use backup::{BackupReader, Part};
 pub use command::*;
 pub use directory::NameHash;
 use epochfs_protocol::metadata::{InodeId, MetadataError, Timestamp};
+use epochfs_protocol::namespace::NamespaceIdentity;
 use epochfs_raft::StateError;
 use epochfs_types::{Epoch, FeatureVersion, SessionId};
 use keys::HEADER_KEY;
@@ -163,6 +165,21 @@ impl State {
         self.header.inode_count > 0
     }
 
+    pub fn get_identity(&self) -> NamespaceIdentity {
+        let Header { name_hash, last_id, last_session_id, protected_id_end, restore, .. } = self.header;
+        NamespaceIdentity {
+            namespace_id: name_hash.seed,
+            last_session_id: SessionId(last_session_id),
+            // The counters have the values of `format_namespace`.
+            is_unused: restore.is_none() && last_session_id == last_id && protected_id_end == last_id + 1,
+        }
+    }
+
+    fn raise_eviction_epoch(&mut self, epoch: Epoch) {
+        self.header.eviction_epoch = self.header.eviction_epoch.max(epoch);
+        self.header.minimum_epoch = self.header.minimum_epoch.max(epoch);
+    }
+
     /// Returns the events since the last call.
     pub fn take_events(&mut self) -> Vec<Event> {
         std::mem::take(&mut self.events)
@@ -189,6 +206,11 @@ impl State {
             Change::StartEviction(session_id) => self.end_session(session_id, SessionPhase::Evicting),
             Change::RemoveSessions { session_ids, epoch } => self.remove_sessions(&session_ids, epoch)?,
             Change::RestorePart(part) => self.restore_part(*part)?,
+            Change::StartRestore { part, last_ended_session_id } => {
+                self.restore_first_part(*part, last_ended_session_id)?
+            }
+            Change::RaiseEvictionEpoch(epoch) => self.raise_eviction_epoch(epoch),
+            Change::WriteRestoreReport { page_id, paths } => self.append_restore_report(page_id, &paths)?,
             Change::AdjustRestoredFiles(files) => self.adjust_restored_files(&files)?,
             Change::ReleaseUnreferencedData => self.release_unreferenced_data(),
             Change::RetireDataIds => self.header.last_retired_id = self.header.last_id,

@@ -1,23 +1,44 @@
 //! Adapts restored files to the data that the storage servers still have.
 
-use epochfs_protocol::metadata::{EntryName, FileAdjustment, InodeId, MetadataError, NewNode, Permissions};
+use epochfs_protocol::metadata::{EntryName, FileAdjustment, InodeId, NewNode, Permissions};
 
-use super::inode::{Body, Inode};
+use super::inode::{Body, FileData, Inode};
 use super::{State, StateResult};
 
 impl State {
     pub(super) fn adjust_restored_files(&mut self, files: &[(EntryName, FileAdjustment)]) -> StateResult<()> {
-        if !self.is_restoring() {
-            return Err(MetadataError::Invalid("another command has finished the restore".to_owned()).into());
-        }
+        self.check_restoring()?;
         for (entry, adjustment) in files {
             let Some(inode_id) = self.locate_entry(entry)?.1.get_target() else { continue };
             match *adjustment {
                 FileAdjustment::Remove => self.remove_entry(entry, false, None)?,
                 FileAdjustment::LimitSize(size) => self.limit_size(inode_id, size)?,
                 FileAdjustment::Quarantine => self.quarantine_file(entry, inode_id)?,
+                FileAdjustment::Omit => self.omit_file(entry, inode_id)?,
+                FileAdjustment::RenewDataId => self.renew_data_id(inode_id)?,
             }
         }
+        Ok(())
+    }
+
+    /// Logs no deletion: the absence of data is not proof that it was deleted, and another backup may need it.
+    fn omit_file(&mut self, entry: &EntryName, inode_id: InodeId) -> StateResult<()> {
+        let mut inode = self.get_inode(inode_id)?;
+        if let (1, Body::Regular(data)) = (inode.link_count, &mut inode.body) {
+            data.is_written = false;
+            self.put_inode(inode_id, &inode);
+        }
+        self.remove_entry(entry, false, None)
+    }
+
+    fn renew_data_id(&mut self, inode_id: InodeId) -> StateResult<()> {
+        let mut inode = self.get_inode(inode_id)?;
+        let (size, data) = (inode.size, inode.get_data()?);
+        // This keeps the old ID out of the deletion log.
+        inode.body = Body::Regular(FileData { is_written: false, ..data });
+        self.replace_data(inode_id, &mut inode)?;
+        inode.size = size;
+        self.put_inode(inode_id, &inode);
         Ok(())
     }
 

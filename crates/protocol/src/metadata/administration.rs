@@ -125,8 +125,8 @@ pub const MAX_BACKUP_PART_BYTES: usize = 1 << 20;
 
 /// Restores one part of a backup. The parts are sent in order; repeating one, or all, has no effect.
 ///
-/// The first part needs an empty namespace, and evicts every session. No session opens until after the last part.
-/// The reply says whether the restore is unfinished.
+/// The first part needs an empty namespace, and ends every session, also those of the lost namespace. No session opens
+/// until after the last part. The reply says whether the restore is unfinished.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RestoreBackup {
     /// The `bytes` of a [`BackupPart`].
@@ -145,16 +145,67 @@ pub struct AdjustRestoredFiles {
 /// What [`AdjustRestoredFiles`] does with one name of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileAdjustment {
-    /// Unlinks it.
+    /// Unlinks it, and deletes its contents. Only the logs of earlier releases have it; a leader substitutes `Omit`.
     Remove,
     /// Reduces the size to at most this value. The bytes after it are discarded when the file is opened for writing.
     LimitSize(u64),
     /// Moves it into the backup's quarantine directory, under the number of its inode.
     Quarantine,
+    /// Unlinks it. Its contents stay until [`ReleaseUnreferencedData`].
+    Omit,
+    /// Gives it a new data ID, because a server that is down may have missed the deletion of the old one.
+    RenewDataId,
 }
+
+/// One line of the report of a restore.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdjustedPath {
+    /// The path in the backup.
+    pub path: Vec<u8>,
+    /// The inode.
+    pub inode_id: InodeId,
+    /// What the restore does with it.
+    pub adjustment: FileAdjustment,
+}
+
+/// Stores a page of the report, during an unfinished restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteRestoreReport {
+    /// Orders the pages. A page with the same ID is replaced.
+    pub page_id: u64,
+    /// Their encoding has at most [`MAX_BACKUP_PART_BYTES`].
+    pub paths: Vec<AdjustedPath>,
+}
+
+/// Returns the first page of the last restore's report whose ID is at least `min_page_id`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRestoreReport {
+    /// 0, or the ID of the previous page plus 1.
+    pub min_page_id: u64,
+}
+
+/// The reply to a [`ReadRestoreReport`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoreReportPage {
+    /// See [`WriteRestoreReport::page_id`].
+    pub page_id: u64,
+    /// The lines.
+    pub paths: Vec<AdjustedPath>,
+    /// The name that the quarantine directory has in the root directory.
+    pub quarantine_name: super::Name,
+}
+
+/// Has the effect of the restore of a backup without files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoreEmptyNamespace;
+
+/// Fails with the reason if clients cannot use the namespace, because it is emptied, replaced or partly restored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckNamespace;
 
 /// Lets the storage servers delete the contents that a lost namespace created after its backup.
 ///
-/// Until then, a new or restored namespace never reports contents as deleted that it has not known.
+/// Until then, a new or restored namespace never reports contents as deleted that it has not known. It is refused
+/// unless a restore has finished.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReleaseUnreferencedData;

@@ -1,0 +1,49 @@
+//! Answers the requests about the identity of the namespace.
+
+use std::sync::Arc;
+
+use epochfs_protocol::LeaderResponse;
+use epochfs_protocol::namespace::{
+    AbandonNamespace, FenceNamespace, GetNamespaceRecord, NamespaceRecord, RecordNamespacePosition, RegisterNamespace,
+};
+use epochfs_transport::Router;
+
+use crate::service::Service;
+use crate::state::{NamespaceOperation, Operation};
+
+impl Service {
+    pub fn add_namespace_handlers(self: &Arc<Self>, router: &mut Router) {
+        self.add_method(router, Self::get_namespace_record);
+        self.add_method(router, |service, RegisterNamespace(identity)| {
+            service.change_namespace(NamespaceOperation::Register(identity))
+        });
+        self.add_method(router, |service, FenceNamespace(identity)| {
+            service.change_namespace(NamespaceOperation::Fence(identity))
+        });
+        self.add_method(router, |service, RecordNamespacePosition(identity, position)| {
+            service.change_namespace(NamespaceOperation::RecordPosition(identity, position))
+        });
+        self.add_method(router, |service, AbandonNamespace(position)| {
+            service.change_namespace(NamespaceOperation::Abandon(position))
+        });
+    }
+
+    async fn get_namespace_record(self: Arc<Self>, _: GetNamespaceRecord) -> LeaderResponse<NamespaceRecord> {
+        self.node.confirm_leadership().await?;
+        if self.is_state_lost() {
+            return Err(self.node.get_not_leader());
+        }
+        Ok(self.get_view().state.create_namespace_record())
+    }
+
+    async fn change_namespace(self: Arc<Self>, operation: NamespaceOperation) -> LeaderResponse<NamespaceRecord> {
+        // A registration depends on the servers' latest `stored_bytes`.
+        match operation {
+            NamespaceOperation::Register(_) => {
+                self.commit_command(self.create_informed_command(Operation::ChangeNamespace(operation))?).await?
+            }
+            _ => self.commit_operation(Operation::ChangeNamespace(operation)).await?,
+        };
+        Ok(self.get_view().state.create_namespace_record())
+    }
+}

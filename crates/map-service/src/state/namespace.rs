@@ -1,0 +1,70 @@
+//! Records which namespace the cluster has, and ends the sessions of its predecessors.
+
+use epochfs_protocol::namespace::{NamespaceIdentity, NamespaceRecord};
+use epochfs_protocol::raft::LogPosition;
+use epochfs_types::{FeatureVersion, SessionId};
+
+use super::{Change, MapState};
+
+/// Belongs to no namespace, whose IDs are random.
+const ABANDONED_NAMESPACE_ID: u64 = u64::MAX;
+
+#[derive(Clone, Copy, Debug)]
+pub enum NamespaceOperation {
+    Register(NamespaceIdentity),
+    Fence(NamespaceIdentity),
+    RecordPosition(NamespaceIdentity, LogPosition),
+    Abandon(LogPosition),
+}
+
+impl MapState {
+    pub fn create_namespace_record(&self) -> NamespaceRecord {
+        let map = &self.map;
+        let has_data = self.server_records.values().any(|record| record.statistics.stored_bytes > 0);
+        NamespaceRecord {
+            revision: map.revision,
+            epoch: map.epoch,
+            feature_version: map.feature_version,
+            has_servers: !map.servers.is_empty(),
+            has_history: has_data || !map.ended_sessions.is_empty(),
+            namespace_id: map.namespace_id,
+            first_unended_session_id: SessionId(map.ended_sessions.get(&0).map_or(0, |range| range.end)),
+            last_ended_session_id: SessionId(map.ended_sessions.last().map_or(0, |range| range.end - 1)),
+            log_position: self.namespace_position,
+        }
+    }
+
+    pub(super) fn change_namespace(&mut self, operation: NamespaceOperation, change: &mut Change) {
+        let record = self.create_namespace_record();
+        match operation {
+            _ if !record.has_servers => {}
+            NamespaceOperation::Register(identity) if record.excludes(&identity) => {}
+            NamespaceOperation::Register(identity) => self.store_namespace_id(identity.namespace_id, change),
+            NamespaceOperation::Fence(identity) if record.first_unended_session_id > identity.last_session_id => {}
+            NamespaceOperation::Fence(identity) => {
+                change.start_epoch("evicted the clients of the previous namespace".to_owned());
+                self.map.ended_sessions.insert(0..identity.last_session_id.0.saturating_add(1));
+                self.map.ended_sessions_revision = change.use_revision();
+                self.store_namespace_id(identity.namespace_id, change);
+                self.namespace_position = None;
+            }
+            NamespaceOperation::RecordPosition(identity, position) => {
+                if record.namespace_id.is_some() && !record.excludes(&identity) {
+                    self.namespace_position = self.namespace_position.max(Some(position));
+                }
+            }
+            NamespaceOperation::Abandon(position) => {
+                if self.namespace_position.take_if(|recorded| *recorded == position).is_some() {
+                    self.store_namespace_id(ABANDONED_NAMESPACE_ID, change);
+                }
+            }
+        }
+    }
+
+    fn store_namespace_id(&mut self, namespace_id: u64, change: &mut Change) {
+        if self.map.feature_version >= FeatureVersion::V3 && self.map.namespace_id != Some(namespace_id) {
+            change.use_revision();
+            self.map.namespace_id = Some(namespace_id);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Follows what the map service records about the cluster's namespace, and uses it as the log's witness.
+
+use std::convert::Infallible;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_protocol::metadata::ATTEMPT_TIMEOUT;
+use epochfs_protocol::namespace::{GetNamespaceRecord, NamespaceRecord, RecordNamespacePosition};
+use epochfs_protocol::raft::LogPosition;
+use epochfs_protocol::{LeaderResponse, Method};
+use epochfs_raft::Witness;
+use epochfs_transport::{ServiceClient, TransportError};
+use futures::future::BoxFuture;
+use tokio::sync::watch;
+
+use crate::replica::Replica;
+
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct RecordFollower {
+    map_service: ServiceClient,
+    replica: Arc<Replica>,
+    /// The answer with the highest revision. An emptied map service therefore does not erase it.
+    pub record: watch::Sender<Option<NamespaceRecord>>,
+}
+
+impl RecordFollower {
+    pub fn new(map_service: ServiceClient, replica: Arc<Replica>) -> Self {
+        Self { map_service, replica, record: watch::Sender::new(None) }
+    }
+
+    /// Sends `request` until the map service answers, and keeps the answer.
+    pub async fn call_map_service(
+        &self,
+        request: &impl Method<Response = LeaderResponse<NamespaceRecord>>,
+    ) -> Result<NamespaceRecord, TransportError> {
+        let answer = self.map_service.call_leader(request, ATTEMPT_TIMEOUT).await?;
+        self.record.send_modify(|record| {
+            *record = Some(record.filter(|record| record.revision > answer.revision).unwrap_or(answer));
+        });
+        Ok(answer)
+    }
+
+    async fn fetch_record(&self) -> NamespaceRecord {
+        loop {
+            match self.call_map_service(&GetNamespaceRecord).await {
+                Ok(record) => return record,
+                // The map service of an earlier release does not serve the method, and records nothing.
+                Err(TransportError::Incompatible(_)) => {
+                    self.record.send_modify(|record| _ = record.get_or_insert_default());
+                    return NamespaceRecord::default();
+                }
+                Err(_) => tokio::time::sleep(REFRESH_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Runs on followers too, so that a new leader has the record while the map service is down.
+    pub async fn refresh_record(&self) -> Infallible {
+        loop {
+            self.fetch_record().await;
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+        }
+    }
+}
+
+impl fmt::Debug for RecordFollower {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.record.borrow().fmt(formatter)
+    }
+}
+
+impl Witness for RecordFollower {
+    fn read_position(&self) -> BoxFuture<'_, Option<LogPosition>> {
+        Box::pin(async { self.fetch_record().await.log_position })
+    }
+
+    fn record_position(&self, position: LogPosition) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            // Earlier versions of the map cannot store it.
+            if *self.replica.feature_version.borrow() >= epochfs_types::FeatureVersion::V3 {
+                let identity = self.replica.read_state().get_identity();
+                // A permanent refusal stops the member through its other calls.
+                drop(self.call_map_service(&RecordNamespacePosition(identity, position)).await);
+            }
+        })
+    }
+}

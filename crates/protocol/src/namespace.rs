@@ -1,0 +1,85 @@
+//! Requests about the identity of the cluster's namespace, which the map records.
+//!
+//! A metadata service cannot tell from its own state that it has been emptied, or that a restore has replaced it.
+
+use epochfs_types::{Epoch, FeatureVersion, Revision, SessionId};
+use serde::{Deserialize, Serialize};
+
+use crate::LeaderResponse;
+use crate::raft::LogPosition;
+
+crate::define_methods! {
+    350, Client: GetNamespaceRecord => LeaderResponse<NamespaceRecord>;
+    351, Server: RegisterNamespace => LeaderResponse<NamespaceRecord>;
+    352, Server: FenceNamespace => LeaderResponse<NamespaceRecord>;
+    353, Server: RecordNamespacePosition => LeaderResponse<NamespaceRecord>;
+    354, Administrator: AbandonNamespace => LeaderResponse<NamespaceRecord>;
+}
+
+/// Returns the record, as of a time after the request arrived.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetNamespaceRecord;
+
+/// What the map service knows about the namespace.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamespaceRecord {
+    /// The map's revision.
+    pub revision: Revision,
+    /// The map's epoch.
+    pub epoch: Epoch,
+    /// The map's feature version.
+    pub feature_version: FeatureVersion,
+    /// Whether a storage server has registered. If not, the map service may be waiting for a restore.
+    pub has_servers: bool,
+    /// Whether a session has ended, or a storage server has file data.
+    pub has_history: bool,
+    /// See [`epochfs_map::ClusterMap::namespace_id`].
+    pub namespace_id: Option<u64>,
+    /// The lowest session ID that has not ended. It is 0 until the first [`FenceNamespace`].
+    pub first_unended_session_id: SessionId,
+    /// The highest session ID that has ended.
+    pub last_ended_session_id: SessionId,
+    /// The highest position of a [`RecordNamespacePosition`] of the current namespace.
+    pub log_position: Option<LogPosition>,
+}
+
+impl NamespaceRecord {
+    /// Returns whether the cluster has another namespace than that of `identity`, or a later restore of it.
+    pub fn excludes(&self, identity: &NamespaceIdentity) -> bool {
+        match self.namespace_id {
+            _ if self.first_unended_session_id.0 > identity.last_session_id.0.saturating_add(1) => true,
+            Some(namespace_id) => namespace_id != identity.namespace_id,
+            None => identity.is_unused && self.has_history,
+        }
+    }
+}
+
+/// Distinguishes a namespace from other ones, and from its own restores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamespaceIdentity {
+    /// Is random, and the same after a restore.
+    pub namespace_id: u64,
+    /// The highest session ID that the namespace has issued or skipped.
+    pub last_session_id: SessionId,
+    /// Whether the namespace has never had a session or a restore.
+    pub is_unused: bool,
+}
+
+/// Records the namespace as the cluster's, unless the map has no servers or [`NamespaceRecord::excludes`] it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RegisterNamespace(pub NamespaceIdentity);
+
+/// Ends every session up to `last_session_id`, and records the namespace as the cluster's.
+///
+/// It has no effect if those sessions have ended, so a repeated or delayed request cannot undo a later one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FenceNamespace(pub NamespaceIdentity);
+
+/// Records that the metadata service has committed the entry at this position. Only the cluster's namespace can.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RecordNamespacePosition(pub NamespaceIdentity, pub LogPosition);
+
+/// Gives up the entries up to the recorded position, if it is still this one. The map then excludes every namespace
+/// until a restore, because what is left of this one would repeat IDs and report live data as deleted.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AbandonNamespace(pub LogPosition);
