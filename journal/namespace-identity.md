@@ -9,7 +9,7 @@ Independent model testers found these. The cases are in `tests/regressions/resto
 | `release_data_without_restore` | The servers deleted every file | No check | The leader needs a finished restore. `restore empty-namespace` is the explicit way to give everything up |
 | `emptied_metadata_service` | A scheduled backup replaced the only good one; mounts got `ENOENT` for saved files | Any formatted service counted as the cluster's | The map records the namespace's ID |
 | `namespace_restore_during_upgrade` | Clients of 0.1.0 were locked out | An empty service took the latest feature version | It starts at version 1, and takes the map's at its first session or restore |
-| `backup_and_report_paths` | A backup replaced a symbolic link, not its target | The final rename | The path is resolved, and must be a regular file |
+| `backup_replaces_link` | A backup replaced a symbolic link, not its target | The final rename | The path is resolved, and must be a regular file |
 
 ## Design
 
