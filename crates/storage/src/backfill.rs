@@ -9,10 +9,10 @@ use std::time::Duration;
 use epochfs_map::{Group, MigrationSettings, ServerState};
 use epochfs_protocol::map::ReportComplete;
 use epochfs_protocol::peer::FetchPurpose;
-use epochfs_replication::{Phase, Update};
+use epochfs_replication::{Phase, Update, VersionSet};
 use epochfs_runtime::{Batcher, get_wall_time, record_coverage, spawn_owned};
 use epochfs_store::Usage;
-use epochfs_types::{Epoch, Extent, GroupIndex, REPLICA_COUNT, VersionRange};
+use epochfs_types::{Epoch, Extent, GroupIndex, REPLICA_COUNT, ServerId, Version, VersionRange};
 use futures::{StreamExt, stream};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -59,9 +59,31 @@ impl Job {
 }
 
 /// Returns the priority of a group's backfill, or `None` while an excluded server may still return with its copy.
-fn get_priority(row: &Group, view: &View) -> Option<Priority> {
-    let holders = row.iter_holders().filter(|(_, is_complete)| *is_complete);
-    let servers = holders.filter_map(|(server_id, _)| view.servers.get(&server_id));
+fn get_priority(row: &Group, view: &View, own_id: ServerId, gaps: &VersionSet) -> Option<Priority> {
+    let complete_ids = row.iter_holders().filter(|(_, is_complete)| *is_complete).map(|(server_id, _)| server_id);
+    let priority = select_priority(&list_copies(complete_ids, view));
+    // A former member is complete only up to its last version.
+    let last_missing_version = gaps.iter().last().map_or(Version::ZERO, |gap| gap.until);
+    if row.former_members.iter().all(|former| former.last_version >= last_missing_version) {
+        return priority;
+    }
+    let recent_ids = list_possible_holders(row, last_missing_version).filter(|server_id| *server_id != own_id);
+    let recent_priority = select_priority(&list_copies(recent_ids, view));
+    match recent_priority {
+        Some(Priority::LastCopy | Priority::Repair) => priority.into_iter().chain(recent_priority).min(),
+        _ => priority,
+    }
+}
+
+/// Returns the members and former members that had not left the group at `version`, whether complete or not.
+fn list_possible_holders(row: &Group, version: Version) -> impl Iterator<Item = ServerId> {
+    let members = row.configuration.iter().flat_map(|active| active.members).map(|member| member.server_id);
+    let former_members = row.former_members.iter().filter(move |former| former.last_version >= version);
+    members.chain(former_members.map(|former| former.server_id))
+}
+
+fn list_copies(server_ids: impl Iterator<Item = ServerId>, view: &View) -> Vec<CompleteCopy> {
+    let servers = server_ids.filter_map(|server_id| view.servers.get(&server_id));
     let copies = servers.filter(|server| server.state != ServerState::Lost).map(|server| {
         let Some(exclusion) = server.exclusion else { return CompleteCopy::Healthy };
         // A clock that is behind the map service's cannot tell the duration, and must not postpone the repair.
@@ -70,7 +92,7 @@ fn get_priority(row: &Group, view: &View) -> Option<Priority> {
         let may_return = is_recent && server.state == ServerState::Active;
         CompleteCopy::Excluded { is_reachable: exclusion.is_reachable, may_return }
     });
-    select_priority(&copies.collect::<Vec<_>>())
+    copies.collect()
 }
 
 /// A copy that replaces a failed server's has passed no check of the pool's capacity, as that of a drain has.
@@ -193,7 +215,7 @@ impl Backfill {
                 return None;
             }
             let (row, view) = (locked.get_row(), self.node.follower.get_view());
-            let priority = get_priority(row, &view);
+            let priority = get_priority(row, &view, self.node.identity.server_id, locked.get_gaps());
             (locked.get_phase(), locked.get_gaps().clone(), priority, keeps_write_reserve(row, &view, priority))
         };
         let mut sources = self.fetcher.list_sources(group, phase);

@@ -23,7 +23,6 @@ from harness.processes import poll_until
 REPAIR_TIMEOUT_SECONDS = 60
 
 
-@pytest.mark.xfail(reason="known issue")
 @pytest.mark.parametrize("failed_names", [["storage-1"], ["storage-1", "storage-2"]], ids=["one", "two"])
 def test_pause_stops_repair(failed_names):
     start_cluster("--servers", 7, "--mounts", 1, "--groups", 256, "--stripe-size", "64KiB", "--capacity", "1GiB")
