@@ -23,7 +23,6 @@ def write_files(prefix):
     return [result for result in results if result is not None]
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_ok_to_stop_ignores_full_server():
     start_cluster("--servers", 5, "--mounts", 1, "--groups", 64)
     disk_path, data_path = f"{STATE_DIRECTORY}/disk", f"{CLUSTER_DIRECTORY}/data/storage-5"

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::SystemTime;
 
+use epochfs_map::Group;
 use epochfs_protocol::admin::AdminRefusal;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::{PARITY_COUNT, REPLICA_COUNT, ServerId};
@@ -10,7 +11,7 @@ use epochfs_types::{PARITY_COUNT, REPLICA_COUNT, ServerId};
 use super::coding::list_corrupt_holders;
 use super::summarize_groups;
 use crate::coded_reports::CodedSummary;
-use crate::state::{Command, Liveness, MapState, Operation};
+use crate::state::{Command, Liveness, MapState, Operation, is_full};
 use crate::text::join_names;
 
 /// Succeeds if every group stays readable and writable without `names`, and has recovered from earlier failures.
@@ -33,7 +34,9 @@ pub fn check_stop(
     let is_running = server_ids.iter().any(|server_id| state.get_live_member(*server_id).is_some());
     let other_silent_ids = Vec::from_iter(silent_ids.iter().copied().filter(|id| !server_ids.contains(id)));
     let before = mark_servers_down(state, &other_silent_ids);
-    check_availability(&mark_servers_down(&before, &server_ids))
+    let after = mark_servers_down(&before, &server_ids);
+    check_availability(&after)
+        .and_then(|()| check_free_space(&before, &after))
         .and_then(|()| if is_running { check_recovery(&before, &server_ids) } else { Ok(()) })
         .and_then(|()| check_coded_data(&before, &server_ids, coded))
         .map_err(|reason| AdminRefusal(format!("cannot stop {}: {reason}", join_names(names))))
@@ -49,6 +52,27 @@ fn check_availability(state: &MapState) -> Result<(), String> {
         )),
         (count, _) => Err(format!(
             "{count} groups would have unreadable data. Stop fewer servers at a time, or see `epochfs status`."
+        )),
+    }
+}
+
+/// Fails if a full server must join a group, as the only other server of a rack does. The group's writes would fail.
+fn check_free_space(before: &MapState, after: &MapState) -> Result<(), String> {
+    let is_server_full = |id: &ServerId| is_full(&after.map.servers[id], &after.server_records[id].statistics);
+    let list_full_ids = |group: &Group| {
+        let proposed_members = group.proposal.as_ref().and_then(|proposal| proposal.members);
+        let members = proposed_members.or(group.configuration.as_ref().map(|active| active.members));
+        Vec::from_iter(members.into_iter().flatten().map(|member| member.server_id).filter(is_server_full))
+    };
+    let groups = before.map.groups.iter().zip(&after.map.groups);
+    let groups_with_space = groups.filter(|(group, _)| list_full_ids(group).is_empty());
+    let full_ids = BTreeSet::from_iter(groups_with_space.flat_map(|(_, new_group)| list_full_ids(new_group)));
+    match full_ids.is_empty() {
+        true => Ok(()),
+        false => Err(format!(
+            "writes would fail, because groups would move to {}, which has no free space. Free space there, or add a \
+             server to its rack first.",
+            join_names(&after.list_server_names(&full_ids))
         )),
     }
 }
