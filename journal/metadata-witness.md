@@ -18,15 +18,15 @@ waits for the missing members if no log reaches it. `continue-without` is then r
 
 `--accept-data-loss` makes the map exclude the namespace, which then serves no client and deletes nothing until it has been
 backed up and restored. The restore supplies the new IDs and generations, and ends the old sessions.
-`accepted_member_data_loss` tests that.
+That backup counts every discarded range and every file without
+data as a loss, because the servers have applied the lost deletions. `accepted_member_data_loss` tests this.
 
 Distrusting all shutdown records would also have fixed the first case, but a clean stop would then need all five members.
 
 ## What remains
 
-- The witness lacks the changes of the first 50 ms of a lag, and those made while the map service does not answer within 1 s.
-  With one lagging member it can be 200 ms behind, which matters only if two members are then missing.
-- After `--accept-data-loss`, a file whose deletion was among the lost changes is restored with zeros.
+The witness lacks the changes of the first 50 ms of a lag, and those made while the map service does not answer within 1 s.
+With one lagging member it can be 200 ms behind, which matters only if two members are then missing.
 
 ## Cost
 

@@ -8,12 +8,10 @@ use std::fs::File;
 use std::io::{BufReader, BufWriter, Read, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use epochfs_protocol::admin::{ReadMapBackup, RestoreMap};
-use epochfs_protocol::metadata::{
-    CheckNamespace, MAX_BACKUP_PART_BYTES, ReadBackup, RestoreBackup, RestoreEmptyNamespace,
-};
-use epochfs_types::{ClusterId, Epoch, FeatureVersion, compute_checksum};
+use epochfs_protocol::metadata::{MAX_BACKUP_PART_BYTES, ReadBackup, RestoreBackup, RestoreEmptyNamespace};
+use epochfs_types::{ClusterId, Epoch, compute_checksum};
 
 use crate::survey::BackupSurvey;
 use crate::{AdminClient, MissingDataReport, Service};
@@ -79,16 +77,21 @@ impl AdminClient {
         let read_part = |part_index, suspends_deletions| async move {
             self.call_metadata(&ReadBackup { backup_id, part_index, suspends_deletions }).await
         };
+        self.get_configured_map().await?;
         // A replaced namespace can be backed up, but not over the backup of its successor.
-        if self.get_configured_map().await?.feature_version >= FeatureVersion::V3 && path.exists() {
-            self.call_metadata(&CheckNamespace).await?;
+        let refusal = self.fetch_namespace_refusal().await?;
+        if let Some(refusal) = refusal.as_ref().filter(|_| path.exists()) {
+            bail!("{refusal}");
         }
         let log_ends = self.read_log_ends().await?;
         let first_part = read_part(0, true).await?;
         // A request for part 1 keeps the backup open, and fails if it has ended.
         let file_groups = self.read_file_groups(|| async move { read_part(1, true).await.map(drop) }).await;
         read_part(1, false).await?;
-        let survey = BackupSurvey { log_ends, file_groups: file_groups? };
+        let mut survey = BackupSurvey { log_ends, file_groups: file_groups? };
+        if refusal.is_some() {
+            self.distrust_holes(&mut survey, || async move { read_part(1, false).await.map(drop) }).await?;
+        }
         self.write_backup(path, NAMESPACE_MAGIC, async |writer| {
             write_section(writer, &postcard::to_vec(&survey)?)?;
             write_part(writer, &first_part.bytes)?;

@@ -124,14 +124,19 @@ impl AdminClient {
         Ok(view)
     }
 
-    async fn diagnose_namespace(&self) -> Option<Diagnosis> {
-        if self.is_leader_older(Service::Metadata, epochfs_types::FeatureVersion::V3).await.ok()? {
-            return None;
+    /// Returns the reason if clients cannot use the namespace. A leader of an earlier release knows none.
+    pub(crate) async fn fetch_namespace_refusal(&self) -> anyhow::Result<Option<String>> {
+        if self.is_leader_older(Service::Metadata, epochfs_types::FeatureVersion::V3).await? {
+            return Ok(None);
         }
-        let Ok(Err(MetadataError::Invalid(remedy))) = self.call_service(Service::Metadata, &CheckNamespace).await
-        else {
-            return None;
-        };
+        self.call_metadata(&CheckNamespace).await.map(|()| None).or_else(|error| match error.downcast_ref() {
+            Some(MetadataError::Invalid(refusal)) => Ok(Some(refusal.clone())),
+            _ => Err(error),
+        })
+    }
+
+    async fn diagnose_namespace(&self) -> Option<Diagnosis> {
+        let remedy = tokio::time::timeout(METADATA_TIMEOUT, self.fetch_namespace_refusal()).await.ok()?.ok()??;
         let (message, remedy) = ("No client can use the namespace:".to_owned(), format!("{remedy}."));
         Some(Diagnosis { kind: DiagnosisKind::RestoreAwaited, server_names: Vec::new(), message, remedy })
     }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 use epochfs_map::ClusterMap;
 use epochfs_protocol::admin::ListDamagedGroups;
+use epochfs_protocol::metadata::{FileCursor, ListFiles};
 use epochfs_protocol::storage::{GroupSurvey, SurveyGroups};
 use epochfs_types::{DataId, GroupIndex, Version};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,10 @@ impl FileGroups {
             Some((_, last_group)) if last_group.0 + 1 >= group.0 => *last_group = group.max(*last_group),
             _ => drop(self.runs.insert((data_id, group), group)),
         }
+    }
+
+    fn contains_file(&self, data_id: DataId) -> bool {
+        self.runs.range((data_id, GroupIndex(0))..=(data_id, GroupIndex(u32::MAX))).next().is_some()
     }
 
     pub fn contains(&self, data_id: DataId, group: GroupIndex) -> bool {
@@ -97,6 +102,29 @@ impl AdminClient {
             }
         }
         Ok(lost_groups)
+    }
+
+    /// Makes a restore count each tombstone and each file without data as a loss. `on_page` runs before each page of files.
+    ///
+    /// The servers have followed a later history than an outdated namespace, so their holes need not be its holes.
+    pub(crate) async fn distrust_holes<F: Future<Output = Result<()>>>(
+        &self,
+        survey: &mut BackupSurvey,
+        on_page: impl Fn() -> F,
+    ) -> Result<()> {
+        survey.log_ends.values_mut().for_each(|log_end| *log_end = Version::ZERO);
+        let (group_count, mut next_cursor) = (self.get_map().await?.groups.len() as u32, Some(FileCursor::default()));
+        while let Some(cursor) = next_cursor {
+            on_page().await?;
+            let page = self.call_metadata(&ListFiles { cursor }).await?;
+            next_cursor = page.next_cursor;
+            for file in page.files {
+                if file.size > 0 && !survey.file_groups.contains_file(file.layout.data_id) {
+                    survey.file_groups.insert(file.layout.data_id, file.layout.get_group(0, group_count));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns a version of each group that is lower than those of all later records.

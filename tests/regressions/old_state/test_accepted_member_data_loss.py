@@ -3,6 +3,7 @@
 import os
 
 from harness.cluster import (
+    get_json,
     get_mount_path,
     list_names,
     run_epochfs,
@@ -13,10 +14,15 @@ from harness.cluster import (
     unmount_all,
 )
 from harness.disks import copy_directory, restore_directory
-from harness.environment import STATE_DIRECTORY
+from harness.environment import MIB, STATE_DIRECTORY
 from harness.files import read_file, write_file
 from harness.operations import restore_namespace
 from harness.processes import wait_until
+
+
+def has_stored_bytes(minimum_bytes):
+    """Returns one value for each storage server."""
+    return [server["stored_bytes"] >= minimum_bytes for server in get_json("status")["servers"]]
 
 
 def test_accepted_member_data_loss():
@@ -24,8 +30,14 @@ def test_accepted_member_data_loss():
     names = list_names("metadata")
     stop_nodes(names[3:])
     write_file(get_mount_path(0, "old"), b"old")
+    for name in ["deleted", "shrunk"]:
+        write_file(get_mount_path(0, name), b"x" * MIB)
+    wait_until(lambda: all(has_stored_bytes(2 * MIB)), 60, "the reports of the data")
     for name in names[:2]:
         copy_directory(name)
+    os.truncate(get_mount_path(0, "shrunk"), 10)
+    os.unlink(get_mount_path(0, "deleted"))
+    wait_until(lambda: not any(has_stored_bytes(MIB * 3 // 2)), 60, "the deletion")
     write_file(get_mount_path(0, "lost"), b"secret" * 1000)
     lost_inode_id = os.stat(get_mount_path(0, "lost")).st_ino
     unmount_all()
@@ -42,6 +54,8 @@ def test_accepted_member_data_loss():
     run_epochfs("backup", "namespace", f"{STATE_DIRECTORY}/backup")
     restore_namespace(f"{STATE_DIRECTORY}/backup")
     assert read_file(get_mount_path(0, "old")) == b"old"
+    assert sorted(os.listdir(get_mount_path(0, ""))) == ["old", "shrunk"]
+    assert read_file(get_mount_path(0, "shrunk")) == b"x" * 10
     write_file(get_mount_path(0, "new"), b"end", offset=6000)
     assert os.stat(get_mount_path(0, "new")).st_ino > lost_inode_id
     assert read_file(get_mount_path(0, "new")) == bytes(6000) + b"end"

@@ -20,7 +20,6 @@ from harness.files import write_file
 from harness.operations import reset_service
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_backup_of_emptied_namespace_replaces_backup():
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 64)
     mount, backup_path = get_mount_point(0), f"{STATE_DIRECTORY}/backup"

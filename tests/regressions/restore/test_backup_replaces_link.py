@@ -12,7 +12,6 @@ from harness.files import write_file
 from harness.operations import reset_service
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_backup_replaces_link():
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 64)
     mount, directory = get_mount_point(0), STATE_DIRECTORY

@@ -12,7 +12,6 @@ from harness.files import write_file
 from harness.operations import reset_service
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_restore_list_drops_non_utf8_name():
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 64)
     backup_path = f"{STATE_DIRECTORY}/backup"

@@ -36,7 +36,6 @@ def upgrade_named_nodes(names):
 
 
 @pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of release 0.1.0")
-@pytest.mark.xfail(reason="known issue")
 def test_remove_lost_unguarded_during_upgrade():
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 64, binary=OLD_BINARY)
     for index in range(300):

@@ -42,7 +42,6 @@ OPERATOR_GROUP_ID = 4242
 
 
 @pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of release 0.1.0")
-@pytest.mark.xfail(reason="known issue")
 def test_upgrade_finish_ends_running_servers():
     start_cluster("--servers", 5, "--mounts", 1, "--groups", 64, binary=OLD_BINARY)
     storage_names = list_names("storage")

@@ -68,3 +68,42 @@ impl MapState {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::NamespaceOperation::{Abandon, Fence, RecordPosition, Register};
+    use super::*;
+    use crate::state::Operation;
+    use crate::state::tests::Cluster;
+
+    fn create_identity(namespace_id: u64, last_session_id: u64) -> NamespaceIdentity {
+        NamespaceIdentity { namespace_id, last_session_id: SessionId(last_session_id), is_unused: false }
+    }
+
+    fn apply_operations<const COUNT: usize>(
+        cluster: &mut Cluster,
+        operations: [NamespaceOperation; COUNT],
+    ) -> NamespaceRecord {
+        operations.into_iter().for_each(|operation| drop(cluster.apply(Operation::ChangeNamespace(operation))));
+        cluster.state.create_namespace_record()
+    }
+
+    #[test]
+    fn delayed_requests_do_not_undo_a_later_restore() {
+        let mut cluster = Cluster::new(3, 4);
+        let [lost, first, second] =
+            [(7, 10), (8, 100), (7, 200)].map(|(id, session_id)| create_identity(id, session_id));
+        let position = LogPosition { term: 9, leader_id: 1, index: 50 };
+        let record = apply_operations(&mut cluster, [Register(lost), Register(first), RecordPosition(lost, position)]);
+        assert_eq!(
+            (record.excludes(&lost), record.excludes(&first), record.log_position),
+            (false, true, Some(position))
+        );
+
+        let restored = apply_operations(&mut cluster, [Fence(first), Fence(second)]);
+        assert_eq!([lost, first, second].map(|identity| restored.excludes(&identity)), [true, true, false]);
+        assert_eq!((restored.epoch.0, restored.log_position), (record.epoch.0 + 2, None));
+        let delayed = [Fence(first), Fence(second), Register(lost), RecordPosition(lost, position), Abandon(position)];
+        assert_eq!(apply_operations(&mut cluster, delayed), restored);
+    }
+}
