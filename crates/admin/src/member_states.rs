@@ -56,7 +56,7 @@ impl Service {
     /// Returns the sentence that states the risk of `epochfs member continue-without`.
     pub fn describe_continuation_risk(self) -> String {
         let effect = match self {
-            Self::Map => "the epoch can go backward, and saved data can be lost",
+            Self::Map => "only those that a storage server has seen are recovered",
             Self::Metadata => "saved files can vanish",
         };
         format!("If a running member has an old copy of its disk, the latest changes are then lost: {effect}.")
