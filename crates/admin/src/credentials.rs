@@ -3,17 +3,21 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use epochfs_config::{CLIENT_CONFIG_NAME, ClusterConfig, ClusterDirectory, Config, NodeRole};
 use epochfs_map::{ClusterMap, CredentialKind};
 use epochfs_protocol::Role;
 use epochfs_protocol::credentials::{CredentialDescription, RecordCredential, RevokeCredential};
+use epochfs_protocol::raft::GetMemberState;
 use epochfs_types::CredentialId;
+use futures::future::join_all;
 
 use crate::status::get_name_sort_key;
 use crate::{AdminClient, Service};
+
+const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A credential that the map or a configuration file has.
 #[derive(Clone, Debug)]
@@ -158,18 +162,32 @@ impl AdminClient {
 
     /// Returns the names of the running storage servers and service members that hold the credential `id`.
     pub async fn list_running_holders(&self, map: &ClusterMap, id: CredentialId) -> Result<Vec<String>> {
-        let Some(row) = map.credentials.get(id).filter(|row| row.revocation.is_none()) else { return Ok(Vec::new()) };
-        let servers = row.server_ids.iter().filter_map(|server_id| map.servers.get(server_id));
+        if map.credentials.get(id).is_some_and(|row| row.revocation.is_some()) {
+            return Ok(Vec::new());
+        }
+        let server_ids = map.credentials.get(id).into_iter().flat_map(|row| &row.server_ids);
+        let servers = server_ids.filter_map(|server_id| map.servers.get(server_id));
         let mut names =
             Vec::from_iter(servers.filter(|server| server.down_since.is_none()).map(|server| server.name.clone()));
+        // A row has one name, so only the members themselves can tell which of them share it.
+        for service in [Service::Map, Service::Metadata] {
+            let states = self.fetch_member_states(service).await.states;
+            let checks = states.into_iter().map(async |(address, state)| {
+                let endpoint = self.endpoint.new_without_peers();
+                _ = endpoint.get_channel(&address, 0).call(&GetMemberState, HOLDER_TIMEOUT).await;
+                endpoint.list_peer_credentials().iter().any(|(peer_id, _)| *peer_id == id).then_some(state.name)
+            });
+            names.extend(join_all(checks).await.into_iter().flatten());
+        }
+        let Some(row) = map.credentials.get(id).filter(|_| names.is_empty()) else { return Ok(names) };
         let service = match row.kind {
             CredentialKind::Map => Service::Map,
             CredentialKind::Metadata => Service::Metadata,
             _ => return Ok(names),
         };
+        // The leader may reach a member that this process does not.
         let members = self.list_members(service).await?.into_iter();
-        names.extend(members.filter(|member| member.is_reachable && member.name == row.name).map(|member| member.name));
-        Ok(names)
+        Ok(members.filter(|member| member.is_reachable && member.name == row.name).map(|member| member.name).collect())
     }
 
     /// Makes every node refuse a credential, permanently.

@@ -10,6 +10,7 @@ mod copies;
 mod credentials;
 mod drain;
 mod files;
+mod founding;
 mod member_states;
 mod members;
 mod missing_data;

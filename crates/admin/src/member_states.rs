@@ -12,6 +12,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::sleep;
 
+use crate::members::diagnose_small_services;
 use crate::{AdminClient, MemberView, Service, StatusView};
 
 const STATE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -64,10 +65,10 @@ impl Service {
 }
 
 /// The answers of one service's members.
-struct MemberStates {
+pub(crate) struct MemberStates {
     service: Service,
     /// By address.
-    states: BTreeMap<String, MemberState>,
+    pub states: BTreeMap<String, MemberState>,
 }
 
 fn join_names(names: &BTreeSet<String>) -> String {
@@ -146,6 +147,10 @@ impl MemberStates {
         let silent_members = self.iter_members().filter(|(address, _)| !self.states.contains_key(*address));
         let names: BTreeSet<_> = silent_members.map(|(_, name)| name.clone()).collect();
         let remedy = match names.is_empty() {
+            true if self.iter_members().next().is_none() => {
+                "The members that answer are empty. Start all of them; after a loss, run `epochfs restore map FILE`."
+                    .to_owned()
+            }
             true => "Check the members' logs, and the network between them.".to_owned(),
             false => format!("Start the members that do not answer: {}.", join_names(&names)),
         };
@@ -156,7 +161,7 @@ impl MemberStates {
 
 impl AdminClient {
     /// Asks the configured members of `service`, and those that their answers list.
-    async fn fetch_member_states(&self, service: Service) -> MemberStates {
+    pub(crate) async fn fetch_member_states(&self, service: Service) -> MemberStates {
         let mut answers = MemberStates { service, states: BTreeMap::new() };
         let (mut addresses, mut asked_addresses) = (self.get_service_client(service).get_addresses(), BTreeSet::new());
         loop {
@@ -204,6 +209,7 @@ impl AdminClient {
                 let diagnoses =
                     [metadata.diagnose_wait(), map.diagnose_full_members(), metadata.diagnose_full_members()];
                 diagnoses.into_iter().flatten().for_each(|diagnosis| view.add_diagnosis(diagnosis));
+                diagnose_small_services(&view.members).into_iter().for_each(|diagnosis| view.add_diagnosis(diagnosis));
                 return Ok(view);
             }
             Ok(Err(error)) => match self.fetch_member_states(Service::Map).await {

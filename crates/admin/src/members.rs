@@ -1,10 +1,18 @@
 //! The members of the two Raft services.
 
-use anyhow::Result;
-use epochfs_protocol::raft::{ListMembers, MemberRole, MemberStatus};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use epochfs_protocol::admin::{Diagnosis, DiagnosisKind};
+use epochfs_protocol::raft::{ChangeMembers, ListMembers, MemberRole, MemberStatus};
 use serde::Serialize;
 
 use crate::{AdminClient, Service};
+
+/// A new member copies the service's whole state before it votes.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(3600);
+/// A service with this many voters survives two crashes.
+const MIN_VOTER_COUNT: usize = 5;
 
 /// One row of `epochfs member list`. See [`MemberStatus`] for the fields.
 #[derive(Clone, Debug, Serialize)]
@@ -31,7 +39,39 @@ impl MemberView {
     }
 }
 
+/// Reports each service of `members` that would not survive the crash of two of them.
+pub(crate) fn diagnose_small_services(members: &[MemberView]) -> Vec<Diagnosis> {
+    let diagnose_service = |service| {
+        let voter_count = members.iter().filter(|member| member.service == service && member.role != "learner").count();
+        (1..MIN_VOTER_COUNT).contains(&voter_count).then(|| Diagnosis {
+            kind: DiagnosisKind::MemberDown,
+            server_names: Vec::new(),
+            message: format!(
+                "The {service} service has {voter_count} members, and needs {MIN_VOTER_COUNT} to survive two crashes."
+            ),
+            remedy: format!("Start another member, and run `epochfs member add {service} HOST:PORT`."),
+        })
+    };
+    [Service::Map, Service::Metadata].into_iter().filter_map(diagnose_service).collect()
+}
+
 impl AdminClient {
+    /// Applies `request`. A replacement of an unknown member is refused, unless it has been made already.
+    pub async fn change_members(&self, service: Service, request: &ChangeMembers) -> Result<()> {
+        if let (Some(address), Some(name)) = (&request.add_address, &request.remove_member) {
+            let is_named = |member: &MemberView| {
+                [&member.name, &member.address].contains(&name)
+                    || (member.address == *address && member.role != "learner")
+            };
+            ensure!(
+                self.list_members(service).await?.iter().any(is_named),
+                "the {service} service has no member {name}; see `epochfs member list`"
+            );
+        }
+        self.clone().with_timeout(CHANGE_TIMEOUT).with_long_attempts().call_service(service, request).await??;
+        Ok(())
+    }
+
     /// Returns the members of `service`, as its leader sees them.
     pub async fn list_members(&self, service: Service) -> Result<Vec<MemberView>> {
         let members = self.call_service(service, &ListMembers).await?;

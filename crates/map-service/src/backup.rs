@@ -162,8 +162,15 @@ impl Service {
             let offer = offers.by_store_id.get(&server.store_id);
             !answered_ids.contains(&server_id) && offer.is_none_or(|offer| !restoration.covers_offer(server_id, offer))
         };
-        let servers = restoration.map.servers.iter();
-        let silent_servers = servers.filter(|(id, server)| server.is_in_service() && is_silent(**id, server));
+        // A server that was down, and whose groups others had taken, has no more say than one that has yet to be added.
+        let configurations = restoration.map.groups.iter().flat_map(|group| &group.configuration);
+        let member_ids =
+            BTreeSet::from_iter(configurations.flat_map(|active| active.members).map(|member| member.server_id));
+        let silent_servers = restoration.map.servers.iter().filter(|(id, server)| {
+            server.is_in_service()
+                && (server.down_since.is_none() || member_ids.contains(id))
+                && is_silent(**id, server)
+        });
         let silent_names = Vec::from_iter(silent_servers.map(|(_, server)| &server.name));
         if silent_names.len() >= REPLICA_COUNT {
             return Err(AdminRefusal(format!(

@@ -11,6 +11,7 @@ define_methods! {
     701, Administrator: ChangeMembers => LeaderResponse<Result<Vec<MemberStatus>, MemberChangeError>>;
     720, Administrator: GetMemberState => MemberState;
     721, Administrator: ContinueWithoutMembers => ();
+    730, Administrator: CreateService => Result<(), String>;
 }
 
 /// Asks one member about itself. It needs no leader.
@@ -54,6 +55,13 @@ pub struct LogPosition {
 pub struct ContinueWithoutMembers {
     /// Names that are not in [`MemberState::awaited_names`] are ignored.
     pub names: BTreeSet<String>,
+}
+
+/// Makes an empty member create the service. The error says why that would not be safe.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateService {
+    /// The addresses of all members, including the recipient. Each must run with an empty directory.
+    pub addresses: Vec<String>,
 }
 
 /// Returns the service's members, sorted by name.
@@ -114,4 +122,13 @@ pub enum MemberChangeError {
          Start or add a member and retry"
     )]
     NoMajority { reachable_count: u32, voter_count: u32 },
+    #[error(
+        "the node at {address} has the directory of the member {name}, or a copy of it. Empty its directory and retry"
+    )]
+    DirectoryOfMember { address: String, name: String },
+    #[error(
+        "the node at {address} is a member already, so the replacement would shrink the service. Pass the address of \
+         the new node, or run `epochfs member remove`"
+    )]
+    AlreadyMember { address: String },
 }

@@ -14,6 +14,7 @@ mod database;
 mod fence;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
+mod founding;
 mod incarnations;
 mod log_journal;
 mod log_store;

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use crate::Options;
 use crate::continuation::AwaitedMembers;
 use crate::database::run_storage_operation;
+use crate::founding::Contacts;
 use crate::incarnations::Incarnations;
 use crate::log_store::LogStore;
 use crate::messages::{
@@ -47,6 +48,7 @@ pub(crate) struct Member {
     pub has_shutdown_record: AtomicBool,
     pub awaited_members: Mutex<AwaitedMembers>,
     pub witness_state: WitnessState,
+    pub contacts: Mutex<Contacts>,
     /// The reason why the member must stop.
     pub failure: watch::Sender<Option<String>>,
     /// The sender of the last Raft request. It may have joined after the end of this member's log.
@@ -154,7 +156,10 @@ impl Member {
 
     pub fn add_peer_handlers(self: &Arc<Self>, router: &mut Router) {
         let member = self.clone();
-        router.add_method(move |_: Describe| std::future::ready(member.describe()));
+        router.add_method(move |_: Describe| {
+            member.contacts.lock().description_time = Some(tokio::time::Instant::now());
+            std::future::ready(member.describe())
+        });
         let member = self.clone();
         router.add_method(move |request: FenceMembers| member.clone().handle_fence(request));
         let member = self.clone();
@@ -189,6 +194,8 @@ impl Member {
             let member = member.clone();
             async move {
                 if message.member_id != member.log.member_id {
+                    member.contacts.lock().foreign_request =
+                        Some((tokio::time::Instant::now(), message.sender_address));
                     return Err(PeerError::WrongMember);
                 }
                 *member.last_sender_address.lock() = Some(message.sender_address.clone());

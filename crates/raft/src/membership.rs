@@ -1,19 +1,22 @@
-//! Creates a service, and changes its members.
+//! Lists and changes the members of a service.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochfs_protocol::LeaderResponse;
 use epochfs_protocol::raft::{
-    ChangeMembers, ContinueWithoutMembers, GetMemberState, ListMembers, MemberChangeError, MemberRole, MemberStatus,
+    ChangeMembers, ContinueWithoutMembers, CreateService, GetMemberState, ListMembers, MemberChangeError, MemberRole,
+    MemberStatus,
 };
 use epochfs_runtime::record_coverage;
-use epochfs_transport::Router;
+use epochfs_transport::{Router, TransportError};
+use futures::future::join_all;
 use openraft::{ChangeMembers as Edit, Instant, LogIdOptionExt};
 use tokio::time::sleep;
 
 use crate::member::Member;
-use crate::messages::Description;
+use crate::messages::{Describe, Description};
+use crate::network::HEARTBEAT_LANE;
 use crate::types::{MemberId, MemberInfo, StoredMembership};
 
 /// `None` means that this member is no longer the leader.
@@ -30,39 +33,21 @@ impl Member {
         });
         let member = self.clone();
         router.add_method(move |_: ListMembers| {
-            std::future::ready(member.get_leader_term().map(|_| member.list_members()))
+            let member = member.clone();
+            async move {
+                member.run_as_leader(member.get_leader_term()?, async { Some(member.probe_members().await) }).await
+            }
+        });
+        let member = self.clone();
+        router.add_method(move |request: CreateService| {
+            let member = member.clone();
+            async move { member.handle_creation(request).await }
         });
         let member = self.clone();
         router.add_method(move |request: ChangeMembers| {
             let member = member.clone();
             async move { Ok(member.change_members(&request).await?.map(|()| member.list_members())) }
         });
-    }
-
-    /// Creates the service if this is the first of the initial members, once all of them run and are empty.
-    ///
-    /// A service that has ever committed an entry has a majority that is not empty, so it is never created again.
-    pub async fn create_service(&self) {
-        let addresses = &self.options.initial_members;
-        if addresses.iter().min() != Some(&self.options.address) {
-            return;
-        }
-        while self.describe().is_empty() {
-            let descriptions = self.fetch_descriptions(addresses).await;
-            if descriptions.iter().flatten().any(|description| !description.is_empty()) {
-                return;
-            }
-            if let Some(descriptions) = descriptions.into_iter().collect::<Option<Vec<_>>>() {
-                let members = descriptions.into_iter().zip(addresses).map(|(description, address)| {
-                    (description.member_id, MemberInfo { name: description.name, address: address.clone() })
-                });
-                if let Err(error) = self.raft.initialize(members.collect::<BTreeMap<_, _>>()).await {
-                    tracing::warn!(%error, "cannot create the service");
-                }
-                return;
-            }
-            sleep(self.options.heartbeat_interval).await;
-        }
     }
 
     /// As the leader, finishes interrupted changes, and swaps in nodes that have restarted with an empty directory.
@@ -123,6 +108,20 @@ impl Member {
         members
     }
 
+    /// Like [`Self::list_members`], but a member that has just stopped does not count as reachable.
+    async fn probe_members(&self) -> Vec<MemberStatus> {
+        let probes = self.list_members().into_iter().map(async |mut status| {
+            if status.is_reachable && status.role != MemberRole::Leader {
+                let channel = self.endpoint.get_channel(&status.address, HEARTBEAT_LANE);
+                // A member that is only slow stays reachable for the silence timeout.
+                let result = channel.call(&Describe, self.options.heartbeat_interval).await;
+                status.is_reachable = matches!(result, Ok(_) | Err(TransportError::TimedOut));
+            }
+            status
+        });
+        join_all(probes).await
+    }
+
     async fn change_members(&self, request: &ChangeMembers) -> LeaderResponse<Result<(), MemberChangeError>> {
         let term = self.get_leader_term()?;
         self.run_as_leader(term, async {
@@ -148,6 +147,10 @@ impl Member {
                 Ok(member_id) => member_id,
                 Err(error) => return Some(Err(error)),
             };
+            let is_voter = |id| membership.voter_ids().any(|voter| voter == id);
+            if is_voter(member_id) && removed_ids.iter().any(|id| *id != member_id && is_voter(*id)) {
+                return Some(Err(MemberChangeError::AlreadyMember { address: address.clone() }));
+            }
             removed_ids.remove(&member_id);
             voters.insert(member_id);
         }
@@ -172,7 +175,14 @@ impl Member {
         let unreachable = MemberChangeError::Unreachable { address: address.to_owned() };
         let Some(description) = self.fetch_description(address).await else { return Some(Err(unreachable)) };
         let member_id = description.member_id;
-        if self.get_membership().get_node(&member_id).is_none_or(|member| member.address != address) {
+        let known_member = self.get_membership().get_node(&member_id).cloned();
+        if let Some(member) = known_member.as_ref().filter(|member| member.address != address) {
+            return Some(Err(MemberChangeError::DirectoryOfMember {
+                address: address.to_owned(),
+                name: member.name.clone(),
+            }));
+        }
+        if known_member.is_none() {
             if let Err(error) = self.check_new_member(address, &description, removed_ids) {
                 return Some(Err(error));
             }
@@ -183,6 +193,9 @@ impl Member {
         let start_time = tokio::time::Instant::now();
         while self.get_entry_count(member_id) < required_entry_count {
             if start_time.elapsed() > self.options.get_silence_timeout() * 5 && !self.is_reachable(member_id) {
+                if self.get_membership().voter_ids().all(|voter| voter != member_id) {
+                    self.raft.change_membership(Edit::RemoveNodes([member_id].into()), false).await.ok()?;
+                }
                 return Some(Err(unreachable));
             }
             sleep(self.options.heartbeat_interval).await;

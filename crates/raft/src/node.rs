@@ -23,7 +23,7 @@ use crate::network::Network;
 use crate::recovery::{FencedIds, Recovery};
 use crate::reserve::DiskWithReserve;
 use crate::state_store::StateStore;
-use crate::types::{Command, Raft, TypeConfig};
+use crate::types::{Command, MemberId, Raft, TypeConfig};
 use crate::{Options, StateError, StateMachine};
 
 /// Upper limit of an encoded command.
@@ -38,6 +38,16 @@ pub enum RaftError {
          the member then copies the others' state"
     )]
     Directory(#[from] std::io::Error),
+    /// The directory is another member's, or a copy of it.
+    #[error(
+        "the directory belongs to the member {name} at {address}. Empty it; this member then copies the others' state"
+    )]
+    ForeignDirectory {
+        /// The other member's name.
+        name: String,
+        /// The other member's address.
+        address: String,
+    },
     /// An option is invalid, or the disk has failed.
     #[error("the Raft member has stopped: {0}")]
     Stopped(String),
@@ -235,11 +245,14 @@ async fn start_member(
     };
     let config = options.to_config().validate().map_err(|error| RaftError::Stopped(error.to_string()))?;
     let raft = Raft::new(log.member_id, Arc::new(config), network, log.clone(), store).await;
+    let raft = raft.map_err(|error| RaftError::Stopped(error.to_string()))?;
+    check_directory_owner(&raft, log.member_id, &options).await?;
     let recovery = if log.is_newly_formatted { Recovery::Finished } else { Recovery::Surveying };
     Ok(Arc::new(Member {
         options,
         service_name,
-        raft: raft.map_err(|error| RaftError::Stopped(error.to_string()))?,
+        raft,
+        contacts: Default::default(),
         has_shutdown_record: log.was_shut_down.into(),
         awaited_members: Default::default(),
         witness_state: Default::default(),
@@ -254,6 +267,20 @@ async fn start_member(
         membership_lock: Default::default(),
         incoming_snapshot: Default::default(),
     }))
+}
+
+/// Refuses a copy of another member's directory, with which two nodes would vote under one ID.
+///
+/// Only the name or only the address can differ because it is spelled in another way.
+async fn check_directory_owner(raft: &Raft, member_id: MemberId, options: &Options) -> Result<(), RaftError> {
+    let owner =
+        raft.with_raft_state(move |state| state.membership_state.effective().get_node(&member_id).cloned()).await;
+    match owner.map_err(|error| RaftError::Stopped(error.to_string()))? {
+        Some(owner) if owner.name != options.name && owner.address != options.address => {
+            Err(RaftError::ForeignDirectory { name: owner.name, address: owner.address })
+        }
+        _ => Ok(()),
+    }
 }
 
 async fn run_member(member: Arc<Member>) {

@@ -17,6 +17,8 @@ pub struct Options {
     /// Addresses of the members with which the service is created, once all of them run with empty directories.
     /// A node that is not among them waits until an operator adds it.
     pub initial_members: Vec<String>,
+    /// Time without a request from another node after which the first of `initial_members` may create the service.
+    pub founding_delay: Duration,
     /// Interval of the leader's heartbeats. An election starts after 9 to 12 intervals without one.
     pub heartbeat_interval: Duration,
     /// Number of log entries after which the state is synced, and number of older entries that the log then keeps.
@@ -41,6 +43,7 @@ impl Default for Options {
             name: String::new(),
             address: String::new(),
             initial_members: Vec::new(),
+            founding_delay: Duration::ZERO,
             heartbeat_interval: Duration::from_millis(150),
             snapshot_entry_count: 5000,
             cache_size_bytes: 512 << 20,

@@ -80,6 +80,12 @@ impl Endpoint {
         Self { settings: self.settings.clone(), channels: Arc::default() }
     }
 
+    /// Like [`Self::new_isolated`], but it starts without peers and revocations. See [`Self::list_peer_credentials`].
+    pub fn new_without_peers(&self) -> Self {
+        let settings = Settings { revocations: Arc::default(), ..Settings::clone(&self.settings) };
+        Self { settings: Arc::new(settings), channels: Arc::default() }
+    }
+
     /// Like [`Self::new_isolated`], with connections that run on `executor`.
     pub fn new_on_executor(&self, executor: Arc<Executor>) -> Self {
         let settings = Settings { executor: Some(executor), ..Settings::clone(&self.settings) };

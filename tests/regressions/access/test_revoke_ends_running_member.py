@@ -8,12 +8,10 @@ import signal
 import time
 from pathlib import Path
 
-import pytest
 from harness.cluster import get_status, run_epochfs, serve_node, show_epochfs, start_cluster, stop_nodes
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_revoke_ends_running_member():
     start_cluster("--servers", 3, "--mounts", 0, "--groups", 64)
     if IS_CONTROL:

@@ -21,7 +21,6 @@ from harness.files import write_file
 from harness.operations import reset_service
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_dead_servers_block_map_restore():
     start_cluster("--servers", 8, "--mounts", 1, "--groups", 64)
     backup_path = f"{STATE_DIRECTORY}/backup"

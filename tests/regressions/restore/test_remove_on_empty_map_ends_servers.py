@@ -25,7 +25,6 @@ from harness.files import write_file
 from harness.operations import reset_service
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_remove_on_empty_map_ends_servers():
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 64)
     backup_path = f"{STATE_DIRECTORY}/backup"

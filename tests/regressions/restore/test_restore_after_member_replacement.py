@@ -14,7 +14,6 @@ import shutil
 import signal
 import time
 
-import pytest
 from harness.cluster import get_pid, read_log, run_epochfs, serve_node, show_epochfs, stop_nodes, wait_for_health
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY, SetupError
 from harness.files import read_file
@@ -26,7 +25,6 @@ NEW_HOST = os.environ.get("NEW_HOST", "127.0.1.10")
 BACKUP_KIND, PORT = ("map", 7100) if SERVICE == "map" else ("namespace", 7200)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_restore_after_member_replacement():
     directory, data_directory = CLUSTER_DIRECTORY, f"{STATE_DIRECTORY}/data"
     run_epochfs(

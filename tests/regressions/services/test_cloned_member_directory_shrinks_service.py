@@ -8,13 +8,11 @@ import shutil
 import signal
 import time
 
-import pytest
 from harness.cluster import get_status, list_members, run_epochfs, show_epochfs, start_cluster, stop_nodes
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, log_message
 from harness.processes import run_shell
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_cloned_member_directory_shrinks_service():
     service = os.environ.get("SERVICE", "metadata")
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 64)

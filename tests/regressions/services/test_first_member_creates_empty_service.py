@@ -7,7 +7,6 @@ import os
 import shutil
 import time
 
-import pytest
 from harness.cluster import get_status, run_epochfs, serve_node, show_epochfs, stop_nodes
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY, log_message
 from harness.processes import run_shell, wait_until
@@ -66,7 +65,6 @@ def create_cluster(initial_count):
             run_epochfs("member", "add", service, f"{hosts[index]}:{port}")
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_first_member_creates_empty_service():
     create_cluster(3 if IS_CONTROL else 1)
     assert mount_cluster(0).returncode == 0

@@ -16,7 +16,6 @@ from harness.processes import TIMEOUT_STATUS
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_member_add_hangs_after_address_change():
     start_cluster("--servers", 3, "--mounts", 0, "--groups", 64)
     followers = [

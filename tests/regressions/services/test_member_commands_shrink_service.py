@@ -12,7 +12,6 @@ from harness.files import write_file
 from harness.processes import call_with_timeout, poll_until
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_member_commands_shrink_service():
     start_cluster("--servers", 5, "--mounts", 1, "--groups", 64)
     addresses = {member["name"]: member["address"] for member in get_json("member", "list")}

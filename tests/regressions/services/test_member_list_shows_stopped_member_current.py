@@ -14,7 +14,6 @@ from harness.files import write_file
 from harness.processes import call_with_timeout
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_member_list_shows_stopped_member_current():
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 64)
     members = [member for member in get_json("member", "list") if member["service"] == "metadata"]

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use epochfs_admin::MissingDataReport;
+use epochfs_admin::{MissingDataReport, Service};
 use epochfs_protocol::metadata::{GetStatistics, ReleaseUnreferencedData};
 use serde_json::json;
 
@@ -34,7 +34,7 @@ pub enum RestoreCommand {
     },
     /// Give up all files of a lost namespace that has no backup, and start with an empty one
     EmptyNamespace,
-    /// Rebuild an empty map service from a backup and the running storage servers. Do not restart them first
+    /// Rebuild an empty map service from a backup and the storage servers' map
     Map {
         /// A file from `epochfs backup map`
         file: PathBuf,
@@ -62,6 +62,7 @@ impl RestoreCommand {
         let client = global.create_admin_client()?;
         match self {
             Self::Namespace { file } => {
+                client.create_empty_service(Service::Metadata).await?;
                 let progress = Progress::new("restoring");
                 let show_progress =
                     move |count, total| progress.update(count, total, format!("{count} of {total} parts"));
@@ -74,10 +75,12 @@ impl RestoreCommand {
                 global.print_result(&result, |_| format_restore_result(global, inode_count, &report))
             }
             Self::EmptyNamespace => {
+                client.create_empty_service(Service::Metadata).await?;
                 client.restore_empty_namespace().await?;
                 global.print_result(&json!({}), |_| format_restore_result(global, 1, &MissingDataReport::default()))
             }
             Self::Map { file } => {
+                client.create_empty_service(Service::Map).await?;
                 let epoch =
                     client.restore_map(&file).await.with_context(|| format!("cannot restore {}", file.display()))?;
                 global.print_result(&json!({ "epoch": epoch }), |_| {

@@ -106,6 +106,11 @@ impl RevokeArguments {
              administrator`, and repeat this command with --config set to the new file"
         );
         if !self.force {
+            ensure!(
+                map.is_in_use() || !description.kind.is_node(),
+                "the map service has no group table, so it cannot tell whether a node runs with credential {id}; run \
+                 `epochfs restore map FILE` first, or pass --force"
+            );
             let holder_names = admin.list_running_holders(&map, id).await?.join(", ");
             ensure!(
                 holder_names.is_empty(),
@@ -161,7 +166,8 @@ pub async fn finish_server_removal(
         let rows = rows.filter(|(_, row)| has_name(&row.name, row.kind) || row.server_ids.iter().any(is_holder));
         let mut ids = BTreeSet::from_iter(rows.map(|(id, _)| id));
         for description in files.values().filter(|description| has_name(&description.name, description.kind)) {
-            if ids.insert(description.id) && map.credentials.get(description.id).is_none() {
+            // A map that waits for a restore has no row for any credential.
+            if map.is_in_use() && ids.insert(description.id) && map.credentials.get(description.id).is_none() {
                 admin.revoke_credential(description.clone()).await?;
             }
         }

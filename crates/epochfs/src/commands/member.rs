@@ -1,7 +1,5 @@
 //! `epochfs member`.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use epochfs_admin::{MemberView, Service};
 use epochfs_config::Address;
@@ -9,9 +7,6 @@ use epochfs_protocol::raft::ChangeMembers;
 
 use crate::arguments::GlobalArguments;
 use crate::output::{format_table, print_message};
-
-/// A new member copies the service's whole state before it votes.
-const CHANGE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Subcommand)]
 pub enum MemberCommand {
@@ -84,7 +79,7 @@ impl MemberCommand {
         let list_addresses =
             |members: &[MemberView]| members.iter().map(|member| member.address.clone()).collect::<Vec<_>>();
         let old_addresses = list_addresses(&admin.list_members(service).await?);
-        admin.clone().with_timeout(CHANGE_TIMEOUT).call_service(service, &request).await??;
+        admin.change_members(service, &request).await?;
         let members = admin.list_members(service).await?;
         global.print_result(&members, |members| format_members(members))?;
         match list_addresses(&members) {
