@@ -18,7 +18,7 @@ use crate::inode::Inode;
 use crate::read_ahead::ReadAhead;
 use crate::session::{SessionHandle, run_to_completion};
 use crate::write_pattern::WritePattern;
-use crate::{Error, LeaseHold, OpenOptions, get_total_length};
+use crate::{Error, LeaseHold, OpenOptions, RangeLock, get_total_length};
 
 /// An open regular file. It survives unlink and rename.
 ///
@@ -236,6 +236,36 @@ impl File {
     pub async fn write_within_size(&self, offset: u64, data: Bytes) -> Result<(), Error> {
         self.check_writable().await?;
         self.inode.write_within_size(offset, &[data]).await
+    }
+
+    /// Returns whether the cluster's feature version allows [`Self::write_into_hole`].
+    pub fn has_conditional_writes(&self) -> bool {
+        self.inode.has_conditional_writes()
+    }
+
+    /// Like [`Self::write_chunks`], but it replaces no data. Returns the end offset of the written bytes.
+    ///
+    /// It stops at `offset` or at a block boundary. Under the exclusive lease, holes within the file count as data.
+    pub async fn write_into_hole(&self, offset: u64, chunks: Vec<Bytes>) -> Result<u64, Error> {
+        self.check_writable().await?;
+        check_range(offset, get_total_length(&chunks))?;
+        let old_end = self.inode.get_end_before_write();
+        let end_offset =
+            self.inode.write_into_hole(offset, &chunks, &self.write_pattern, self.initial_error_count).await?;
+        self.inode.announce_growth(old_end.filter(|_| end_offset > offset), end_offset).await;
+        Ok(end_offset)
+    }
+
+    /// Returns whether the cluster's feature version and this client's options allow [`Self::lock_stored_range`].
+    pub fn has_range_locks(&self) -> bool {
+        self.has_conditional_writes() && !self.session_handle.session.resources.options.buffer_shared_writes
+    }
+
+    /// Makes other clients' reads and writes of `range` wait until the result is dropped, for at most 10 s.
+    ///
+    /// Several writes then take effect together. `range` has at most 4 MiB, and lies within one stripe.
+    pub async fn lock_stored_range(&self, range: Range<u64>) -> Result<RangeLock, Error> {
+        self.acquire_handle().await?.lock_stored_range(range).await
     }
 
     /// Writes `data` at the end of the file, atomically among all clients, and returns its offset.

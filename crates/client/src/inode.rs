@@ -2,6 +2,7 @@
 
 mod attributes;
 mod buffer;
+mod conditional_write;
 mod extension;
 mod fetch;
 mod growth;

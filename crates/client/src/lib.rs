@@ -45,7 +45,7 @@ mod write_budget;
 mod write_pattern;
 
 pub use client::Client;
-pub use epochfs_data_client::{DataError, Statistics, StorageClient};
+pub use epochfs_data_client::{DataError, RangeLock, Statistics, StorageClient};
 pub use epochfs_protocol::metadata;
 pub use error::Error;
 pub use extent_map::get_total_length;

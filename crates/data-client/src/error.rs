@@ -1,6 +1,6 @@
 //! Permanent errors, and the classification of failed attempts.
 
-use epochfs_protocol::storage::Refusal;
+use epochfs_protocol::storage::{Occupation, Refusal};
 use epochfs_transport::TransportError;
 use epochfs_types::Generation;
 
@@ -22,6 +22,9 @@ pub enum DataError {
     /// All members lost power before they had synced a shared write, or the one that it follows.
     #[error("an acknowledged write was lost before it was saved")]
     WriteLost,
+    /// A conditional write had no effect, because it would have replaced data.
+    #[error("another write has stored the bytes {:?}", .0.range)]
+    Occupied(Occupation),
     /// No server returned data that matches its checksums.
     #[error("no reachable server has a valid copy of the data")]
     Unreadable,
@@ -60,6 +63,7 @@ impl Failure {
             Self::Refused(Refusal::Evicted) => Err(DataError::Evicted),
             Self::Refused(Refusal::NoSpace) => Err(DataError::NoSpace),
             Self::Refused(Refusal::WriteLost) => Err(DataError::WriteLost),
+            Self::Refused(Refusal::Occupied(occupation)) => Err(DataError::Occupied(occupation.clone())),
             Self::Refused(Refusal::StaleGeneration { generation }) => {
                 Err(DataError::StaleGeneration { generation: *generation })
             }

@@ -29,4 +29,4 @@ pub use read::{
 };
 pub use statistics::Statistics;
 pub use truncation::Truncation;
-pub use write::{WriteData, WriteEvent, WriteTarget, Writer};
+pub use write::{RangeLock, WriteData, WriteEvent, WriteTarget, Writer};

@@ -4,6 +4,7 @@ mod coded;
 mod data;
 mod ordering;
 mod put;
+mod range_lock;
 mod retry;
 
 use std::ops::Range;
@@ -22,6 +23,7 @@ use tokio::sync::{oneshot, watch};
 use self::coded::{CodedWrite, CodingError};
 pub use self::data::WriteData;
 use self::ordering::{Footprint, WriteOrder};
+pub use self::range_lock::RangeLock;
 use self::retry::{Retry, RetryState};
 use crate::client::{Destination, REPLY_TIMEOUT, create_backoff};
 use crate::error::Failure;
@@ -43,6 +45,8 @@ pub struct WriteTarget {
     pub shared_write_time: Option<Timestamp>,
     /// A configuration from after this epoch gets the write only after [`WriteEvent::ConfirmationRequired`].
     pub confirmed_epoch: Option<Epoch>,
+    /// Makes a shared write fail with [`DataError::Occupied`] as [`Write::preserved_size`] describes.
+    pub preserved_size: Option<u64>,
 }
 
 /// The progress of a write.
@@ -322,7 +326,10 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
     async fn make_attempt(&mut self, route: Route, descriptor: Option<Descriptor>) -> Result<(), Failure> {
         let client = &self.shared.client;
         let PendingWrite {
-            request_id, target: WriteTarget { layout, generation, shared_write_time, .. }, offset, ..
+            request_id,
+            target: WriteTarget { layout, generation, shared_write_time, preserved_size, .. },
+            offset,
+            ..
         } = self.write;
         let (content, payload) = match (self.retry_state.get_query(), descriptor) {
             (Some(content), _) => (content, Payload::default()),
@@ -348,6 +355,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
                 shared_write_time,
                 offset,
                 content: content.clone(),
+                preserved_size,
             })
         };
         let (mut stage, mut call) = client.send_on_lane((server_id, LaneKind::Write), payload, build_request).await?;

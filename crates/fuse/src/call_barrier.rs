@@ -91,8 +91,8 @@ impl MountState {
         static FIRST_USE: Once = Once::new();
         FIRST_USE.call_once(|| {
             tracing::warn!(
-                "cannot read the arguments of a write call, so other mounts can see its last block shortly after it has \
-                 returned. Except for io_uring, that is avoided by mounting as root with CAP_SYS_PTRACE, in the host's \
+                "cannot read the arguments of a write call, so writes to shared files are slower, and can need \
+                 repeating. Except for io_uring, that is avoided by mounting as root with CAP_SYS_PTRACE, in the host's \
                  PID namespace, and with kernel.yama.ptrace_scope below 3"
             );
         });

@@ -5,7 +5,7 @@
 
 pub mod probe;
 mod repetitions;
-mod submissions;
+pub mod submissions;
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};

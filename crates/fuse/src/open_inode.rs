@@ -14,6 +14,7 @@ use crate::page_guard::GuardSlot;
 use crate::page_writes::PageOrder;
 use crate::remote_saves::PageReads;
 use crate::retained_writes::RetainedWrites;
+use crate::write_request::LastPossibleAppend;
 use crate::write_rollback::TruncationNotices;
 
 #[derive(Default)]
@@ -34,6 +35,7 @@ pub struct OpenInode {
     /// Held during the flush of an owner, and the release of a descriptor, that is in `range_lock_owners`.
     pub range_release_mutex: tokio::sync::Mutex<()>,
     pub retained_writes: RetainedWrites,
+    pub last_possible_append: LastPossibleAppend,
     pub call_barrier: CallBarrier,
     pub truncation_notices: TruncationNotices,
 }

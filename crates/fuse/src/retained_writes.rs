@@ -2,7 +2,8 @@
 //!
 //! The kernel splits a call into requests, and does not mark the last one. If a request that may have a successor ends
 //! inside a block, the mount answers it and retains that part of the block, its tail. The tail is written together with
-//! the next request, or by itself once the call is known to have ended.
+//! the next request, or by itself once the call is known to have ended. That needs a lease, or other mounts could miss
+//! a returned write. The tail of a shared file is written at once, and locked.
 //!
 //! Invariants:
 //! - No read or write on any mount takes effect between two parts that one call writes to a block.
@@ -13,7 +14,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_client::{LeaseHold, get_total_length};
+use epochfs_client::{LeaseHold, RangeLock, get_total_length};
 use fuser::{Errno, FileHandle};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
@@ -59,12 +60,14 @@ pub struct Tail {
     pub start_offset: u64,
     /// The position of the request that would continue the call.
     pub next: WritePosition,
-    /// The unwritten bytes, which end at `next.offset`. Those of a synchronous write are already written.
+    /// The unwritten bytes, which end at `next.offset`. Those of a synchronous or locked write are already written.
     pub chunks: Vec<Bytes>,
     /// Whether the call holds the kernel's inode lock exclusively.
     pub has_exclusive_lock: bool,
     pub follows_full_request: bool,
     pub lease_hold: Option<LeaseHold>,
+    /// Keeps other mounts out of a block that is already written.
+    pub range_lock: Option<Arc<RangeLock>>,
 }
 
 impl Tail {

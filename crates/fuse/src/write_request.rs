@@ -1,6 +1,8 @@
 //! The handling of one FUSE write request. See `journal/write-calls.md`.
 
+mod locked_request;
 mod pipe_filling;
+mod possible_append;
 mod single_request;
 
 use std::cell::LazyCell;
@@ -10,6 +12,7 @@ use bytes::Bytes;
 use epochfs_runtime::{Buffer, run_blocking};
 use fuser::{Errno, OpenFlags, WriteFlags};
 
+pub use self::possible_append::LastPossibleAppend;
 use crate::caller::{SystemCall, is_thread_alive};
 use crate::data_call::{DataCall, Direction};
 use crate::io_uring::DirectRequest;
@@ -222,7 +225,11 @@ impl CallRequest {
                 let last_block = role.ends_call.then(|| self.copy_last_block(&prefix, &data)).flatten();
                 let (range, write) =
                     (self.position.offset..self.end_offset, self.write_single_request(prefix, data, is_append, role));
-                let end_offset = self.state.run_direct_change(&self.file, range, is_append, write).await?;
+                let result = self.state.run_direct_change(&self.file, range, is_append, write).await;
+                if result.map_or_else(|errno| errno == Errno::EINTR, |end_offset| end_offset < self.end_offset) {
+                    self.prepare_repetition().await;
+                }
+                let end_offset = result?;
                 self.finish_write(end_offset, is_append).await?;
                 if let Some(block) = last_block {
                     self.record_progress(end_offset, Progress::Spliced(block));

@@ -4,7 +4,10 @@ use epochfs_types::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::coding::{CheckFragments, PutFragment};
-use crate::storage::{Fence, FindStoredFiles, GetEndOffset, GetEndOffsets, Read, Refusal, Truncate, Write, WriteStage};
+use crate::storage::{
+    Fence, FindStoredFiles, GetEndOffset, GetEndOffsets, LockRange, Read, Refusal, Truncate, UnlockRange, Write,
+    WriteStage,
+};
 use crate::{Method, Role};
 
 crate::define_methods! {
@@ -80,3 +83,4 @@ macro_rules! implement_relayable {
 }
 
 implement_relayable!(Truncate, GetEndOffset, GetEndOffsets, FindStoredFiles, PutFragment, CheckFragments);
+implement_relayable!(LockRange, UnlockRange);

@@ -21,6 +21,8 @@ crate::define_methods! {
     103, Server: Truncate => Result<(), Refusal>;
     104, Client: GetEndOffset => Result<WriteSummary, Refusal>;
     105, Administrator: VerifyGroups => Result<Vec<GroupDigest>, Refusal>;
+    120, Client: LockRange => Result<(), Refusal>;
+    121, Client: UnlockRange => Result<(), Refusal>;
     146, Server: FindStoredFiles => Result<Vec<StoredFiles>, Refusal>;
     147, Server: GetEndOffsets => Result<Vec<WriteSummary>, Refusal>;
     150, Administrator: SurveyGroups => Result<Vec<GroupSurvey>, Refusal>;
@@ -100,6 +102,18 @@ pub enum Refusal {
     /// The holder is too full for fragments. A replicated write may still fit.
     #[error("the server is too full to accept fragments")]
     HolderFull,
+    /// The condition of [`Write::preserved_size`] does not hold. No attempt of the write has or will have an effect.
+    #[error("another write has stored the bytes {:?}", .0.range)]
+    Occupied(Occupation),
+}
+
+/// The data that a conditional write would have replaced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Occupation {
+    /// The first stored bytes within the write's range.
+    pub range: Range<u64>,
+    /// The highest end offset of the file's shared writes in the group.
+    pub shared_end_offset: u64,
 }
 
 /// Writes byte ranges, atomically. It is sent to the primary of the group that stores `offset`.
@@ -124,6 +138,41 @@ pub struct Write {
     pub offset: u64,
     /// What to write.
     pub content: WriteContent,
+    /// Makes the write conditional. It is refused if it would replace data below this size, or below the end of the
+    /// file's shared writes in the group. Data beyond both is not part of the file.
+    ///
+    /// If it equals `offset`, the write starts an append, and the holes below that end count as data.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub preserved_size: Option<u64>,
+}
+
+/// Time from the grant of a [`LockRange`] until the server ends it.
+pub const RANGE_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Makes the receiver delay other sessions' shared writes, uncached reads and locks of a range within one stripe.
+///
+/// The reply follows the end of such earlier requests. The lock is only in the receiver's memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockRange {
+    /// The sender's map and session.
+    pub fence: Fence,
+    /// Identifies the lock within the session. Each attempt has a new one.
+    pub lock_id: u64,
+    /// The file's placement.
+    pub layout: Layout,
+    /// File offset of the first byte.
+    pub offset: u64,
+    /// Number of bytes, from 1 to `MAX_EXTENT_BYTES`.
+    pub length: u64,
+}
+
+/// Ends a [`LockRange`], or its wait. It is accepted at any epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnlockRange {
+    /// The sender's session.
+    pub fence: Fence,
+    /// See [`LockRange::lock_id`].
+    pub lock_id: u64,
 }
 
 /// What a [`Write`] stores.

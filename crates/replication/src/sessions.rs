@@ -1,7 +1,8 @@
 //! What a server remembers about a session, across all of its groups.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use epochfs_protocol::storage::Occupation;
 use epochfs_types::{Epoch, RequestId};
 
 /// A server's memory of one session.
@@ -13,6 +14,8 @@ pub struct SessionState {
     lowest_unsaved_request_id: RequestId,
     /// Requests that got `NoSpace`. The client abandons them, so a delayed copy must not overwrite a later write.
     pub(crate) no_space_request_ids: BTreeSet<RequestId>,
+    /// Conditional writes that were refused. A delayed copy must not succeed after a hole punch.
+    occupations: BTreeMap<RequestId, Occupation>,
     /// Highest epoch whose delta the server has sent to the session.
     notified_epoch: Epoch,
     /// Highest request ID of which this server has released a fragment.
@@ -24,6 +27,15 @@ impl SessionState {
     pub fn raise_bound(&mut self, lowest_unsaved_request_id: RequestId) {
         self.lowest_unsaved_request_id = self.lowest_unsaved_request_id.max(lowest_unsaved_request_id);
         self.no_space_request_ids.extract_if(..self.lowest_unsaved_request_id, |_| true).for_each(drop);
+        self.occupations.extract_if(..self.lowest_unsaved_request_id, |_, _| true).for_each(drop);
+    }
+
+    /// Returns the reason to refuse a conditional write: that of its first refusal, or else `occupation`.
+    pub fn record_occupation(&mut self, request_id: RequestId, occupation: Option<Occupation>) -> Option<Occupation> {
+        if let Some(occupation) = occupation {
+            self.occupations.entry(request_id).or_insert(occupation);
+        }
+        self.occupations.get(&request_id).cloned()
     }
 
     /// Returns whether `request_id` can only belong to a delayed duplicate.

@@ -100,6 +100,7 @@ impl TestGroup {
             generation: Generation(0),
             shared_write_time: Some(Timestamp(request_id as i64)),
             offset: request_id * 100,
+            preserved_size: None,
             content: WriteContent::Data(PayloadRanges::from_contiguous(request_id * 100, &[1; 100])),
         }
     }

@@ -166,6 +166,7 @@ fn create_write(fence: Fence, offset: u64, request_id: RequestId) -> (Write, Byt
         layout: PROBE_LAYOUT,
         generation: Generation(0),
         shared_write_time: None,
+        preserved_size: None,
         offset,
         content: WriteContent::Data(PayloadRanges::from_contiguous(offset, &payload)),
     };

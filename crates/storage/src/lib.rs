@@ -34,6 +34,7 @@ mod metrics;
 mod node;
 mod pacer;
 mod peer;
+mod range_locks;
 mod read;
 mod record_content;
 mod relay;

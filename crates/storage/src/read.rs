@@ -23,6 +23,7 @@ use crate::confirmation::Confirmer;
 use crate::group::LockedGroup;
 use crate::node::{Node, create_backoff};
 use crate::peer::Peer;
+use crate::range_locks::RangeLocks;
 use crate::repair::Repairer;
 use crate::transfer::{ExtentFilter, Fetcher};
 
@@ -112,6 +113,7 @@ pub struct Reader {
     fetcher: Arc<Fetcher>,
     repairer: Arc<Repairer>,
     confirmer: Arc<Confirmer>,
+    range_locks: Arc<RangeLocks>,
     /// One permit for each byte of the replies to reads of extents and of fragments.
     read_budget: Arc<Semaphore>,
 }
@@ -122,6 +124,7 @@ impl Reader {
         fetcher: &Arc<Fetcher>,
         repairer: &Arc<Repairer>,
         confirmer: &Arc<Confirmer>,
+        range_locks: &Arc<RangeLocks>,
         read_budget: Arc<Semaphore>,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -129,6 +132,7 @@ impl Reader {
             fetcher: fetcher.clone(),
             repairer: repairer.clone(),
             confirmer: confirmer.clone(),
+            range_locks: range_locks.clone(),
             read_budget,
         })
     }
@@ -143,6 +147,12 @@ impl Reader {
     async fn read_range(self: &Arc<Self>, read: &Read) -> Result<(ReadResponse, Bytes), Refusal> {
         let group = self.node.locate_range(&read.layout, read.offset, read.length.into(), ExtentKind::Data)?;
         self.node.admit_request(&read.fence).await?;
+        let (key, range) = ((read.layout.data_id, group), read.offset..read.offset + u64::from(read.length));
+        // With a saved generation, the reader's lease excludes other writers.
+        let _access = match read.saved_generation {
+            Some(_) => None,
+            None => Some(self.range_locks.queue.begin_access(key, read.fence.session_id, range).await),
+        };
         let Some(query) = self.create_query(group, read)? else {
             return Err(self.node.wait_for_next_epoch(&read.fence).await);
         };

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use epochfs_protocol::Method;
 use epochfs_protocol::coding::{CheckFragments, PutFragment, ReadFragment};
-use epochfs_protocol::storage::{FindStoredFiles, GetEndOffset, GetEndOffsets, Read, Truncate, Write};
+use epochfs_protocol::storage::{
+    FindStoredFiles, GetEndOffset, GetEndOffsets, LockRange, Read, Truncate, UnlockRange, Write,
+};
 use epochfs_runtime::get_read_executor;
 use epochfs_transport::{Request, Responder, Router, ServiceClient};
 use tokio::sync::Semaphore;
@@ -29,6 +31,7 @@ use crate::heartbeat::HeartbeatSender;
 use crate::holder::Holder;
 use crate::map_follower::MapUpdater;
 use crate::node::Node;
+use crate::range_locks::RangeLocks;
 use crate::read::Reader;
 use crate::relay::Relay;
 use crate::repair::Repairer;
@@ -50,6 +53,7 @@ pub struct Server {
     pub repairer: Arc<Repairer>,
     pub unrepairable_reporter: UnrepairableReporter,
     transfer_source: Arc<TransferSource>,
+    range_locks: Arc<RangeLocks>,
     writer: Arc<Writer>,
     confirmer: Arc<Confirmer>,
     reader: Arc<Reader>,
@@ -81,9 +85,18 @@ impl Server {
         let unrepairable_reporter = UnrepairableReporter::new(&node, &fetcher, &repairer);
         let transfer_source = TransferSource::new(&node, &repairer, budget_bytes / 2);
         let confirmer = Confirmer::new(&node);
-        let reader = Reader::new(&node, &fetcher, &repairer, &confirmer, read_budget.clone());
+        let range_locks = RangeLocks::new(&node);
+        let reader = Reader::new(&node, &fetcher, &repairer, &confirmer, &range_locks, read_budget.clone());
         let holder = Holder::new(&node, &space, read_budget, sync_latency);
-        let writer = Writer::new(&node, &space, &replicator, &end_offsets, &holder.put_window, budget_bytes);
+        let writer = Writer::new(
+            &node,
+            &space,
+            &replicator,
+            &end_offsets,
+            (&fetcher, &range_locks),
+            &holder.put_window,
+            budget_bytes,
+        );
         let relay = Relay::new(&node, budget_bytes / 2);
         let stager = Stager::new(&node, &deleter, &fetcher, &repairer);
         let coordinator = Coordinator::new(&node, &repairer, &stager);
@@ -104,6 +117,7 @@ impl Server {
             repairer,
             unrepairable_reporter,
             transfer_source,
+            range_locks,
             writer,
             confirmer,
             reader,
@@ -138,6 +152,10 @@ impl Server {
         routes.add_handler(&self.relay, Relay::handle_relayed::<PutFragment>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<ReadFragment>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<CheckFragments>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<LockRange>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<UnlockRange>);
+        routes.add_method(&self.range_locks, RangeLocks::handle_lock_range);
+        routes.add_method(&self.range_locks, RangeLocks::handle_unlock_range);
         routes.add_method(&self.holder, Holder::handle_check_fragments);
         routes.add_handler(&self.transfer_source, TransferSource::handle_fetch_fragment);
         routes.add_method(&self.lister, DescriptorLister::handle_list_descriptors);

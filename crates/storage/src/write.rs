@@ -1,11 +1,12 @@
 //! The primary's side of the requests that change a file.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochfs_protocol::storage::{Refusal, Truncate, Write, WriteContent, WriteStage};
-use epochfs_replication::Replica;
-use epochfs_runtime::get_wall_time;
+use epochfs_protocol::storage::{Occupation, Refusal, Truncate, Write, WriteContent, WriteStage};
+use epochfs_replication::{Assignment, Phase, Replica, SessionState};
+use epochfs_runtime::{get_wall_time, record_coverage};
 use epochfs_store::StoreError;
 use epochfs_transport::{Request, Responder};
 use epochfs_types::{
@@ -16,11 +17,14 @@ use tokio::time::Instant;
 use crate::admission::MAX_QUEUE_DELAY;
 use crate::append::{Replication, Replicator};
 use crate::end_offset::EndOffsets;
+use crate::group::LockedGroup;
 use crate::node::Node;
+use crate::range_locks::RangeLocks;
 use crate::record_content::RecordContent;
 use crate::replicated_share::ReplicatedShare;
 use crate::retention::RetainedPayloads;
 use crate::space::{Reservation, Space};
+use crate::transfer::{ExtentFilter, Fetcher};
 use crate::window::{Window, WindowPermit};
 
 /// Orders the writes and truncations of clients.
@@ -29,6 +33,8 @@ pub struct Writer {
     space: Arc<Space>,
     replicator: Arc<Replicator>,
     end_offsets: Arc<EndOffsets>,
+    fetcher: Arc<Fetcher>,
+    range_locks: Arc<RangeLocks>,
     replicated_share: ReplicatedShare,
     retained_payloads: RetainedPayloads,
 }
@@ -39,6 +45,7 @@ impl Writer {
         space: &Arc<Space>,
         replicator: &Arc<Replicator>,
         end_offsets: &Arc<EndOffsets>,
+        (fetcher, range_locks): (&Arc<Fetcher>, &Arc<RangeLocks>),
         put_window: &Window,
         budget_bytes: usize,
     ) -> Arc<Self> {
@@ -47,6 +54,8 @@ impl Writer {
             space: space.clone(),
             replicator: replicator.clone(),
             end_offsets: end_offsets.clone(),
+            fetcher: fetcher.clone(),
+            range_locks: range_locks.clone(),
             replicated_share: ReplicatedShare::new(put_window.clone()),
             retained_payloads: RetainedPayloads::new(budget_bytes),
         })
@@ -87,12 +96,36 @@ impl Writer {
         if !content.verify_payload() {
             return Err(Refusal::ChecksumMismatch);
         }
+        let _access = match get_written_range(write).filter(|_| write.shared_write_time.is_some()) {
+            Some(range) => {
+                let key = (write.layout.data_id, group);
+                Some(self.range_locks.queue.begin_access(key, write.fence.session_id, range).await)
+            }
+            None => None,
+        };
+        let pulled_phase = self.pull_preserved_extents(write, group).await?;
         let permit = self
             .replicator
             .admission
             .acquire_write_permit(group, content.get_payload().len() as u64, &write.fence, &self.replicated_share)
             .await;
-        Ok((self.order_write(write, group, content).await?, permit))
+        Ok((self.order_write(write, group, content, pulled_phase).await?, permit))
+    }
+
+    /// Copies the extents that decide a conditional write and that the gaps may hide. Returns the phase in which it did.
+    async fn pull_preserved_extents(&self, write: &Write, group: GroupIndex) -> Result<Option<Phase>, Refusal> {
+        if write.preserved_size.is_none() || starts_append(write) {
+            return Ok(None);
+        }
+        let (phase, gaps, range) = {
+            let locked = self.node.groups.lock(group);
+            let is_needed = !locked.get_gaps().is_empty() && find_preserved_range(write, &locked).is_some();
+            let Some(range) = get_written_range(write).filter(|_| is_needed) else { return Ok(None) };
+            (locked.get_phase(), locked.get_gaps().iter().collect(), range)
+        };
+        let pull = self.fetcher.pull_extents(group, phase, gaps, ExtentFilter::FileRange(write.layout.data_id, range));
+        let is_pulled = self.node.groups.run_in_phase(group, phase, pull).await == Some(true);
+        if is_pulled { Ok(Some(phase)) } else { Err(Refusal::Unavailable) }
     }
 
     /// Gives `write` its version, stores it, and starts sending it to the other members.
@@ -101,6 +134,7 @@ impl Writer {
         write: &Write,
         group: GroupIndex,
         content: RecordContent,
+        pulled_phase: Option<Phase>,
     ) -> Result<Replication, Refusal> {
         let session_id = write.fence.session_id.ok_or_else(|| Refusal::Invalid("a write needs a session".into()))?;
         let reservations = self.reserve_member_space(group, content.get_data_bytes()).await?;
@@ -113,6 +147,14 @@ impl Writer {
             self.node.sessions.update_session(session_id, assign)
         };
         let assignment = assign_write(&locked, reservations.is_some())?;
+        if write.preserved_size.is_some() && matches!(assignment, Assignment::New(_)) {
+            let occupation = find_occupation(write, &locked, pulled_phase)?;
+            let record = |session: &mut SessionState| session.record_occupation(write.request_id, occupation);
+            if let Some(occupation) = self.node.sessions.update_session(session_id, record) {
+                record_coverage("write: conditional write refused");
+                return Err(Refusal::Occupied(occupation));
+            }
+        }
         if write.shared_write_time.is_some()
             && locked.get_file_state(write.layout.data_id).shared_writes.end_offset == 0
         {
@@ -215,6 +257,45 @@ impl Writer {
             self.replicator.start_replication(group, &mut locked, assignment, Default::default(), [None, None]);
         replication.ok().flatten().ok_or(Refusal::Unavailable)
     }
+}
+
+/// Returns the file offsets from the first byte of a valid `write` to its last, unless it only refers to an earlier one.
+fn get_written_range(write: &Write) -> Option<Range<u64>> {
+    match &write.content {
+        WriteContent::Data(ranges) => ranges.get_span(),
+        WriteContent::Coded(descriptor) => descriptor.ranges.get_span(),
+        WriteContent::Zeros { length } => Some(write.offset..write.offset + length),
+        WriteContent::Acknowledged | WriteContent::Resent => None,
+    }
+}
+
+fn starts_append(write: &Write) -> bool {
+    write.preserved_size == Some(write.offset)
+}
+
+/// Returns the part of a conditional `write` that must not replace data, unless that is empty.
+fn find_preserved_range(write: &Write, replica: &Replica) -> Option<Range<u64>> {
+    let size = write.preserved_size?.max(replica.get_file_state(write.layout.data_id).shared_writes.end_offset);
+    get_written_range(write).map(|range| range.start..range.end.min(size)).filter(|range| !range.is_empty())
+}
+
+/// Returns the data that a conditional `write` must not replace.
+fn find_occupation(
+    write: &Write,
+    locked: &LockedGroup,
+    pulled_phase: Option<Phase>,
+) -> Result<Option<Occupation>, Refusal> {
+    let (Some(range), data_id) = (find_preserved_range(write, locked), write.layout.data_id) else { return Ok(None) };
+    let shared_end_offset = locked.get_file_state(data_id).shared_writes.end_offset;
+    if starts_append(write) {
+        return Ok(Some(Occupation { range, shared_end_offset }));
+    }
+    if !locked.get_gaps().is_empty() && pulled_phase != Some(locked.get_phase()) {
+        return Err(Refusal::Unavailable);
+    }
+    let pieces = locked.extents.resolve_range(data_id, range);
+    let first_piece = pieces.into_iter().find(|(_, stored)| stored.get_extent().kind.has_data());
+    Ok(first_piece.map(|(range, _)| Occupation { range, shared_end_offset }))
 }
 
 fn validate_descriptor(descriptor: &Descriptor, write: &Write, group: GroupIndex) -> Result<(), Refusal> {

@@ -9,7 +9,6 @@ same one.
 import os
 import threading
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL
 
@@ -37,7 +36,6 @@ def count_overwritten_records(writer_path, appender_path):
     return sum(contents[offset : offset + RECORD_BYTES] != b"w" * RECORD_BYTES for offset in offsets)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_append_overwrites_saved_write():
     start_cluster("--servers", 12, "--mounts", 2, "--groups", 64)
     local_count = count_overwritten_records(CLUSTER_DIRECTORY / "local-log", CLUSTER_DIRECTORY / "local-log")

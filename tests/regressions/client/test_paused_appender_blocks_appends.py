@@ -9,7 +9,6 @@ import subprocess
 import sys
 import time
 
-import pytest
 from harness.cluster import get_mount_point, signal_nodes, start_cluster
 from harness.environment import IS_CONTROL, SetupError
 from harness.processes import Call
@@ -25,7 +24,6 @@ for _ in range(1000000):
 """
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_paused_appender_blocks_appends():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 64, "--capacity", "1GiB")
     outputs = [subprocess.DEVNULL, subprocess.PIPE]

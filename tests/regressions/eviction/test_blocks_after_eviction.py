@@ -9,12 +9,10 @@ import signal
 import subprocess
 import time
 
-import pytest
 from harness.cluster import get_mount_path, get_pid, list_session_ids, run_epochfs, start_cluster
 from harness.environment import IS_CONTROL, MIB
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_blocks_after_eviction():
     start_cluster("--servers", 12, "--mounts", 2, "--groups", 64)
     # No child process may start while the descriptor is open, because its `close` would save the file.

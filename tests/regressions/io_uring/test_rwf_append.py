@@ -7,13 +7,12 @@ CONTROL=1 mount 1 uses pwritev2 with the same flag.
 import ctypes
 import os
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
-from harness.io_uring import Ring
+from harness.io_uring import Ring, xfail_on_untested_kernel
 
 
-@pytest.mark.xfail(reason="known issue")
+@xfail_on_untested_kernel
 def test_rwf_append():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     ring, round_count = Ring(), 50

@@ -111,7 +111,12 @@ impl Inode {
         self.session.call_metadata(&FindConflictingLock { session_id: self.session.id, inode_id: self.id, lock }).await
     }
 
-    /// Runs `future` while no other session appends. It is not cancel-safe, and needs `append_mutex`.
+    /// Returns whether another session has the append lock.
+    pub(super) async fn is_append_lock_held(&self) -> Result<bool, Error> {
+        Ok(self.test_lock(APPEND_LOCK).await?.is_some())
+    }
+
+    /// Runs `future` while no other session starts an append. It is not cancel-safe, and needs `append_mutex`.
     pub(super) async fn run_with_append_lock<T>(
         &self,
         future: impl Future<Output = Result<T, Error>>,

@@ -88,7 +88,7 @@ impl Inode {
         let (contents, size) = self.resolve_size().await?;
         clip_pieces(pieces, size);
         let start_piece =
-            |piece: &Range<u64>| self.write_through(contents, WriteData::Zeros(piece.clone()), None, None);
+            |piece: &Range<u64>| self.write_through(contents, WriteData::Zeros(piece.clone()), None, None, None);
         let results = join_all(Vec::from_iter(pieces.iter().map(start_piece))).await;
         remove_written_pieces(pieces, results)
     }

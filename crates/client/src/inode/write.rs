@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochfs_data_client::{DataError, WriteData, WriteEvent, WriteTarget, split_into_requests};
-use epochfs_protocol::metadata::{Contents, Lease, MetadataError, Timestamp};
+use epochfs_protocol::metadata::{Contents, Lease, MetadataError, RangePattern, Timestamp};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_types::{Generation, MAX_FILE_SIZE_BYTES};
 use futures::future::join_all;
@@ -47,7 +47,14 @@ fn get_durability(lease: Lease) -> Durability {
 fn build_target(Contents { layout, generation }: Contents, state: &State, time: Timestamp) -> WriteTarget {
     let shared_write_time = (get_durability(state.lease) == Durability::Volatile).then_some(time);
     let minimum_generation = state.get_minimum_generation(layout);
-    WriteTarget { layout, generation, minimum_generation, shared_write_time, confirmed_epoch: None }
+    WriteTarget {
+        layout,
+        generation,
+        minimum_generation,
+        shared_write_time,
+        confirmed_epoch: None,
+        preserved_size: None,
+    }
 }
 
 /// Removes those of the first `pieces` whose `results` are successes, and returns the first error.
@@ -81,20 +88,16 @@ impl Inode {
         if range.is_empty() {
             return Ok(());
         }
-        let starts_beyond_end = offset > self.get_latest_size() && self.check_errors(known_error_count).is_ok();
-        let (previous_end_offset, prediction, is_sparse) = {
-            let mut pattern = pattern.lock();
-            pattern.is_sparse |= starts_beyond_end;
-            (pattern.get_end_offset(), pattern.record_write(range.clone()), pattern.is_sparse)
-        };
-        let predecessors = (!is_sparse).then_some(Predecessors { known_error_count, query_epoch: None });
+        let (previous_end_offset, prediction, predecessors) =
+            self.record_pattern(range.clone(), pattern, known_error_count);
         loop {
             let lease_guard = self.lease_lock.read().await;
             self.check_hole(offset, known_error_count).await?;
             match self.get_lease() {
                 Lease::Range if !self.state.lock().claims.contains_range(&range) => drop(lease_guard),
                 Lease::Uncached | Lease::Read if !self.session.resources.options.buffer_shared_writes => {
-                    return self.write_unbuffered(offset, chunks, predecessors).await;
+                    let pieces = self.split_into_pieces(offset, chunks)?;
+                    return self.write_unbuffered(pieces, offset, chunks, predecessors, None).await;
                 }
                 _ => return self.write_buffered(offset, chunks, previous_end_offset).await,
             }
@@ -105,15 +108,32 @@ impl Inode {
         }
     }
 
-    async fn write_unbuffered(
+    /// Returns the end of the open file's previous write, its predicted writes, and the predecessors of this one.
+    pub(super) fn record_pattern(
+        &self,
+        range: Range<u64>,
+        pattern: &Mutex<WritePattern>,
+        known_error_count: u64,
+    ) -> (u64, RangePattern, Option<Predecessors>) {
+        let starts_beyond_end = range.start > self.get_latest_size() && self.check_errors(known_error_count).is_ok();
+        let mut pattern = pattern.lock();
+        pattern.is_sparse |= starts_beyond_end;
+        let predecessors = (!pattern.is_sparse).then_some(Predecessors { known_error_count, query_epoch: None });
+        (pattern.get_end_offset(), pattern.record_write(range), predecessors)
+    }
+
+    pub(super) async fn write_unbuffered(
         self: &Arc<Self>,
+        mut pieces: Vec<Range<u64>>,
         offset: u64,
         chunks: &[Bytes],
         predecessors: Option<Predecessors>,
+        preserved_size: Option<u64>,
     ) -> Result<(), Error> {
-        let mut pieces = self.split_into_pieces(offset, chunks)?;
         loop {
-            let result = self.write_shared(self.get_known_size(), &mut pieces, offset, chunks, predecessors).await;
+            let result = self
+                .write_shared(self.get_known_size(), &mut pieces, offset, chunks, predecessors, preserved_size)
+                .await;
             if let (Err(Error::Data(DataError::WriteLost)), Some(predecessors)) = (&result, predecessors) {
                 // Like `check_hole`, it repeats the error of the lost write.
                 self.check_errors(predecessors.known_error_count)?;
@@ -140,7 +160,7 @@ impl Inode {
                 return self.write_buffered(offset, &chunks, offset).await;
             }
             clip_pieces(&mut pieces, size);
-            let result = self.write_shared((contents, size), &mut pieces, offset, chunks, None).await;
+            let result = self.write_shared((contents, size), &mut pieces, offset, chunks, None, None).await;
             if !self.prepare_retry(&result).await? {
                 return result;
             }
@@ -152,40 +172,29 @@ impl Inode {
         {
             let _append_guard = self.append_mutex.lock().await;
             let _lease_guard = self.lease_lock.read().await;
-            if self.get_lease() == Lease::Exclusive {
-                return self.write_at_end(&chunks).await;
+            if self.get_lease() == Lease::Exclusive
+                && let Some(offset) = self.write_at_end(&chunks, false).await?
+            {
+                return Ok(offset);
             }
         }
         let inode = self.clone();
         run_to_completion(async move {
             let _append_guard = inode.append_mutex.lock().await;
             // The lease lock is not held during the wait for the lock, because its holder may wait for a recall.
-            let write = async {
+            let write_at_end = async |has_lock| {
                 let _lease_guard = inode.lock_lease_shared().await?;
-                inode.write_at_end(&chunks).await
+                inode.write_at_end(&chunks, has_lock).await
             };
-            inode.run_with_append_lock(write).await
+            // A client that is paused without the lock delays no other.
+            if inode.has_conditional_writes()
+                && let Some(offset) = write_at_end(false).await?
+            {
+                return Ok(offset);
+            }
+            Ok(inode.run_with_append_lock(write_at_end(true)).await?.expect("the holder of the lock never gives up"))
         })
         .await
-    }
-
-    async fn write_at_end(self: &Arc<Self>, chunks: &[Bytes]) -> Result<u64, Error> {
-        self.publish_shared_writes().await;
-        loop {
-            let query_epoch = Some(self.session.resources.storage.get_epoch());
-            let predecessors = Some(Predecessors { known_error_count: self.get_error_count(), query_epoch });
-            let (contents, size) = self.resolve_size().await?;
-            if self.get_lease() == Lease::Exclusive {
-                return self.write_buffered(size, chunks, size).await.map(|()| size);
-            }
-            let mut pieces = self.split_into_pieces(size, chunks)?;
-            let piece_count = pieces.len();
-            let result = self.write_shared((contents, size), &mut pieces, size, chunks, predecessors).await;
-            let has_lost_predecessor = result == Err(DataError::WriteLost.into()) && pieces.len() == piece_count;
-            if !has_lost_predecessor && !self.prepare_retry(&result).await? {
-                return result.map(|()| size);
-            }
-        }
     }
 
     /// If `result` says that another client has shrunk the file, gets the new generation and returns `true`.
@@ -204,7 +213,7 @@ impl Inode {
     }
 
     /// `previous_end_offset` is the end of the same open file's previous write.
-    async fn write_buffered(
+    pub(super) async fn write_buffered(
         self: &Arc<Self>,
         offset: u64,
         chunks: &[Bytes],
@@ -295,7 +304,7 @@ impl Inode {
     }
 
     /// Returns the ranges of the requests that write `chunks` at `offset`.
-    fn split_into_pieces(&self, offset: u64, chunks: &[Bytes]) -> Result<Vec<Range<u64>>, Error> {
+    pub(super) fn split_into_pieces(&self, offset: u64, chunks: &[Bytes]) -> Result<Vec<Range<u64>>, Error> {
         let (segments, layout) = (self.split_into_segments(get_write_range(offset, chunks)?), self.get_layout());
         Ok(segments.flat_map(|segment| split_into_requests(layout, segment)).collect())
     }
@@ -303,14 +312,16 @@ impl Inode {
     /// Writes `pieces` without a lease, and removes those that succeed, so that a retry does not apply them twice.
     ///
     /// `known_size` is a lower bound of the size of `contents`. `chunks` starts at `offset`. With `predecessors`, the
-    /// pieces beyond that size do not survive the loss of the bytes before them.
-    async fn write_shared(
+    /// pieces beyond that size do not survive the loss of the bytes before them. `preserved_size` is that of
+    /// [`WriteTarget`]. After an error, the piece that has failed is the first.
+    pub(super) async fn write_shared(
         self: &Arc<Self>,
         (contents, known_size): (Contents, u64),
         pieces: &mut Vec<Range<u64>>,
         offset: u64,
         chunks: &[Bytes],
         predecessors: Option<Predecessors>,
+        preserved_size: Option<u64>,
     ) -> Result<(), Error> {
         while let Some((first_piece, later_pieces)) = pieces.split_first() {
             let predecessors = predecessors.filter(|_| first_piece.end > known_size);
@@ -322,7 +333,7 @@ impl Inode {
                 let permit = self.session.resources.write_budget.reserve_share(piece.end - piece.start).await;
                 let data =
                     WriteData::Chunks { ranges: vec![piece.clone()], chunks: slice_chunks(offset, chunks, piece) };
-                acknowledgements.push(self.write_through(contents, data, Some(permit), predecessors));
+                acknowledgements.push(self.write_through(contents, data, Some(permit), predecessors, preserved_size));
             }
             remove_written_pieces(pieces, join_all(acknowledgements).await)?;
             if predecessors.is_some() && fills_stripe && is_safeguard_enabled(Safeguard::StripeEndSave) {
@@ -339,6 +350,7 @@ impl Inode {
         data: WriteData,
         mut permit: Option<OwnedSemaphorePermit>,
         predecessors: Option<Predecessors>,
+        preserved_size: Option<u64>,
     ) -> impl Future<Output = Result<(), Error>> + use<> {
         let range = data.get_span();
         let written_bytes = if matches!(data, WriteData::Chunks { .. }) { range.end - range.start } else { 0 };
@@ -349,7 +361,7 @@ impl Inode {
         let time = state.size.record_change(0, time);
         let (epoch, durability) = (self.session.resources.storage.get_epoch(), get_durability(state.lease));
         let confirmed_epoch = predecessors.map(|predecessors| predecessors.get_confirmed_epoch(&state, epoch));
-        let target = WriteTarget { confirmed_epoch, ..build_target(contents, &state, time) };
+        let target = WriteTarget { confirmed_epoch, preserved_size, ..build_target(contents, &state, time) };
         let write_index = state.buffer.begin_write(epoch, None);
         self.session.writer.start_write(target, data, move |event| {
             let result = match event {

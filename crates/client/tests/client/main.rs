@@ -2,6 +2,7 @@
 
 mod cluster;
 mod coding;
+mod conditional_writes;
 mod data;
 mod invalidations;
 mod locks;

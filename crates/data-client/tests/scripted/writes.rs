@@ -19,6 +19,7 @@ pub fn create_target(is_shared: bool) -> WriteTarget {
         generation: Generation(0),
         minimum_generation: Generation(0),
         shared_write_time: is_shared.then(Default::default),
+        preserved_size: None,
         confirmed_epoch: None,
     }
 }

@@ -20,6 +20,8 @@ use crate::support::{ChildGuard, EXECUTABLE, TestCluster, generate_random_bytes,
 const MIB: usize = 1 << 20;
 /// A call of this length has two requests.
 const LARGE_CALL_BYTES: usize = 18 * BLOCK_BYTES;
+/// A write of that length can be refused or short at each of its two requests, and again at their repetitions.
+const MAX_CALL_COUNT: usize = 10;
 
 /// Writes at an offset, and returns the count or the negated error number.
 type WriteCall = fn(&File, &[u8], u64) -> i64;
@@ -80,6 +82,7 @@ const SPLIT_CALLS: &[(&str, WriteCall, usize)] = &[
 pub struct WrappedMounts {
     pub processes: Vec<ChildGuard>,
     mount_points: [PathBuf; 2],
+    can_trace_callers: bool,
     pub cluster: TestCluster,
 }
 
@@ -101,7 +104,8 @@ impl WrappedMounts {
             process
         };
         let processes = mount_points.iter().map(start_mount).collect();
-        Self { processes, mount_points, cluster }
+        let can_trace_callers = ![WITHOUT_PTRACE, IN_PID_NAMESPACE].contains(&wrapper);
+        Self { processes, mount_points, can_trace_callers, cluster }
     }
 
     pub fn open_file(&self, mount_index: usize, name: &str, flags: i32) -> File {
@@ -132,16 +136,30 @@ impl WrappedMounts {
             count
         };
         let may_be_short = flags == libc::O_DSYNC && mount_count > 1;
-        let write_blocks = |file: &File, value: usize| {
+        let write_blocks = |file: &File, value: usize, may_look_like_append: bool| {
             let mut storage = vec![value as u8; length + 2 * PAGE_BYTES];
-            let count = usize::try_from(write_call(file, align_buffer(&mut storage, 16, length), 0)).unwrap();
+            let (data, mut count) = (align_buffer(&mut storage, 16, length), 0);
+            // A write at the kernel's size stops before another mount's data, and its repetition does not.
+            for _ in 0..if may_look_like_append { MAX_CALL_COUNT } else { 1 } {
+                assert!(count % BLOCK_BYTES == 0, "count {count} in {name}");
+                match write_call(file, &data[count..], count as u64) {
+                    result if may_look_like_append && result == -i64::from(libc::EINTR) => {}
+                    result => count += usize::try_from(result).unwrap(),
+                }
+                if count == length {
+                    break;
+                }
+            }
             assert!(count == length || (may_be_short && count % BLOCK_BYTES == 0), "count {count} in {name}");
         };
         for round in 0..8 {
             // The kernel locks the file differently for a write that extends it.
             files[0].set_len((round % 2 * length) as u64).unwrap();
+            let may_look_like_append = round % 2 == 0 && mount_count > 1 && !self.can_trace_callers;
             std::thread::scope(|scope| {
-                let start_writer = |(index, file)| scope.spawn(move || write_blocks(file, 1 + 4 * round + index));
+                let start_writer = |(index, file)| {
+                    scope.spawn(move || write_blocks(file, 1 + 4 * round + index, may_look_like_append))
+                };
                 let writers = std::sync::Arc::new(Vec::from_iter(files.iter().enumerate().map(start_writer)));
                 for file in &files[..mount_count] {
                     let writers = writers.clone();
@@ -221,6 +239,8 @@ impl WrappedMounts {
         let [writer, other_writer] =
             [(0, libc::O_DSYNC), (1, 0)].map(|(index, flags)| self.open_file(index, "vectors", flags));
         other_writer.write_all_at(&[0; BLOCK_BYTES], 0).unwrap();
+        // At the kernel's outdated size, the first write could be an append.
+        writer.metadata().unwrap();
         for write_call in [PWRITEV, IO_URING_WRITEV].repeat(4) {
             let count = std::thread::scope(|scope| {
                 let writing_thread = scope.spawn(|| write_call(&writer, &[1; BLOCK_BYTES], 0));
@@ -302,6 +322,7 @@ impl Drop for WrappedMounts {
 }
 
 pub const WITHOUT_PTRACE: &[&str] = &["setpriv", "--bounding-set", "-sys_ptrace,-dac_read_search"];
+const IN_PID_NAMESPACE: &[&str] = &["unshare", "--pid", "--kill-child"];
 
 #[test]
 fn promises_hold_on_a_default_mount() {
@@ -323,7 +344,7 @@ fn promises_hold_for_an_ordinary_user_on_a_mount_without_cap_sys_ptrace() {
 #[test]
 #[ignore = "needs root"]
 fn promises_hold_for_callers_outside_the_pid_namespace_of_the_mount() {
-    WrappedMounts::start(&["unshare", "--pid", "--kill-child"], &[]).check_all_calls();
+    WrappedMounts::start(IN_PID_NAMESPACE, &[]).check_all_calls();
 }
 
 #[test]

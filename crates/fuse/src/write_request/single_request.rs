@@ -43,7 +43,9 @@ impl CallRequest {
         let position = WritePosition { handle: self.file.get_handle(), thread_id, offset, is_append };
         let (guard, previous_tail) = if role.starts_call { None } else { writes.take_tail(position)? }.unzip();
         let (has_exclusive_lock, prefix_length) = (self.end_other_calls(is_append), prefix.len() as u64);
-        if previous_tail.as_ref().is_some_and(|tail| tail.chunks.is_empty() && !file.is_cacheable()) {
+        let is_locked = |tail: &Tail| tail.range_lock.as_ref().is_some_and(|lock| lock.is_valid());
+        if previous_tail.as_ref().is_some_and(|tail| tail.chunks.is_empty() && !file.is_cacheable() && !is_locked(tail))
+        {
             return Err(refuse_continuation());
         }
         let previous_tail = previous_tail.unwrap_or_else(|| Tail {
@@ -53,9 +55,10 @@ impl CallRequest {
             has_exclusive_lock,
             follows_full_request: self.is_full(),
             lease_hold: None,
+            range_lock: None,
         });
         let write_offset = previous_tail.get_unwritten_offset();
-        let Tail { start_offset: previous_start_offset, mut chunks, lease_hold, .. } = previous_tail;
+        let Tail { start_offset: previous_start_offset, mut chunks, lease_hold, range_lock, .. } = previous_tail;
         let lease_hold = lease_hold.or_else(|| file.hold_exclusive_lease());
         let start_offset =
             previous_start_offset.max(if is_append { 0 } else { end_offset - end_offset % BLOCK_SIZE_BYTES });
@@ -64,6 +67,25 @@ impl CallRequest {
         } else {
             self.choose_tail_action(start_offset, is_append, lease_hold.is_some())
         };
+
+        let next = WritePosition { offset: end_offset, ..position };
+        let tail = Tail {
+            start_offset,
+            next,
+            chunks: Vec::new(),
+            has_exclusive_lock,
+            follows_full_request: self.is_full(),
+            lease_hold,
+            range_lock: None,
+        };
+        let is_unleased_write = !is_append && tail.lease_hold.is_none() && write_offset == offset;
+        let may_append = is_unleased_write && self.may_be_hidden_append(range_lock.is_some());
+        let needs_lock = action == TailAction::Retain && file.has_range_locks();
+        if is_unleased_write && (needs_lock || (range_lock.is_some() && action == TailAction::Write)) {
+            return self
+                .write_with_range_lock(data, guard.zip(range_lock), needs_lock.then_some(tail), may_append)
+                .await;
+        }
 
         chunks.push(data);
         let is_tail_written = !matches!(action, TailAction::Retain | TailAction::Omit);
@@ -77,28 +99,24 @@ impl CallRequest {
                 writes.begin_write(offset - prefix_length..end_offset, action == TailAction::WriteAndExclude).await,
             ),
         };
-        if let Err(errno) = self.file.write_or_append(write_offset, chunks, is_append).await {
-            if guard.is_some() && write_offset < offset {
-                writes.record_loss(errno);
-            }
-            return Err(errno);
+        let result = match is_append {
+            true => self.file.write_or_append(write_offset, chunks, true).await.map(|()| write_end_offset),
+            false => self.write_part(write_offset, chunks, may_append).await,
+        };
+        if let Err(errno) = result
+            && guard.is_some()
+            && write_offset < offset
+        {
+            writes.record_loss(errno);
         }
-        let next = WritePosition { offset: end_offset, ..position };
+        if result? < write_end_offset {
+            return result;
+        }
         if matches!(action, TailAction::Retain | TailAction::WriteAndExclude) {
             // Whoever waits for the previous tail must keep waiting if the new one contains it.
             let guard = (guard.filter(|_| start_offset == previous_start_offset))
                 .unwrap_or_else(|| TailGuard::new(self.file.clone(), self.state.page_cache.clone()));
-            writes.retain_tail(
-                guard,
-                Tail {
-                    start_offset,
-                    next,
-                    chunks: tail_chunks,
-                    has_exclusive_lock,
-                    follows_full_request: self.is_full(),
-                    lease_hold,
-                },
-            );
+            writes.retain_tail(guard, Tail { chunks: tail_chunks, ..tail });
             self.state.start_call_barrier(&self.file);
         }
         if action == TailAction::WriteAndEnd {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use epochfs_protocol::metadata::{Attributes, Contents, InodeId, Lease, MetadataError, SizeCommit};
 use epochfs_runtime::record_coverage;
-use epochfs_types::{Epoch, SessionId};
+use epochfs_types::{Epoch, FeatureVersion, SessionId};
 
 use super::inode::{Body, Inode};
 use super::open_file::{FileStatus, Handle, Truncation};
@@ -67,6 +67,7 @@ impl State {
         if let Body::Regular(data) = &mut inode.body {
             data.is_written = true;
         }
+        self.count_file_as_allocated(&mut inode);
         self.put_inode(inode_id, &inode);
         if is_uncached_writer {
             self.update_status(inode_id, |status| status.size_recovery = status.size_recovery.max(Some(epoch)));
@@ -110,7 +111,17 @@ impl State {
         // An evicted session may have changed bytes below the committed size, and its timestamps are unknown.
         let mut inode = self.get_inode(inode_id)?;
         self.mark_resized(inode_id, &mut inode);
+        self.count_file_as_allocated(&mut inode);
         self.advance_repairs(inode_id, inode)
+    }
+
+    /// Keeps `allocated_bytes` an upper bound, when the file may have writes that no commit will count.
+    fn count_file_as_allocated(&self, inode: &mut Inode) {
+        if let Body::Regular(data) = &mut inode.body
+            && self.get_feature_version() >= FeatureVersion::V3
+        {
+            data.allocated_bytes = inode.size;
+        }
     }
 
     /// Starts the trim if it is the next repair, and stores `inode`.
@@ -198,6 +209,7 @@ impl State {
             merge_end_offset(&mut inode, status, end_offset);
             status.size_recovery = None;
         });
+        self.count_file_as_allocated(&mut inode);
         self.advance_repairs(inode_id, inode)?;
         self.release_unused_file(inode_id)
     }

@@ -147,6 +147,7 @@ impl ScriptedWrite {
                 layout: self.marker.layout,
                 generation: Generation(0),
                 shared_write_time: None,
+                preserved_size: None,
                 offset: self.marker.offset,
                 content: WriteContent::Coded(Arc::new(self.descriptor.clone())),
             };

@@ -1,0 +1,85 @@
+//! Appends and other conditional writes beside another client's plain writes. Range locks force the races.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochfs_client::File;
+
+use crate::cluster::{STRIPE_BYTES, generate_data, read_all, run_with_cluster, wait_until};
+use crate::sharing::open_on_new_clients;
+
+/// The time that a call gets to reach a lock. With too little, a test still passes, but misses its race.
+const ARRIVAL_DELAY: Duration = Duration::from_millis(300);
+
+#[test]
+fn append_follows_a_write_that_has_overtaken_its_size_query() {
+    for write_offset in [0, 1000] {
+        run_with_cluster(async |cluster| {
+            let [appender, writer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+            let lock = writer.lock_stored_range(0..STRIPE_BYTES).await.unwrap();
+            let (append, ()) = tokio::join!(appender.append("append".into()), async {
+                tokio::time::sleep(ARRIVAL_DELAY).await;
+                writer.write(write_offset, "write".into()).await.unwrap();
+                drop(lock);
+            });
+            assert_eq!(append, Ok(write_offset + 5));
+            assert_eq!(&read_all(writer).await[write_offset as usize..], b"writeappend");
+        });
+    }
+}
+
+/// Runs `intervene` between the first piece of an append of `data` and the second, which is in another stripe.
+async fn interrupt_append(appender: &File, writer: &File, data: &Bytes, intervene: impl AsyncFnOnce()) {
+    let lock = writer.lock_stored_range(STRIPE_BYTES..2 * STRIPE_BYTES).await.unwrap();
+    let (append, ()) = tokio::join!(appender.append(data.clone()), async {
+        wait_until(async || writer.get_size().await.unwrap() == STRIPE_BYTES).await;
+        intervene().await;
+        drop(lock);
+    });
+    assert_eq!(append, Ok(0));
+}
+
+#[test]
+fn later_stripe_of_an_append_keeps_the_writes_that_have_overtaken_it() {
+    run_with_cluster(async |cluster| {
+        let [appender, writer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let data = generate_data(1, 3 * STRIPE_BYTES);
+        let offsets = [STRIPE_BYTES, STRIPE_BYTES + 70_000, 2 * STRIPE_BYTES + 9, 3 * STRIPE_BYTES - 5];
+        interrupt_append(appender, writer, &data, async || {
+            for offset in offsets {
+                writer.write(offset, "write".into()).await.unwrap();
+            }
+        })
+        .await;
+        let mut expected = data.to_vec();
+        offsets.iter().for_each(|offset| expected[*offset as usize..][..5].copy_from_slice(b"write"));
+        assert!(read_all(writer).await == expected);
+    });
+}
+
+#[test]
+fn append_without_the_lock_does_not_start_inside_a_longer_one() {
+    run_with_cluster(async |cluster| {
+        let [appender, writer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let (data, mut short_append) = (generate_data(1, 2 * STRIPE_BYTES), Box::pin(writer.append("short".into())));
+        interrupt_append(appender, writer, &data, async || {
+            assert!(tokio::time::timeout(ARRIVAL_DELAY, &mut short_append).await.is_err());
+        })
+        .await;
+        assert_eq!(short_append.await, Ok(2 * STRIPE_BYTES));
+        assert!(read_all(writer).await == [&data[..], b"short"].concat());
+    });
+}
+
+#[test]
+fn write_into_a_hole_ends_before_the_stripe_in_which_it_would_replace_data() {
+    run_with_cluster(async |cluster| {
+        let [first, second] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        first.write(STRIPE_BYTES + 100, "first".into()).await.unwrap();
+        let write_bytes = async |offset, length| second.write_into_hole(offset, vec![vec![7; length].into()]).await;
+        assert_eq!(write_bytes(STRIPE_BYTES - 10, 111).await, Ok(STRIPE_BYTES));
+        assert_eq!(write_bytes(STRIPE_BYTES, 100).await, Ok(STRIPE_BYTES + 100));
+        assert_eq!(write_bytes(STRIPE_BYTES + 104, 100).await, Ok(STRIPE_BYTES + 104));
+        assert_eq!(read_all(first).await[STRIPE_BYTES as usize - 10..], [&[7; 110][..], b"first"].concat());
+    });
+}
