@@ -7,6 +7,8 @@
 //!
 //! Invariant: replaying the journal over the B-tree gives the current rows.
 
+mod pending_changes;
+
 use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 
@@ -17,6 +19,7 @@ use redb::{ReadOnlyTable, ReadTransaction, ReadableTable, TableError, WriteTrans
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::pending_changes::PendingChanges;
 use crate::row_cache::{CachedRow, RowCache};
 
 const ROW_TABLE: Table = Table::new("rows");
@@ -60,21 +63,23 @@ struct Sweep {
     min_row_count: usize,
 }
 
-/// What one transaction writes: a journal record, and a part of a sweep.
+/// What one transaction writes: journal records, and a part of a sweep.
 #[derive(Default)]
 pub struct RowChanges {
-    sequence: u64,
-    record: Vec<u8>,
-    /// Encoded like `record`.
+    first_sequence: u64,
+    records: Vec<Vec<u8>>,
+    /// Encoded like a record.
     swept_rows: Vec<u8>,
     obsolete_sequence_end: Option<u64>,
 }
 
 impl RowChanges {
-    /// Writes the record and the swept rows, and removes the journal records that those make obsolete.
+    /// Writes the records and the swept rows, and removes the journal records that those make obsolete.
     pub fn write(&self, transaction: &WriteTransaction) -> Result<(), StateError> {
         let mut journal_table = transaction.open_table(JOURNAL_TABLE)?;
-        journal_table.insert(self.sequence.to_be_bytes().as_slice(), self.record.as_slice())?;
+        for (sequence, record) in (self.first_sequence..).zip(&self.records) {
+            journal_table.insert(sequence.to_be_bytes().as_slice(), record.as_slice())?;
+        }
         let mut row_table = transaction.open_table(ROW_TABLE)?;
         for change in decode_changes(&self.swept_rows) {
             match change? {
@@ -97,8 +102,7 @@ pub struct Rows {
     /// `None` until the first transaction has created the table.
     stored_rows: Option<ReadOnlyTable<&'static [u8], &'static [u8]>>,
     cached_rows: RowCache,
-    /// The encoded changes since the last record.
-    record: Vec<u8>,
+    pending_changes: PendingChanges,
     /// Number of cached rows at the last transaction, without those that it has swept.
     initial_row_count: usize,
     /// The range of the cached rows that the running transaction writes to the B-tree.
@@ -184,7 +188,7 @@ impl Rows {
     fn set_value<T: Serialize>(&mut self, key: Key, value: &T, is_new: bool) {
         self.value_buffer.clear();
         self.value_buffer = self.feature_version.append_stored(std::mem::take(&mut self.value_buffer), value);
-        append_encoded(&mut self.record, &(key, Some(ByteString(&self.value_buffer))));
+        self.pending_changes.add_change(key, Some(&self.value_buffer));
         let row = self.cached_rows.get_entry(key).or_insert(CachedRow { is_new, ..CachedRow::default() });
         row.is_swept = false;
         match &mut row.value {
@@ -195,7 +199,7 @@ impl Rows {
 
     /// Removes the row `key`.
     pub fn remove(&mut self, key: Key) {
-        append_encoded(&mut self.record, &(key, None::<ByteString>));
+        self.pending_changes.add_change(key, None);
         match self.cached_rows.get_entry(key) {
             Entry::Occupied(entry) if entry.get().is_new => drop(entry.remove()),
             entry => drop(entry.insert_entry(CachedRow::default())),
@@ -228,16 +232,17 @@ impl Rows {
 
     /// Returns what the next transaction must write. Rows may change before [`Rows::finish_transaction`].
     pub fn take_changes(&mut self, sweep_threshold_bytes: usize) -> RowChanges {
-        let (sequence, record) = (self.next_sequence, std::mem::take(&mut self.record));
+        let (first_sequence, records) = (self.next_sequence, self.pending_changes.take_records());
+        let record_bytes: usize = records.iter().map(Vec::len).sum();
         if self.sweep.is_none() && self.unswept_bytes > sweep_threshold_bytes {
             self.start_sweep(1);
         }
-        self.next_sequence += 1;
-        self.unswept_bytes += record.len();
+        self.next_sequence += records.len() as u64;
+        self.unswept_bytes += record_bytes;
         // A sweep outpaces the growth of the cache, and also advances while only the journal grows.
         let added_row_count = self.cached_rows.count_rows().saturating_sub(self.initial_row_count);
-        let swept_row_count = 1 + (added_row_count * 3 / 2).max(record.len() / JOURNAL_BYTES_PER_SWEPT_ROW);
-        let mut changes = RowChanges { sequence, record, ..RowChanges::default() };
+        let swept_row_count = 1 + (added_row_count * 3 / 2).max(record_bytes / JOURNAL_BYTES_PER_SWEPT_ROW);
+        let mut changes = RowChanges { first_sequence, records, ..RowChanges::default() };
         self.initial_row_count = self.cached_rows.count_rows() - self.advance_sweep(swept_row_count, &mut changes);
         changes
     }

@@ -5,14 +5,34 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::fs::OFlags;
-use rustix::io::{ReadWriteFlags, retry_on_intr};
+use rustix::io::{Errno, ReadWriteFlags, retry_on_intr};
+use rustix::process::{Resource, getrlimit};
 
 /// Offsets, lengths and buffer addresses of a file from [`Disk::open_direct_file`] must be multiples of this.
 pub const DIRECT_ALIGNMENT_BYTES: usize = 4096;
 /// `TMPFS_MAGIC` in `statfs(2)`.
 const TMPFS_TYPE: rustix::fs::FsWord = 0x0102_1994;
+const DESCRIPTOR_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Returns the number of file descriptors that this process may have.
+pub fn get_descriptor_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Repeats `open` while no descriptor is free. Callers would take that error for a failed disk or a corrupt file.
+fn wait_for_descriptor<T>(mut open: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match open() {
+            Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
+                std::thread::sleep(DESCRIPTOR_RETRY_INTERVAL);
+            }
+            result => return result,
+        }
+    }
+}
 
 /// Size and free space of the file system that holds a [`Disk`].
 #[derive(Clone, Copy, Debug)]
@@ -127,7 +147,8 @@ impl DirectoryDisk {
     fn open_with_flags(&self, name: &str, flags: OFlags) -> io::Result<Arc<dyn DiskFile>> {
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o600).custom_flags(flags.bits() as i32);
-        Ok(Arc::new(LocalFile { file: options.open(self.path.join(name))?, is_in_memory: self.is_in_memory }))
+        let path = self.path.join(name);
+        Ok(Arc::new(LocalFile { file: wait_for_descriptor(|| options.open(&path))?, is_in_memory: self.is_in_memory }))
     }
 }
 
@@ -159,7 +180,7 @@ impl Disk for DirectoryDisk {
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
-        let entries = fs::read_dir(&self.path)?;
+        let entries = wait_for_descriptor(|| fs::read_dir(&self.path))?;
         let mut names = entries
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<Vec<_>>>()?;

@@ -1,6 +1,6 @@
 //! An in-memory [`Disk`] with the failure behavior of a real one, for tests and simulations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 
@@ -12,6 +12,8 @@ use crate::{Disk, DiskFile, DiskSpace};
 
 /// A power loss keeps or loses each sector of an unsynced write independently.
 const SECTOR_BYTES: usize = 512;
+/// The unit of [`MemoryDisk::make_unreadable`].
+const PAGE_BYTES: u64 = 4096;
 
 /// The operations of a [`MemoryDisk`] that fail with an I/O error.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -67,6 +69,14 @@ struct Inode {
     content: Vec<u8>,
     durable_content: Vec<u8>,
     unsynced_changes: Vec<FileChange>,
+    /// The offsets of the pages of [`MemoryDisk::make_unreadable`].
+    unreadable_offsets: BTreeSet<u64>,
+}
+
+impl Inode {
+    fn has_unreadable_page(&self, start_offset: u64, end_offset: u64) -> bool {
+        self.unreadable_offsets.range(start_offset - start_offset % PAGE_BYTES..end_offset).next().is_some()
+    }
 }
 
 type Entries = BTreeMap<String, Arc<Mutex<Inode>>>;
@@ -108,7 +118,7 @@ impl DiskState {
             let inode = inode.lock();
             let mut content = inode.durable_content.clone();
             inode.unsynced_changes.iter().for_each(|change| change.apply_partly(&mut content, &mut random));
-            let copy = Inode { durable_content: content.clone(), content, unsynced_changes: Vec::new() };
+            let copy = Inode { durable_content: content.clone(), content, ..Inode::default() };
             (name.clone(), Arc::new(Mutex::new(copy)))
         };
         entries.unwrap_or(&self.entries).iter().map(copy_file).collect()
@@ -158,6 +168,12 @@ impl MemoryDisk {
         for byte in [content.get_mut(byte_index), durable_content.get_mut(byte_index)].into_iter().flatten() {
             *byte ^= 1 << (bit_index % 8);
         }
+        Ok(())
+    }
+
+    /// Makes reads and partial writes of one 4 KiB page of the file `name` fail, until all of it is overwritten.
+    pub fn make_unreadable(&self, name: &str, page_index: u64) -> io::Result<()> {
+        self.state.lock().get_inode(name)?.lock().unreadable_offsets.insert(page_index * PAGE_BYTES);
         Ok(())
     }
 
@@ -277,6 +293,7 @@ impl DiskFile for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         check_fault(self.lock_disk()?.faults.fail_reads)?;
         let inode = self.inode.lock();
+        check_fault(inode.has_unreadable_page(offset, offset + buffer.len() as u64))?;
         let bytes = inode.content.get(offset as usize..).and_then(|bytes| bytes.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -288,6 +305,11 @@ impl DiskFile for MemoryFile {
         if bytes.is_empty() {
             return Ok(());
         }
+        let mut inode = self.inode.lock();
+        let length = inode.content.len() as u64;
+        inode.unreadable_offsets.retain(|&start| start < offset || (start + PAGE_BYTES).min(length) > end_offset);
+        check_fault(inode.has_unreadable_page(offset, end_offset))?;
+        drop(inode);
         self.apply_change(FileChange::Write { offset: offset as usize, bytes }, end_offset)
     }
 
@@ -309,7 +331,7 @@ impl DiskFile for MemoryFile {
 
     fn sync_data(&self) -> io::Result<()> {
         let state = self.lock_disk()?;
-        let Inode { content, durable_content, unsynced_changes } = &mut *self.inode.lock();
+        let Inode { content, durable_content, unsynced_changes, .. } = &mut *self.inode.lock();
         let changes = std::mem::take(unsynced_changes);
         check_fault(state.faults.fail_syncs)?;
         changes.iter().for_each(|change| change.apply_to(durable_content));
@@ -320,8 +342,6 @@ impl DiskFile for MemoryFile {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     fn write_file(disk: &MemoryDisk, offset: u64, bytes: &[u8]) -> Arc<dyn DiskFile> {

@@ -10,12 +10,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
+use crate::disk::get_descriptor_limit;
 use crate::host::get_host;
 use crate::resolver::resolve_address;
 use crate::zero_copy::send_by_reference;
@@ -102,7 +102,7 @@ impl Listener for TcpListener {
 
 /// The kernel assigns the lowest free descriptor, so all below that of `stream` are in use.
 fn check_descriptor_reserve(stream: &TcpStream) -> io::Result<()> {
-    let (used_count, limit) = (stream.as_raw_fd() as u64, getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX));
+    let (used_count, limit) = (stream.as_raw_fd() as u64, get_descriptor_limit());
     if used_count >= limit - limit / RESERVED_DESCRIPTOR_DIVISOR {
         return Err(io::Error::other(format!(
             "{used_count} of {limit} file descriptors are in use; raise RLIMIT_NOFILE"

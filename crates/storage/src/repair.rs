@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_protocol::peer::FetchPurpose;
+use epochfs_protocol::peer::{FetchPurpose, PeerRefusal};
+use epochfs_protocol::storage::Refusal;
 use epochfs_runtime::record_coverage;
 use epochfs_store::{NewExtent, Operation, StoreError, StoredExtent};
 use epochfs_types::{Extent, ExtentKind, GroupIndex, split_into_blocks};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::deletion::Deleter;
 use crate::group::LockedGroup;
@@ -23,6 +24,22 @@ use crate::unrepairable::FailedRepairs;
 /// Further corrupt extents are repaired only by reads and by scrub.
 const MAX_CORRUPT_EXTENTS: usize = 65_536;
 const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(5);
+const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The space in which a repair may store its replacements.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RepairSpace {
+    Available,
+    /// The reserve too. Replacements in arbitrary order can use it up without freeing a segment.
+    Reserve,
+}
+
+/// The outcome of the repair of one extent.
+struct Repair {
+    replacements: Vec<NewExtent>,
+    /// The blocks that a server may have which is down or did not answer.
+    unreachable_blocks: Vec<Range<u64>>,
+}
 
 /// The extents that a read has found corrupt, and that are not known to be readable again.
 #[derive(Default)]
@@ -57,7 +74,7 @@ impl Repairer {
     pub async fn read_or_repair(&self, group: GroupIndex, stored: &StoredExtent, range: Range<u64>) -> Option<Bytes> {
         match self.node.groups.store.read_extent(stored, range.clone()).await {
             Ok(data) => Some(data),
-            Err(error) => self.repair_and_read(group, stored, range, &error).await,
+            Err(error) => self.repair_and_read(group, stored, range, &error).await.ok(),
         }
     }
 
@@ -104,11 +121,23 @@ impl Repairer {
     pub async fn run_repairs(self: Arc<Self>) {
         let CorruptExtents { extents, inserted, .. } = &self.corrupt_extents;
         loop {
-            let pending_extents = extents.lock().clone();
-            for (group, extent) in pending_extents {
-                let parts = self.node.groups.lock(group).list_parts(&extent);
-                if self.check_extents(group, parts).await {
-                    extents.lock().remove(&(group, extent));
+            let list_parts = |(group, extent): &(GroupIndex, Extent)| self.node.groups.lock(*group).list_parts(extent);
+            let mut pending_extents = Vec::from_iter(extents.lock().iter().copied());
+            // A segment is freed only after all of its payloads are repaired. In this order, one at a time needs space.
+            pending_extents.sort_by_cached_key(|key| list_parts(key).iter().find_map(StoredExtent::get_segment_number));
+            let mut has_space = true;
+            for key @ (group, extent) in pending_extents {
+                let mut is_readable = true;
+                for stored in list_parts(&key) {
+                    let Some(error) = self.find_corruption(group, &stored).await else { continue };
+                    is_readable = false;
+                    has_space = has_space && self.wait_for_space(extent.length).await;
+                    if has_space {
+                        self.repair_extent(group, &stored, &error, RepairSpace::Reserve).await;
+                    }
+                }
+                if is_readable {
+                    extents.lock().remove(&key);
                     self.node.metrics.repaired_extents.inc();
                 }
             }
@@ -118,18 +147,35 @@ impl Repairer {
         }
     }
 
+    /// Returns whether `payload_bytes` fit within [`REPAIR_RETRY_DELAY`], beside the space for tails.
+    async fn wait_for_space(&self, payload_bytes: u64) -> bool {
+        let store = &self.node.groups.store;
+        let poll_space = async {
+            while store.get_usage().repair_bytes < payload_bytes {
+                store.request_space();
+                sleep(SPACE_POLL_INTERVAL).await;
+            }
+        };
+        timeout(REPAIR_RETRY_DELAY, poll_space).await.is_ok()
+    }
+
     /// Returns whether all live blocks of `extents` were readable, and tries to repair those that were not.
     pub async fn check_extents(&self, group: GroupIndex, extents: Vec<StoredExtent>) -> bool {
         let mut is_readable = true;
-        for stored in extents.iter().filter(|stored| stored.get_extent().kind == ExtentKind::Data) {
-            if let Err(error) = self.node.groups.store.read_extent_once(stored, stored.get_extent().get_range()).await
-                && self.has_corrupt_live_block(group, stored).await
-            {
-                self.repair_extent(group, stored, &error).await;
+        for stored in &extents {
+            if let Some(error) = self.find_corruption(group, stored).await {
+                self.repair_extent(group, stored, &error, RepairSpace::Reserve).await;
                 is_readable = false;
             }
         }
         is_readable
+    }
+
+    /// Returns the error of a read of `stored`, if it has a live block that is corrupt.
+    async fn find_corruption(&self, group: GroupIndex, stored: &StoredExtent) -> Option<StoreError> {
+        let extent = Some(stored.get_extent()).filter(|extent| extent.kind == ExtentKind::Data)?;
+        let error = self.node.groups.store.read_extent_once(stored, extent.get_range()).await.err()?;
+        self.has_corrupt_live_block(group, stored).await.then_some(error)
     }
 
     /// Ignores superseded blocks: no read needs them, and no other server returns them for a repair.
@@ -150,9 +196,10 @@ impl Repairer {
         stored: &StoredExtent,
         range: Range<u64>,
         error: &StoreError,
-    ) -> Option<Bytes> {
+    ) -> Result<Bytes, Refusal> {
         // The store may not have accepted the replacements.
-        let replacements = self.repair_extent(group, stored, error).await;
+        let Repair { replacements, unreachable_blocks } =
+            self.repair_extent(group, stored, error, RepairSpace::Available).await;
         let mut data = Vec::new();
         for part in split_into_blocks(range) {
             data.extend_from_slice(
@@ -160,30 +207,51 @@ impl Repairer {
                     Some(new @ NewExtent { extent, .. }) => new
                         .get_payload()
                         .slice((part.start - extent.offset) as usize..(part.end - extent.offset) as usize),
-                    None => self.node.groups.store.read_extent(stored, part).await.ok()?,
+                    None => self.node.groups.store.read_extent(stored, part.clone()).await.map_err(|_| {
+                        match unreachable_blocks.iter().any(|block| block.contains(&part.start)) {
+                            true => Refusal::DataUnreachable,
+                            false => Refusal::DataUnreadable,
+                        }
+                    })?,
                 },
             );
         }
-        Some(data.into())
+        Ok(data.into())
     }
 
     /// Fetches the unreadable blocks of `stored`, tries to store them, and returns them.
-    async fn repair_extent(&self, group: GroupIndex, stored: &StoredExtent, error: &StoreError) -> Vec<NewExtent> {
+    async fn repair_extent(
+        &self,
+        group: GroupIndex,
+        stored: &StoredExtent,
+        error: &StoreError,
+        space: RepairSpace,
+    ) -> Repair {
         let extent = stored.get_extent();
         let phase = self.node.groups.lock(group).get_phase();
         let (sources, mut replacements) = (self.fetcher.list_sources(group, phase), Vec::new());
+        let (is_holder_down, mut unreachable_blocks) = (self.is_holder_down(group), Vec::new());
         // Each block is repaired by itself. The extent then survives even if every copy has a corrupt block, or if the
         // other copies have reclaimed a superseded one.
         for block in split_into_blocks(extent.get_range()) {
             if self.node.groups.store.read_extent(stored, block.clone()).await.is_err() {
                 let part = Extent { offset: block.start, length: block.end - block.start, ..extent };
                 match self.fetch_block(&sources, part).await {
-                    Some(replacement) => replacements.push(replacement),
-                    None => self.failed_repairs.insert(group, part),
+                    Ok(replacement) => replacements.push(replacement),
+                    Err(refusal) => {
+                        self.failed_repairs.insert(group, part);
+                        if is_holder_down || matches!(refusal, Refusal::DataUnreachable) {
+                            unreachable_blocks.push(block);
+                        }
+                    }
                 }
             }
         }
-        let is_current = |locked: &LockedGroup<'_>| extent.version <= locked.get_log_end() && !replacements.is_empty();
+        let payload_bytes: u64 = replacements.iter().map(|new| new.extent.length).sum();
+        let has_space =
+            space == RepairSpace::Reserve || payload_bytes <= self.node.groups.store.get_usage().available_bytes;
+        let is_current =
+            |locked: &LockedGroup<'_>| extent.version <= locked.get_log_end() && payload_bytes > 0 && has_space;
         if let Some(mut locked) = self.node.groups.lock_in_phase(group, phase).filter(is_current) {
             let operations =
                 self.deleter.remove_deleted_extents(replacements.clone()).into_iter().map(Operation::Put).collect();
@@ -193,19 +261,29 @@ impl Repairer {
         }
         // An earlier report would make the background task fetch the same blocks.
         self.report_corrupt_extent(group, stored, error);
-        replacements
+        Repair { replacements, unreachable_blocks }
+    }
+
+    fn is_holder_down(&self, group: GroupIndex) -> bool {
+        let holders = Vec::from_iter(self.node.groups.lock(group).get_row().iter_holders());
+        let view = self.node.follower.get_view();
+        holders.iter().any(|(server_id, _)| view.servers.contains_key(server_id) && !view.is_server_up(*server_id))
     }
 
     /// Returns `part`, which lies within one block, from the first of `sources` that has all of it.
-    async fn fetch_block(&self, sources: &[Source], part: Extent) -> Option<NewExtent> {
+    async fn fetch_block(&self, sources: &[Source], part: Extent) -> Result<NewExtent, Refusal> {
+        let mut failure = Refusal::DataUnreadable;
         for source in sources {
-            let fetched =
-                self.fetcher.fetch_extents(source, vec![part], FetchPurpose::Foreground).await.unwrap_or_default();
+            let result = self.fetcher.fetch_extents(source, vec![part], FetchPurpose::Foreground).await;
+            if !matches!(result, Ok(_) | Err(PeerRefusal::Corrupt | PeerRefusal::NotCovered)) {
+                failure = Refusal::DataUnreachable;
+            }
+            let fetched = result.unwrap_or_default();
             let payload = Bytes::from(Vec::from_iter(fetched.iter().map(|new| &new.get_payload()[..])).concat());
             if payload.len() as u64 == part.length {
-                return Some(NewExtent::from_payload(part, payload));
+                return Ok(NewExtent::from_payload(part, payload));
             }
         }
-        None
+        Err(failure)
     }
 }

@@ -141,11 +141,11 @@ impl Scrubber {
             match self.node.groups.store.read_extent_once(&stored, range.clone()).await {
                 Ok(data) => hasher.update(&data),
                 Err(error) => match self.repairer.repair_and_read(group, &stored, range, &error).await {
-                    Some(data) => {
+                    Ok(data) => {
                         hasher.update(&data);
                         group_digest.repaired_extent_count += 1;
                     }
-                    None => group_digest.corrupt_extent_count += 1,
+                    Err(_) => group_digest.corrupt_extent_count += 1,
                 },
             }
         }

@@ -52,7 +52,7 @@ struct ShortagePeriod {
 impl ShortagePeriod {
     fn is_current(&self, usage: &Usage) -> bool {
         self.last_time.elapsed() < SHORTAGE_LIFETIME
-            && self.write_bytes > usage.attainable_bytes
+            && !usage.is_attainable(self.write_bytes)
             && self.stored_bytes <= usage.stored_bytes
     }
 }
@@ -198,7 +198,7 @@ impl Space {
     /// Classifies the shortage for a write of `bytes` that does not fit now, and starts compaction if that can end it.
     fn handle_shortage(&self, bytes: u64) -> Shortage {
         let usage = self.node.groups.store.get_usage();
-        if bytes <= usage.attainable_bytes {
+        if usage.is_attainable(bytes) {
             self.node.groups.store.request_space();
             return Shortage::Temporary;
         }

@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use epochfs_types::MAX_EXTENT_BYTES;
 
-use crate::log::Stream;
+use crate::log::{Stream, count_file_system_shares, is_same_file_system};
 use crate::options::Geometry;
 use crate::segment::{IoMode, Segment, SegmentFiles, SegmentId};
 
@@ -53,6 +54,24 @@ pub struct Usage {
     pub attainable_bytes: u64,
     /// The part of the reserve that commits may use once `available_bytes` is 0.
     pub overrun_bytes: u64,
+    /// Payload bytes that repairs may store now. They include half of `overrun_bytes`.
+    pub repair_bytes: u64,
+    /// Limit on the length of one payload once compaction has finished, if no file system has room for the longest.
+    pub payload_limit_bytes: Option<u64>,
+}
+
+impl Usage {
+    /// Returns whether one write of `write_bytes` fits once compaction has finished.
+    pub fn is_attainable(&self, write_bytes: u64) -> bool {
+        write_bytes <= self.attainable_bytes && self.payload_limit_bytes.is_none_or(|limit| write_bytes <= limit)
+    }
+}
+
+/// The payloads of one commit.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CommitSize {
+    pub total_bytes: u64,
+    pub max_payload_bytes: u64,
 }
 
 /// Payloads of different classes never share a segment, because they are rarely deleted together.
@@ -99,12 +118,33 @@ struct Directory {
     queued_bytes: u64,
     /// Advances with each payload, inversely to the free space. The lowest directory takes the next payload.
     virtual_time: f64,
+    /// Number of directories on its file system, each of which counts an equal share of the free space.
+    share_count: u64,
+    /// Whether its file system has the first directory, and therefore the journal and the snapshots.
+    holds_index: bool,
 }
 
 impl Directory {
-    fn get_free_bytes(&self) -> u64 {
-        self.pool_bytes.saturating_add_signed(self.file_system_bytes)
+    /// Returns its share of `index_reserve_bytes`.
+    fn get_index_share(&self, index_reserve_bytes: u64) -> i64 {
+        if self.holds_index { (index_reserve_bytes / self.share_count) as i64 } else { 0 }
     }
+
+    /// Returns the bytes that payloads can take. They are negative if the index lacks a part of its reserve.
+    fn get_balance_bytes(&self, index_reserve_bytes: u64) -> i64 {
+        self.pool_bytes as i64 + self.file_system_bytes - self.get_index_share(index_reserve_bytes)
+    }
+
+    fn get_free_bytes(&self, index_reserve_bytes: u64) -> u64 {
+        self.get_balance_bytes(index_reserve_bytes).max(0) as u64
+    }
+}
+
+/// The last snapshot, from which the length of the next one is estimated.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SnapshotSize {
+    pub file_bytes: u64,
+    pub payload_count: u64,
 }
 
 /// A segment that is in use, or retired and not yet free.
@@ -132,6 +172,8 @@ pub(crate) struct Allocator {
     pub segments: BTreeMap<SegmentId, SegmentState>,
     /// Sum of `used_bytes` in `segments`.
     used_bytes: u64,
+    /// The part of `used_bytes` that is on the first directory's file system.
+    index_disk_used_bytes: u64,
     next_segment_number: u64,
     /// Number of payloads that were allocated since the start.
     pub allocation_count: u64,
@@ -139,8 +181,13 @@ pub(crate) struct Allocator {
     pub stalled_write_count: usize,
     /// Whether a write has waited for compaction since that last selected segments.
     pub is_space_requested: bool,
-    /// The payload bytes of the last commit that did not fit, until they do. Compaction does not count.
-    refused_bytes: u64,
+    /// The last commit that did not fit, until it does. Compaction does not count.
+    refused_size: CommitSize,
+    pub snapshot_size: SnapshotSize,
+    /// The segments that have more live bytes than their files, which an old directory has cut off.
+    short_segments: Vec<SegmentId>,
+    /// That excess. It is not on a disk, but is reserved for its repair.
+    missing_bytes: u64,
 }
 
 impl Allocator {
@@ -156,21 +203,36 @@ impl Allocator {
                 if class == PayloadClass::Fragment { Stream::Fragments { directory_index } } else { Stream::Records };
             Lane { mode, stream, open_segment: None, queue: VecDeque::new(), queued_bytes: 0 }
         };
+        let create_directory = |disk| Directory {
+            share_count: count_file_system_shares(&files.disks, disk),
+            holds_index: is_same_file_system(&files.disks[0], disk),
+            ..Directory::default()
+        };
+        let short_segments = segments.iter().filter(|(segment, length)| segment.get_live_bytes() > *length);
         Self {
             geometry,
             files: files.clone(),
-            directories: files.disks.iter().map(|_| Directory::default()).collect(),
+            directories: files.disks.iter().map(create_directory).collect(),
             lanes: lane_kinds
                 .flat_map(|kind| std::iter::repeat_n(kind, geometry.writer_count))
                 .map(create_lane)
                 .collect(),
             segments: segments.iter().map(create_state).collect(),
             used_bytes: segments.iter().map(|(_, length)| length).sum(),
+            index_disk_used_bytes: (segments.iter())
+                .filter(|(segment, _)| {
+                    is_same_file_system(&files.disks[0], &files.disks[usize::from(segment.id.directory_index)])
+                })
+                .map(|(_, length)| length)
+                .sum(),
             next_segment_number: segments.iter().map(|(segment, _)| segment.id.number + 1).max().unwrap_or(0),
             allocation_count: 0,
             stalled_write_count: 0,
             is_space_requested: false,
-            refused_bytes: 0,
+            refused_size: CommitSize::default(),
+            snapshot_size: SnapshotSize::default(),
+            short_segments: short_segments.map(|(segment, _)| segment.id).collect(),
+            missing_bytes: 0,
         }
     }
 
@@ -181,6 +243,18 @@ impl Allocator {
             [&self.files.reserved_bytes, &self.files.fragment_bytes, &self.files.corrupt_fragment_count]
                 .map(|counter| counter.load(Ordering::Relaxed));
         let unavailable_bytes = self.geometry.reserve_bytes + reserved_bytes;
+        let overrun_bytes = self.geometry.reserve_bytes - self.geometry.compaction_reserve_bytes;
+        let mut available_bytes = free_bytes.saturating_sub(unavailable_bytes);
+        let mut attainable_bytes = (free_bytes + reclaimable_bytes).saturating_sub(unavailable_bytes);
+        // The reserve includes two journals, so one may be missing while compaction moves payloads away.
+        let excess_deficit_bytes = self.get_index_deficit_bytes().saturating_sub(self.geometry.journal_bytes);
+        if excess_deficit_bytes > 0 {
+            available_bytes = 0;
+            if excess_deficit_bytes > self.index_disk_used_bytes {
+                attainable_bytes = 0;
+            }
+        }
+        let max_payload_bytes = Some(self.get_max_payload_bytes()).filter(|bytes| *bytes < MAX_EXTENT_BYTES);
         Usage {
             capacity_bytes: self.geometry.capacity_bytes.min(self.geometry.total_bytes),
             stored_bytes: self.files.get_live_bytes().saturating_sub(fragment_bytes) + reserved_bytes,
@@ -188,70 +262,141 @@ impl Allocator {
             overcommitted_bytes: unavailable_bytes.saturating_sub(free_bytes + reclaimable_bytes).min(reserved_bytes),
             fragment_bytes,
             corrupt_fragment_count,
-            available_bytes: free_bytes.saturating_sub(unavailable_bytes),
-            attainable_bytes: (free_bytes + reclaimable_bytes).saturating_sub(unavailable_bytes),
-            overrun_bytes: self.geometry.reserve_bytes - self.geometry.compaction_reserve_bytes,
+            available_bytes: available_bytes.min(max_payload_bytes.unwrap_or(u64::MAX)),
+            attainable_bytes,
+            overrun_bytes,
+            repair_bytes: (free_bytes + overrun_bytes / 2).saturating_sub(unavailable_bytes),
+            payload_limit_bytes: max_payload_bytes.map(|bytes| bytes + reclaimable_bytes),
         }
     }
 
     /// Returns the bytes that payloads can still take, including the reserve.
     fn get_free_bytes(&self) -> u64 {
-        self.get_free_bytes_within(self.geometry.capacity_bytes)
-    }
-
-    fn get_free_bytes_within(&self, capacity_bytes: u64) -> u64 {
         if self.stalled_write_count > 0 {
             return 0;
         }
-        let index_bytes = 2 * self.geometry.journal_bytes + self.files.get_payload_count() * INDEX_BYTES_PER_PAYLOAD;
-        let file_system_bytes: u64 = self.directories.iter().map(Directory::get_free_bytes).sum();
-        capacity_bytes.saturating_sub(self.used_bytes).min(file_system_bytes).saturating_sub(index_bytes)
+        let index_reserve_bytes = self.get_index_reserve_bytes();
+        let balance_bytes: i64 = self.directories.iter().map(|item| item.get_balance_bytes(index_reserve_bytes)).sum();
+        let capacity_bytes = self.geometry.capacity_bytes.saturating_sub(self.used_bytes + self.get_index_bytes());
+        capacity_bytes.min(balance_bytes.max(0) as u64).saturating_sub(self.missing_bytes)
+    }
+
+    /// Returns the charge for the index against the capacity.
+    fn get_index_bytes(&self) -> u64 {
+        2 * self.geometry.journal_bytes + self.files.get_payload_count() * INDEX_BYTES_PER_PAYLOAD
+    }
+
+    /// Returns the bytes that must stay free in the first directory, for the journal and the next snapshot.
+    fn get_index_reserve_bytes(&self) -> u64 {
+        // Groups, tombstones, descriptors and checksums are no payloads, and a journal can reach a quarter of a snapshot.
+        let snapshot_bytes = self.snapshot_size.file_bytes * 3 / 2;
+        self.get_index_bytes().max(2 * self.geometry.journal_bytes + snapshot_bytes)
+    }
+
+    /// Returns the part of [`Self::get_index_reserve_bytes`] that is not free.
+    pub fn get_index_deficit_bytes(&self) -> u64 {
+        let index_reserve_bytes = self.get_index_reserve_bytes();
+        let directories = self.directories.iter().filter(|directory| directory.holds_index);
+        (-directories.map(|directory| directory.get_balance_bytes(index_reserve_bytes)).sum::<i64>()).max(0) as u64
+    }
+
+    /// Returns the free bytes of the file system that has most. A payload cannot span two.
+    fn get_max_payload_bytes(&self) -> u64 {
+        let index_reserve_bytes = self.get_index_reserve_bytes();
+        let get_bytes = |directory: &Directory| directory.get_free_bytes(index_reserve_bytes) * directory.share_count;
+        self.directories.iter().map(get_bytes).max().expect("a store has a directory")
+    }
+
+    fn get_file_system_bytes(&self) -> u64 {
+        let index_reserve_bytes = self.get_index_reserve_bytes();
+        self.directories.iter().map(|directory| directory.get_free_bytes(index_reserve_bytes)).sum()
+    }
+
+    /// Returns the segments that must move to other file systems, so that the index has its reserve.
+    pub fn select_evacuated_segments(&self, is_movable: impl Fn(SegmentId) -> bool) -> Vec<SegmentId> {
+        let mut deficit_bytes = self.get_index_deficit_bytes();
+        if deficit_bytes == 0 {
+            return Vec::new();
+        }
+        let get_live_bytes = |state: &SegmentState| state.segment.upgrade().map_or(0, |item| item.get_live_bytes());
+        let mut segments: Vec<_> = (self.segments.iter())
+            .filter(|(id, state)| self.directories[usize::from(id.directory_index)].holds_index && state.used_bytes > 0)
+            .map(|(id, state)| (*id, get_live_bytes(state), state.used_bytes))
+            .collect();
+        segments.sort_by_key(|(_, live_bytes, used_bytes)| live_bytes * 1024 / used_bytes);
+        let mut room_bytes = self.get_file_system_bytes().saturating_sub(self.geometry.compaction_reserve_bytes / 2);
+        let mut segment_ids = Vec::new();
+        for (segment_id, live_bytes, used_bytes) in segments {
+            if deficit_bytes > 0 && live_bytes <= room_bytes && is_movable(segment_id) {
+                (deficit_bytes, room_bytes) = (deficit_bytes.saturating_sub(used_bytes), room_bytes - live_bytes);
+                // A segment without payloads is about to be freed.
+                segment_ids.extend((live_bytes > 0).then_some(segment_id));
+            }
+        }
+        segment_ids
     }
 
     /// Like [`Self::has_space`], but remembers a refusal for [`Self::is_reserve_exhausted`].
-    pub fn admit_commit(&mut self, payload_bytes: u64, class: PayloadClass) -> bool {
-        let has_space = self.has_space(payload_bytes, class);
+    pub fn admit_commit(&mut self, size: CommitSize, class: PayloadClass) -> bool {
+        let has_space = self.has_commit_space(size, class);
         if !has_space && class != PayloadClass::Compacted {
-            self.refused_bytes = payload_bytes;
+            self.refused_size = size;
         }
         has_space
     }
 
     /// Returns whether the last refused commit has not fitted at any call since.
     pub fn is_reserve_exhausted(&mut self) -> bool {
-        if self.has_space(self.refused_bytes, PayloadClass::New) {
-            self.refused_bytes = 0;
+        if self.has_commit_space(self.refused_size, PayloadClass::New) {
+            self.refused_size = CommitSize::default();
         }
-        self.refused_bytes > 0
+        self.refused_size.total_bytes > 0
     }
 
     pub fn has_space(&self, payload_bytes: u64, class: PayloadClass) -> bool {
+        self.has_commit_space(CommitSize { total_bytes: payload_bytes, max_payload_bytes: payload_bytes }, class)
+    }
+
+    fn has_commit_space(&self, size: CommitSize, class: PayloadClass) -> bool {
         let free_bytes = match class {
+            PayloadClass::Compacted if self.stalled_write_count > 0 => 0,
             // A restart counts the unused ends of reused files as garbage, which can exceed the reserve. Only the file
             // systems limit compaction, because nothing else can then free that space.
-            PayloadClass::Compacted => self.get_free_bytes_within(u64::MAX),
+            PayloadClass::Compacted => self.get_file_system_bytes(),
             _ => self.get_free_bytes().saturating_sub(self.geometry.compaction_reserve_bytes),
         };
-        payload_bytes <= free_bytes
+        size.total_bytes <= free_bytes && size.max_payload_bytes <= self.get_max_payload_bytes()
     }
 
     pub fn get_pressure(&self, garbage_bytes: u64) -> Pressure {
         match self.get_usage().available_bytes {
             bytes if bytes < garbage_bytes / 2 || self.is_space_requested => Pressure::Critical,
             bytes if bytes < garbage_bytes * 4 => Pressure::Tight,
+            _ if self.get_index_deficit_bytes() > 0 => Pressure::Tight,
             _ => Pressure::Plentiful,
         }
     }
 
     /// Returns the used bytes that no payload occupies.
     pub fn get_garbage_bytes(&self) -> u64 {
-        self.used_bytes.saturating_sub(self.files.get_live_bytes())
+        (self.used_bytes + self.missing_bytes).saturating_sub(self.files.get_live_bytes())
+    }
+
+    /// Ends the reservation of the missing payloads that were repaired or removed.
+    pub fn update_missing_bytes(&mut self) {
+        self.missing_bytes = 0;
+        self.short_segments.retain(|segment_id| {
+            let Some(state) = self.segments.get(segment_id) else { return false };
+            let live_bytes = state.segment.upgrade().map_or(0, |segment| segment.get_live_bytes());
+            self.missing_bytes += live_bytes.saturating_sub(state.used_bytes);
+            live_bytes > state.used_bytes
+        });
     }
 
     /// Records the free space that each directory's file system has reported.
     pub fn set_file_system_bytes(&mut self, available_bytes: &[u64]) {
         for (directory, &bytes) in self.directories.iter_mut().zip(available_bytes) {
-            directory.file_system_bytes = bytes.min(1 << 56) as i64 - directory.queued_bytes as i64;
+            directory.file_system_bytes = bytes.min(1 << 54) as i64 - directory.queued_bytes as i64;
         }
     }
 
@@ -275,6 +420,7 @@ impl Allocator {
         self.allocation_count += 1;
         state.used_bytes += length;
         self.used_bytes += length;
+        self.index_disk_used_bytes += if self.directories[directory_index].holds_index { length } else { 0 };
         self.directories[directory_index].queued_bytes += length;
         self.directories[directory_index].file_system_bytes -= length as i64;
         segment.unwritten_payloads.lock().push_back((segment_offset, payload));
@@ -296,23 +442,29 @@ impl Allocator {
     /// Returns the scheduled directory, or one with a shorter queue and similar space. A slow disk thus gets fewer bytes.
     fn select_directory(&mut self, length: u64) -> usize {
         let scheduled_index = self.schedule_directory(length);
-        let min_free_bytes =
-            (self.directories[scheduled_index].get_free_bytes() / 2).max(self.geometry.reserve_bytes + length);
+        let index_reserve_bytes = self.get_index_reserve_bytes();
+        let get_free_bytes = |index: usize| self.directories[index].get_free_bytes(index_reserve_bytes);
+        let min_free_bytes = (get_free_bytes(scheduled_index) / 2).max(self.geometry.reserve_bytes + length);
         let get_backlog = |index: &usize| {
             self.directories[*index].queued_bytes * if *index == 0 { JOURNAL_BACKLOG_FACTOR } else { 1 }
         };
-        let alternatives = (0..self.directories.len())
-            .rev()
-            .filter(|index| self.directories[*index].get_free_bytes() >= min_free_bytes);
+        let alternatives = (0..self.directories.len()).rev().filter(|index| get_free_bytes(*index) >= min_free_bytes);
         let is_shorter = |index: &usize| get_backlog(index) + MIN_DIVERSION_BYTES <= get_backlog(&scheduled_index);
         alternatives.min_by_key(get_backlog).filter(is_shorter).unwrap_or(scheduled_index)
     }
 
     /// Spreads payloads in proportion to the free space, so that all directories become full together.
     fn schedule_directory(&mut self, length: u64) -> usize {
-        let get_next_time =
-            |directory: &Directory| directory.virtual_time + length as f64 / (directory.get_free_bytes() + 1) as f64;
-        let (directory_index, next_time) = (self.directories.iter().map(get_next_time).enumerate())
+        let index_reserve_bytes = self.get_index_reserve_bytes();
+        let get_next_time = |(index, directory): (usize, &Directory)| {
+            (index, directory.virtual_time + length as f64 / (directory.get_free_bytes(0) + 1) as f64)
+        };
+        // A write that waits for space would hold back every later record, also that of a deletion.
+        let min_free_bytes = length.min(self.get_max_payload_bytes());
+        let has_room = |(_, directory): &(usize, &Directory)| {
+            directory.get_free_bytes(index_reserve_bytes) * directory.share_count >= min_free_bytes
+        };
+        let (directory_index, next_time) = (self.directories.iter().enumerate().filter(has_room).map(get_next_time))
             .min_by(|(_, first_time), (_, second_time)| first_time.total_cmp(second_time))
             .expect("a store has a directory");
         let start_time = std::mem::replace(&mut self.directories[directory_index].virtual_time, next_time);
@@ -359,6 +511,7 @@ impl Allocator {
             let state = self.segments.remove(segment_id).expect("a retired segment has a state");
             self.used_bytes -= state.used_bytes;
             let directory = &mut self.directories[usize::from(segment_id.directory_index)];
+            self.index_disk_used_bytes -= if directory.holds_index { state.used_bytes } else { 0 };
             let file_bytes = state.used_bytes.max(state.reused_bytes);
             directory.pool.push((*segment_id, file_bytes));
             directory.pool_bytes += file_bytes;
@@ -372,7 +525,11 @@ impl Allocator {
         let limit_bytes = self.geometry.pool_bytes.unwrap_or(u64::MAX).min(self.get_usage().available_bytes)
             / self.directories.len() as u64;
         // Other programs may need the space of a file system that is nearly full.
-        let get_limit = |directory: &Directory| limit_bytes.min(directory.file_system_bytes.max(0) as u64);
+        let index_reserve_bytes = self.get_index_reserve_bytes();
+        let get_limit = |directory: &Directory| {
+            limit_bytes
+                .min((directory.file_system_bytes - directory.get_index_share(index_reserve_bytes)).max(0) as u64)
+        };
         let directory = (self.directories.iter_mut())
             .filter(|directory| !directory.pool.is_empty())
             .find(|directory| is_idle || is_stalled || directory.pool_bytes > get_limit(directory))?;

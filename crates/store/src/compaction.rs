@@ -87,6 +87,7 @@ impl Planner {
         let candidates = list_candidates(&state.allocator);
         let garbage_bytes: u64 = candidates.iter().map(|segment| segment.used_bytes - segment.live_bytes).sum();
         let pressure = state.allocator.get_pressure(garbage_bytes);
+        let has_index_deficit = state.allocator.get_index_deficit_bytes() > 0;
         state.allocator.is_space_requested = false;
         drop(state);
 
@@ -98,13 +99,18 @@ impl Planner {
             })
             .map(|segment| (segment.id, *self.eligible_since.get(&segment.id).unwrap_or(&now)))
             .collect();
-        self.visited_at.retain(|id, time| now - *time < RETRY_INTERVAL && self.eligible_since.contains_key(id));
+        self.visited_at.retain(|id, time| {
+            now - *time < RETRY_INTERVAL && (has_index_deficit || self.eligible_since.contains_key(id))
+        });
         let delay = if self.is_urgent { Duration::ZERO } else { log.geometry.compaction_delay };
-        let segment_ids: Vec<_> = (candidates.iter().map(|segment| segment.id))
+        let mut segment_ids: Vec<_> = (candidates.iter().map(|segment| segment.id))
             .filter(|id| self.eligible_since.get(id).is_some_and(|&time| now - time >= delay))
             .filter(|id| !self.visited_at.contains_key(id))
-            .take(MAX_SELECTED_SEGMENT_COUNT)
             .collect();
+        if segment_ids.is_empty() {
+            segment_ids = log.state.lock().allocator.select_evacuated_segments(|id| !self.visited_at.contains_key(&id));
+        }
+        segment_ids.truncate(MAX_SELECTED_SEGMENT_COUNT);
         log.state.lock().allocator.close_segments(|segment| segment_ids.contains(&segment.id));
         segment_ids
     }

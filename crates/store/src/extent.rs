@@ -277,6 +277,11 @@ impl StoredExtent {
         }
     }
 
+    /// Returns a number that is equal for the extents whose payloads share a segment, and so are freed together.
+    pub fn get_segment_number(&self) -> Option<u64> {
+        self.get_segment_id().map(|segment_id| segment_id.number)
+    }
+
     /// Returns the descriptor of a coded extent.
     pub fn get_descriptor(&self) -> Option<&Arc<Descriptor>> {
         match self.get_payload_location() {

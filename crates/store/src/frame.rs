@@ -4,10 +4,11 @@
 //! other copy. The second copy starts a new sector, so the copies share no sector, and the write of a later frame
 //! touches no sector of the first copy.
 
+use std::collections::BTreeMap;
 use std::io::IoSlice;
 use std::sync::Arc;
 
-use epochfs_runtime::{Disk, DiskFile, record_coverage};
+use epochfs_runtime::{Buffer, Disk, DiskFile, record_coverage};
 use epochfs_types::compute_checksum;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
@@ -22,6 +23,8 @@ const SECTOR_BYTES: u64 = 4096;
 const COPY_ALIGNMENT_BYTES: u64 = 512;
 const HEADER_BYTES: usize = size_of::<FrameHeader>();
 const READ_AHEAD_BYTES: u64 = 1 << 20;
+/// More read errors in one file are a failure of the disk, on which each further attempt can take long.
+const MAX_UNREADABLE_SECTOR_COUNT: usize = 64;
 /// Writers start a new frame when the body has reached this length.
 pub(crate) const TARGET_BODY_BYTES: usize = 1 << 20;
 
@@ -119,6 +122,31 @@ impl FrameFile {
         self.sync_data()
     }
 
+    /// Like [`Self::rewrite_copy`], but returns `false` if the file system is full.
+    fn try_rewrite_copy(&self, header: &FrameHeader, body: &[u8], copy_index: usize) -> Result<bool, StoreError> {
+        match self.rewrite_copy(header, body, copy_index) {
+            Err(error) if error.is_out_of_space() => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
+    /// Durably removes what a failed [`Self::append_frame`] has written. Returns the file's new length.
+    pub fn remove_partial_frame(&self) -> Result<u64, StoreError> {
+        let length = self.get_length()?.min(self.offset);
+        self.get_path().check_io("truncate", self.file.set_length(length))?;
+        self.sync_data().map(|()| length)
+    }
+
+    /// Returns the file for a transfer of `length` bytes at the start of a sector.
+    ///
+    /// The page cache can read several sectors as one unit, so a whole sector bypasses it.
+    fn open_for_sector(&self, length: u64) -> Result<Arc<dyn DiskFile>, StoreError> {
+        match length {
+            SECTOR_BYTES => self.get_path().check_io("open", self.disk.open_direct_file(&self.name)),
+            _ => Ok(self.file.clone()),
+        }
+    }
+
     /// Appends `length` zeros to the file, so that later frames need no new blocks. Returns the file's new length.
     pub fn preallocate_bytes(&self, length: u64) -> Result<u64, StoreError> {
         let end_offset = self.get_length()?;
@@ -145,12 +173,24 @@ pub(crate) struct FrameReader {
     buffer_offset: u64,
     /// The frame that was returned last.
     last_frame: Option<(FrameHeader, Vec<u8>)>,
+    /// The error of each unreadable sector, by its offset. Such a sector reads as zeros.
+    read_errors: BTreeMap<u64, StoreError>,
+    /// The frames with one valid copy, and the index of the other one.
+    damaged_frames: Vec<(FrameHeader, Vec<u8>, usize)>,
 }
 
 impl FrameReader {
     pub fn open(disk: &Arc<dyn Disk>, name: &str, salt: u64) -> Result<Self, StoreError> {
         let file = FrameFile::open(disk, name, salt)?;
-        Ok(Self { file_bytes: file.get_length()?, file, buffer: Vec::new(), buffer_offset: 0, last_frame: None })
+        Ok(Self {
+            file_bytes: file.get_length()?,
+            file,
+            buffer: Vec::new(),
+            buffer_offset: 0,
+            last_frame: None,
+            read_errors: BTreeMap::new(),
+            damaged_frames: Vec::new(),
+        })
     }
 
     /// Returns the next frame's body, or `None` if no valid frame follows.
@@ -160,30 +200,74 @@ impl FrameReader {
             let Some((header, body)) = self.read_copy(copy_offset)? else { continue };
             if header.frame_offset.get() != frame_offset {
                 let reason = format!("both copies of the frame at offset {frame_offset} are invalid");
-                return Err(self.file.get_path().report_damage(reason));
+                let read_error = self.find_read_error(round_to_sector(frame_offset)..header.frame_offset.get());
+                return Err(read_error.unwrap_or_else(|| self.file.get_path().report_damage(reason)));
             }
             let [_, second_offset, end_offset] = header.get_offsets();
             if copy_offset == second_offset || self.read_copy(second_offset)?.is_none() {
                 record_coverage("store_frame_repaired");
                 tracing::warn!(path = %self.file.get_path(), frame_offset, "rewriting a frame with one valid copy");
-                self.file.rewrite_copy(&header, &body, usize::from(copy_offset == frame_offset))?;
+                self.damaged_frames.push((header, body.clone(), usize::from(copy_offset == frame_offset)));
             }
             self.file.offset = end_offset;
+            if end_offset >= self.file_bytes {
+                self.repair_file()?;
+            }
             return Ok(Some(&self.last_frame.insert((header, body)).1));
         }
-        Ok(None)
+        self.check_end_of_frames()?;
+        self.repair_file().map(|()| None)
+    }
+
+    fn find_read_error(&self, offsets: std::ops::Range<u64>) -> Option<StoreError> {
+        self.read_errors.iter().find(|(offset, _)| offsets.contains(offset)).map(|(_, error)| error.clone())
+    }
+
+    /// Returns an error if unreadable sectors may hide the second copy of a frame that follows, and it has no first one.
+    fn check_end_of_frames(&mut self) -> Result<(), StoreError> {
+        let frame_offset = self.file.offset;
+        let header_sector_offset = round_to_sector(frame_offset);
+        let second_copy_offsets = match self.read_header(frame_offset)? {
+            Some(header) => header.get_offsets()[1]..header.get_offsets()[2],
+            None if self.read_errors.contains_key(&header_sector_offset) => header_sector_offset + 1..u64::MAX,
+            None => return Ok(()),
+        };
+        self.find_read_error(second_copy_offsets).map_or(Ok(()), Err)
+    }
+
+    /// Overwrites the unreadable sectors and the invalid copies. Every frame must be known to have a valid copy.
+    fn repair_file(&mut self) -> Result<(), StoreError> {
+        for (offset, error) in std::mem::take(&mut self.read_errors) {
+            tracing::warn!(%error, offset, "overwriting an unreadable sector");
+            // The write of a part of a sector would have to read the rest.
+            let length = SECTOR_BYTES.min(self.file_bytes - offset);
+            let mut zeros = Buffer::allocate_aligned(SECTOR_BYTES as usize);
+            zeros.fill(0);
+            let buffers = &mut [IoSlice::new(&zeros[..length as usize])];
+            self.file.get_path().check_io("write", self.file.open_for_sector(length)?.write_at(offset, buffers))?;
+            self.file.sync_data()?;
+        }
+        // On a full file system, a frame keeps its one copy until a later start or a snapshot.
+        for (header, body, copy_index) in std::mem::take(&mut self.damaged_frames) {
+            self.file.try_rewrite_copy(&header, &body, copy_index)?;
+        }
+        Ok(())
     }
 
     /// Makes the frames that were read durable, and returns the file for appending.
     pub fn finish_reading(self) -> Result<FrameFile, StoreError> {
         // After a failed sync, the page cache can hold a frame that the disk lacks and that a sync would not write.
         if let Some((header, body)) = &self.last_frame {
-            (0..2).try_for_each(|copy_index| self.file.rewrite_copy(header, body, copy_index))?;
+            if self.file.try_rewrite_copy(header, body, 0)? {
+                self.file.try_rewrite_copy(header, body, 1)?;
+            } else {
+                self.file.rewrite_copy(header, body, 1)?;
+            }
         }
         Ok(self.file)
     }
 
-    fn read_copy(&mut self, copy_offset: u64) -> Result<Option<(FrameHeader, Vec<u8>)>, StoreError> {
+    fn read_header(&mut self, copy_offset: u64) -> Result<Option<FrameHeader>, StoreError> {
         let header = self.read_bytes(copy_offset, HEADER_BYTES as u64)?;
         let Some(header) = header.and_then(|bytes| FrameHeader::read_from_bytes(bytes).ok()) else { return Ok(None) };
         let is_header_valid = header.magic == MAGIC
@@ -191,9 +275,11 @@ impl FrameReader {
             && header.header_checksum.get() == header.compute_checksum()
             && header.frame_offset.get() <= copy_offset
             && header.get_offsets()[..2].contains(&copy_offset);
-        if !is_header_valid {
-            return Ok(None);
-        }
+        Ok(is_header_valid.then_some(header))
+    }
+
+    fn read_copy(&mut self, copy_offset: u64) -> Result<Option<(FrameHeader, Vec<u8>)>, StoreError> {
+        let Some(header) = self.read_header(copy_offset)? else { return Ok(None) };
         let body = self.read_bytes(copy_offset + HEADER_BYTES as u64, header.body_bytes.get().into())?;
         Ok(body.filter(|body| compute_checksum(body) == header.body_checksum.get()).map(|body| (header, body.to_vec())))
     }
@@ -204,10 +290,47 @@ impl FrameReader {
             return Ok(None);
         }
         if offset < self.buffer_offset || offset + length > self.buffer_offset + self.buffer.len() as u64 {
-            let read_bytes = length.max(READ_AHEAD_BYTES).min(self.file_bytes - offset) as usize;
-            self.buffer = self.file.get_path().check_io("read", self.file.file.read_to_vec(offset, read_bytes))?;
-            self.buffer_offset = offset;
+            let start_offset = round_to_sector(offset);
+            let end_offset =
+                (offset + length.max(READ_AHEAD_BYTES)).next_multiple_of(SECTOR_BYTES).min(self.file_bytes);
+            // A sector that has failed once stays invalid, so that no frame depends on one that is overwritten later.
+            let is_readable = self.find_read_error(start_offset..end_offset).is_none();
+            let read_all = || self.file.file.read_to_vec(start_offset, (end_offset - start_offset) as usize).ok();
+            self.buffer = match is_readable.then(read_all).flatten() {
+                Some(bytes) => bytes,
+                None => self.read_sectors(start_offset..end_offset)?,
+            };
+            self.buffer_offset = start_offset;
         }
         Ok(Some(&self.buffer[(offset - self.buffer_offset) as usize..][..length as usize]))
     }
+
+    /// Reads each sector of `offsets` by itself, and records those that fail.
+    fn read_sectors(&mut self, offsets: std::ops::Range<u64>) -> Result<Vec<u8>, StoreError> {
+        let (mut bytes, mut sector) = (Vec::new(), Buffer::allocate_aligned(SECTOR_BYTES as usize));
+        for offset in offsets.clone().step_by(SECTOR_BYTES as usize) {
+            let length = SECTOR_BYTES.min(offsets.end - offset);
+            let sector = &mut sector[..length as usize];
+            if !self.read_errors.contains_key(&offset) {
+                let result = self.file.open_for_sector(length)?.read_at(offset, sector);
+                match self.file.get_path().check_io("read", result) {
+                    // An earlier frame may have relied on a sector that was readable then.
+                    Err(error) if offset < self.file.offset => return Err(error),
+                    Err(error) if self.read_errors.len() >= MAX_UNREADABLE_SECTOR_COUNT => return Err(error),
+                    Err(error) => _ = self.read_errors.insert(offset, error),
+                    Ok(()) => (),
+                }
+            }
+            if self.read_errors.contains_key(&offset) {
+                sector.fill(0);
+            }
+            bytes.extend_from_slice(sector);
+        }
+        Ok(bytes)
+    }
+}
+
+/// Returns the offset of the sector that contains `offset`.
+fn round_to_sector(offset: u64) -> u64 {
+    offset - offset % SECTOR_BYTES
 }

@@ -43,7 +43,15 @@ impl ExtentIndex {
             },
             Operation::DiscardStaged => self.staged_extents.clear(),
             Operation::InstallStaged => {
-                std::mem::take(&mut self.staged_extents).into_iter().for_each(|extent| self.put_extent(extent));
+                for extent in std::mem::take(&mut self.staged_extents) {
+                    // A running snapshot may hold `extent`, which must not receive the location of the replaced copy.
+                    let is_replacing = self.extents.contains(&extent);
+                    self.put_extent(if is_replacing {
+                        extent.create_part(extent.get_extent().get_range())
+                    } else {
+                        extent
+                    });
+                }
             }
             Operation::DiscardAbove(version) => {
                 let extents = self.remove_files(&self.list_files(VersionRange { after: version, until: Version::MAX }));
@@ -301,4 +309,37 @@ fn take_whole_versions<'a>(
     let last_version = extents.last().map(|extent| extent.get_extent().version);
     extents.extend(sorted_extents.take_while(|extent| Some(extent.get_extent().version) == last_version).cloned());
     extents
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use epochfs_runtime::MemoryDisk;
+    use epochfs_types::{Checksums, Epoch};
+
+    use super::*;
+    use crate::extent::Location;
+    use crate::segment::{Segment, SegmentFiles, SegmentId};
+
+    #[test]
+    fn installation_keeps_the_location_in_a_snapshot_of_the_staged_extents() {
+        let files = SegmentFiles::new(vec![Arc::new(MemoryDisk::new("disk", 0))]);
+        let version = Version { epoch: Epoch(1), sequence: 1 };
+        let extent = Extent { version, data_id: DataId(1), offset: 0, length: 10, kind: ExtentKind::Data };
+        let [old_copy, staged_copy] = [1, 2].map(|number| {
+            let segment = Segment::new(SegmentId { directory_index: 0, number }, &files);
+            let checksums = Checksums::from_slice(&[0]);
+            StoredExtent::new_local(
+                extent,
+                Location { segment, segment_offset: 0, length: 10, head_bytes: 0, checksums },
+            )
+        });
+        let mut index = ExtentIndex::default();
+        for operation in [Operation::Put(old_copy), Operation::Stage(staged_copy.clone()), Operation::InstallStaged] {
+            index.apply_operation(operation);
+        }
+        let installed_copy = index.get_extents().first().unwrap();
+        assert_eq!([installed_copy, &staged_copy].map(StoredExtent::get_segment_number), [Some(2); 2]);
+    }
 }

@@ -30,27 +30,33 @@ struct Label {
 }
 
 pub(crate) fn write_labels(disks: &[Arc<dyn Disk>], store_id: u64, format_version: u32) -> Result<(), StoreError> {
-    for (directory_index, disk) in disks.iter().enumerate() {
-        let directory_names = disks.iter().map(|disk| disk.get_name()).collect();
-        let mut file = FrameFile::create(disk, TEMPORARY_LABEL_NAME, LABEL_SALT)?;
-        file.append_frame(&encode_value(&Label { format_version, store_id, directory_index, directory_names }))?;
-        file.sync_data()?;
-        file.publish_as(LABEL_NAME)?;
-    }
-    Ok(())
+    (0..disks.len()).try_for_each(|directory_index| write_label(disks, directory_index, store_id, format_version))
 }
 
-/// Durably gives every label at least `format_version`.
-pub(crate) fn raise_format_version(
+fn write_label(
     disks: &[Arc<dyn Disk>],
+    directory_index: usize,
     store_id: u64,
     format_version: u32,
 ) -> Result<(), StoreError> {
-    let labels = disks.iter().map(read_label).collect::<Result<Vec<_>, _>>()?;
-    if labels.iter().flatten().all(|label| label.format_version >= format_version) {
+    let directory_names = disks.iter().map(|disk| disk.get_name()).collect();
+    let mut file = FrameFile::create(&disks[directory_index], TEMPORARY_LABEL_NAME, LABEL_SALT)?;
+    file.append_frame(&encode_value(&Label { format_version, store_id, directory_index, directory_names }))?;
+    file.sync_data()?;
+    file.publish_as(LABEL_NAME)
+}
+
+/// Durably gives the label of one directory at least `format_version`. Calls must not overlap.
+pub(crate) fn raise_format_version(
+    disks: &[Arc<dyn Disk>],
+    directory_index: usize,
+    store_id: u64,
+    format_version: u32,
+) -> Result<(), StoreError> {
+    if read_label(&disks[directory_index])?.is_some_and(|label| label.format_version >= format_version) {
         return Ok(());
     }
-    write_labels(disks, store_id, format_version)
+    write_label(disks, directory_index, store_id, format_version)
 }
 
 /// Returns the store ID if `disks` are exactly one store's directories, in the original order.

@@ -10,7 +10,7 @@ use epochfs_types::{Checksums, DataId, GroupIndex};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use crate::allocator::{Allocation, Allocator, PayloadClass, Pressure};
+use crate::allocator::{Allocation, Allocator, CommitSize, PayloadClass, Pressure};
 use crate::error::FilePath;
 use crate::extent::{ExtentContent, Location, UnwrittenExtent};
 use crate::options::Geometry;
@@ -187,11 +187,12 @@ impl Log {
         class: PayloadClass,
     ) -> Result<(LogPosition, Vec<Operation<StoredExtent>>), StoreError> {
         let new_extents = operations.iter().filter_map(Operation::get_extent);
-        let payload_bytes = new_extents.map(|extent| extent.content.get_payload().len() as u64).sum();
+        let lengths = new_extents.map(|extent| extent.content.get_payload().len() as u64);
+        let size = CommitSize { total_bytes: lengths.clone().sum(), max_payload_bytes: lengths.max().unwrap_or(0) };
         let mut lane_indexes = Vec::new();
         let mut state = self.state.lock();
         state.check_health()?;
-        if !state.allocator.admit_commit(payload_bytes, class) {
+        if !state.allocator.admit_commit(size, class) {
             return Err(StoreError::Full);
         }
         let position = state.last_position + 1;
@@ -278,20 +279,29 @@ impl Log {
             measure_space(&self.files.disks)?.iter().map(|space| space.available_bytes).collect();
         let mut state = self.state.lock();
         state.allocator.set_file_system_bytes(&available_bytes);
-        if state.allocator.get_pressure(state.allocator.get_garbage_bytes()) == Pressure::Critical {
+        state.allocator.update_missing_bytes();
+        if state.allocator.get_pressure(state.allocator.get_garbage_bytes()) == Pressure::Critical
+            || state.allocator.get_index_deficit_bytes() > 0
+        {
             self.compaction_signal.notify_one();
         }
         Ok(())
     }
 }
 
+pub(crate) fn is_same_file_system(first: &Arc<dyn Disk>, second: &Arc<dyn Disk>) -> bool {
+    Arc::ptr_eq(first, second) || first.get_file_system_id().is_some_and(|id| second.get_file_system_id() == Some(id))
+}
+
+/// Returns the number of `disks` on the file system of `disk`, which is one of them.
+pub(crate) fn count_file_system_shares(disks: &[Arc<dyn Disk>], disk: &Arc<dyn Disk>) -> u64 {
+    disks.iter().filter(|other| is_same_file_system(disk, other)).count() as u64
+}
+
 /// Returns each directory's space. Directories on one file system get equal shares of it.
 pub(crate) fn measure_space(disks: &[Arc<dyn Disk>]) -> Result<Vec<epochfs_runtime::DiskSpace>, StoreError> {
     let measure_share = |disk: &Arc<dyn Disk>| {
-        let file_system_id = disk.get_file_system_id();
-        let is_sharing =
-            |other: &&Arc<dyn Disk>| file_system_id.is_some() && other.get_file_system_id() == file_system_id;
-        let share_count = disks.iter().filter(is_sharing).count().max(1) as u64;
+        let share_count = count_file_system_shares(disks, disk);
         let mut space = FilePath(&**disk, "").check_io("read the free space of", disk.get_space())?;
         space.total_bytes /= share_count;
         space.available_bytes /= share_count;

@@ -94,7 +94,14 @@ pub(crate) struct Geometry {
 
 impl Geometry {
     /// `total_bytes` is the size of the file systems, and `reachable_bytes` their part that others do not occupy.
-    pub fn new(options: &StoreOptions, total_bytes: u64, reachable_bytes: u64, is_in_memory: bool) -> Self {
+    /// `index_disk_bytes` is the size of the first directory's file system.
+    pub fn new(
+        options: &StoreOptions,
+        total_bytes: u64,
+        reachable_bytes: u64,
+        index_disk_bytes: u64,
+        is_in_memory: bool,
+    ) -> Self {
         let capacity_bytes = options.capacity_bytes.unwrap_or(total_bytes);
         let usable_bytes = capacity_bytes.min(reachable_bytes).max(MIN_CAPACITY_BYTES);
         let default_segment_bytes = (usable_bytes / 4096).clamp((usable_bytes / 128).min(16 * MIB), 512 * MIB);
@@ -102,11 +109,12 @@ impl Geometry {
         let segment_bytes = options.segment_bytes.unwrap_or(default_segment_bytes).min(usable_bytes / 16);
         let overrun_bytes = (usable_bytes / 32).min(16 * GIB);
         let compaction_reserve_bytes = (2 * segment_bytes + MAX_EXTENT_BYTES).min(usable_bytes / 8);
+        let default_journal_bytes = (usable_bytes / 256).min(index_disk_bytes / 16).clamp(64 * KIB, 128 * MIB);
         Self {
             capacity_bytes,
             total_bytes,
             segment_bytes,
-            journal_bytes: options.journal_bytes.unwrap_or((usable_bytes / 256).clamp(64 * KIB, 128 * MIB)),
+            journal_bytes: options.journal_bytes.unwrap_or(default_journal_bytes),
             pool_bytes: (!options.keep_free_segments).then_some((usable_bytes / 32).min(GIB)),
             compaction_reserve_bytes,
             reserve_bytes: compaction_reserve_bytes + overrun_bytes,

@@ -90,11 +90,16 @@ async fn retry_while_full<T: Send + 'static>(
 pub(crate) async fn write_payloads(log: Arc<Log>, lane_index: usize) -> Result<Infallible, StoreError> {
     let directory_index = lane_index / (log.lane_signals.len() / log.files.disks.len());
     loop {
-        let queued_bytes = log.state.lock().allocator.lanes[lane_index].queued_bytes;
-        if queued_bytes == 0 {
+        let (queued_bytes, file_key) = {
+            let lane = &log.state.lock().allocator.lanes[lane_index];
+            (lane.queued_bytes, lane.queue.front().map(|(_, segment)| (segment.id, lane.mode)))
+        };
+        let Some((segment_id, mode)) = file_key else {
             log.lane_signals[lane_index].notified().await;
             continue;
-        }
+        };
+        // Opening a file can wait for a descriptor, also on tmpfs.
+        let length = if log.files.find_open_file(segment_id, mode).is_some() { queued_bytes } else { u64::MAX };
         let writer_log = log.clone();
         let operation = Arc::new(log.files.activity.start_operation(directory_index, OperationKind::Write));
         let write_batches = move || {
@@ -104,7 +109,7 @@ pub(crate) async fn write_payloads(log: Arc<Log>, lane_index: usize) -> Result<I
             }
             Ok(())
         };
-        retry_while_full(&log, queued_bytes, write_batches).await?;
+        retry_while_full(&log, length, write_batches).await?;
     }
 }
 

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use epochfs_runtime::{Disk, get_random_u64, run_blocking};
 
-use crate::allocator::Allocator;
+use crate::allocator::{Allocator, SnapshotSize};
 use crate::error::{FilePath, list_files, remove_file, sync_directory};
 use crate::group::GroupTable;
 use crate::journal::{self, Journal, JournalStart};
 use crate::label::{INITIAL_FORMAT_VERSION, check_labels, write_labels};
-use crate::log::{Log, measure_space};
+use crate::log::{Log, count_file_system_shares, measure_space};
 use crate::options::Geometry;
 use crate::replay::Replay;
 use crate::segment::{SegmentFiles, SegmentId};
@@ -22,7 +22,6 @@ use crate::{GroupMetadata, StoreError, StoreOptions};
 pub(crate) struct RecoveredStore<M> {
     pub shared: Shared<M>,
     pub journal: Journal,
-    pub snapshot_bytes: u64,
 }
 
 struct ReplayedStore<M> {
@@ -45,6 +44,8 @@ pub(crate) async fn recover_store<M: GroupMetadata>(
     let replay = Arc::into_inner(replay).expect("every frame has been applied");
     let ReplayedStore { log, groups, journal, replayed_bytes, unconfirmed_payloads } =
         run_blocking(move || replay_journal(replay, store_id, start, &options)).await?;
+    log.state.lock().allocator.snapshot_size =
+        SnapshotSize { file_bytes: snapshot_bytes, payload_count: log.files.get_payload_count() };
     let (watermarks, missing_fragments) =
         WatermarkWriter::start_run(log.clone(), store_id, unconfirmed_payloads).await?;
     let snapshot_trigger = Arc::new(SnapshotTrigger::default());
@@ -53,7 +54,7 @@ pub(crate) async fn recover_store<M: GroupMetadata>(
     for (key, location) in missing_fragments {
         shared.mark_fragment_corrupt(&key, &location.segment, "its data directory lacks the payload");
     }
-    Ok(RecoveredStore { shared, journal, snapshot_bytes })
+    Ok(RecoveredStore { shared, journal })
 }
 
 /// Checks or formats the directories, and returns the store ID.
@@ -82,7 +83,7 @@ fn replay_journal<M: GroupMetadata>(
 ) -> Result<ReplayedStore<M>, StoreError> {
     let disk = replay.files.disks[0].clone();
     let mut selector = PayloadSelector::load(&replay.files.disks, store_id)?;
-    let (journal, replayed_bytes) = Journal::replay(&disk, store_id, start, |position, record| {
+    let (journal, replayed_bytes) = Journal::replay(&replay.files.disks, store_id, start, |position, record| {
         selector.add_record(position, &record);
         replay.apply_journal_record(position, record)
     })?;
@@ -94,13 +95,11 @@ fn replay_journal<M: GroupMetadata>(
     }
     let file_lengths = replay.measure_segments()?;
     let mut lengths = file_lengths.clone();
-    let unconfirmed_payloads = match replay.files.disks.len() {
-        1 => UnconfirmedPayloads::default(),
-        _ => selector.select_payloads(&replay.groups, &(start.position..=journal.last_position), &mut lengths),
-    };
+    let journal_positions = start.position..=journal.last_position;
+    let unconfirmed_payloads = selector.select_payloads(&replay.groups, &journal_positions, &mut lengths);
     create_segment_files(&replay.files, lengths.keys().copied().filter(|id| !file_lengths.contains_key(id)))?;
     let segments = replay.list_segments(lengths)?;
-    journal::remove_older_files(&*disk, start.number)?;
+    journal::remove_older_files(&replay.files.disks, start.number)?;
 
     let geometry = compute_geometry(&replay.files.disks, options, segments.iter().map(|(_, length)| length).sum())?;
     let allocator = Allocator::new(geometry, &replay.files, &segments);
@@ -140,7 +139,7 @@ fn has_data(disks: &[Arc<dyn Disk>]) -> Result<bool, StoreError> {
 fn format_store(disks: &[Arc<dyn Disk>], store_id: u64) -> Result<(), StoreError> {
     let start = JournalStart { number: 1, position: 0 };
     write_labels(disks, store_id, INITIAL_FORMAT_VERSION)?;
-    Journal::create(&disks[0], store_id, start)?;
+    Journal::create(disks, store_id, start)?;
     SnapshotWriter::create(&disks[0], store_id)?.finish_writing(start, Vec::new())?.publish_as(SNAPSHOT_NAME)
 }
 
@@ -148,5 +147,7 @@ fn compute_geometry(disks: &[Arc<dyn Disk>], options: &StoreOptions, used_bytes:
     let spaces = measure_space(disks)?;
     let total_bytes = spaces.iter().map(|space| space.total_bytes).fold(0, u64::saturating_add);
     let reachable_bytes = spaces.iter().map(|space| space.available_bytes).fold(used_bytes, u64::saturating_add);
-    Ok(Geometry::new(options, total_bytes, reachable_bytes, disks.iter().all(|disk| disk.is_in_memory())))
+    let index_disk_bytes = spaces[0].total_bytes * count_file_system_shares(disks, &disks[0]);
+    let is_in_memory = disks.iter().all(|disk| disk.is_in_memory());
+    Ok(Geometry::new(options, total_bytes, reachable_bytes, index_disk_bytes, is_in_memory))
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use epochfs_runtime::{Buffer, DIRECT_ALIGNMENT_BYTES, Disk, DiskFile};
+use epochfs_runtime::{Buffer, DIRECT_ALIGNMENT_BYTES, Disk, DiskFile, get_descriptor_limit};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,9 @@ use crate::error::remove_file;
 use crate::stall::DiskActivity;
 
 const NAME_PREFIX: &str = "segment-";
-const MAX_OPEN_FILE_COUNT: usize = 768;
+const MAX_OPEN_FILE_COUNT: u64 = 768;
+/// The cache takes at most the descriptor limit divided by this, which is half of what accepted connections leave.
+const DESCRIPTOR_LIMIT_DIVISOR: u64 = 16;
 /// Limit on the blocking reads of one directory. Each takes a thread, and writes and syncs need threads too.
 const MAX_CONCURRENT_READS: usize = 64;
 
@@ -146,7 +148,7 @@ impl SegmentFiles {
         result.map_err(|error| StoreError::from_io(operation, self.get_path(segment_id), &error))
     }
 
-    fn find_open_file(&self, segment_id: SegmentId, mode: IoMode) -> Option<Arc<dyn DiskFile>> {
+    pub fn find_open_file(&self, segment_id: SegmentId, mode: IoMode) -> Option<Arc<dyn DiskFile>> {
         self.open_files.lock().get(&(segment_id, mode)).cloned()
     }
 
@@ -155,17 +157,24 @@ impl SegmentFiles {
         if let Some(file) = self.find_open_file(segment_id, mode) {
             return Ok(file);
         }
+        drop(self.evict_files(segment_id));
         let (disk, name) = (self.get_disk(segment_id), segment_id.get_file_name());
         let result = if mode == IoMode::Direct { disk.open_direct_file(&name) } else { disk.open_file(&name) };
         let file = self.check_io("open", segment_id, result)?;
-        let mut open_files = self.open_files.lock();
-        if open_files.len() >= MAX_OPEN_FILE_COUNT {
-            let evicted_index = segment_id.number as usize % open_files.len();
-            let evicted_key = open_files.keys().nth(evicted_index).copied();
-            open_files.remove(&evicted_key.expect("evicted_index is below the length"));
-        }
-        open_files.insert((segment_id, mode), file.clone());
+        let _evicted_files = self.evict_files(segment_id);
+        self.open_files.lock().insert((segment_id, mode), file.clone());
         Ok(file)
+    }
+
+    /// Makes room for one file in the cache. The descriptor limit can change while the process runs.
+    fn evict_files(&self, new_segment_id: SegmentId) -> Vec<Arc<dyn DiskFile>> {
+        let max_count = (get_descriptor_limit() / DESCRIPTOR_LIMIT_DIVISOR).clamp(1, MAX_OPEN_FILE_COUNT) as usize;
+        let (mut open_files, mut evicted_files) = (self.open_files.lock(), Vec::new());
+        while open_files.len() >= max_count {
+            let evicted_key = open_files.keys().nth(new_segment_id.number as usize % open_files.len()).copied();
+            evicted_files.extend(open_files.remove(&evicted_key.expect("the index is below the length")));
+        }
+        evicted_files
     }
 
     pub fn remove_file(&self, segment_id: SegmentId) -> Result<(), StoreError> {

@@ -14,6 +14,7 @@ use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::allocator::SnapshotSize;
 use crate::error::{FilePath, remove_file};
 use crate::frame::{FrameFile, FrameReader, TARGET_BODY_BYTES};
 use crate::journal::{Journal, JournalStart, remove_older_files};
@@ -121,15 +122,20 @@ pub(crate) async fn load_snapshot<M: GroupMetadata>(
 pub(crate) async fn take_snapshots<M: GroupMetadata>(
     shared: Arc<Shared<M>>,
     journal: Arc<Mutex<Journal>>,
-    mut snapshot_bytes: u64,
 ) -> Result<Infallible, StoreError> {
     let (log, trigger) = (&shared.log, &shared.snapshot_trigger);
-    let mut snapshot_payload_count = log.files.get_payload_count();
     loop {
         trigger.signal.notified().await;
         let payload_count = log.files.get_payload_count();
         let replay_cost = trigger.replay_cost.load(Ordering::Relaxed);
-        let is_obsolete = snapshot_bytes > log.geometry.journal_bytes && payload_count < snapshot_payload_count / 2;
+        let (SnapshotSize { file_bytes: snapshot_bytes, payload_count: snapshot_payload_count }, deficit_bytes) = {
+            let allocator = &log.state.lock().allocator;
+            (allocator.snapshot_size, allocator.get_index_deficit_bytes())
+        };
+        // While the first directory is short of space, a shorter snapshot may be all that a deletion frees there.
+        let obsolete_count = snapshot_payload_count / if deficit_bytes > 0 { 32 } else { 2 };
+        let is_obsolete =
+            snapshot_bytes > log.geometry.journal_bytes && payload_count + obsolete_count < snapshot_payload_count;
         if !is_obsolete && replay_cost < (snapshot_bytes / JOURNAL_DIVISOR).max(log.geometry.journal_bytes) {
             continue;
         }
@@ -140,9 +146,11 @@ pub(crate) async fn take_snapshots<M: GroupMetadata>(
                 // The file does not exist if its creation failed.
                 run_blocking(move || remove_file(&*disk, TEMPORARY_SNAPSHOT_NAME)).await.ok();
                 tokio::time::sleep(FULL_RETRY_INTERVAL).await;
+                trigger.signal.notify_one();
             }
             result => {
-                (snapshot_bytes, snapshot_payload_count) = (result?, payload_count);
+                let file_bytes = result?;
+                log.state.lock().allocator.snapshot_size = SnapshotSize { file_bytes, payload_count };
                 trigger.replay_cost.fetch_sub(replay_cost, Ordering::Relaxed);
             }
         }
@@ -161,9 +169,9 @@ async fn take_snapshot<M: GroupMetadata>(
     // The snapshot includes commits whose payloads may not be synced yet.
     shared.log.sync_all().await?;
     shared.watermarks.write_watermarks().await?;
-    let (snapshot_bytes, disk) = (file.get_offset(), shared.log.files.disks[0].clone());
+    let (snapshot_bytes, files) = (file.get_offset(), shared.log.files.clone());
     run_blocking(move || file.publish_as(SNAPSHOT_NAME)).await?;
-    run_blocking(move || remove_older_files(&*disk, start.number)).await?;
+    run_blocking(move || remove_older_files(&files.disks, start.number)).await?;
     record_coverage("store_snapshot");
     Ok(snapshot_bytes)
 }
@@ -175,7 +183,7 @@ fn write_snapshot<M: GroupMetadata>(shared: &Shared<M>, start: JournalStart) -> 
         let (position, index) = (guard.state.position, &guard.state.index);
         let metadata = encode_value(&guard.state.metadata);
         let record = SnapshotRecord::Group { group, position, durable_version: index.get_durable_version(), metadata };
-        // A later commit can only move these extents' payloads, which its replay does again.
+        // A later commit can only move these extents' payloads to the location that its replay sets too.
         let extents: Vec<_> = index.get_extents().iter().cloned().collect();
         let staged_extents: Vec<_> = index.get_staged_extents().iter().cloned().collect();
         let fragments = Vec::from_iter(guard.state.fragments.0.iter().map(|(key, fragment)| fragment.to_record(*key)));

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use crate::compaction::compact_segments;
 use crate::fragment::FragmentEvents;
 use crate::group::GroupTable;
+use crate::journal::Journal;
 use crate::label::raise_format_version;
 use crate::log::{DirectoryStatistics, Log, Stream};
 use crate::recovery::{RecoveredStore, recover_store};
@@ -47,12 +48,13 @@ impl<M: GroupMetadata> Shared<M> {
 /// Dropping the last clone stops the store without syncing it, as a crash of the process would.
 pub struct Store<M> {
     pub(crate) shared: Arc<Shared<M>>,
+    journal: Arc<Mutex<Journal>>,
     _tasks: Arc<[Task]>,
 }
 
 impl<M> Clone for Store<M> {
     fn clone(&self) -> Self {
-        Self { shared: self.shared.clone(), _tasks: self._tasks.clone() }
+        Self { shared: self.shared.clone(), journal: self.journal.clone(), _tasks: self._tasks.clone() }
     }
 }
 
@@ -64,7 +66,7 @@ impl<M: GroupMetadata> Store<M> {
             let message = format!("there are {} data directories, and must be 1 to {MAX_DIRECTORY_COUNT}", disks.len());
             return Err(StoreError::InvalidArgument(message));
         }
-        let RecoveredStore { shared, journal, snapshot_bytes } = recover_store(disks, options).await?;
+        let RecoveredStore { shared, journal } = recover_store(disks, options).await?;
         let (shared, journal) = (Arc::new(shared), Arc::new(Mutex::new(journal)));
         let (log, trigger) = (&shared.log, shared.snapshot_trigger.clone());
         let payload_position = watch::Sender::new(log.get_synced_position());
@@ -73,7 +75,7 @@ impl<M: GroupMetadata> Store<M> {
             spawn_stage(log, pipeline::write_journal(log.clone(), journal.clone(), trigger, payload_position)),
             spawn_stage(log, pipeline::free_segments(shared.clone())),
             spawn_stage(log, pipeline::trim_pool(log.clone())),
-            spawn_stage(log, take_snapshots(shared.clone(), journal, snapshot_bytes)),
+            spawn_stage(log, take_snapshots(shared.clone(), journal.clone())),
             spawn_stage(log, compact_segments(shared.clone())),
             spawn_stage(log, shared.watermarks.clone().write_periodically()),
         ];
@@ -84,7 +86,7 @@ impl<M: GroupMetadata> Store<M> {
             let stream = Stream::Fragments { directory_index };
             spawn_stage(log, pipeline::sync_payloads(log.clone(), stream, position.clone()))
         }));
-        Ok(Self { shared, _tasks: tasks.into() })
+        Ok(Self { shared, journal, _tasks: tasks.into() })
     }
 
     /// Returns the random number that the store was formatted with.
@@ -94,8 +96,16 @@ impl<M: GroupMetadata> Store<M> {
 
     /// Marks the store as one that may have the records of `version`, so that earlier releases refuse it.
     pub async fn raise_format_version(&self, version: epochfs_types::FeatureVersion) -> Result<(), StoreError> {
-        let shared = self.shared.clone();
-        run_blocking(move || raise_format_version(&shared.log.files.disks, shared.store_id, version as u32)).await
+        let (shared, journal) = (self.shared.clone(), self.journal.clone());
+        run_blocking(move || {
+            let disks = &shared.log.files.disks;
+            (0..disks.len()).try_for_each(|directory_index| {
+                // The journal raises a label too.
+                let _guard = journal.lock();
+                raise_format_version(disks, directory_index, shared.store_id, version as u32)
+            })
+        })
+        .await
     }
 
     /// Returns the last record that was put, which is empty after formatting.

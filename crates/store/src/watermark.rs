@@ -89,24 +89,20 @@ impl PayloadSelector {
 
     /// Returns the payloads to verify. `journal_positions` starts at the snapshot and ends at the last record.
     ///
-    /// It raises each of `segment_lengths` that is missing or too short to the end of the segment's last payload.
+    /// It adds the segments whose files are missing to `segment_lengths`, except those of the first directory.
     pub fn select_payloads<M: GroupMetadata>(
         &self,
         groups: &GroupTable<M>,
         journal_positions: &RangeInclusive<u64>,
         segment_lengths: &mut BTreeMap<SegmentId, u64>,
     ) -> UnconfirmedPayloads {
-        let (file_lengths, mut payloads) = (segment_lengths.clone(), UnconfirmedPayloads::default());
+        let mut payloads = UnconfirmedPayloads::default();
         let mut is_unconfirmed = |location: &Location| {
             let (segment_id, end_offset) = (location.segment.id, location.segment_offset + location.length);
             if segment_id.directory_index == 0 {
-                return false;
+                return segment_lengths.get(&segment_id).is_some_and(|length| *length < end_offset.into());
             }
-            let is_cut_off = file_lengths.get(&segment_id).is_none_or(|length| *length < end_offset.into());
-            if is_cut_off {
-                let length = segment_lengths.entry(segment_id).or_default();
-                *length = u64::from(end_offset).max(*length);
-            }
+            let is_cut_off = *segment_lengths.entry(segment_id).or_default() < end_offset.into();
             is_cut_off || !self.is_confirmed(segment_id, end_offset, journal_positions)
         };
         for (group, state) in groups.list_groups() {

@@ -94,6 +94,39 @@ fn loss_of_any_metadata_sector_is_repaired() {
 }
 
 #[test]
+fn any_unreadable_metadata_sector_is_repaired() {
+    run_simulation(0, async {
+        let (disk, expected_extents) = create_image().await;
+        for name in METADATA_FILES {
+            let content = read_file(&disk, name);
+            for sector_index in 0..content.len().div_ceil(SECTOR_BYTES) {
+                let copy = disk.copy_after_power_loss(0);
+                copy.make_unreadable(name, sector_index as u64).unwrap();
+                let store = open_disk(&copy).await.unwrap();
+                assert_eq!(list_extents(&store, GROUP), expected_extents, "sector {sector_index} of {name}");
+                assert!(read_file(&copy, name) == content, "sector {sector_index} of {name} is not repaired");
+            }
+        }
+    });
+}
+
+#[test]
+fn frame_with_two_unreadable_copies_is_refused_without_a_change() {
+    run_simulation(0, async {
+        let (disk, _) = create_image().await;
+        for name in METADATA_FILES {
+            for offsets in find_copies(&read_file(&disk, name)).chunks(2) {
+                let copy = disk.copy_after_power_loss(0);
+                offsets.iter().for_each(|offset| copy.make_unreadable(name, (offset / SECTOR_BYTES) as u64).unwrap());
+                let error = open_disk(&copy).await.err().unwrap();
+                assert!(error.to_string().contains(&format!("cannot read disk/{name}")), "{offsets:?}: {error}");
+                assert_eq!(copy.get_written_bytes(), 0);
+            }
+        }
+    });
+}
+
+#[test]
 fn journal_write_that_destroys_its_sectors_loses_no_earlier_commit() {
     run_simulation(0, async {
         let (disk, store) = create_store(16 * MIB).await;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochfs_runtime::{Disk, MemoryDisk};
-use epochfs_store::StoreOptions;
+use epochfs_store::{Operation, StoreOptions};
 use epochfs_types::Extent;
 
 use crate::host::run_simulation;
@@ -72,5 +72,47 @@ fn start_after_a_clean_shutdown_reads_no_payload() {
         let store = open_store(&disks, &options).await.unwrap();
         assert_eq!((store.get_server_record(), store.list_data_ids().len()), (b"last".into(), 9));
         assert_eq!((store.take_missing_extents().len(), find_corrupt_extents(&store).await.len()), (0, 1));
+    });
+}
+
+#[test]
+fn truncated_segment_of_the_first_directory_reports_its_missing_payloads() {
+    run_simulation(0, async {
+        let (disk, store) = create_store(16 * MIB).await;
+        let extents = [1, 2].map(|sequence| create_extent(sequence, sequence, 0..1000));
+        for extent in extents {
+            put_durable_extent(&store, extent).unwrap();
+        }
+        store.sync_all().await.unwrap();
+        let disk = disk.copy_after_power_loss(0);
+        disk.open_file(&list_files(&disk, "segment-")[0]).unwrap().set_length(1500).unwrap();
+        assert_eq!(check_missing_extents(&[disk], &StoreOptions::default()).await, extents[1..]);
+    });
+}
+
+#[test]
+fn missing_payloads_of_a_full_store_can_be_stored_again_in_any_order() {
+    run_simulation(0, async {
+        let options = StoreOptions { capacity_bytes: Some(16 * MIB), ..StoreOptions::default() };
+        let mut disks = create_disks();
+        let store = open_store(&disks, &options).await.unwrap();
+        let old_copy = disks[1].copy_after_power_loss(0);
+        for sequence in (1..).take_while(|_| store.get_usage().available_bytes > 0) {
+            put_durable_extent(&store, create_extent(sequence, sequence, 0..16 * KIB)).unwrap();
+        }
+        store.close_with_server_record(Vec::new()).await.unwrap();
+        drop(store);
+        disks[1] = old_copy;
+
+        let store = open_store(&disks, &options).await.unwrap();
+        assert_eq!(store.get_usage().available_bytes, 0);
+        let mut missing_extents = store.take_missing_extents();
+        assert!(missing_extents.len() > 200);
+        missing_extents.sort_by_key(|(_, extent)| extent.data_id.0.reverse_bits());
+        for (group, extent) in missing_extents {
+            store.lock_group(group).commit(vec![Operation::Put(add_payload(extent))], None).unwrap();
+            store.sync_all().await.unwrap();
+        }
+        assert_eq!(find_corrupt_extents(&store).await, []);
     });
 }
