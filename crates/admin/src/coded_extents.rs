@@ -118,9 +118,10 @@ impl AdminClient {
         let mut extents = Vec::<CodedExtent>::new();
         loop {
             let after = extents.last().map(|extent| (extent.descriptor.group, extent.version));
-            let build_request = |fence| ListDescriptors { fence, groups: groups.to_vec(), data_id, after };
+            let build_request =
+                |fence| ListDescriptors { fence, groups: groups.to_vec(), data_id, after, has_range_limit: true };
             let page = self.call_with_current_epoch(map, primary_id, build_request).await?.response;
-            let is_last = page.len() < ListDescriptors::MAX_EXTENT_COUNT;
+            let is_last = !ListDescriptors::is_reply_full(page.len(), page.iter().map(CodedExtent::count_ranges).sum());
             extents.extend(page);
             if is_last {
                 return Ok(extents);

@@ -74,6 +74,13 @@ pub struct CodedExtent {
     pub ranges: Vec<Range<u64>>,
 }
 
+impl CodedExtent {
+    /// Returns the number of its own ranges and of the descriptor's, which determines its encoded length.
+    pub fn count_ranges(&self) -> usize {
+        self.ranges.len() + self.descriptor.ranges.0.len()
+    }
+}
+
 /// Lists the live descriptors of `groups`, ordered by group and version. A full reply may have a continuation.
 ///
 /// It is refused with [`Refusal::Unavailable`] unless the receiver is the ready primary of every group.
@@ -87,11 +94,21 @@ pub struct ListDescriptors {
     pub data_id: Option<DataId>,
     /// The last entry of the previous reply.
     pub after: Option<(GroupIndex, Version)>,
+    /// Whether the caller continues after a reply that has reached [`Self::MAX_RANGE_COUNT`].
+    #[serde(with = "epochfs_types::since_v3")]
+    pub has_range_limit: bool,
 }
 
 impl ListDescriptors {
     /// Length of a full reply.
     pub const MAX_EXTENT_COUNT: usize = 2048;
+    /// Sum of [`CodedExtent::count_ranges`] at which a reply is full too. It keeps the reply below the limit of a body.
+    pub const MAX_RANGE_COUNT: usize = 1 << 18;
+
+    /// Returns whether a reply with these numbers of extents and ranges may have a continuation.
+    pub fn is_reply_full(extent_count: usize, range_count: usize) -> bool {
+        extent_count >= Self::MAX_EXTENT_COUNT || range_count >= Self::MAX_RANGE_COUNT
+    }
 }
 
 /// Returns the state of each of `keys` on the receiver, in their order.

@@ -22,7 +22,7 @@ mod zero_copy;
 
 pub use backoff::Backoff;
 pub use batcher::Batcher;
-pub use budgeted_bytes::attach_permit;
+pub use budgeted_bytes::{WaiterCount, attach_permit};
 pub use buffer::{Buffer, limit_spare_buffers};
 pub use disk::{DIRECT_ALIGNMENT_BYTES, DirectoryDisk, Disk, DiskFile, DiskSpace, get_descriptor_limit};
 pub use epochfs_instrumentation::{Safeguard, is_safeguard_enabled, record_coverage, record_measurement};

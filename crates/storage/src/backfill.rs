@@ -3,16 +3,19 @@
 //! A round lists the oldest missing extents of every incomplete group, and copies them in order of priority and age.
 //! All progress is in the replicas, so a round can be abandoned at any point.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_map::{Group, MigrationSettings, ServerState};
 use epochfs_protocol::map::ReportComplete;
-use epochfs_protocol::peer::FetchPurpose;
+use epochfs_protocol::peer::{FetchPurpose, PeerRefusal};
 use epochfs_replication::{Phase, Update, VersionSet};
 use epochfs_runtime::{Batcher, get_wall_time, record_coverage, spawn_owned};
 use epochfs_store::Usage;
-use epochfs_types::{Epoch, Extent, GroupIndex, REPLICA_COUNT, ServerId, Version, VersionRange};
+use epochfs_types::{
+    Epoch, Extent, ExtentKind, GroupIndex, REPLICA_COUNT, ServerId, Version, VersionRange, split_into_blocks,
+};
 use futures::{StreamExt, stream};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -129,6 +132,26 @@ fn sum_payload_bytes(extents: &[Extent]) -> u64 {
     extents.iter().map(Extent::get_payload_bytes).sum()
 }
 
+/// Returns each block of the data extents of `extents`, and each other extent.
+fn split_into_parts(extents: &[Extent]) -> Vec<Extent> {
+    let split_extent = |extent: &Extent| match extent.kind {
+        ExtentKind::Data => Vec::from_iter(split_into_blocks(extent.get_range()).map(|block| Extent {
+            offset: block.start,
+            length: block.end - block.start,
+            ..*extent
+        })),
+        ExtentKind::Tombstone | ExtentKind::Coded => vec![*extent],
+    };
+    extents.iter().flat_map(split_extent).collect()
+}
+
+#[derive(PartialEq, Eq)]
+enum CopyOutcome {
+    Stored,
+    /// Every source has answered, and none has a valid copy of the whole batch.
+    Corrupt,
+}
+
 /// Decides when a round ends before its jobs do.
 #[derive(Clone, Copy)]
 struct Round {
@@ -243,14 +266,29 @@ impl Backfill {
     async fn run_job(self: Arc<Self>, job: Job, round: Round) -> bool {
         let Job { group, phase, priority, keeps_write_reserve, sources, extents, versions, .. } = job;
         let copy = async {
-            for mut extents in split_into_fetches(extents) {
-                let listed_bytes = sum_payload_bytes(&extents);
+            let (mut batches, mut versions) =
+                (VecDeque::from(split_into_fetches(extents)), VersionSet::from_iter(versions));
+            while let Some(mut extents) = batches.pop_front() {
+                let mut finished_bytes = sum_payload_bytes(&extents);
                 self.fetcher.retain_missing_extents(group, &mut extents);
-                if !extents.is_empty() {
-                    self.copy_paced(&sources, phase, (priority?, keeps_write_reserve), extents, round).await?;
+                if !extents.is_empty()
+                    && self.copy_paced(&sources, phase, (priority?, keeps_write_reserve), &extents, round).await?
+                        == CopyOutcome::Corrupt
+                {
+                    // A block without a valid copy must not keep the group's other data from being copied.
+                    finished_bytes -= sum_payload_bytes(&extents);
+                    match &split_into_parts(&extents)[..] {
+                        [Extent { version, .. }] => {
+                            record_coverage("backfill: corrupt block skipped");
+                            let after = Version { sequence: version.sequence.checked_sub(1)?, ..*version };
+                            versions.remove(VersionRange { after, until: *version });
+                        }
+                        parts => parts.iter().rev().for_each(|part| batches.push_front(vec![*part])),
+                    }
                 }
-                self.node.metrics.backfill_remaining_bytes.dec_by(listed_bytes as i64);
+                self.node.metrics.backfill_remaining_bytes.dec_by(finished_bytes as i64);
             }
+            let versions = Some(Vec::from_iter(versions.iter())).filter(|versions| !versions.is_empty())?;
             // A crash keeps a prefix of the group's commits, so the coverage is never durable before the extents.
             let mut locked = self.node.groups.lock_in_phase(group, phase)?;
             locked.commit_update(Update::Cover(versions), Vec::new()).ok()?;
@@ -267,10 +305,10 @@ impl Backfill {
         sources: &[Source],
         phase: Phase,
         (priority, keeps_write_reserve): (Priority, bool),
-        extents: Vec<Extent>,
+        extents: &[Extent],
         round: Round,
-    ) -> Option<()> {
-        let bytes = sum_payload_bytes(&extents);
+    ) -> Option<CopyOutcome> {
+        let bytes = sum_payload_bytes(extents);
         let observe_state = || {
             let view = self.node.follower.get_view();
             let remaining_bytes = self.node.metrics.backfill_remaining_bytes.get().max(0) as u64;
@@ -291,7 +329,15 @@ impl Backfill {
             return None;
         }
         let purpose = if is_urgent { FetchPurpose::UrgentBackfill } else { FetchPurpose::PacedBackfill };
-        let fetched = self.fetcher.fetch_from_sources(sources, &extents, purpose).await?;
+        let fetched = match self.fetcher.fetch_from_sources(sources, extents, purpose).await {
+            Ok(fetched) => fetched,
+            Err(refusals) => {
+                let is_answer =
+                    |refusal: &PeerRefusal| matches!(refusal, PeerRefusal::Corrupt | PeerRefusal::NotCovered);
+                let is_corrupt = refusals.contains(&PeerRefusal::Corrupt) && refusals.iter().all(is_answer);
+                return is_corrupt.then_some(CopyOutcome::Corrupt);
+            }
+        };
         let disk_permit = loop {
             let (fetch, settings) = observe_state()?;
             if let Some(disk_permit) = self.node.pacer.request_write_permit(&fetch, &settings).await {
@@ -302,7 +348,7 @@ impl Backfill {
         self.node.groups.store.wait_synced(position).await.ok()?;
         disk_permit.finish();
         self.node.pacer.record_fetched_bytes(Activity::Backfill, bytes);
-        Some(())
+        Some(CopyOutcome::Stored)
     }
 
     /// No backfill uses the store's own reserve, which is for tails, compaction and writes in flight.

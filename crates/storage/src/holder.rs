@@ -7,19 +7,19 @@ use bytes::Bytes;
 use epochfs_map::ServerState;
 use epochfs_protocol::coding::{CheckFragments, FragmentState, PutFragment, ReadFragment};
 use epochfs_protocol::storage::Refusal;
-use epochfs_runtime::{attach_permit, record_coverage};
+use epochfs_runtime::record_coverage;
 use epochfs_store::{FragmentError, StoreError};
 use epochfs_transport::{Request, Responder};
 use epochfs_types::{
     BLOCK_SIZE_BYTES, Checksums, FeatureVersion, FragmentKey, MAX_EXTENT_BYTES, Receipt, compute_checksums,
 };
 use futures::{StreamExt, stream};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::admission::MIN_CONCURRENT_WRITES;
 use crate::fair_queue::Origin;
 use crate::node::Node;
+use crate::read_budget::ReadBudget;
 use crate::space::Space;
 use crate::window::Window;
 
@@ -35,13 +35,18 @@ pub struct Holder {
     node: Arc<Node>,
     space: Arc<Space>,
     /// Shared with the reads of extents.
-    read_budget: Arc<Semaphore>,
+    read_budget: Arc<ReadBudget>,
     /// The fragments whose payloads are not synced yet.
     pub put_window: Window,
 }
 
 impl Holder {
-    pub fn new(node: &Arc<Node>, space: &Arc<Space>, read_budget: Arc<Semaphore>, sync_latency: Duration) -> Arc<Self> {
+    pub fn new(
+        node: &Arc<Node>,
+        space: &Arc<Space>,
+        read_budget: Arc<ReadBudget>,
+        sync_latency: Duration,
+    ) -> Arc<Self> {
         let directory_count = node.groups.store.list_directories().len();
         Arc::new(Self {
             node: node.clone(),
@@ -147,7 +152,7 @@ impl Holder {
         self.node.admit_request(&fence).await?;
         // The store reads whole blocks, and the reply keeps their buffer.
         let buffer_bytes = length.clamp(BLOCK_SIZE_BYTES as u32, MAX_EXTENT_BYTES as u32);
-        let permit = self.read_budget.clone().acquire_many_owned(buffer_bytes).await.expect("the budget stays open");
+        let permit = self.read_budget.acquire_permit(fence.session_id, buffer_bytes).await;
         self.node.pacer.record_client_read(length.into());
         let result =
             self.node.groups.store.read_fragment(&key, offset.into()..u64::from(offset) + u64::from(length)).await;
@@ -157,7 +162,7 @@ impl Holder {
             FragmentError::InvalidRange { .. } => Refusal::Invalid(error.to_string()),
         })?;
         self.node.metrics.client_read_bytes.inc_by(data.len() as u64);
-        Ok((checksums, attach_permit(data, permit)))
+        Ok((checksums, permit.attach_data(data)))
     }
 
     pub async fn handle_check_fragments(

@@ -36,6 +36,7 @@ mod pacer;
 mod peer;
 mod range_locks;
 mod read;
+mod read_budget;
 mod record_content;
 mod relay;
 mod repair;

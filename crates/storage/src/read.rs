@@ -8,7 +8,7 @@ use bytes::Bytes;
 use epochfs_protocol::coding::CodedExtent;
 use epochfs_protocol::storage::{Read, ReadResponse, Refusal};
 use epochfs_replication::{ConfirmationStep, Phase, ReadConfirmation, SelectionSummary};
-use epochfs_runtime::{Safeguard, attach_permit, is_safeguard_enabled, record_coverage};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_store::{PayloadLocation, StoredExtent};
 use epochfs_transport::{Payload, Request, Responder};
 use epochfs_types::{
@@ -17,13 +17,13 @@ use epochfs_types::{
 };
 use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::Semaphore;
 
 use crate::confirmation::Confirmer;
 use crate::group::LockedGroup;
 use crate::node::{Node, create_backoff};
 use crate::peer::Peer;
 use crate::range_locks::RangeLocks;
+use crate::read_budget::ReadBudget;
 use crate::repair::Repairer;
 use crate::transfer::{ExtentFilter, Fetcher};
 
@@ -114,8 +114,7 @@ pub struct Reader {
     repairer: Arc<Repairer>,
     confirmer: Arc<Confirmer>,
     range_locks: Arc<RangeLocks>,
-    /// One permit for each byte of the replies to reads of extents and of fragments.
-    read_budget: Arc<Semaphore>,
+    read_budget: Arc<ReadBudget>,
 }
 
 impl Reader {
@@ -125,7 +124,7 @@ impl Reader {
         repairer: &Arc<Repairer>,
         confirmer: &Arc<Confirmer>,
         range_locks: &Arc<RangeLocks>,
-        read_budget: Arc<Semaphore>,
+        read_budget: Arc<ReadBudget>,
     ) -> Arc<Self> {
         Arc::new(Self {
             node: node.clone(),
@@ -158,7 +157,7 @@ impl Reader {
         };
         // The store reads whole blocks, and the reply keeps their buffer.
         let buffer_bytes = read.length.max(BLOCK_SIZE_BYTES as u32);
-        let permit = self.read_budget.clone().acquire_many_owned(buffer_bytes).await.expect("the budget stays open");
+        let permit = self.read_budget.acquire_permit(read.fence.session_id, buffer_bytes).await;
         self.node.pacer.record_client_read(read.length.into());
         let result = self.node.groups.run_in_phase(group, query.phase, self.read_confirmed(&query)).await;
         // An eviction is followed by deletions that no version orders, so the session is checked after the selection.
@@ -179,7 +178,7 @@ impl Reader {
             generation: selection.generation,
             is_backfilling: self.node.metrics.backfill_remaining_bytes.get() > 0,
         };
-        Ok((response, attach_permit(data, permit)))
+        Ok((response, permit.attach_data(data)))
     }
 
     /// Returns `None` if the group is changing its configuration.
@@ -314,10 +313,10 @@ impl Reader {
         let read_piece = |(piece, stored): (Range<u64>, StoredExtent)| async move {
             let data = match stored.get_payload_location() {
                 PayloadLocation::Local => self.repairer.read_or_repair(query.group, &stored, piece.clone()).await,
-                PayloadLocation::Coded(_) => Some(Bytes::new()),
+                PayloadLocation::Coded(_) => Ok(Bytes::new()),
                 PayloadLocation::Zeros => unreachable!("iter_data skips tombstones"),
             };
-            data.map(|data| (piece, data)).ok_or(Refusal::DataUnreadable)
+            data.map(|data| (piece, data))
         };
         let pieces: Vec<_> = selection.iter_data().cloned().collect();
         if let [(piece, _)] = pieces.as_slice()

@@ -71,10 +71,15 @@ impl Repairer {
     }
 
     /// Reads `range` of a data extent. If this copy is corrupt, it returns another server's, and stores that.
-    pub async fn read_or_repair(&self, group: GroupIndex, stored: &StoredExtent, range: Range<u64>) -> Option<Bytes> {
+    pub async fn read_or_repair(
+        &self,
+        group: GroupIndex,
+        stored: &StoredExtent,
+        range: Range<u64>,
+    ) -> Result<Bytes, Refusal> {
         match self.node.groups.store.read_extent(stored, range.clone()).await {
-            Ok(data) => Some(data),
-            Err(error) => self.repair_and_read(group, stored, range, &error).await.ok(),
+            Ok(data) => Ok(data),
+            Err(error) => self.repair_and_read(group, stored, range, &error).await,
         }
     }
 

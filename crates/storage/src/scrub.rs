@@ -1,5 +1,6 @@
 //! Verifies this server's copies, in the background and on an operator's request.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -118,7 +119,10 @@ impl Scrubber {
         let mut hasher = Digest::new(CrcAlgorithm::Crc64Nvme);
         let mut file = FileDigest { data_id, last_version: Version::ZERO, data_bytes: 0, digest: 0 };
         let mut previous_piece = (Version::ZERO, 0);
+        // A descriptor has up to 1,024 pieces.
+        let mut encoded_descriptors = BTreeMap::new();
         for (range, stored) in pieces {
+            tokio::task::coop::consume_budget().await;
             let Extent { version, kind, .. } = stored.get_extent();
             if previous_piece != (version, range.start) {
                 let fields = [previous_piece.1, range.start, version.epoch.0, version.sequence];
@@ -130,7 +134,8 @@ impl Scrubber {
                 PayloadLocation::Zeros => continue,
                 PayloadLocation::Local => {}
                 PayloadLocation::Coded(descriptor) => {
-                    hasher.update(&postcard::to_vec(descriptor).expect("a descriptor has an encoding"));
+                    let encode_descriptor = || postcard::to_vec(descriptor).expect("a descriptor has an encoding");
+                    hasher.update(encoded_descriptors.entry(version).or_insert_with(encode_descriptor));
                     continue;
                 }
             }

@@ -13,7 +13,6 @@ use epochfs_protocol::storage::{
 };
 use epochfs_runtime::get_read_executor;
 use epochfs_transport::{Request, Responder, Router, ServiceClient};
-use tokio::sync::Semaphore;
 
 use crate::Options;
 use crate::append::Replicator;
@@ -33,6 +32,7 @@ use crate::map_follower::MapUpdater;
 use crate::node::Node;
 use crate::range_locks::RangeLocks;
 use crate::read::Reader;
+use crate::read_budget::ReadBudget;
 use crate::relay::Relay;
 use crate::repair::Repairer;
 use crate::scrub::Scrubber;
@@ -68,13 +68,14 @@ pub struct Server {
     pub scrubber: Arc<Scrubber>,
     pub map_updater: Arc<MapUpdater>,
     pub heartbeats: Arc<HeartbeatSender>,
+    pub read_budget: Arc<ReadBudget>,
 }
 
 impl Server {
     /// `sync_latency` is the time of a sync without a queue.
     pub fn new(node: Arc<Node>, options: &Options, sync_latency: Duration) -> Self {
         let budget_bytes = options.get_budget_bytes();
-        let read_budget = Arc::new(Semaphore::new(budget_bytes));
+        let read_budget = ReadBudget::new(budget_bytes);
         let metadata_service = ServiceClient::new(node.endpoint.clone(), options.metadata_addresses.clone());
         let space = Space::new(&node);
         let replicator = Replicator::new(&node, &space, sync_latency);
@@ -87,7 +88,7 @@ impl Server {
         let confirmer = Confirmer::new(&node);
         let range_locks = RangeLocks::new(&node);
         let reader = Reader::new(&node, &fetcher, &repairer, &confirmer, &range_locks, read_budget.clone());
-        let holder = Holder::new(&node, &space, read_budget, sync_latency);
+        let holder = Holder::new(&node, &space, read_budget.clone(), sync_latency);
         let writer = Writer::new(
             &node,
             &space,
@@ -132,6 +133,7 @@ impl Server {
             scrubber,
             map_updater,
             heartbeats,
+            read_budget,
         }
     }
 

@@ -134,7 +134,8 @@ async fn run_server(
     server.map_updater.accept_map_delta(map).await?;
     tracing::info!(server_id = %node.identity.server_id, incarnation = %record.incarnation, "storage server started");
 
-    let server_options = ServerOptions { receive_buffer_bytes: budget_bytes, ..Default::default() };
+    let reply_waiters = server.read_budget.waiter_count.clone();
+    let server_options = ServerOptions { receive_buffer_bytes: budget_bytes, reply_waiters, ..Default::default() };
     let _listener = endpoint.serve(listener, server.create_router(), server_options);
     let _heartbeats = spawn_isolated("heartbeat", server.heartbeats.send_heartbeats());
     let _map_offers = spawn_owned(offer_current_map(node.clone(), request));

@@ -168,20 +168,22 @@ impl Fetcher {
         source.check_reply("fetch extents", Some(verified))
     }
 
-    /// Fetches one batch of [`split_into_fetches`] from the first of `sources` that has it.
+    /// Fetches one batch of [`split_into_fetches`] from the first of `sources` that has it, or returns their refusals.
     pub async fn fetch_from_sources(
         &self,
         sources: &[Source],
         extents: &[Extent],
         purpose: FetchPurpose,
-    ) -> Option<Vec<NewExtent>> {
+    ) -> Result<Vec<NewExtent>, Vec<PeerRefusal>> {
+        let mut refusals = Vec::new();
         for source in sources {
             match self.fetch_extents(source, extents.to_vec(), purpose).await {
-                Ok(fetched) => return Some(fetched),
-                Err(_) => record_coverage("transfer: source failed"),
+                Ok(fetched) => return Ok(fetched),
+                Err(refusal) => refusals.push(refusal),
             }
+            record_coverage("transfer: source failed");
         }
-        None
+        Err(refusals)
     }
 
     /// Returns `None` if the store is full, or if the group has left `phase`.
@@ -255,7 +257,7 @@ impl Fetcher {
             };
             self.retain_missing_extents(group, &mut list.extents);
             for extents in split_into_fetches(list.extents) {
-                let fetched = self.fetch_from_sources(&sources, &extents, FetchPurpose::Foreground).await;
+                let fetched = self.fetch_from_sources(&sources, &extents, FetchPurpose::Foreground).await.ok();
                 if fetched.and_then(|fetched| self.store_fetched_extents(group, phase, fetched)).is_none() {
                     return false;
                 }

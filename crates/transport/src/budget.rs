@@ -1,9 +1,8 @@
 //! The memory that a server's connections share for received frames.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
+use epochfs_runtime::WaiterCount;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::liveness::Activity;
@@ -12,21 +11,13 @@ use crate::liveness::Activity;
 pub(crate) struct Budget {
     permits: Arc<Semaphore>,
     capacity_bytes: usize,
-    waiter_count: AtomicUsize,
-}
-
-struct WaiterGuard<'a>(&'a AtomicUsize);
-
-impl Drop for WaiterGuard<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
-    }
+    waiter_count: WaiterCount,
 }
 
 impl Budget {
     pub fn new(capacity_bytes: usize) -> Self {
         let capacity_bytes = capacity_bytes.clamp(1, Semaphore::MAX_PERMITS);
-        Self { permits: Arc::new(Semaphore::new(capacity_bytes)), capacity_bytes, waiter_count: AtomicUsize::new(0) }
+        Self { permits: Arc::new(Semaphore::new(capacity_bytes)), capacity_bytes, waiter_count: WaiterCount::default() }
     }
 
     /// Acquires `length` bytes, or the whole budget if it is smaller. The wait does not count as a stall of `input`.
@@ -35,16 +26,13 @@ impl Budget {
         if let Ok(permit) = self.permits.clone().try_acquire_many_owned(permit_count) {
             return permit;
         }
-        self.waiter_count.fetch_add(1, Relaxed);
-        let _guard = WaiterGuard(&self.waiter_count);
         input.end_transfer();
-        let permit =
-            self.permits.clone().acquire_many_owned(permit_count).await.expect("the semaphore is never closed");
+        let permit = self.waiter_count.acquire_permits(&self.permits, permit_count).await;
         input.start_transfer();
         permit
     }
 
     pub fn has_waiters(&self) -> bool {
-        self.waiter_count.load(Relaxed) > 0
+        self.waiter_count.has_waiters()
     }
 }

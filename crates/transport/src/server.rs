@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_protocol::Role;
-use epochfs_runtime::{Executor, Listener, Stream, attach_permit, record_coverage, spawn_owned};
+use epochfs_runtime::{Executor, Listener, Stream, WaiterCount, attach_permit, record_coverage, spawn_owned};
 use epochfs_types::{CredentialId, FeatureVersion};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -46,11 +46,18 @@ pub struct ServerOptions {
     pub max_queued_reply_bytes: usize,
     /// Further connections are closed at once.
     pub max_connection_count: usize,
+    /// The handlers that wait for memory which unsent replies hold. Stalled connections are then closed early.
+    pub reply_waiters: Arc<WaiterCount>,
 }
 
 impl Default for ServerOptions {
     fn default() -> Self {
-        Self { receive_buffer_bytes: 256 << 20, max_queued_reply_bytes: 512 << 20, max_connection_count: 65_536 }
+        Self {
+            receive_buffer_bytes: 256 << 20,
+            max_queued_reply_bytes: 512 << 20,
+            max_connection_count: 65_536,
+            reply_waiters: Arc::default(),
+        }
     }
 }
 
@@ -208,12 +215,13 @@ impl Server {
         may_move: bool,
     ) -> Result<Arc<Executor>, TransportError> {
         let (input, output) = (reader.activity.clone(), writer.activity.clone());
+        let (budgets, reply_waiters) = (&self.budgets[role as usize], &self.options.reply_waiters);
         tokio::select! {
             biased;
             () = self.settings.revocations.wait_until_revoked(*peer_credential_id, role) => Err(TransportError::Revoked),
             Err(error) = connection.outbox.send_frames(writer) => Err(error),
             result = self.receive_requests(connection, reader, role, may_move) => result,
-            Err(error) = supervise_connection(connection, &input, &output, &self.budgets[role as usize]) => Err(error),
+            Err(error) = supervise_connection(connection, &input, &output, budgets, reply_waiters) => Err(error),
         }
     }
 
@@ -285,6 +293,7 @@ async fn supervise_connection(
     input: &Activity,
     output: &Activity,
     budgets: &RoleBudgets,
+    reply_waiters: &WaiterCount,
 ) -> Result<Infallible, TransportError> {
     let (mut input_detector, mut output_detector) = (StallDetector::default(), StallDetector::default());
     loop {
@@ -297,8 +306,9 @@ async fn supervise_connection(
             // A stalled request may hold memory that other connections are waiting for.
             let has_waiters = budgets.payloads.has_waiters() || budgets.bodies.has_waiters();
             let input_limit = if has_waiters { 1 } else { MAX_STALLED_CHECK_COUNT };
+            let output_limit = if reply_waiters.has_waiters() { 1 } else { MAX_STALLED_CHECK_COUNT };
             if input_detector.count_stalled_checks(input) >= input_limit
-                || output_detector.count_stalled_checks(output) >= MAX_STALLED_CHECK_COUNT
+                || output_detector.count_stalled_checks(output) >= output_limit
             {
                 record_coverage("transport_closed_stalled_connection");
                 return Err(TransportError::TimedOut);

@@ -34,7 +34,7 @@ impl DescriptorLister {
             .admit_request(&request.fence)
             .await
             .map_err(|refusal| self.node.attach_delta(&request.fence, refusal))?;
-        let mut extents = Vec::new();
+        let (mut extents, mut range_count) = (Vec::new(), 0);
         for group in request.groups {
             let after = match request.after {
                 Some((last_group, _)) if group < last_group => continue,
@@ -51,8 +51,9 @@ impl DescriptorLister {
                 descriptors.into_iter().map(|(version, descriptor)| self.describe_extent(phase, version, descriptor));
             let mut results = stream::iter(Vec::from_iter(queries)).buffered(MAX_CONCURRENT_PULLS);
             while let Some(extent) = results.try_next().await? {
+                range_count += extent.as_ref().filter(|_| request.has_range_limit).map_or(0, CodedExtent::count_ranges);
                 extents.extend(extent);
-                if extents.len() == ListDescriptors::MAX_EXTENT_COUNT {
+                if ListDescriptors::is_reply_full(extents.len(), range_count) {
                     return Ok(extents);
                 }
             }
