@@ -8,7 +8,6 @@ import re
 import signal
 import time
 
-import pytest
 from harness.cluster import get_mount_path, run_epochfs, start_cluster, start_nodes, stop_nodes
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, KIB, SetupError, log_message
 from harness.files import check_file, write_file
@@ -26,7 +25,6 @@ def corrupt_copy(name):
     raise SetupError(f"no segment of {name} has the data")
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_corrupt_copy_fails_read_early():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 64, "--capacity", "256MiB")
     write_file(get_mount_path(0, "file"), DATA)

@@ -23,7 +23,6 @@ def write_files(prefix, file_count, file_bytes):
         write_file(f"{MOUNT}/{prefix}-{index}", os.urandom(file_bytes))
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_descriptor_limit_exit():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 1024, "--capacity", "64MiB")
     pid = get_pid("storage-0")

@@ -39,7 +39,6 @@ def fill_directory(path, data):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_full_pool_journal_deadlock():
     start_cluster("--servers", 3, "--mounts", 1, "--directories", DIRECTORY_COUNT)
     run_epochfs("local", "down", CLUSTER_DIRECTORY)

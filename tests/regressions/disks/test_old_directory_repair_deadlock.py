@@ -26,7 +26,6 @@ def is_repaired():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_old_directory_repair_deadlock():
     start_cluster(
         "--servers", SERVER_COUNT, "--mounts", 1, "--groups", 1024, "--capacity", "256MiB", "--directories", 2

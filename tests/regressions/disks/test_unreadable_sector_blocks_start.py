@@ -7,7 +7,6 @@ CONTROL=1, the same sector reads as zeros instead of failing with EIO.
 import os
 import signal
 
-import pytest
 from harness.cluster import get_pid, get_status, run_epochfs, start_cluster, stop_nodes
 from harness.disks import mount_faulty_disk, set_fault
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, MIB, log_message
@@ -21,7 +20,6 @@ def is_up(name):
     return get_pid(name) and any(server["name"] == name and server["is_up"] for server in get_status()["servers"])
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_unreadable_sector_blocks_start():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 256, "--capacity", "256MiB")
     write_file(f"{CLUSTER_DIRECTORY}/mount-0/saved", os.urandom(MIB))

@@ -10,14 +10,12 @@ import signal
 import subprocess
 import time
 
-import pytest
 from harness.cluster import signal_nodes, start_cluster
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, MIB, log_message
 
 PAUSED_MOUNT_COUNT, FILE_COUNT, MAX_DELAY_SECONDS = int(os.environ.get("PAUSED_MOUNT_COUNT", "4")), 16, 4
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_paused_reader_delays_other_mounts():
     start_cluster(
         "--servers",

@@ -66,7 +66,6 @@ def monitor_memory(process, memory_samples):
 @pytest.mark.skipif(
     os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") < 20 * GIB, reason="needs 20 GiB of memory"
 )
-@pytest.mark.xfail(reason="known issue")
 def test_replay_exceeds_record_limit():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 64, "--capacity", "1GiB")
     member = find_leader("metadata")
