@@ -90,7 +90,13 @@ pub struct Traffic {
 impl Traffic {
     pub fn record_statistics(&mut self, member: Member, statistics: ServerStatistics) {
         let previous = self.latest_statistics.insert(member.server_id, (member, statistics));
-        let Some((_, previous)) = previous.filter(|(previous_member, _)| *previous_member == member) else { return };
+        let Some((_, previous)) = previous.filter(|(previous_member, _)| *previous_member == member) else {
+            if self.migration.backfill_bytes.contains_key(&member.server_id) {
+                // A receiver has returned, and the rate so far includes its outage.
+                self.migration = MigrationRate::default();
+            }
+            return;
+        };
         let add_increase = |sum: &mut u64, get_counter: fn(&ServerStatistics) -> u64| {
             *sum = sum.saturating_add(get_counter(&statistics).saturating_sub(get_counter(&previous)));
         };
@@ -208,6 +214,20 @@ mod tests {
         });
         assert_eq!(results.map(|(rate, _)| rate), [0, 0, 0, 30, 30, 20, 22, 0]);
         assert_eq!(results[7].1, Some(30 * MB));
+    }
+
+    #[test]
+    fn outage_of_a_receiver_does_not_count_after_its_restart() {
+        let (cluster, mut traffic) = (Cluster::new(3, 1), Traffic::default());
+        for moved_megabytes in [0, 100, 100, 100, 100, 100] {
+            run_second(&mut traffic, &cluster, &[moved_megabytes], &[900]);
+        }
+        // The server's entry ends while it is down.
+        traffic.latest_statistics.clear();
+        for moved_megabytes in [0, 100] {
+            run_second(&mut traffic, &cluster, &[moved_megabytes], &[800]);
+        }
+        assert_eq!(traffic.get_migration_rate().get_bytes_per_second(), 100 * MB);
     }
 
     #[test]

@@ -45,6 +45,11 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
     let is_moving =
         !state.map.migration.is_paused && groups.unwritable + groups.unreadable == 0 && coded.damaged_files.is_empty();
     let eta_seconds = live_figures.migration_rate.estimate_seconds(remaining_bytes, &list_backlogs(state));
+    let eta_seconds = eta_seconds.map(|seconds| match groups.degraded == 0 && coded.is_fully_redundant() {
+        true => seconds.max(compute_minimum_seconds(state, remaining_bytes)),
+        // The limit does not apply to a repair.
+        false => seconds,
+    });
     let eta_seconds = if is_complete { Some(0) } else { eta_seconds.filter(|_| is_moving) };
     let mut status = Status {
         epoch: state.map.epoch,
@@ -75,6 +80,15 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
     status.diagnoses.extend(coding::diagnose_coded_data(state, &status, coded));
     status.health = rank_diagnoses(&mut status.diagnoses);
     status
+}
+
+/// Returns the time that the rate limit of each server requires. The measured rate includes a first burst above it.
+fn compute_minimum_seconds(state: &MapState, remaining_bytes: u64) -> u64 {
+    let servers = state.map.servers.values();
+    let receiver_count =
+        servers.filter(|server| server.state == ServerState::Active && server.down_since.is_none()).count();
+    let total_rate = state.map.migration.max_bytes_per_second.unwrap_or(0).saturating_mul(receiver_count as u64);
+    remaining_bytes.checked_div(total_rate).unwrap_or(0)
 }
 
 /// Returns the servers that are up and have data to receive, each with its bytes.
