@@ -5,7 +5,7 @@
  * @typedef {"write" | "read" | "migration"} SeriesKey
  * @typedef {{time: number} & Record<SeriesKey, number>} Sample
  * @typedef {{epoch: number, time: number, description: string}} EpochRecord
- * @typedef {{message: string, remedy: string}} Diagnosis
+ * @typedef {{kind: string, message: string, remedy: string}} Diagnosis
  * @typedef {{is_complete: boolean, is_paused: boolean, remaining_bytes: number, eta_seconds: number?}} Migration
  * @typedef {{name: string, state: string, is_up: boolean, exclusion_reason: string?, failure_domain: string,
  *   member_group_count: number, target_group_count: number, stored_bytes: number, capacity_bytes: number,
@@ -30,6 +30,8 @@ const HEALTH_MEANINGS = {
   unavailable: "Some reads or writes wait or fail.",
   unknown: "",
 };
+const POOL_FULL_MEANING = "The pool is full, and writes fail.";
+const FILL_MEANING = "Includes the space that coded data reserves for its three copies.";
 const COLLATOR = new Intl.Collator("en", { numeric: true });
 /** @type {Map<string, (server: Server) => string | number>} Each column's sort key. */
 const SERVER_COLUMNS = new Map();
@@ -105,11 +107,13 @@ function describeMigration(migration) {
   return `${formatBytes(migration.remaining_bytes)} left, ${migration.is_paused ? "paused" : `ETA ${eta}`}`;
 }
 
-/** @param {Status["health"]} health */
-function renderHealth(health) {
+/** @param {Status["health"]} health @param {Diagnosis[]} diagnoses */
+function renderHealth(health, diagnoses) {
+  const isPoolFull = health === "degraded" && diagnoses.some(({ kind }) => kind === "pool_full");
   getElement("health").className = `badge ${health}`;
   setChildren("health", health);
-  setChildren("health-meaning", HEALTH_MEANINGS[health]);
+  setChildren("health-meaning", isPoolFull ? POOL_FULL_MEANING : HEALTH_MEANINGS[health]);
+  setChildren("diagnoses", ...diagnoses.map(createNotice));
 }
 
 /** @param {Coding} coding */
@@ -140,14 +144,13 @@ function createNotice({ message, remedy }) {
 
 /** @param {Status} status */
 function renderSummary(status) {
-  renderHealth(status.health);
+  renderHealth(status.health, status.diagnoses);
   renderCoding(status.coding);
   setChildren("epoch", String(status.epoch));
   setChildren("capacity", `${formatBytes(status.capacity.available_bytes)} of ${formatBytes(status.capacity.total_bytes)}`);
   setChildren("busiest-clients", ...status.busiest_clients.map(createClientRow));
   setChildren("clients", String(status.client_count ?? "unknown"));
   setChildren("migration", describeMigration(status.migration));
-  setChildren("diagnoses", ...status.diagnoses.map(createNotice));
   const leavingServers = status.servers.filter((server) => ["draining", "drained"].includes(server.state));
   setChildren("drains", ...leavingServers.map(createDrainItem));
   getElement("drain-section").hidden = leavingServers.length === 0;
@@ -179,7 +182,7 @@ function createServerRow(server) {
   const groups = [...new Set([server.member_group_count, server.target_group_count])].join(" → ");
   const sizes = [server.stored_bytes, server.coding.fragment_bytes].map(formatBytes);
   const fill = getFill(server);
-  const meter = createElement("meter", { value: fill, low: 0.8, high: 0.9, optimum: 0, "aria-label": "Fill" });
+  const meter = createElement("meter", { value: fill, low: 0.8, high: 0.9, optimum: 0, "aria-label": "Fill", title: FILL_MEANING });
   return createRow(server.name, state, server.failure_domain, groups, ...sizes, [meter, `${(100 * fill).toFixed(1)}%`]);
 }
 
@@ -272,11 +275,17 @@ function describeError(error) {
 
 async function refreshPage() {
   let errorMessage = "";
+  /** @type {Status?} A status without figures, from members of the map service that have no leader. */
+  let leaderlessStatus = null;
   try {
     const response = await fetch("overview.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_SECONDS * 1000) });
     if (!response.ok) throw new Error(await response.text());
-    /** @type {{status: Status, epochs: EpochRecord[], samples: Sample[]}} */
+    /** @type {{status: Status, epochs?: EpochRecord[], samples: Sample[]}} */
     const { status, epochs, samples } = await response.json();
+    if (!epochs) {
+      leaderlessStatus = status;
+      throw new Error("no leader of the map service answers");
+    }
     renderSummary(status);
     servers = status.servers;
     renderServers();
@@ -286,7 +295,7 @@ async function refreshPage() {
     renderChart(samples);
   } catch (error) {
     errorMessage = `The figures below are out of date: ${describeError(error)}`;
-    renderHealth("unknown");
+    renderHealth(leaderlessStatus?.health ?? "unknown", leaderlessStatus?.diagnoses ?? []);
   }
   setChildren("error", errorMessage);
   getElement("error").hidden = !errorMessage;

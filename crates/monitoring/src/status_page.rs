@@ -12,7 +12,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
-use epochfs_admin::{AdminClient, ConfigOption, Service};
+use epochfs_admin::{AdminClient, ConfigOption, LeaderlessStatus, Service};
 use epochfs_protocol::admin::GetHistory;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -22,7 +22,8 @@ use crate::http_server::serve_http;
 
 /// Limits the load on the services, however many pages are open.
 const CACHE_DURATION: Duration = Duration::from_millis(500);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
+/// Without a leader, the members of both services are then asked for up to 1 s each.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 
 struct OverviewCache {
@@ -77,8 +78,17 @@ async fn get_overview(State(cache): State<Arc<OverviewCache>>) -> Result<Json<Va
 }
 
 async fn fetch_overview(admin: &AdminClient, config_option: &ConfigOption) -> Result<Value> {
-    let (mut status, history) =
-        tokio::try_join!(admin.get_full_status(), admin.call_service(Service::Map, &GetHistory))?;
+    let mut status = match admin.get_full_status().await {
+        Ok(status) => status,
+        Err(error) => {
+            let mut status: LeaderlessStatus = error.downcast()?;
+            for diagnosis in &mut status.diagnoses {
+                diagnosis.remedy = config_option.complete_commands(&diagnosis.remedy);
+            }
+            return Ok(json!({ "status": status }));
+        }
+    };
+    let history = admin.call_service(Service::Map, &GetHistory).await?;
     let remedies = status.diagnoses.iter_mut().map(|diagnosis| &mut diagnosis.remedy);
     remedies.chain(&mut status.coding.width_limit).for_each(|text| *text = config_option.complete_commands(text));
     let mut status_json = json!(status);

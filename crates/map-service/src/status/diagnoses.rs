@@ -49,7 +49,10 @@ fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
         DiagnosisKind::ServerDown,
         "Down",
         select_remedy(
-            "Restart them. Their data is copied to other servers meanwhile. If their disks are gone, run `epochfs server remove --lost NAMES`.",
+            match status.groups.degraded {
+                0 => "Restart them. If their disks are gone, run `epochfs server remove --lost NAMES`.",
+                _ => "Restart them. Otherwise their data is copied to other servers after the repair delay. If their disks are gone, run `epochfs server remove --lost NAMES`.",
+            },
             "Restart them, and keep their disks. Some groups cannot recover without them.",
         ),
         &|entry| is_down(entry) && !state.server_records[&entry.server_id].is_superseded,
