@@ -8,4 +8,6 @@
   and its manual say what fill includes.
 - **Test:** `tests/regressions/servers/test_eta_of_a_limited_drain.py`, which showed 24 s with 166 s left, and
   `outage_of_a_receiver_does_not_count_after_its_restart` in `map-service`.
+- **Still open:** that case is an expected failure, because of the drain's end: the ETA was 5 s with 26 s left. The last
+  conversions wait on few servers, and the drain then took 13 s with no bytes left.
 - **Cost:** the ETA is unknown for a short time after such a restart.

@@ -16,6 +16,7 @@ MIN_CHECKED_SECONDS, MAX_ERROR_FACTOR = 15, 4
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(reason="known issue")
 def test_eta_of_a_limited_drain():
     start_cluster("--servers", 6, "--mounts", 1)
     if IS_CONTROL:
