@@ -51,7 +51,9 @@ fn diagnose_servers(state: &MapState, status: &Status) -> Vec<Diagnosis> {
         select_remedy(
             match status.groups.degraded {
                 0 => "Restart them. If their disks are gone, run `epochfs server remove --lost NAMES`.",
-                _ => "Restart them. Otherwise their data is copied to other servers after the repair delay. If their disks are gone, run `epochfs server remove --lost NAMES`.",
+                _ => {
+                    "Restart them. Otherwise their data is copied to other servers after the repair delay. If their disks are gone, run `epochfs server remove --lost NAMES`."
+                }
             },
             "Restart them, and keep their disks. Some groups cannot recover without them.",
         ),
