@@ -120,6 +120,15 @@ pub(crate) fn write_cluster_files(directory: &Path, manifest: &Manifest) -> Resu
         }
     }
     let is_new_cluster = !ClusterDirectory::exists(directory);
+    if is_new_cluster && let Ok(metadata) = directory.metadata() {
+        let mode = metadata.permissions().mode() & 0o7777;
+        ensure!(
+            mode & 0o022 == 0 || directory.read_dir()?.next().is_none(),
+            "{} has mode {mode:04o} and is not empty, so other users may need it. A cluster's directory gets mode 0700; \
+             name a new or an empty one",
+            directory.display()
+        );
+    }
     files.write_configs(&configs)?;
     if is_new_cluster {
         // The directory may have existed. Its mode alone keeps other users out of the mounts.
