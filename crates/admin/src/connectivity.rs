@@ -50,7 +50,39 @@ pub(crate) fn diagnose_connectivity(
         // A server that is down has its own diagnosis.
         server.down_since.is_none().then(|| diagnose_links(server, &nodes, is_relayed))
     });
-    link_diagnoses.chain(diagnose_awaited_clients(connectivity, clients)).collect()
+    let service_diagnoses =
+        diagnose_silent_servers(connectivity, status).into_iter().chain(diagnose_silent_map_service(connectivity));
+    link_diagnoses.chain(service_diagnoses).chain(diagnose_awaited_clients(connectivity, clients)).collect()
+}
+
+fn diagnose_silent_servers(connectivity: &Connectivity, status: &Status) -> Option<Diagnosis> {
+    let servers = status
+        .servers
+        .iter()
+        .filter(|entry| entry.server.down_since.is_none() && connectivity.silent_server_ids.contains(&entry.server_id));
+    let server_names = Vec::from_iter(servers.map(|entry| entry.server.name.clone()));
+    (!server_names.is_empty()).then(|| Diagnosis {
+        kind: DiagnosisKind::LinkFailed,
+        message: format!(
+            "The metadata service is unreachable from {}; deleted files keep their space there, and drains can wait.",
+            join_nodes(&server_names)
+        ),
+        remedy:
+            "Repair the network path to the metadata members, or correct `metadata_addresses` and restart the server."
+                .to_owned(),
+        server_names,
+    })
+}
+
+fn diagnose_silent_map_service(connectivity: &Connectivity) -> Option<Diagnosis> {
+    connectivity.is_map_service_silent.then(|| Diagnosis {
+        kind: DiagnosisKind::LinkFailed,
+        server_names: Vec::new(),
+        message: "The map service is unreachable from the metadata leader; dead clients keep their locks and files."
+            .to_owned(),
+        remedy: "Repair the network path or correct `map_addresses`, or stop that leader so that another is elected."
+            .to_owned(),
+    })
 }
 
 fn diagnose_links(server: &epochfs_map::Server, nodes: &[String], is_relayed: bool) -> Diagnosis {

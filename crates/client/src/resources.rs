@@ -1,10 +1,11 @@
 //! The connections and memory that the successive sessions of a client share.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use epochfs_data_client::StorageClient;
 use epochfs_protocol::Method;
-use epochfs_protocol::metadata::{ATTEMPT_TIMEOUT, InodeId, MetadataError, MetadataResponse};
+use epochfs_protocol::metadata::{ATTEMPT_TIMEOUT, GetRoutingSources, InodeId, MetadataError, MetadataResponse};
 use epochfs_runtime::{Task, get_random_u64, get_read_executor, spawn_owned};
 use epochfs_transport::{Endpoint, ServiceClient};
 use epochfs_types::BLOCK_SIZE_BYTES;
@@ -16,11 +17,14 @@ use crate::{ClientOptions, Error, ExternalCache};
 
 const LEASE_LOSS_QUEUE_LENGTH: usize = 256;
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
+/// Least time between two [`GetRoutingSources`] requests.
+const SOURCE_QUERY_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) struct Resources {
     pub options: ClientOptions,
     metadata: ServiceClient,
     _connection_task: Task,
+    _routing_source_task: Task,
     pub storage: StorageClient,
     pub write_budget: WriteBudget,
     pub read_cache: ReadCache,
@@ -33,10 +37,12 @@ impl Resources {
         // The task of a request continues on that thread, so a reply wakes no worker.
         let executor = get_read_executor(get_random_u64() as usize);
         let metadata = ServiceClient::new(endpoint.new_on_executor(executor), options.metadata_addresses.clone());
+        let storage = StorageClient::new(endpoint, options.map_addresses.clone());
         Self {
+            _routing_source_task: spawn_owned(replace_routing_sources(metadata.clone(), storage.clone())),
             _connection_task: spawn_owned(metadata.clone().maintain_standby_connections()),
             metadata,
-            storage: StorageClient::new(endpoint, options.map_addresses.clone()),
+            storage,
             write_budget: WriteBudget::new(options.write_buffer_bytes),
             read_cache: ReadCache::new(options.read_cache_bytes),
             lease_losses: broadcast::Sender::new(LEASE_LOSS_QUEUE_LENGTH),
@@ -64,5 +70,18 @@ impl Resources {
     pub fn report_lease_loss(&self, inode_id: InodeId) {
         // Sending fails if nobody has subscribed.
         let _ = self.lease_losses.send(inode_id);
+    }
+}
+
+/// Gets the addresses of nodes that have the map whenever the known ones fail, because they may have been replaced.
+async fn replace_routing_sources(metadata: ServiceClient, storage: StorageClient) {
+    loop {
+        storage.wait_for_failed_routing_sources().await;
+        // A leader of an older release does not know the method.
+        let query = metadata.call_leader(&GetRoutingSources, ATTEMPT_TIMEOUT);
+        if let Ok(Ok(sources)) = tokio::time::timeout(4 * ATTEMPT_TIMEOUT, query).await {
+            storage.set_routing_sources(sources);
+        }
+        tokio::time::sleep(SOURCE_QUERY_INTERVAL).await;
     }
 }

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_map::{Route, RoutingMap};
+use epochfs_protocol::metadata::RoutingSources;
 use epochfs_protocol::relay::Relayable;
 use epochfs_protocol::storage::{Fence, Refusal};
 use epochfs_runtime::{Backoff, Task, spawn_owned};
@@ -98,6 +99,23 @@ impl StorageClient {
     /// `journal/map-distribution.md`.
     pub fn set_always_asks_map_service(&self, is_enabled: bool) {
         self.shared.routing.always_asks_map_service.store(is_enabled, Ordering::Relaxed);
+    }
+
+    /// Replaces the nodes that are asked for the map in addition to its own servers and the configured members.
+    pub fn set_routing_sources(&self, sources: RoutingSources) {
+        *self.shared.routing.learned_sources.lock() = sources;
+    }
+
+    /// Waits until several nodes in a row have not answered a request for the map.
+    pub async fn wait_for_failed_routing_sources(&self) {
+        self.shared.routing.sources_failed.notified().await;
+    }
+
+    /// Polls for newer maps during `duration`, and returns the newest.
+    pub async fn refresh_routing(&self, duration: Duration) -> Arc<RoutingMap> {
+        // The timeout is the regular end of the polls.
+        let _ = timeout(duration, self.shared.routing.wait_until(Duration::ZERO, |_| false)).await;
+        self.shared.routing.get_map()
     }
 
     /// Returns the counters.

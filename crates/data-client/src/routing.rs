@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochfs_map::{Route, RoutingDelta, RoutingMap};
+use epochfs_protocol::metadata::RoutingSources;
 use epochfs_protocol::storage::GetRouting;
 use epochfs_runtime::{get_random_u64, record_coverage};
 use epochfs_transport::{Channel, Endpoint};
 use epochfs_types::GroupIndex;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::Statistics;
@@ -31,6 +32,10 @@ pub(crate) struct Routing {
     endpoint: Endpoint,
     map: watch::Sender<Arc<RoutingMap>>,
     waiter_count: watch::Sender<usize>,
+    /// See [`crate::StorageClient::set_routing_sources`].
+    pub learned_sources: Mutex<RoutingSources>,
+    /// See [`crate::StorageClient::wait_for_failed_routing_sources`].
+    pub sources_failed: Notify,
     pub statistics: Mutex<Statistics>,
     /// See [`crate::StorageClient::set_always_asks_map_service`].
     pub always_asks_map_service: AtomicBool,
@@ -66,6 +71,8 @@ impl Routing {
             endpoint,
             map: watch::Sender::default(),
             waiter_count: watch::Sender::new(0),
+            learned_sources: Mutex::default(),
+            sources_failed: Notify::new(),
             statistics: Mutex::default(),
             always_asks_map_service: AtomicBool::new(false),
         }
@@ -108,9 +115,15 @@ impl Routing {
         loop {
             waiter_count.wait_for(|count| *count > 0).await.map(drop).expect("self is the sender");
             let map = self.get_map();
-            let empty_map = RoutingMap::default();
-            let sources = if self.always_asks_map_service.load(Ordering::Relaxed) { &empty_map } else { &map };
-            let Some((address, is_map_service)) = selector.select_source(sources, &map_addresses) else { return };
+            let learned_sources = self.learned_sources.lock().clone();
+            let mut storage_addresses = merge_addresses(list_up_addresses(&map), &learned_sources.storage_addresses);
+            if self.always_asks_map_service.load(Ordering::Relaxed) {
+                storage_addresses.clear();
+            }
+            let member_addresses = merge_addresses(map_addresses.iter().collect(), &learned_sources.map_addresses);
+            let Some((address, is_map_service)) = selector.select_source(&storage_addresses, &member_addresses) else {
+                return;
+            };
             if is_map_service {
                 self.statistics.lock().map_service_request_count += 1;
             }
@@ -125,6 +138,9 @@ impl Routing {
             drop(map);
             let outcome = self.poll_source(channel, &request, selector.get_timeout(), is_map_service).await;
             selector.record_outcome(outcome);
+            if selector.failure_count >= STORAGE_ATTEMPT_COUNT {
+                self.sources_failed.notify_waiters();
+            }
             if is_map_service {
                 connection = None;
             }
@@ -163,6 +179,19 @@ impl Routing {
     }
 }
 
+fn list_up_addresses(map: &RoutingMap) -> Vec<&String> {
+    map.servers.values().filter(|server| server.is_up).map(|server| &server.address).collect()
+}
+
+fn merge_addresses<'a>(mut addresses: Vec<&'a String>, learned_addresses: &'a [String]) -> Vec<&'a String> {
+    for address in learned_addresses {
+        if !addresses.contains(&address) {
+            addresses.push(address);
+        }
+    }
+    addresses
+}
+
 #[derive(Clone, Copy, Debug)]
 enum PollOutcome {
     NewEpoch,
@@ -184,17 +213,20 @@ impl SourceSelector {
     }
 
     /// Returns an address, and whether it is a member of the map service.
-    fn select_source<'a>(&self, map: &'a RoutingMap, map_addresses: &'a [String]) -> Option<(&'a str, bool)> {
-        let select = |addresses: Vec<&'a String>, index: u64| {
+    fn select_source<'a>(
+        &self,
+        storage_addresses: &[&'a String],
+        map_addresses: &[&'a String],
+    ) -> Option<(&'a str, bool)> {
+        let select = |addresses: &[&'a String], index: u64| {
             index.checked_rem(addresses.len() as u64).map(|index| addresses[index as usize].as_str())
         };
-        let up_addresses = map.servers.values().filter(|server| server.is_up).map(|server| &server.address);
-        let storage_source = select(up_addresses.collect(), self.source_index).map(|address| (address, false));
+        let storage_source = select(storage_addresses, self.source_index).map(|address| (address, false));
         let cycle_length = STORAGE_ATTEMPT_COUNT + 1;
         // The cycle count keeps the stride through the members at 1 when only every fourth attempt goes to one.
         let skipped_count = storage_source.map_or(0, |_| self.failure_count / cycle_length * STORAGE_ATTEMPT_COUNT);
         let map_index = self.source_index - u64::from(skipped_count);
-        let map_source = select(map_addresses.iter().collect(), map_index).map(|address| (address, true));
+        let map_source = select(map_addresses, map_index).map(|address| (address, true));
         if self.failure_count % cycle_length == STORAGE_ATTEMPT_COUNT {
             map_source.or(storage_source)
         } else {
@@ -237,7 +269,8 @@ mod tests {
         let map_addresses = ["m0".to_owned(), "m1".to_owned()];
         let mut selector = SourceSelector::new(0);
         let poll = |_| {
-            let address = selector.select_source(map, &map_addresses).unwrap().0.to_owned();
+            let address =
+                selector.select_source(&list_up_addresses(map), &map_addresses.each_ref()).unwrap().0.to_owned();
             selector.record_outcome(outcome);
             address
         };

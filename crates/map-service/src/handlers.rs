@@ -215,6 +215,7 @@ impl Service {
             migration_rate: observations.traffic.get_migration_rate(),
             unreachable_pairs: observations.detector.list_unreachable_pairs(),
             coded: observations.coded_reports.create_summary(&state),
+            overdue_revision: observations.detector.get_overdue_revision(),
             stalls: observations.detector.list_stalls(),
             space_policy: observations.space_policy,
             client_request_count: self.metrics.client_map_requests.get(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochfs_protocol::metadata::*;
-use epochfs_protocol::reclamation::{FindDeletedData, GetDeletions};
+use epochfs_protocol::reclamation::{AnnounceServer, FindDeletedData, GetDeletions};
 use epochfs_protocol::{LeaderResponse, Method, Role};
 use epochfs_runtime::expect_more_events;
 use epochfs_transport::{Request, Responder, Router};
@@ -31,6 +31,14 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     routes.add_mutate_method();
     routes
         .add_method("wait_for_lock", |leader, request: WaitForLock| async move { leader.wait_for_lock(request).await });
+    routes.add_handler("announce_server", |request: AnnounceServer, reply| {
+        reply.leader.record_announcement(request);
+        reply.send(Ok(()));
+    });
+    routes.add_handler("get_routing_sources", |_: GetRoutingSources, reply| {
+        let sources = reply.leader.get_routing_sources();
+        reply.send(Ok(sources));
+    });
     routes.add_leader_method("get_deletions", |leader, request: GetDeletions| async move {
         leader.get_deletions(request).await
     });

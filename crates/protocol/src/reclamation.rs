@@ -1,6 +1,6 @@
 //! Requests by which storage servers learn which file contents to delete.
 
-use epochfs_types::{DataId, Epoch};
+use epochfs_types::{DataId, Epoch, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::LeaderResponse;
@@ -8,6 +8,16 @@ use crate::LeaderResponse;
 crate::define_methods! {
     600, Server: GetDeletions => LeaderResponse<Deletions>;
     601, Server: FindDeletedData => LeaderResponse<DeletedData>;
+    610, Server: AnnounceServer => LeaderResponse<()>;
+}
+
+/// Shows that the sender reaches the leader, which can then get the map from it while the map service is down.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceServer {
+    /// The sender.
+    pub server_id: ServerId,
+    /// The sender's address.
+    pub address: String,
 }
 
 /// Returns entries of the metadata service's deletion log. It waits up to 2 s for the first one.

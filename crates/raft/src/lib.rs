@@ -27,6 +27,7 @@ mod network;
 mod node;
 mod options;
 mod pacing;
+mod quorum_loss;
 mod recovery;
 mod reserve;
 mod runtime;

@@ -8,9 +8,9 @@ use epochfs_protocol::{LeaderResponse, Method, NotLeader};
 use epochfs_runtime::record_coverage;
 use epochfs_transport::{Endpoint, Router};
 use futures::future::join_all;
+use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, VoteResponse};
-use openraft::{Instant, ServerState};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -103,11 +103,8 @@ impl Member {
                     metrics.last_applied.is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id);
                 let is_sole_voter = metrics.membership_config.voter_ids().eq([metrics.id]);
                 self.log.set_sole_voter(is_sole_voter);
-                // A sole voter sends no heartbeats.
-                let has_quorum =
-                    is_sole_voter || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < silence_timeout);
                 let is_leader = metrics.state == ServerState::Leader && metrics.running_state.is_ok();
-                (is_leader && has_applied_earlier_terms && has_quorum).then_some(metrics.current_term)
+                (is_leader && has_applied_earlier_terms && self.has_quorum(metrics)).then_some(metrics.current_term)
             });
             if self.leadership.send_if_modified(|current_term| std::mem::replace(current_term, term) != term) {
                 record_coverage("raft: leadership changed");

@@ -105,6 +105,8 @@ impl<S: StateMachine> RaftNode<S> {
         let (member, store) = executor.spawn_owned(start).await?;
         member.add_peer_handlers(router);
         member.add_administration_handlers(router);
+        let served_member = member.clone();
+        router.add_service_handlers(&member.endpoint, move || served_member.get_not_leader());
         let member_executor = executor.clone();
         let choose_executor = move |role: Role| role.includes(Role::Server).then(|| member_executor.clone());
         router.set_executor::<Addressed<AppendEntriesRequest<TypeConfig>>>(choose_executor.clone());
@@ -215,6 +217,7 @@ impl<S: StateMachine> RaftNode<S> {
                 error = member.log.wait_for_failure() => RaftError::Stopped(error),
                 error = store.run_transactions() => RaftError::Stopped(error.to_string()),
                 Err(error) = member.monitor_space(&store) => RaftError::Stopped(error.to_string()),
+                never = member.suspend_heartbeats_without_quorum() => match never {},
                 never = member.report_while_full() => match never {},
                 never = member.report_to_witness() => match never {},
                 Some(error) = wait_for_divergence => RaftError::Stopped(error),

@@ -6,6 +6,7 @@ mod directory_leases;
 mod fetches;
 mod invalidations;
 mod leases;
+mod links;
 mod lost_data;
 mod lost_writes;
 mod members;
@@ -49,6 +50,11 @@ use self::directory_leases::{directory_leases_during_faults, paused_directory_le
 use self::fetches::{repair_of_a_corrupt_block, stalled_backfill_replies};
 use self::invalidations::{changes_of_a_file_without_a_handle, saves_beside_external_caches};
 use self::leases::{eviction_of_a_waiting_open, size_during_a_lease_handover};
+use self::links::{
+    client_cut_off_from_the_metadata_leader, failed_server_link_during_crashes, leader_that_reaches_a_minority,
+    metadata_leader_cut_off_from_the_map_leader, metadata_restart_during_a_map_outage,
+    server_cut_off_from_the_metadata_service, servers_cut_off_from_the_map_leader,
+};
 use self::lost_data::discard_after_three_losses;
 use self::lost_writes::{growth_during_power_losses, size_of_a_lost_write};
 use self::members::{full_member_disks, restart_with_two_old_members};
@@ -115,6 +121,13 @@ define_scenarios! {
         partitions::adjust_settings(settings);
         settings.service_member_count = settings.service_member_count.max(3);
     },
+    client_cut_off_from_the_metadata_leader: links::adjust_idle_settings,
+    metadata_leader_cut_off_from_the_map_leader: links::adjust_idle_settings,
+    servers_cut_off_from_the_map_leader: links::adjust_settings,
+    server_cut_off_from_the_metadata_service: links::adjust_idle_settings,
+    leader_that_reaches_a_minority: links::adjust_settings,
+    metadata_restart_during_a_map_outage: links::adjust_idle_settings,
+    failed_server_link_during_crashes: links::adjust_settings,
     lease_holder_cut_off_from_all_servers: partitions::adjust_settings,
     lookups_of_a_dead_clients_files: partitions::adjust_settings,
     shrinks_of_a_shared_file: trims::adjust_settings,

@@ -111,10 +111,13 @@ impl Coordinator {
         while proposals.iter().any(|proposal| self.is_proposal_current(*proposal)) {
             let request = GetLogEnds { member, proposals: proposals.to_vec() };
             let reply = match self.node.peers.get_peer(member.server_id) {
-                Some(peer) => peer.control.call(&request, CALL_TIMEOUT).await.inspect_err(|_| peer.suspect_failure()),
-                None => Ok(self.clone().handle_get_log_ends(request).await),
+                Some(peer) => {
+                    let reply = peer.call_with_relay(&self.node, |peer| &peer.control, request, CALL_TIMEOUT).await;
+                    reply.map(|reply| reply.response)
+                }
+                None => Some(self.clone().handle_get_log_ends(request).await),
             };
-            if let Ok(Ok(log_ends)) = reply {
+            if let Some(Ok(log_ends)) = reply {
                 return log_ends;
             }
             backoff.wait_for_retry().await;
@@ -193,7 +196,8 @@ impl Coordinator {
         let request = StageTails { member, coordinator: self.node.identity.server_id, tails };
         let copies = match self.node.peers.get_peer(member.server_id) {
             Some(peer) => {
-                let result = peer.call_watched(&request, DISK_CALL_TIMEOUT).await;
+                let reply = peer.call_with_relay(&self.node, |peer| &peer.control, request, DISK_CALL_TIMEOUT).await;
+                let result = reply.map(|reply| reply.response);
                 if matches!(result, Some(Err(_))) {
                     // The refusal can come from another server that answers at the member's address.
                     peer.suspect_failure();

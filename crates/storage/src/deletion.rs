@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::reclamation::{DeletedData, FindDeletedData, GetDeletions};
+use epochfs_protocol::reclamation::{AnnounceServer, DeletedData, FindDeletedData, GetDeletions};
 use epochfs_runtime::record_coverage;
 use epochfs_store::NewExtent;
 use epochfs_transport::ServiceClient;
@@ -21,6 +21,7 @@ use crate::startup::ServerRecord;
 
 /// Time between two checks of all stored files. They find data that a delayed write or copy has restored.
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(600);
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 const PRUNING_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_RECENT_DELETIONS: usize = 1 << 20;
 const MAX_QUERIED_DATA_IDS: usize = 65_536;
@@ -78,6 +79,20 @@ impl Deleter {
         tokio::select! {
             result = self.follow_deletion_log(record) => result,
             never = self.prune_sessions() => match never {},
+            never = self.announce_server() => match never {},
+        }
+    }
+
+    /// The leader reports a server whose announcements stop, because that server frees no deleted data.
+    async fn announce_server(&self) -> Infallible {
+        let server_id = self.node.identity.server_id;
+        loop {
+            let address = self.node.follower.get_view().servers.get(&server_id).map(|server| server.address.clone());
+            if let Some(address) = address {
+                // A leader of an older release does not know the method.
+                let _ = self.metadata_service.call_leader(&AnnounceServer { server_id, address }, CALL_TIMEOUT).await;
+            }
+            sleep(ANNOUNCEMENT_INTERVAL).await;
         }
     }
 

@@ -9,7 +9,8 @@ use epochfs_map::Configuration;
 use epochfs_protocol::Method;
 use epochfs_protocol::map::{PeerFailure, PeerLatency};
 use epochfs_protocol::peer::{PeerRefusal, Ping};
-use epochfs_runtime::Batcher;
+use epochfs_protocol::peer_relay::PeerRelayed;
+use epochfs_runtime::{Batcher, get_random_u64};
 use epochfs_transport::{Call, Channel, Endpoint, Payload, Reply, TransportError};
 use epochfs_types::{Epoch, GroupIndex, Incarnation, ServerId, Version};
 use parking_lot::{Mutex, RwLock};
@@ -18,6 +19,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::admission::PeerLag;
 use crate::failure_log::FailureLog;
+use crate::node::Node;
 use crate::space::PeerSpace;
 use crate::window::Window;
 
@@ -78,6 +80,10 @@ impl Health {
 
     fn record_failed_fetch(&mut self) {
         self.failed_fetches = Some((Instant::now(), self.count_recent_failed_fetches().saturating_add(1)));
+    }
+
+    fn get_recent_failure(&self) -> Option<PeerFailure> {
+        self.failure.filter(|(time, _)| time.elapsed() < FAILURE_LIFETIME).map(|(_, failure)| failure)
     }
 
     fn has_complaint(&self) -> bool {
@@ -176,6 +182,40 @@ impl Peer {
         Some(self.receive_watched(call, timeout).await?.response)
     }
 
+    /// Like [`Self::call_watched`], but through another server while the link to this peer fails.
+    pub async fn call_with_relay<M: Method>(
+        self: &Arc<Self>,
+        node: &Node,
+        get_channel: fn(&Self) -> &Channel,
+        request: M,
+        timeout: Duration,
+    ) -> Option<Reply<M::Response>> {
+        let Some(relay) = self.select_relay(node) else {
+            let call = get_channel(self).start_call(&request, Payload::default());
+            return self.receive_watched(call, timeout).await;
+        };
+        let request = PeerRelayed { server_id: self.server_id, request };
+        let call = get_channel(&relay).start_call(&request, Payload::default());
+        relay.receive_watched(call, timeout).await
+    }
+
+    /// Returns a random relay if pings fail, and for half of the calls if only larger messages do.
+    fn select_relay(&self, node: &Node) -> Option<Arc<Self>> {
+        let needs_relay = {
+            let health = self.health.lock();
+            health.get_recent_failure().is_some() || (health.has_complaint() && get_random_u64().is_multiple_of(2))
+        };
+        let view = needs_relay.then(|| node.follower.get_view().clone())?;
+        let mut relays = node.peers.list_peers();
+        relays.retain(|relay| {
+            relay.server_id != self.server_id
+                && view.is_server_up(relay.server_id)
+                && relay.health.lock().get_recent_failure().is_none()
+        });
+        let index = (get_random_u64() as usize).checked_rem(relays.len())?;
+        Some(relays.swap_remove(index))
+    }
+
     /// Waits for the reply to `call`, and gives up early if the peer stops answering pings.
     pub async fn receive_watched<M: Method>(
         self: &Arc<Self>,
@@ -213,12 +253,12 @@ impl Peer {
     /// Returns the recent failure, if any, and the longest sync latency since the last call.
     pub fn take_report(&self) -> (Option<PeerFailure>, Option<PeerLatency>) {
         let mut health = self.health.lock();
-        let failure = health.failure.filter(|(time, _)| time.elapsed() < FAILURE_LIFETIME);
+        let failure = health.get_recent_failure();
         let complaint = health.has_complaint().then_some(PeerFailure { server_id: self.server_id, is_refused: false });
         let has_replied = std::mem::take(&mut health.has_replied);
         let latency =
             health.latency.take().map(|latency| PeerLatency { server_id: self.server_id, latency, has_replied });
-        (failure.map(|(_, failure)| failure).or(complaint), latency)
+        (failure.or(complaint), latency)
     }
 }
 

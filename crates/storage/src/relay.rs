@@ -1,16 +1,19 @@
-//! Forwards the requests of clients that cannot reach another storage server.
+//! Forwards the requests of clients and servers that cannot reach another storage server.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::peer::Ping;
+use epochfs_protocol::Method;
+use epochfs_protocol::peer::{FetchExtents, GetLogEnds, ListExtents, Ping, StageTails};
+use epochfs_protocol::peer_relay::PeerRelayed;
 use epochfs_protocol::relay::{ProbeServer, Relayable, Relayed};
 use epochfs_runtime::{attach_permit, record_coverage};
-use epochfs_transport::{Reply, Request, Responder};
+use epochfs_transport::{Payload, Reply, Request, Responder, Router};
+use epochfs_types::{Extent, MAX_EXTENT_BYTES};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::node::{HOLD_TIMEOUT, Node};
+use crate::node::{DISK_CALL_TIMEOUT, HOLD_TIMEOUT, Node};
 
 /// Longest wait for `relay_budget`. A waiting write occupies a receive buffer, which the target of another relay may
 /// need, so an unlimited wait could deadlock two servers that relay to each other.
@@ -33,6 +36,46 @@ impl Relay {
             Some(peer) => peer.control.call(&Ping { server_id }, HOLD_TIMEOUT).await == Ok(Ok(())),
             None => server_id == self.node.identity.server_id,
         }
+    }
+
+    /// Adds the relayed forms of the methods that a configuration change needs.
+    pub fn add_peer_handlers(self: &Arc<Self>, router: &mut Router) {
+        self.add_peer_handler::<GetLogEnds>(router, |_| 0);
+        self.add_peer_handler::<StageTails>(router, |_| 0);
+        self.add_peer_handler::<ListExtents>(router, |_| 0);
+        self.add_peer_handler(router, |request: &FetchExtents| {
+            let lengths = request.extents.iter().map(Extent::get_payload_bytes);
+            lengths.fold(0, u64::saturating_add).min(MAX_EXTENT_BYTES) as u32
+        });
+    }
+
+    fn add_peer_handler<M: Method>(self: &Arc<Self>, router: &mut Router, get_reply_bytes: fn(&M) -> u32) {
+        let relay = self.clone();
+        router.add_handler(move |Request { message, .. }: Request<PeerRelayed<M>>, responder| {
+            let relay = relay.clone();
+            async move {
+                let reply_bytes = get_reply_bytes(&message.request);
+                if let Some(Reply { response, payload }) = relay.forward_peer_request(message, reply_bytes).await {
+                    responder.send_with_payload(&response, payload.into());
+                }
+            }
+        });
+    }
+
+    async fn forward_peer_request<M: Method>(
+        &self,
+        PeerRelayed { server_id, request }: PeerRelayed<M>,
+        reply_bytes: u32,
+    ) -> Option<Reply<M::Response>> {
+        let target = self.node.peers.get_peer(server_id)?;
+        let acquisition = self.relay_budget.clone().acquire_many_owned(reply_bytes);
+        let permit = timeout(HOLD_TIMEOUT, acquisition).await.ok()?.expect("the budget stays open");
+        record_coverage("relay: peer request forwarded");
+        self.node.metrics.relayed_requests.inc();
+        let channel = if reply_bytes > 0 { &target.transfer } else { &target.control };
+        let call = channel.start_call(&request, Payload::default());
+        let Reply { response, payload } = target.receive_watched(call, DISK_CALL_TIMEOUT).await?;
+        Some(Reply { response, payload: attach_permit(payload, permit) })
     }
 
     /// Abandons the request if it cannot be forwarded, so that each reply is one of the target.

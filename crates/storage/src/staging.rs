@@ -71,7 +71,7 @@ impl Stager {
         while !remaining_versions.is_empty() {
             record_coverage("staging: fetched records");
             let source = Source { peer: self.node.peers.get_peer(coordinator)?, group, epoch: phase.epoch };
-            let list = source.list_extents(&remaining_versions, &ExtentFilter::All).await?;
+            let list = source.list_extents(&self.node, &remaining_versions, &ExtentFilter::All).await?;
             for extents in split_into_fetches(list.extents) {
                 let fetched = self.fetcher.fetch_extents(&source, extents, FetchPurpose::Foreground).await.ok()?;
                 self.node.metrics.tail_bytes.inc_by(fetched.iter().map(|new| new.extent.get_payload_bytes()).sum());

@@ -10,7 +10,7 @@ use epochfs_protocol::peer::{
 use epochfs_replication::{Phase, VersionSet};
 use epochfs_runtime::{attach_permit, get_random_u64, record_coverage};
 use epochfs_store::{ExtentContent, LogPosition, NewExtent, Operation};
-use epochfs_transport::{Payload, Reply};
+use epochfs_transport::Reply;
 use epochfs_types::{
     DataId, Descriptor, Epoch, Extent, ExtentKind, GroupIndex, MAX_EXTENT_BYTES, ServerId, Version, compute_checksums,
 };
@@ -45,7 +45,7 @@ impl Source {
     }
 
     /// Lists the lowest extents within `versions`. Returns `None` if the source fails or covers none of them.
-    pub async fn list_extents(&self, versions: &VersionSet, filter: &ExtentFilter) -> Option<ExtentList> {
+    pub async fn list_extents(&self, node: &Node, versions: &VersionSet, filter: &ExtentFilter) -> Option<ExtentList> {
         let (file_range, is_coded_only) = match filter {
             ExtentFilter::All => (None, false),
             ExtentFilter::FileRange(data_id, range) => (Some((*data_id, range.clone())), false),
@@ -53,8 +53,10 @@ impl Source {
         };
         let request =
             ListExtents { fence: self.get_fence(), versions: versions.iter().collect(), file_range, is_coded_only };
-        let reply = self.peer.call_watched(&request, DISK_CALL_TIMEOUT).await;
-        self.check_reply("list extents", reply).ok().filter(|list| !list.versions.is_empty())
+        let reply = self.peer.call_with_relay(node, |peer| &peer.control, request, DISK_CALL_TIMEOUT).await;
+        self.check_reply("list extents", reply.map(|reply| reply.response))
+            .ok()
+            .filter(|list| !list.versions.is_empty())
     }
 
     /// Logs a refusal of `operation`, or the lack of a reply.
@@ -151,8 +153,7 @@ impl Fetcher {
         let permit =
             self.fetch_budget.clone().acquire_many_owned(expected_bytes as u32).await.expect("the budget stays open");
         let request = FetchExtents { fence: source.get_fence(), extents, purpose };
-        let call = source.peer.transfer.start_call(&request, Payload::default());
-        let reply = source.peer.receive_watched(call, DISK_CALL_TIMEOUT).await;
+        let reply = source.peer.call_with_relay(&self.node, |peer| &peer.transfer, request, DISK_CALL_TIMEOUT).await;
         // A tail has one source, so a link that damages payloads would keep its group sealed.
         let record_link_failure = |_: &PeerRefusal| {
             if purpose == FetchPurpose::Foreground {
@@ -209,7 +210,7 @@ impl Fetcher {
         filter: &ExtentFilter,
     ) -> Option<ExtentList> {
         for index in 0..sources.len() {
-            if let Some(list) = sources[index].list_extents(versions, filter).await {
+            if let Some(list) = sources[index].list_extents(&self.node, versions, filter).await {
                 sources[..=index].rotate_right(1);
                 return Some(list);
             }

@@ -244,8 +244,12 @@ impl Channel {
     ///
     /// It must be called within a tokio runtime, on which a new connection then runs.
     pub fn start_call<M: Method>(&self, request: &M, payload: Payload) -> Call<M> {
+        self.start_call_with_id(M::ID, request, payload)
+    }
+
+    fn start_call_with_id<M: Method>(&self, method_id: u16, request: &M, payload: Payload) -> Call<M> {
         let state = Frame::encode(FrameKind::Request, 0, request, payload).map(|mut frame| {
-            frame.header.method_id = M::ID.into();
+            frame.header.method_id = method_id.into();
             self.queue_request(frame, request)
         });
         Call { state, method: PhantomData }
@@ -253,7 +257,17 @@ impl Channel {
 
     /// Sends `request` without a payload, and returns the first reply.
     pub async fn call<M: Method>(&self, request: &M, timeout: Duration) -> Result<M::Response, TransportError> {
-        let mut call = self.start_call(request, Payload::default());
+        self.call_with_id(M::ID, request, timeout).await
+    }
+
+    /// Like [`Self::call`], with `method_id` in place of `M::ID`.
+    pub(crate) async fn call_with_id<M: Method>(
+        &self,
+        method_id: u16,
+        request: &M,
+        timeout: Duration,
+    ) -> Result<M::Response, TransportError> {
+        let mut call = self.start_call_with_id(method_id, request, Payload::default());
         let reply =
             tokio::time::timeout(timeout, call.receive_reply()).await.map_err(|_| TransportError::TimedOut)??;
         Ok(reply.response)
@@ -331,6 +345,13 @@ impl<M: Method> Call<M> {
     /// After the final reply it returns [`TransportError::Abandoned`].
     pub async fn receive_reply(&mut self) -> Result<Reply<M::Response>, TransportError> {
         poll_fn(|context| self.poll_reply(context)).await
+    }
+
+    /// Waits for the first reply or failure frame, and returns it undecoded. The call must then be dropped.
+    pub(crate) async fn receive_encoded_reply(&mut self) -> Result<(FrameKind, Bytes), TransportError> {
+        let (connection, call_id) = self.state.as_ref().map_err(Clone::clone)?;
+        let reply = poll_fn(|context| connection.state.poll_reply(*call_id, context)).await?;
+        Ok((reply.kind, reply.body))
     }
 
     /// Cancels the request if none of it has been sent, and returns whether it did. The call must then be dropped.

@@ -107,6 +107,10 @@ impl Endpoint {
         self.settings.revocations.revoke_credentials(ids);
     }
 
+    pub(crate) fn is_revoked(&self, id: Option<CredentialId>) -> bool {
+        self.settings.revocations.is_revoked(id)
+    }
+
     /// Returns the valid credentials of all present and past peers.
     pub fn list_peer_credentials(&self) -> Vec<(CredentialId, Role)> {
         self.settings.revocations.list_peer_credentials()

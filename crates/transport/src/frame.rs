@@ -127,7 +127,10 @@ impl Frame {
         message: &impl Serialize,
         payload: Payload,
     ) -> Result<Self, TransportError> {
-        let body = encode_body(message)?;
+        Self::from_body(kind, call_id, encode_body(message)?, payload)
+    }
+
+    pub fn from_body(kind: FrameKind, call_id: u64, body: Vec<u8>, payload: Payload) -> Result<Self, TransportError> {
         check_lengths(body.len(), payload.len())?;
         let (body_length, payload_length) = (U32::new(body.len() as u32), U32::new(payload.len() as u32));
         let header = Header { kind, method_id: U16::ZERO, call_id: call_id.into(), body_length, payload_length };

@@ -15,6 +15,7 @@ mod channel;
 mod credentials;
 mod endpoint;
 mod error;
+mod forwarding;
 mod frame;
 mod handshake;
 mod handshake_queue;

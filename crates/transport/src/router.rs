@@ -6,9 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochfs_protocol::{Method, Role};
 use epochfs_runtime::Executor;
-use epochfs_types::CredentialId;
+use epochfs_types::{CredentialId, FeatureVersion};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::Serialize;
 
+use crate::forwarding::Forwarder;
 use crate::frame::{Frame, FrameKind, decode_body};
 use crate::server::IncomingConnection;
 use crate::{Payload, TransportError};
@@ -26,17 +28,39 @@ pub struct Request<M> {
 /// A request that has no final reply yet. It counts toward the connection's request limit.
 pub(crate) struct PendingRequest {
     connection: Arc<IncomingConnection>,
-    call_id: u64,
+    pub call_id: u64,
+    /// For a forwarded request, it is not that of the connection's peer.
+    pub caller_credential_id: Option<CredentialId>,
     is_answered: bool,
 }
 
 impl PendingRequest {
     /// Takes over one request permit of `connection`.
     pub fn new(connection: Arc<IncomingConnection>, call_id: u64) -> Self {
-        Self { connection, call_id, is_answered: false }
+        Self { caller_credential_id: connection.peer_credential_id, connection, call_id, is_answered: false }
     }
 
-    fn finish(mut self, frame: Result<Frame, TransportError>) {
+    pub fn get_version(&self) -> FeatureVersion {
+        self.connection.version
+    }
+
+    fn encode_reply(
+        &self,
+        kind: FrameKind,
+        response: &impl Serialize,
+        payload: Payload,
+    ) -> Result<Frame, TransportError> {
+        let mut frame = Frame::encode(kind, self.call_id, response, payload)?;
+        frame.add_older_encoding(response, Some(self.get_version()));
+        Ok(frame)
+    }
+
+    pub fn send_reply(self, response: &impl Serialize, payload: Payload) {
+        let frame = self.encode_reply(FrameKind::Reply, response, payload);
+        self.finish(frame);
+    }
+
+    pub fn finish(mut self, frame: Result<Frame, TransportError>) {
         self.connection.send_frame(frame.unwrap_or_else(|error| Frame::create_failure(self.call_id, &error)));
         self.is_answered = true;
     }
@@ -60,15 +84,9 @@ pub struct Responder<M> {
 }
 
 impl<M: Method> Responder<M> {
-    fn encode_reply(&self, kind: FrameKind, response: &M::Response, payload: Payload) -> Result<Frame, TransportError> {
-        let mut frame = Frame::encode(kind, self.request.call_id, response, payload)?;
-        frame.add_older_encoding(response, Some(self.request.connection.version));
-        Ok(frame)
-    }
-
     /// Sends a reply that is not the last.
     pub fn send_progress(&self, response: &M::Response) {
-        match self.encode_reply(FrameKind::Progress, response, Payload::default()) {
+        match self.request.encode_reply(FrameKind::Progress, response, Payload::default()) {
             Ok(frame) => self.request.connection.send_frame(frame),
             Err(error) => tracing::error!(%error, method_id = M::ID, "cannot send a progress reply"),
         }
@@ -81,13 +99,12 @@ impl<M: Method> Responder<M> {
 
     /// Sends the final reply. The parts of `payload` are dropped once they are written to the socket.
     pub fn send_with_payload(self, response: &M::Response, payload: Payload) {
-        let frame = self.encode_reply(FrameKind::Reply, response, payload);
-        self.request.finish(frame);
+        self.request.send_reply(response, payload);
     }
 
     /// Returns the ID of the caller's credential. It is `None` only in a simulation.
     pub fn get_caller_credential_id(&self) -> Option<CredentialId> {
-        self.request.connection.peer_credential_id
+        self.request.caller_credential_id
     }
 
     /// Returns whether the connection is closed, so that no reply can reach the caller.
@@ -113,6 +130,7 @@ pub struct Router {
     client_method_ids: FxHashSet<u16>,
     executors: FxHashMap<u16, ExecutorChoice>,
     default_executor: Option<ExecutorChoice>,
+    pub(crate) forwarder: Option<Arc<Forwarder>>,
 }
 
 impl Router {
@@ -190,6 +208,13 @@ impl Router {
     }
 
     pub(crate) fn dispatch_request(&self, method_id: u16, request: Request<Bytes>, pending_request: PendingRequest) {
+        match &self.forwarder {
+            Some(forwarder) => forwarder.dispatch_request(self, method_id, request, pending_request),
+            None => self.call_handler(method_id, request, pending_request),
+        }
+    }
+
+    pub(crate) fn call_handler(&self, method_id: u16, request: Request<Bytes>, pending_request: PendingRequest) {
         match self.handlers.get(&method_id) {
             Some(handler) => handler(request, pending_request),
             None => pending_request.finish(Err(TransportError::Incompatible(format!(

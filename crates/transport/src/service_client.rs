@@ -1,10 +1,12 @@
 //! Calls to the leader of a Raft service.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use epochfs_protocol::{LeaderResponse, Method, NotLeader};
-use epochfs_runtime::{Backoff, get_random_u64};
+use epochfs_protocol::service::{FORWARDING_FLAG, GetMemberAddresses};
+use epochfs_protocol::{LeaderResponse, Method, NotLeader, Role};
+use epochfs_runtime::{Backoff, Task, get_random_u64, spawn_owned};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -18,6 +20,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 const SEARCH_DELAY: Duration = Duration::from_millis(300);
 /// Mean time between two attempts to connect to the members that have no connection.
 const STANDBY_CONNECT_INTERVAL: Duration = Duration::from_secs(30);
+/// Time between two queries of the members. A query also tests the direct path to the leader.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The result of a call, and the address to which it went.
 type Attempt<T> = (Result<LeaderResponse<T>, TransportError>, String);
@@ -28,6 +32,8 @@ struct Members {
     /// Those and the addresses that a member reported last, in the order in which they are tried.
     addresses: Vec<String>,
     leader_address: Option<String>,
+    /// The follower through which calls go, while the leader does not answer directly.
+    forwarder_address: Option<String>,
 }
 
 impl Members {
@@ -43,8 +49,12 @@ impl Members {
         self.addresses.sort_by_key(|member_address| member_address == address);
     }
 
-    fn apply_redirect(&mut self, NotLeader { leader_address, mut member_addresses }: NotLeader) {
+    fn apply_redirect(&mut self, NotLeader { leader_address, member_addresses }: NotLeader) {
         self.leader_address = leader_address;
+        self.update_addresses(member_addresses);
+    }
+
+    fn update_addresses(&mut self, mut member_addresses: Vec<String>) {
         if !member_addresses.is_empty() {
             self.addresses
                 .retain(|address| member_addresses.contains(address) || self.initial_addresses.contains(address));
@@ -54,11 +64,13 @@ impl Members {
     }
 }
 
-/// Finds the leader of a Raft service. Clones share what they have learned.
+/// Finds the leader of a Raft service, and follows changes of its members. Clones share what they have learned.
 #[derive(Clone)]
 pub struct ServiceClient {
     endpoint: Endpoint,
     members: Arc<Mutex<Members>>,
+    /// Starts when a call has found the leader.
+    refresh_task: Arc<OnceLock<Task>>,
 }
 
 impl ServiceClient {
@@ -67,8 +79,9 @@ impl ServiceClient {
 
     /// Creates a client. One of `addresses` must belong to a member, which then reports the others.
     pub fn new(endpoint: Endpoint, addresses: Vec<String>) -> Self {
-        let members = Members { initial_addresses: addresses.clone(), addresses, leader_address: None };
-        Self { endpoint, members: Arc::new(Mutex::new(members)) }
+        let members =
+            Members { initial_addresses: addresses.clone(), addresses, leader_address: None, forwarder_address: None };
+        Self { endpoint, members: Arc::new(Mutex::new(members)), refresh_task: Arc::default() }
     }
 
     /// Returns the known addresses, starting with the most likely leader.
@@ -85,6 +98,28 @@ impl ServiceClient {
             let factor = 0.5 + get_random_u64() as f64 / u64::MAX as f64;
             tokio::time::sleep(STANDBY_CONNECT_INTERVAL.mul_f64(factor)).await;
             self.get_addresses().iter().for_each(|address| self.get_channel(address).open_connection());
+        }
+    }
+
+    /// Learns new members, which the replies of a stable leader do not name, and ends forwarding when it is needless.
+    async fn refresh_members(self) {
+        let query_member = async |address: &Option<String>| {
+            self.get_channel(address.as_ref()?).call(&GetMemberAddresses, REFRESH_INTERVAL).await.ok()
+        };
+        loop {
+            let (leader_address, forwarder_address) = {
+                let members = self.members.lock();
+                (members.leader_address.clone(), members.forwarder_address.clone())
+            };
+            if let Some(reply) = query_member(&leader_address).await {
+                let mut members = self.members.lock();
+                members.update_addresses(reply.member_addresses);
+                members.forwarder_address.take_if(|address| Some(&*address) == forwarder_address.as_ref());
+            } else if let Some(mut reply) = query_member(&forwarder_address).await {
+                reply.leader_address = reply.leader_address.or(forwarder_address);
+                self.members.lock().apply_redirect(reply);
+            }
+            tokio::time::sleep(REFRESH_INTERVAL).await;
         }
     }
 
@@ -109,6 +144,15 @@ impl ServiceClient {
         request: &M,
         attempt_timeout: Duration,
     ) -> Result<T, TransportError> {
+        // A follower cannot confer the role of an administrator.
+        let forwarder_address =
+            self.members.lock().forwarder_address.clone().filter(|_| M::ROLE != Role::Administrator);
+        if let Some(address) = forwarder_address {
+            if let Some(response) = Box::pin(self.call_through_follower(&address, request, attempt_timeout)).await? {
+                return Ok(response);
+            }
+            self.members.lock().forwarder_address.take_if(|forwarder_address| *forwarder_address == address);
+        }
         let (leader_address, mut failed_attempt) = (self.members.lock().leader_address.clone(), None);
         if let Some(address) = leader_address {
             match self.get_channel(&address).call(request, attempt_timeout).await {
@@ -120,15 +164,34 @@ impl ServiceClient {
         Box::pin(self.search_leader(request, attempt_timeout, failed_attempt)).await
     }
 
+    /// Has the follower at `address` forward `request`. Returns `None` if that brings no answer of a leader.
+    async fn call_through_follower<T, M: Method<Response = LeaderResponse<T>>>(
+        &self,
+        address: &str,
+        request: &M,
+        attempt_timeout: Duration,
+    ) -> Result<Option<T>, TransportError> {
+        match self.get_channel(address).call_with_id(M::ID | FORWARDING_FLAG, request, attempt_timeout).await {
+            Ok(Ok(response)) => Ok(Some(response)),
+            Err(TransportError::Revoked) => Err(TransportError::Revoked),
+            Ok(Err(_)) | Err(_) => Ok(None),
+        }
+    }
+
     async fn search_leader<T, M: Method<Response = LeaderResponse<T>>>(
         &self,
         request: &M,
         attempt_timeout: Duration,
         mut failed_attempt: Option<Attempt<T>>,
     ) -> Result<T, TransportError> {
-        let mut backoff = Backoff::new(MIN_BACKOFF, MAX_BACKOFF);
+        let (mut backoff, mut unreachable_addresses) = (Backoff::new(MIN_BACKOFF, MAX_BACKOFF), BTreeSet::new());
         loop {
-            if let Some(response) = self.try_each_member(request, attempt_timeout, failed_attempt.take()).await? {
+            let search =
+                self.try_each_member(request, attempt_timeout, failed_attempt.take(), &mut unreachable_addresses);
+            if let Some(response) = search.await? {
+                // The task must not own itself.
+                let create_client = || Self { refresh_task: Arc::default(), ..self.clone() };
+                self.refresh_task.get_or_init(|| spawn_owned(create_client().refresh_members()));
                 return Ok(response);
             }
             tokio::time::sleep(backoff.take_jittered_delay()).await;
@@ -139,12 +202,14 @@ impl ServiceClient {
     ///
     /// A member that is silent for [`SEARCH_DELAY`] does not hold up the search, unless it is known as the leader.
     /// During an election, the first member that knows no other leader ends the search, and the next one starts with
-    /// the members that were not tried.
+    /// the members that were not tried. A follower that names one of `unreachable_addresses` as its leader is asked to
+    /// forward the request.
     async fn try_each_member<T, M: Method<Response = LeaderResponse<T>>>(
         &self,
         request: &M,
         attempt_timeout: Duration,
         mut failed_attempt: Option<Attempt<T>>,
+        unreachable_addresses: &mut BTreeSet<String>,
     ) -> Result<Option<T>, TransportError> {
         let (mut tried_addresses, mut pending_addresses) = (Vec::new(), Vec::new());
         let (mut attempts, mut has_redirect) = (FuturesUnordered::new(), false);
@@ -183,7 +248,17 @@ impl ServiceClient {
                     self.members.lock().leader_address = Some(address);
                     return Ok(Some(response));
                 }
-                Some((Ok(Err(mut redirect)), _)) => {
+                Some((Ok(Err(mut redirect)), address)) => {
+                    unreachable_addresses.remove(&address);
+                    if M::ROLE != Role::Administrator
+                        && redirect.leader_address.as_ref().is_some_and(|leader| unreachable_addresses.contains(leader))
+                        && let Some(response) = self.call_through_follower(&address, request, attempt_timeout).await?
+                    {
+                        let mut members = self.members.lock();
+                        members.apply_redirect(redirect);
+                        members.forwarder_address = Some(address);
+                        return Ok(Some(response));
+                    }
                     let has_failed =
                         |leader: &mut String| tried_addresses.contains(leader) && !pending_addresses.contains(leader);
                     redirect.leader_address.take_if(has_failed);
@@ -199,6 +274,7 @@ impl ServiceClient {
                 Some((Err(error), address)) => {
                     tracing::debug!(address, method_id = M::ID, %error, "call to a service member failed");
                     self.members.lock().demote_address(&address);
+                    unreachable_addresses.insert(address);
                     permanent_error = permanent_error.and(error.is_permanent().then_some(error));
                 }
             }

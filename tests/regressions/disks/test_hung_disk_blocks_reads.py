@@ -7,7 +7,6 @@ instead of hanging. With SERVER_COUNT=4, the second server stays down.
 import os
 import time
 
-import pytest
 from harness.cluster import get_status, run_epochfs, start_cluster, stop_nodes
 from harness.disks import mount_faulty_disk, set_fault
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, KIB
@@ -19,7 +18,6 @@ READ_TIMEOUT = int(os.environ.get("READ_TIMEOUT", "50"))
 DIRECTORY = f"{CLUSTER_DIRECTORY}/data/storage-0"
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_hung_disk_blocks_reads():
     start_cluster("--servers", SERVER_COUNT, "--mounts", 2, "--groups", 256, "--capacity", "256MiB")
     run_epochfs("local", "down", CLUSTER_DIRECTORY)

@@ -26,7 +26,6 @@ DRAIN_TIMEOUT = "120s"
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_deleted_files_block_drain():
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 96, "--stripe-size", "1MiB", "--capacity", "512MiB")
     # The group ID lets nftables match the connections that this server opens.

@@ -14,7 +14,6 @@ from harness.stripes import GROUP_COUNT, check_progress, write_stripes
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_link_after_pool_crash_seals_groups():
     start_cluster(
         "--servers", 9, "--mounts", 2, "--groups", GROUP_COUNT, "--stripe-size", "64KiB", "--capacity", "512MiB"

@@ -22,7 +22,6 @@ def read_server_id(name):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_link_and_two_crashes_seal_groups():
     start_cluster(
         "--servers", 9, "--mounts", 2, "--groups", GROUP_COUNT, "--stripe-size", "64KiB", "--capacity", "512MiB"

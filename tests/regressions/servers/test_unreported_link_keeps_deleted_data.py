@@ -14,7 +14,6 @@ from harness.processes import run_shell
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_unreported_link_keeps_deleted_data():
     deploy_cluster()
     if not IS_CONTROL:

@@ -12,7 +12,6 @@ import subprocess
 import sys
 import time
 
-import pytest
 from harness.cluster import find_leader, get_mount_point, list_names
 from harness.environment import IS_CONTROL, MIB, SetupError
 from harness.links import block_links, restore_links, start_filtered_cluster
@@ -46,7 +45,6 @@ def is_locked(path):
         os.close(descriptor)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_leader_link_evicts_mount():
     start_filtered_cluster("--servers", 3, "--mounts", 2, "--groups", 64, "--capacity", "1GiB")
     first_mount, second_mount = map(get_mount_point, range(2))

@@ -17,7 +17,6 @@ from harness.processes import Call, wait_until
 SERVICE, TIMEOUT_SECONDS = os.environ.get("SERVICE", "metadata"), 90
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_leader_without_quorum_blocks_election():
     start_filtered_cluster("--servers", 3, "--mounts", 1, "--groups", 64, "--capacity", "1GiB")
     os.mkdir(f"{get_mount_point(0)}/before")

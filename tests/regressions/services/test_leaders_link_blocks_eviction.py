@@ -18,7 +18,6 @@ from harness.processes import Call
 TIMEOUT_SECONDS = 60
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_leaders_link_blocks_eviction():
     start_filtered_cluster(
         "--servers", 3, "--mounts", 2, "--groups", 64, "--capacity", "1GiB", "--session-timeout", "5s"

@@ -37,7 +37,6 @@ def check_call(function):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_one_link_blocks_writes_of_three_servers():
     start_cluster_with_file(3)
     cut_off_from_map_leader(["storage-0"])
@@ -45,7 +44,6 @@ def test_one_link_blocks_writes_of_three_servers():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_one_link_and_two_crashes_block_reads():
     start_cluster_with_file(7)
     cut_off_from_map_leader(["storage-0"])
@@ -55,7 +53,6 @@ def test_one_link_and_two_crashes_block_reads():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_map_leader_without_servers_keeps_leadership():
     start_cluster_with_file(6)
     cut_off_from_map_leader(list_names("storage"))

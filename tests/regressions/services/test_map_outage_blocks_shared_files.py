@@ -17,7 +17,6 @@ from harness.processes import Call
 TIMEOUT_SECONDS = 45
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_map_outage_blocks_shared_files():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 64, "--capacity", "1GiB")
     first_mount, second_mount = map(get_mount_point, range(2))

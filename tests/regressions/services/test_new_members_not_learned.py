@@ -24,7 +24,6 @@ def list_member_names(service):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_new_members_not_learned():
     service = os.environ.get("SERVICE", "metadata")
     start_cluster("--servers", 5, "--mounts", 2, "--groups", 64)

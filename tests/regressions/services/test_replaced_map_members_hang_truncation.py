@@ -14,7 +14,6 @@ from harness.processes import run_shell
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_replaced_map_members_hang_truncation():
 
     start_cluster("--servers", 5, "--mounts", 3, "--groups", 64, "--session-timeout", "10s")

@@ -16,6 +16,7 @@ mod evidence;
 mod jitter;
 mod latency;
 mod partition;
+mod proposals;
 mod stores;
 #[cfg(test)]
 mod tests;
@@ -25,12 +26,14 @@ use std::time::Duration;
 
 use epochfs_map::{Member, ServerState};
 use epochfs_protocol::map::Heartbeat;
-use epochfs_types::{Incarnation, REPLICA_COUNT, ServerId};
+use epochfs_types::{Incarnation, REPLICA_COUNT, Revision, ServerId};
 
 use crate::state::{Liveness, MapState, ServerReport};
 use evidence::{Evidence, OVERDUE_TIME};
 use jitter::Jitter;
 use latency::Latencies;
+pub use proposals::PROPOSAL_TIMEOUT;
+use proposals::RevisionTimes;
 pub use stores::MAX_STALL_TIMEOUT;
 
 /// Longest step of the detector's clock, so that a pause of the leader does not count as the servers' silence.
@@ -72,6 +75,7 @@ pub struct Detector {
     /// The lateness of the evaluations. An overloaded leader also receives heartbeats late.
     own_jitter: Jitter,
     full_ids: BTreeSet<ServerId>,
+    revision_times: RevisionTimes,
 }
 
 impl Detector {
@@ -100,6 +104,7 @@ impl Detector {
         self.now += elapsed_time.min(MAX_CLOCK_STEP);
         let now = self.now;
         self.own_jitter.record_lateness(elapsed_time.saturating_sub(MAX_CLOCK_STEP), now);
+        self.revision_times.record_revision(state.map.revision, now);
         self.servers.retain(|server_id, _| state.map.servers.contains_key(server_id));
         for (server_id, server, record) in state.iter_servers() {
             let evidence = self.get_evidence(Member { server_id, incarnation: server.incarnation });
@@ -134,6 +139,11 @@ impl Detector {
             }
         };
         self.servers.values().filter_map(|evidence| evidence.last_report).filter(is_new).collect()
+    }
+
+    /// Returns the revision up to which proposals are older than [`PROPOSAL_TIMEOUT`].
+    pub fn get_overdue_revision(&self) -> Option<Revision> {
+        self.revision_times.overdue_revision
     }
 
     /// Returns the servers that have missed two heartbeats, whether or not they are down yet.

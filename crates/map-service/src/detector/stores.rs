@@ -54,6 +54,13 @@ impl Detector {
             usable_ids.into_iter().partition(|id| is_suspect(id) && !self.servers[id].liveness.is_usable());
         verdicts.extend(excluded_ids.into_iter().map(|server_id| (server_id, stalled)));
         member_ids.retain(|server_id| state.map.servers[server_id].is_in_service());
+        // A proposal seals its group until each member has synced. Without the stalled one, reads can continue.
+        let is_blocking = |server_id: &&ServerId| {
+            let mut proposals = state.map.groups.iter().filter_map(|group| group.proposal.as_ref()?.members);
+            self.servers[server_id].get_stall_duration() >= MAX_STALL_TIMEOUT
+                && proposals.any(|members| members.iter().any(|member| member.server_id == **server_id))
+        };
+        verdicts.extend(member_ids.iter().filter(is_blocking).map(|server_id| (*server_id, stalled)));
         // If most stores stall, they share the cause, and the others could not take their load.
         if 2 * member_ids.iter().filter(|server_id| is_suspect(server_id)).count() > member_ids.len() {
             return;

@@ -1,11 +1,13 @@
 //! Tests of the detector, on a simulated clock.
 
+use epochfs_protocol::admin::Health;
 use epochfs_protocol::map::{HEARTBEAT_INTERVAL, PeerFailure, PeerLatency, ServerStatistics, StoreStall};
 use epochfs_types::{FeatureVersion, Revision};
 
 use super::*;
 use crate::state::Operation;
 use crate::state::tests::Cluster;
+use crate::status::{LiveFigures, create_status};
 
 const SERVER_COUNT: u32 = 6;
 const TICK_MILLISECONDS: u64 = 50;
@@ -290,6 +292,29 @@ fn stall_excludes_nobody_if_too_few_servers_would_remain() {
         assert_eq!(leader.run(30_000, &Faults { stalled, ..Faults::default() }), []);
         assert_eq!(leader.detector.list_stalls().len(), stalled_count);
     }
+}
+
+#[test]
+fn stalled_server_is_excluded_when_a_proposal_waits_for_it() {
+    let (mut leader, faults) =
+        (Leader::with_servers(4), Faults { stalled: vec![0], killed: vec![1], ..Faults::default() });
+    let verdicts = leader.run(30_000, &faults);
+    assert!(matches!(verdicts[..], [(1, Liveness::Down, _), (0, Liveness::Stalled, 10_000..)]), "{verdicts:?}");
+    let mut proposals = leader.cluster.state.map.groups.iter().filter_map(|group| group.proposal.as_ref());
+    assert!(proposals.all(|proposal| proposal.members.is_none()));
+}
+
+#[test]
+fn group_whose_proposal_makes_no_progress_is_unwritable() {
+    let (mut leader, faults) = (Leader::new(), Faults { killed: vec![1], ..Faults::default() });
+    let [early_status, late_status] = [20_000, 15_000].map(|milliseconds| {
+        leader.run(milliseconds, &faults);
+        let overdue_revision = leader.detector.get_overdue_revision();
+        create_status(&leader.cluster.state, &LiveFigures { overdue_revision, ..LiveFigures::default() })
+    });
+    assert!(early_status.groups.changing > 0 && early_status.groups.unwritable == 0);
+    assert_eq!((late_status.groups.changing, late_status.groups.unwritable), (0, early_status.groups.changing));
+    assert_eq!(late_status.health, Health::Unavailable);
 }
 
 #[test]

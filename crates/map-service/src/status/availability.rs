@@ -9,8 +9,8 @@ use smallvec::SmallVec;
 
 use crate::state::MapState;
 
-struct Availability {
-    is_writable: bool,
+pub(super) struct Availability {
+    pub is_writable: bool,
     /// Copies of the group's least redundant data that can be read.
     copy_count: usize,
     /// Whether some data has copies in fewer failure domains than it could have with that many copies.
@@ -31,7 +31,7 @@ fn has_coordinator(state: &MapState, index: usize) -> bool {
             .is_some_and(|candidates| candidates.iter().any(|member| Some(member.server_id) != corrupt_id))
 }
 
-fn get_availability(state: &MapState, index: GroupIndex) -> Availability {
+pub(super) fn get_availability(state: &MapState, index: GroupIndex) -> Availability {
     let group = &state.map.groups[index.to_usize()];
     // The disk of a restarted member may be old, which the next activation shows.
     let mut members = group.configuration.iter().flat_map(|active| active.members);

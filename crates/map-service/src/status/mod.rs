@@ -5,6 +5,7 @@ mod awaited_servers;
 mod coding;
 mod diagnoses;
 mod lost_state;
+mod overdue_proposals;
 mod stop;
 mod stores;
 
@@ -13,7 +14,7 @@ use std::collections::BTreeMap;
 use epochfs_map::{Group, ServerState};
 use epochfs_protocol::admin::{Health, MigrationStatus, ServerStatus, Status, rank_diagnoses};
 use epochfs_protocol::map::{SpacePolicy, StoreStall};
-use epochfs_types::{REPLICA_COUNT, ServerId};
+use epochfs_types::{REPLICA_COUNT, Revision, ServerId};
 
 use crate::coded_reports::CodedSummary;
 use crate::state::{Liveness, MapState, PoolSpace};
@@ -30,6 +31,8 @@ pub struct LiveFigures {
     pub migration_rate: MigrationRate,
     pub unreachable_pairs: Vec<(ServerId, ServerId)>,
     pub stalls: Vec<(ServerId, StoreStall)>,
+    /// The proposals up to this revision make no progress.
+    pub overdue_revision: Option<Revision>,
     pub space_policy: SpacePolicy,
     pub coded: CodedSummary,
     pub client_request_count: u64,
@@ -78,6 +81,9 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
     status.diagnoses.extend(diagnoses::diagnose_shared_domains(&status, shared_domain_count));
     status.diagnoses.extend(stores::diagnose_stores(&space, &status, live_figures));
     status.diagnoses.extend(coding::diagnose_coded_data(state, &status, coded));
+    if let Some(revision) = live_figures.overdue_revision {
+        overdue_proposals::report_overdue_proposals(state, revision, &mut status);
+    }
     status.health = rank_diagnoses(&mut status.diagnoses);
     status
 }

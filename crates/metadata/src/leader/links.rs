@@ -86,13 +86,20 @@ impl Leader {
         loop {
             service.storage.wait_for_link_failures().await;
             tokio::time::sleep(ISOLATION_TIMEOUT).await;
-            let is_due = service.last_transfer_time.read().is_none_or(|time| time.elapsed() >= MIN_TRANSFER_INTERVAL);
-            if is_due && self.is_isolated().await {
-                *service.last_transfer_time.write() = Some(Instant::now());
-                if service.raft.transfer_leadership().await {
-                    tracing::warn!("transferring the leadership, because this member reaches no storage server");
-                }
+            if self.is_transfer_due() && self.is_isolated().await {
+                self.transfer_leadership().await;
             }
+        }
+    }
+
+    pub(super) fn is_transfer_due(&self) -> bool {
+        self.service.last_transfer_time.read().is_none_or(|time| time.elapsed() >= MIN_TRANSFER_INTERVAL)
+    }
+
+    pub(super) async fn transfer_leadership(&self) {
+        *self.service.last_transfer_time.write() = Some(Instant::now());
+        if self.service.raft.transfer_leadership().await {
+            tracing::warn!("transferring the leadership, because this member reaches no storage server");
         }
     }
 
@@ -117,6 +124,8 @@ impl Leader {
             leader_failures: self.service.storage.list_link_failures(),
             client_failures,
             awaited_sessions: self.size_queries.awaited_reports.list_overdue_sessions(OVERDUE_REPORT_TIME),
+            silent_server_ids: self.server_contacts.list_silent_servers(),
+            is_map_service_silent: self.server_contacts.is_map_service_silent(),
         })
     }
 }

@@ -17,6 +17,7 @@ mod ranges;
 mod reclamation;
 mod repairs;
 mod requests;
+mod server_contacts;
 mod sessions;
 mod shared_queries;
 mod sizes;
@@ -75,6 +76,7 @@ pub struct Leader {
     link_reports: LinkReports,
     /// Is set until this leader has found that its namespace is not replaced.
     is_suspended: AtomicBool,
+    server_contacts: server_contacts::ServerContacts,
     /// Its sender is dropped when the leadership ends.
     stop_signal: watch::Receiver<()>,
 }
@@ -107,6 +109,7 @@ impl Leader {
             upgraded_sessions: Default::default(),
             link_reports: LinkReports::default(),
             is_suspended: AtomicBool::new(true),
+            server_contacts: Default::default(),
             stop_signal,
         });
         let proposer = service.proposer_executor.spawn_owned(leader.clone().run_proposer(proposal_receiver));
@@ -143,6 +146,7 @@ impl Leader {
             self.run_timeouts(),
             self.report_ended_sessions(),
             self.run_repairs(),
+            self.follow_servers(),
             self.transfer_leadership_if_isolated(),
             self.run_batched_truncations(),
             self.sweep_claim_tables()

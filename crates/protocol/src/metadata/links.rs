@@ -5,6 +5,23 @@ use std::time::Duration;
 use epochfs_types::{ServerId, SessionId};
 use serde::{Deserialize, Serialize};
 
+crate::define_methods! {
+    549, Client: GetRoutingSources => crate::LeaderResponse<RoutingSources>;
+}
+
+/// Returns nodes that have the routing map. A client asks when those that it knows do not answer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetRoutingSources;
+
+/// The reply to [`GetRoutingSources`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoutingSources {
+    /// The members of the map service.
+    pub map_addresses: Vec<String>,
+    /// Some storage servers that have recently reached the metadata leader.
+    pub storage_addresses: Vec<String>,
+}
+
 /// A client with failed links repeats its [`ReportLinks`] at this interval. One without sends none.
 pub const LINK_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -49,4 +66,10 @@ pub struct Connectivity {
     pub client_failures: Vec<(SessionId, LinkFailure)>,
     /// The sessions whose answer to a query is overdue, each with the age of its oldest such query.
     pub awaited_sessions: Vec<(SessionId, Duration)>,
+    /// The storage servers that are up, and have not reached the leader for a long time.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub silent_server_ids: Vec<ServerId>,
+    /// Whether the leader has had no answer from the map service for a long time.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub is_map_service_silent: bool,
 }

@@ -11,6 +11,7 @@ use epochfs_protocol::admin::{DiagnosisKind, Health};
 use futures::future::join;
 use tokio::time::{sleep, timeout};
 
+use super::links::find_leader;
 use super::run_without_error;
 use crate::cluster::Cluster;
 use crate::faults::Injector;
@@ -30,13 +31,13 @@ pub(super) fn adjust_settings(settings: &mut Settings) {
 }
 
 /// Returns data that has a stripe in every group.
-fn draw_checkpoint(cluster: &Cluster) -> Bytes {
+pub(super) fn draw_checkpoint(cluster: &Cluster) -> Bytes {
     let Settings { group_count, stripe_size_bytes, .. } = cluster.settings;
     let draw_stripe = |_| vec![cluster.world.draw_value(1..=u8::MAX); stripe_size_bytes as usize];
     (0..group_count).flat_map(draw_stripe).collect()
 }
 
-async fn run_within<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
+pub(super) async fn run_within<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
     (limit, description): (Duration, &str),
     node: &Node,
     operation: impl FnOnce(Client) -> F,
@@ -46,7 +47,7 @@ async fn run_within<T: Send + 'static, F: Future<Output = Result<T, Error>> + Se
 }
 
 /// Waits until the presence of a diagnosis of `kind` that names all `nodes` equals `is_expected`.
-async fn wait_for_diagnosis(cluster: &Cluster, kind: DiagnosisKind, nodes: &[&Node], is_expected: bool) {
+pub(super) async fn wait_for_diagnosis(cluster: &Cluster, kind: DiagnosisKind, nodes: &[&Node], is_expected: bool) {
     let names = Vec::from_iter(nodes.iter().map(|node| &*node.machine.name));
     let deadline = cluster.world.get_time() + STATUS_TIMEOUT;
     loop {
@@ -99,10 +100,7 @@ pub(super) async fn metadata_leader_cut_off_from_all_servers(injector: Arc<Injec
 
 async fn cut_off_metadata_leader(injector: &Injector, servers: &[Arc<Node>], progress_timeout: Duration) {
     let cluster = &injector.cluster;
-    let members = cluster.create_admin_client().list_members(Service::Metadata).await.expect("the service is up");
-    let leader =
-        members.iter().find(|member| member.role == "leader").and_then(|member| cluster.find_node(&member.name));
-    let leader = leader.expect("the leader lists itself");
+    let leader = find_leader(cluster, Service::Metadata).await;
     let [writer, other_writer] = cluster.world.take_items(cluster.list_nodes(&[NodeKind::Client]));
     // The handle for reading rules out `Range` leases.
     let _other_files = run_without_error(&other_writer, |client| async move {

@@ -146,8 +146,10 @@ impl Converter {
     /// Excludes the harmless causes of missing fragments: a superseding record in a gap, and the deletion of the file.
     async fn confirm_damage(&self, job: &Job) -> Result<(), Interruption> {
         self.pull_newer_extents(job).await?;
-        // Without the metadata service, a false alarm is better than none.
-        let _ = timeout(HOLD_TIMEOUT, self.deleter.reconcile_files([job.descriptor.data_id].into())).await;
+        let deletion_check = self.deleter.reconcile_files([job.descriptor.data_id].into());
+        if !matches!(timeout(HOLD_TIMEOUT, deletion_check).await, Ok(Ok(()))) {
+            return Err(Interruption::Failed);
+        }
         self.node.groups.lock(job.group).confirm_damage(job.version);
         Ok(())
     }

@@ -3,4 +3,5 @@
 mod authentication;
 mod calls;
 mod fixture;
+mod forwarding;
 mod leader_discovery;

@@ -1,0 +1,31 @@
+//! Measures the age of proposals, whose groups are sealed until their activation.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use epochfs_types::Revision;
+
+/// Age from which a proposal counts as making no progress.
+pub const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The times at which the detector first saw the recent revisions of the map.
+#[derive(Default)]
+pub(super) struct RevisionTimes {
+    recent_revisions: VecDeque<(Revision, Duration)>,
+    /// The highest revision that is older than [`PROPOSAL_TIMEOUT`].
+    pub overdue_revision: Option<Revision>,
+}
+
+impl RevisionTimes {
+    pub fn record_revision(&mut self, revision: Revision, now: Duration) {
+        if self.recent_revisions.back().is_none_or(|(last_revision, _)| *last_revision != revision) {
+            self.recent_revisions.push_back((revision, now));
+        }
+        while let Some(&(revision, time)) = self.recent_revisions.front()
+            && now - time >= PROPOSAL_TIMEOUT
+        {
+            self.overdue_revision = Some(revision);
+            self.recent_revisions.pop_front();
+        }
+    }
+}
