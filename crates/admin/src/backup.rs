@@ -119,12 +119,17 @@ impl AdminClient {
 
     /// Rebuilds an empty map service, and returns its epoch.
     pub async fn restore_map(&self, path: &Path) -> Result<Epoch> {
-        let mut reader = PartReader::open(path, MAP_MAGIC, self.endpoint.get_credentials().get_cluster_id())?;
-        Ok(self
-            .clone()
-            .with_long_attempts()
-            .call_service(Service::Map, &RestoreMap { backup: reader.read_section()? })
-            .await??)
+        self.send_map_backup(&RestoreMap { backup: self.read_map_backup(path)?, accepts_stale_data: false }).await
+    }
+
+    /// Returns the [`RestoreMap::backup`] in the file at `path`.
+    pub fn read_map_backup(&self, path: &Path) -> Result<Vec<u8>> {
+        PartReader::open(path, MAP_MAGIC, self.endpoint.get_credentials().get_cluster_id())?.read_section()
+    }
+
+    /// Like [`Self::restore_map`], for any `request`.
+    pub async fn send_map_backup(&self, request: &RestoreMap) -> Result<Epoch> {
+        Ok(self.clone().with_long_attempts().call_service(Service::Map, request).await??)
     }
 
     async fn write_backup(

@@ -233,6 +233,7 @@ mod tests {
             incarnation: Incarnation(if index == 0 { 2 } else { 1 }),
             down_since: None,
             old_disk_incarnation: Default::default(),
+            copied_disk_incarnation: Default::default(),
             exclusion: None,
         };
         let map = ClusterMap {

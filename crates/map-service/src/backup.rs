@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_map::{ClusterMap, Server};
+use epochfs_map::ClusterMap;
 use epochfs_protocol::LeaderResponse;
 use epochfs_protocol::admin::{AdminRefusal, ReadMapBackup, RestoreMap};
 use epochfs_protocol::map::HEARTBEAT_INTERVAL;
@@ -12,7 +12,7 @@ use epochfs_protocol::map_offer::{OfferMap, OfferResponse};
 use epochfs_protocol::peer::{GetMapDelta, Ping};
 use epochfs_raft::StateMachine;
 use epochfs_transport::{Request, Responder, Router};
-use epochfs_types::{CredentialId, Epoch, REPLICA_COUNT, Revision, ServerId};
+use epochfs_types::{CredentialId, Epoch, Revision, ServerId};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -21,7 +21,6 @@ use crate::offers::MapOffers;
 use crate::replica::Replica;
 use crate::service::Service;
 use crate::state::{MapState, Operation, Outcome, Restoration};
-use crate::text::join_names;
 
 pub const LOST_STATE_REFUSAL: &str = "the map service has lost its state. `epochfs status` says how to restore it.";
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,6 +33,7 @@ pub fn encode_backup(state: &MapState) -> Vec<u8> {
 
 pub fn decode_backup(bytes: &[u8]) -> Result<MapState, AdminRefusal> {
     match epochfs_types::decode_stored(bytes) {
+        _ if bytes.is_empty() => Ok(MapState::default()),
         Ok((Replica::FORMAT_VERSION, state)) => Ok(state),
         _ => Err(AdminRefusal(format!(
             "the backup does not have format {}. Use the version that wrote it.",
@@ -75,7 +75,7 @@ impl Service {
         while self.is_state_lost() {
             if self.get_view().state.map.is_in_use() {
                 let (offers, state) = (self.wait_for_offers().await?, self.get_view().state.clone());
-                match self.prepare_restoration(&ClusterMap::default(), state, offers, None).await {
+                match self.prepare_restoration(&ClusterMap::default(), state, offers, None, false).await {
                     Ok(restoration) => _ = self.commit_operation(Operation::Restore(restoration)).await?,
                     Err(refusal) => tracing::warn!(%refusal, "cannot take over the storage servers' map"),
                 }
@@ -115,7 +115,10 @@ impl Service {
             result => return Ok(result.map(|_| self.get_view().state.map.epoch)),
         };
         let offers = self.wait_for_offers().await?;
-        let restoration = match self.prepare_restoration(&backup.map.clone(), backup, offers, caller_id).await {
+        let restoration = match self
+            .prepare_restoration(&backup.map.clone(), backup, offers, caller_id, request.accepts_stale_data)
+            .await
+        {
             Ok(restoration) => restoration,
             Err(refusal) => return Ok(Err(refusal)),
         };
@@ -150,6 +153,7 @@ impl Service {
         backup: MapState,
         mut offers: MapOffers,
         caller_id: Option<CredentialId>,
+        accepts_stale_data: bool,
     ) -> Result<Box<Restoration>, AdminRefusal> {
         let answered_ids = self.query_other_servers(known_map, &mut offers).await?;
         offers.revoked_ids.extend(backup.map.credentials.iter_revoked_ids());
@@ -157,29 +161,12 @@ impl Service {
         let map = select_newest_map(known_map, &offers.newest_map).clone();
         let restoration = Restoration::new(backup, map, &offers.by_store_id);
 
-        // A write needs three members, so no data depends on a map that only two silent servers have seen.
-        let is_silent = |server_id: ServerId, server: &Server| {
-            let offer = offers.by_store_id.get(&server.store_id);
-            !answered_ids.contains(&server_id) && offer.is_none_or(|offer| !restoration.covers_offer(server_id, offer))
-        };
-        // A server that was down, and whose groups others had taken, has no more say than one that has yet to be added.
-        let configurations = restoration.map.groups.iter().flat_map(|group| &group.configuration);
-        let member_ids =
-            BTreeSet::from_iter(configurations.flat_map(|active| active.members).map(|member| member.server_id));
-        let silent_servers = restoration.map.servers.iter().filter(|(id, server)| {
-            server.is_in_service()
-                && (server.down_since.is_none() || member_ids.contains(id))
-                && is_silent(**id, server)
-        });
-        let silent_names = Vec::from_iter(silent_servers.map(|(_, server)| &server.name));
-        if silent_names.len() >= REPLICA_COUNT {
-            return Err(AdminRefusal(format!(
-                "{} servers do not answer ({}), or have old disks, and may have data under a newer map than revision \
-                 {}. Start all but two storage servers with their current disks, and retry.",
-                silent_names.len(),
-                join_names(&silent_names),
-                restoration.map.revision
-            )));
+        if !accepts_stale_data {
+            restoration.check_witnesses(|server_id, server| {
+                let offer = offers.by_store_id.get(&server.store_id);
+                answered_ids.contains(&server_id)
+                    || offer.is_some_and(|offer| restoration.covers_offer(server_id, offer))
+            })?;
         }
         if !offers.newest_map.is_in_use() {
             return Err(AdminRefusal(

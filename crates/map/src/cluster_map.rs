@@ -54,6 +54,9 @@ pub struct Server {
     /// The last incarnation that started with an old disk. It is in the map so that a restore does not trust that disk.
     #[serde(with = "epochfs_types::since_v3")]
     pub old_disk_incarnation: Incarnation,
+    /// The last incarnation that started with a copy of its files. Nothing shows when that copy was made.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub copied_disk_incarnation: Incarnation,
 }
 
 /// A period for which a server is not healthy.

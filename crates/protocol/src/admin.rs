@@ -353,6 +353,9 @@ pub enum ServerChange {
 pub struct ContinueWithoutServers {
     /// The servers' names.
     pub names: Vec<String>,
+    /// Also continues the groups in which every member that is up has an old disk, or a copy of unknown age.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub accepts_stale_data: bool,
 }
 
 /// The effect of a [`ContinueWithoutServers`].
@@ -360,7 +363,8 @@ pub struct ContinueWithoutServers {
 pub struct ContinuationReport {
     /// Groups that no longer wait.
     pub continued_group_count: u32,
-    /// Those of them in which every member that is up is known to have an old disk.
+    /// Groups in which every member that is up has an old disk or a copy. They continue only with
+    /// [`ContinueWithoutServers::accepts_stale_data`].
     pub old_disk_group_count: u32,
     /// Groups that still wait, for a server that was not named.
     pub waiting_group_count: u32,
@@ -473,6 +477,9 @@ pub struct ReadMapBackup;
 /// Rebuilds an empty map service from a backup and the running storage servers' maps. Returns the new epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RestoreMap {
-    /// The reply to a [`ReadMapBackup`].
+    /// The reply to a [`ReadMapBackup`], or empty if there is no backup.
     pub backup: Vec<u8>,
+    /// Restores the newest map that is found, although the servers that do not answer may have a newer one.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub accepts_stale_data: bool,
 }

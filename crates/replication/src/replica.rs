@@ -63,6 +63,13 @@ impl Replica {
         self.history.installed_epoch
     }
 
+    /// Returns whether this copy is old, given that `version` was durable when this server left the group.
+    ///
+    /// Every member of the configuration that ordered `version` has then synced it.
+    pub fn lacks_durable_version(&self, version: Version) -> bool {
+        self.history.installed_epoch.is_some() && self.history.log_end < version
+    }
+
     /// Returns the active configuration, if this copy has installed it.
     pub fn get_installed_configuration(&self) -> Option<&Configuration> {
         self.row.configuration.as_ref().filter(|active| Some(active.epoch) == self.history.installed_epoch)

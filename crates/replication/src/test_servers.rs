@@ -18,6 +18,7 @@ pub fn create_servers(server_count: u32) -> BTreeMap<ServerId, Server> {
         incarnation: Incarnation(1),
         down_since: None,
         old_disk_incarnation: Default::default(),
+        copied_disk_incarnation: Default::default(),
         exclusion: None,
     };
     BTreeMap::from_iter((0..server_count).map(|index| (ServerId(index), create_server(index))))

@@ -1,7 +1,8 @@
 //! The file in which a server keeps its map, for the restore of a map service that has lost its state.
 //!
-//! The server never acts on this map. The file is a sequence of deltas, each after its length and its checksum, and
-//! the first is the whole map. Every valid prefix is therefore a map.
+//! The server never acts on this map. The file has its own [`DiskFile::get_identity`], which exposes a copy of the
+//! directory. Deltas follow, each after its length and its checksum. The first is the whole map, so every valid prefix
+//! is a map.
 
 use std::io::{self, IoSlice};
 use std::sync::Arc;
@@ -15,18 +16,27 @@ const TEMPORARY_FILE_NAME: &str = "map.new";
 /// The file is replaced when it exceeds twice its initial length plus this.
 const MIN_APPENDED_BYTES: u64 = 32 << 10;
 
-/// Returns the saved map, which is empty if `disk` has none.
-pub fn read_map(disk: &dyn Disk) -> io::Result<ClusterMap> {
-    let mut map = ClusterMap::default();
+/// The contents of the file.
+#[derive(Default)]
+pub struct SavedMap {
+    /// Empty if there is no file.
+    pub map: ClusterMap,
+    /// Whether the file is a copy of the one that the server has written.
+    pub is_copy: bool,
+}
+
+pub fn read_map(disk: &dyn Disk) -> io::Result<SavedMap> {
+    let mut saved = SavedMap::default();
     if disk.list_files()?.iter().any(|name| name == FILE_NAME) {
         let file = disk.open_file(FILE_NAME)?;
         let bytes = file.read_to_vec(0, file.get_length()? as usize)?;
-        let mut remaining_bytes = bytes.as_slice();
+        let (identity, mut remaining_bytes) = bytes.split_first_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
+        saved.is_copy = u128::from_le_bytes(*identity) != file.get_identity()?;
         while let Some(delta) = take_delta(&mut remaining_bytes) {
-            map.apply_delta(delta);
+            saved.map.apply_delta(delta);
         }
     }
-    Ok(map)
+    Ok(saved)
 }
 
 fn take_delta(bytes: &mut &[u8]) -> Option<MapDelta> {
@@ -50,7 +60,10 @@ impl MapFile {
     pub fn create(disk: &dyn Disk, whole_map: &MapDelta) -> io::Result<Self> {
         let file = disk.open_file(TEMPORARY_FILE_NAME)?;
         file.set_length(0)?;
-        let map_file = Self { file, length: 0, max_length: 0, revision: Revision(0) }.append_delta(whole_map)?;
+        let identity = file.get_identity()?.to_le_bytes();
+        file.write_at(0, &mut [IoSlice::new(&identity)])?;
+        let map_file = Self { file, length: identity.len() as u64, max_length: 0, revision: Revision(0) }
+            .append_delta(whole_map)?;
         disk.rename_file(TEMPORARY_FILE_NAME, FILE_NAME)?;
         disk.sync_directory()?;
         Ok(Self { max_length: 2 * map_file.length + MIN_APPENDED_BYTES, ..map_file })
@@ -84,15 +97,15 @@ mod tests {
     #[test]
     fn damaged_delta_leaves_the_previous_map() {
         let disk = MemoryDisk::new("disk", 1 << 20);
-        assert_eq!(read_map(&disk).unwrap(), ClusterMap::default());
+        assert_eq!(read_map(&disk).unwrap().map, ClusterMap::default());
         let group = Group { changed_revision: Revision(1), ..Group::default() };
         let first_map = ClusterMap { revision: Revision(1), groups: vec![group; 3], ..ClusterMap::default() };
         let mut second_map = ClusterMap { revision: Revision(2), ..first_map.clone() };
         second_map.groups[1].changed_revision = Revision(2);
         let file = MapFile::create(&disk, &first_map.compute_delta(Revision(0))).unwrap();
         let file = file.append_delta(&second_map.compute_delta(Revision(1))).unwrap();
-        assert_eq!(read_map(&disk).unwrap(), second_map);
+        assert_eq!(read_map(&disk).unwrap().map, second_map);
         disk.flip_bit(FILE_NAME, 8 * file.length - 1).unwrap();
-        assert_eq!(read_map(&disk).unwrap(), first_map);
+        assert_eq!(read_map(&disk).unwrap().map, first_map);
     }
 }

@@ -13,7 +13,7 @@ use epochfs_types::{Epoch, Revision};
 use tokio::time::{sleep, timeout};
 
 use crate::group::StoredReplica;
-use crate::map_file::read_map;
+use crate::map_file::{SavedMap, read_map};
 use crate::node::{CALL_TIMEOUT, Node};
 
 const OFFER_INTERVAL: Duration = Duration::from_millis(500);
@@ -51,10 +51,10 @@ async fn send_offers(map_service: &ServiceClient, create_offer: impl Fn(bool) ->
 }
 
 /// Returns the map on `disk` if it is in use, and otherwise an empty one.
-pub async fn load_saved_map(disk: Arc<dyn Disk>) -> ClusterMap {
+pub async fn load_saved_map(disk: Arc<dyn Disk>) -> SavedMap {
     let result = run_blocking(move || read_map(&*disk)).await;
     let result = result.inspect_err(|error| tracing::warn!(%error, "cannot read the saved map"));
-    result.ok().filter(ClusterMap::is_in_use).unwrap_or_default()
+    result.ok().filter(|saved| saved.map.is_in_use()).unwrap_or_default()
 }
 
 /// Offers `saved_map` after the service has refused `registration`. Returns whether the service has waited for a restore.

@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use epochfs_map::{ClusterMap, MapDelta};
 use epochfs_protocol::map::{RegisterServer, Registration, RegistrationRefusal, WatchMap};
-use epochfs_runtime::{get_random_u64, limit_spare_buffers, spawn_isolated, spawn_owned};
+use epochfs_runtime::{get_random_u64, limit_spare_buffers, record_coverage, spawn_isolated, spawn_owned};
 use epochfs_store::Store;
 use epochfs_transport::{NodeResources, ServerOptions, ServiceClient};
-use epochfs_types::{ClusterId, FeatureVersion, Incarnation, Revision};
+use epochfs_types::{ClusterId, FeatureVersion, Incarnation, Revision, ServerId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::group::{Groups, StoredReplica};
+use crate::map_file::SavedMap;
 use crate::map_follower::MapFollower;
 use crate::map_offer::{load_saved_map, offer_current_map, offer_saved_map};
 use crate::map_saver::MapSaver;
@@ -93,24 +94,27 @@ async fn run_server(
     observe_store(&store);
     let (mut record, has_stopped_cleanly) = ServerRecord::load(&store, endpoint.get_credentials().get_cluster_id())?;
     let map_service = ServiceClient::new(endpoint.clone(), options.map_addresses.clone());
-    let saved_map = load_saved_map(disks[0].clone()).await;
-    let (request, registration) = register_server(
-        &options,
-        &store,
-        &map_service,
-        record.incarnation,
-        has_stopped_cleanly,
-        mount_points,
-        saved_map,
-    )
-    .await?;
-    record.incarnation = registration.member.incarnation;
-    // A server that joins in mid-checkpoint sees no other sync without a queue.
-    let sync_start_time = Instant::now();
-    record.save(&store).await?;
-    let sync_latency = sync_start_time.elapsed();
-    *registered_store = Some(store.clone());
-    let map = load_map(&map_service, registration.revision).await?;
+    let saved = load_saved_map(disks[0].clone()).await;
+    let mut request =
+        create_registration(&options, &store, record.incarnation, has_stopped_cleanly, mount_points, &saved);
+    let (registration, map, sync_latency) = loop {
+        let registration = register_server(&mut request, &store, &map_service, &saved.map).await?;
+        record.incarnation = registration.member.incarnation;
+        // A server that joins in mid-checkpoint sees no other sync without a queue.
+        let sync_start_time = Instant::now();
+        record.save(&store).await?;
+        let sync_latency = sync_start_time.elapsed();
+        *registered_store = Some(store.clone());
+        let map = load_map(&map_service, registration.revision).await?;
+        if request.log_position == 0 || !lacks_durable_records(&store, &map, registration.member.server_id) {
+            break (registration, map, sync_latency);
+        }
+        // The disk is old by less than the map service could tell. No disk that it has seen is at this position.
+        record_coverage("storage: a former member finds that its disk is old");
+        (request.start_id, request.stored_incarnation) = (get_random_u64(), record.incarnation);
+        (request.log_position, request.has_stopped_cleanly) = (0, false);
+    };
+    drop(saved);
 
     let budget_bytes = options.get_budget_bytes();
     limit_spare_buffers(budget_bytes / 2);
@@ -165,17 +169,24 @@ async fn raise_store_format(node: Arc<Node>) {
     }
 }
 
-/// Returns the accepted request and its result. It waits while the map service waits for a restore.
-async fn register_server(
+/// Returns whether the map counts on `store` for records of a group that it has left, and that it does not have.
+fn lacks_durable_records(store: &Store<StoredReplica>, map: &MapDelta, server_id: ServerId) -> bool {
+    map.groups.iter().any(|(group, row)| {
+        let former = row.former_members.iter().find(|former| former.server_id == server_id);
+        former
+            .is_some_and(|former| store.lock_group(*group).get_metadata().0.lacks_durable_version(former.last_version))
+    })
+}
+
+fn create_registration(
     options: &Options,
     store: &Store<StoredReplica>,
-    map_service: &ServiceClient,
     stored_incarnation: Incarnation,
     has_stopped_cleanly: bool,
     mount_points: BTreeMap<String, String>,
-    saved_map: ClusterMap,
-) -> Result<(RegisterServer, Registration), Error> {
-    let mut request = RegisterServer {
+    saved: &SavedMap,
+) -> RegisterServer {
+    RegisterServer {
         store_id: store.get_store_id(),
         start_id: get_random_u64(),
         stored_incarnation,
@@ -187,18 +198,28 @@ async fn register_server(
         failure_domain: options.failure_domain.clone(),
         capacity_bytes: store.get_usage().capacity_bytes,
         mount_points,
-        saved_revision: saved_map.revision,
-    };
-    tracing::info!(map_addresses = ?options.map_addresses, "registering with the map service");
+        saved_revision: saved.map.revision,
+        is_copy: saved.is_copy,
+    }
+}
+
+/// Waits while the map service waits for a restore.
+async fn register_server(
+    request: &mut RegisterServer,
+    store: &Store<StoredReplica>,
+    map_service: &ServiceClient,
+    saved_map: &ClusterMap,
+) -> Result<Registration, Error> {
+    tracing::info!(map_addresses = ?map_service.get_addresses(), "registering with the map service");
     let mut is_refusal_final = false;
     loop {
-        match map_service.call_leader(&request, CALL_TIMEOUT).await? {
-            Ok(registration) => return Ok((request, registration)),
+        match map_service.call_leader(&*request, CALL_TIMEOUT).await? {
+            Ok(registration) => return Ok(registration),
             Err(RegistrationRefusal::WrongPredecessor(predecessor)) => request.predecessor = predecessor,
             Err(RegistrationRefusal::Invalid(reason)) if is_refusal_final => return Err(Error::Registration(reason)),
             // A restore can end between the refusal and the offer.
             Err(RegistrationRefusal::Invalid(_)) => {
-                is_refusal_final = !offer_saved_map(map_service, &request, store, &saved_map).await;
+                is_refusal_final = !offer_saved_map(map_service, request, store, saved_map).await;
             }
         }
     }

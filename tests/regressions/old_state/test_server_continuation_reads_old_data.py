@@ -2,7 +2,6 @@
 
 import signal
 
-import pytest
 from harness.cluster import (
     get_mount_point,
     list_names,
@@ -19,7 +18,6 @@ from harness.files import read_file, write_file
 from harness.processes import call_with_timeout, poll_until
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_server_continuation_reads_old_data():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
     paths = [f"{get_mount_point(index)}/file" for index in range(2)]

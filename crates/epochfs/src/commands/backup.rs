@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use epochfs_admin::{MissingDataReport, Service};
+use epochfs_protocol::admin::RestoreMap;
 use epochfs_protocol::metadata::{GetStatistics, ReleaseUnreferencedData};
 use serde_json::json;
 
@@ -36,8 +37,11 @@ pub enum RestoreCommand {
     EmptyNamespace,
     /// Rebuild an empty map service from a backup and the storage servers' map
     Map {
-        /// A file from `epochfs backup map`
-        file: PathBuf,
+        /// A file from `epochfs backup map`. Without one, only the storage servers' map is used
+        file: Option<PathBuf>,
+        /// Restore although too few servers answer. If the others have a newer map, the data saved under it is lost
+        #[arg(long)]
+        accept_stale_data: bool,
     },
     /// Let the storage servers delete, irreversibly, the contents of the files that a restore did not bring back
     ReleaseData,
@@ -79,10 +83,16 @@ impl RestoreCommand {
                 client.restore_empty_namespace().await?;
                 global.print_result(&json!({}), |_| format_restore_result(global, 1, &MissingDataReport::default()))
             }
-            Self::Map { file } => {
+            Self::Map { file, accept_stale_data } => {
                 client.create_empty_service(Service::Map).await?;
-                let epoch =
-                    client.restore_map(&file).await.with_context(|| format!("cannot restore {}", file.display()))?;
+                let backup = match &file {
+                    Some(file) => {
+                        client.read_map_backup(file).with_context(|| format!("cannot restore {}", file.display()))?
+                    }
+                    None => Vec::new(),
+                };
+                let request = RestoreMap { backup, accepts_stale_data: accept_stale_data };
+                let epoch = client.send_map_backup(&request).await.context("cannot restore the map")?;
                 global.print_result(&json!({ "epoch": epoch }), |_| {
                     format!("The map service continues at epoch {epoch}.")
                 })

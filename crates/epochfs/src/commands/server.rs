@@ -49,17 +49,20 @@ pub enum ServerCommand {
         #[arg(long, requires = "lost")]
         accept_data_loss: bool,
     },
-    /// Stop waiting for servers that did not return after a crash. This can lose saved writes
+    /// Stop waiting for servers that did not return after a crash
     ///
     /// A group whose three members have all crashed waits for each of them, because the other two may have returned
-    /// with old disks. This command continues from the members that are up. If their disks are old, writes that only
-    /// the named servers have are lost, and their ranges read as before: older data, or zeros where there was none. A
-    /// group in which no running member has a complete copy accepts no writes. The named servers are neither erased nor
-    /// declared lost, and rejoin when they start.
+    /// with old disks. This command continues from the members that are up. It skips a group in which all of those are
+    /// known to have old disks, or copies of their files. It cannot detect a block-level snapshot that is newer than
+    /// the server's last report to the map service. A group in which no running member has a complete copy accepts no
+    /// writes. The named servers are neither erased nor declared lost, and rejoin when they start.
     ContinueWithout {
         /// Names of the servers, as `epochfs status` prints them
         #[arg(required = true, value_delimiter = ',', value_name = "NAME")]
         names: Vec<String>,
+        /// Also continue from old disks and copies. Writes that they lack then read as older data or zeros
+        #[arg(long)]
+        accept_stale_data: bool,
     },
     /// Set the weight or the rack of servers
     #[command(group = clap::ArgGroup::new("attributes").required(true).multiple(true))]
@@ -133,10 +136,20 @@ impl ServerCommand {
                 }
                 result
             }
-            Self::ContinueWithout { names } => {
-                let request = ContinueWithoutServers { names };
+            Self::ContinueWithout { names, accept_stale_data } => {
+                let request = ContinueWithoutServers { names, accepts_stale_data: accept_stale_data };
                 let report = global.create_admin_client()?.call_service(Service::Map, &request).await??;
-                global.print_advice(&report, |report| format_continuation(report, &request.names.join(", ")))
+                let names = request.names.join(", ");
+                global.print_advice(&report, |report| format_continuation(report, &names, accept_stale_data))?;
+                anyhow::ensure!(
+                    report.old_disk_group_count == 0 || accept_stale_data,
+                    "in {} groups the other members have old disks or copies, which may lack saved writes. Start {names}. \
+                     If that is impossible, `epochfs locate --damaged` lists the files, and `epochfs server remove --lost \
+                     --accept-data-loss` with `epochfs discard-lost-data` makes their data fail with EIO. To read what \
+                     the old disks have instead, pass --accept-stale-data",
+                    report.old_disk_group_count
+                );
+                Ok(())
             }
             Self::Set { target, weight, rack } => {
                 target.apply_change(global, ServerChange::Configure { weight, failure_domain: rack }, &[]).await
@@ -171,21 +184,21 @@ async fn check_stop(global: &GlobalArguments, names: Vec<String>) -> Result<()> 
     Ok(verdict?)
 }
 
-fn format_continuation(report: &ContinuationReport, names: &str) -> String {
+fn format_continuation(report: &ContinuationReport, names: &str, accepts_stale_data: bool) -> String {
     let ContinuationReport { continued_group_count, old_disk_group_count, waiting_group_count } = *report;
     let mut text = match continued_group_count {
+        0 if old_disk_group_count > 0 => "No group continues.".to_owned(),
         0 => format!("Nothing to change: no group waits only for {names}."),
         count => format!(
-            "{count} groups continue without {names}, which can rejoin at any time.\nRisk: where the other members \
-             have old disks, saved writes that only {names} had are lost. Their ranges read as before: older data, \
-             or zeros where there was none.\nA group in which no running member has a complete copy accepts no writes; \
-             `epochfs status` reports it."
+            "{count} groups continue without {names}, which can rejoin at any time.\nA group in which no running \
+             member has a complete copy accepts no writes; `epochfs status` reports it."
         ),
     };
-    if old_disk_group_count > 0 {
+    if old_disk_group_count > 0 && accepts_stale_data {
         text += &format!(
-            "\nIn {old_disk_group_count} groups, those disks are known to be old. A group stays unavailable if they \
-             are older than its last change of members."
+            "\nIn {old_disk_group_count} groups, the other members have old disks or copies, so saved writes that only \
+             {names} had are lost. Their ranges read as older data or zeros. A group stays unavailable if the disks are \
+             older than its last change of members."
         );
     }
     if waiting_group_count > 0 {

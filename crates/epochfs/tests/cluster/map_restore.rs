@@ -53,3 +53,26 @@ fn restore_is_refused_when_three_servers_may_have_a_newer_map() {
         "3 servers do not answer",
     );
 }
+
+#[test]
+fn map_is_restored_without_a_backup_into_a_service_with_more_groups() {
+    let cluster = TestCluster::start_with_options(3, 1, &["--groups", "4"]);
+    fs::write(cluster.get_mount_point(0).join("file"), "saved").unwrap();
+    MEMBER_NAMES.iter().for_each(|name| cluster.destroy_node(name));
+    cluster.kill_node("storage-2");
+    for name in MEMBER_NAMES {
+        let path = cluster.get_directory().join(format!("{name}.toml"));
+        let text = fs::read_to_string(&path).unwrap();
+        assert_contains(&text, "group_count = 4");
+        fs::write(path, text.replace("group_count = 4", "group_count = 100")).unwrap();
+    }
+    cluster.run_local("start", &MEMBER_NAMES);
+    assert_contains(&cluster.run_refused(&["restore", "map"]), "1 servers do not answer (storage-2)");
+    cluster.run_command(&["restore", "map", "--accept-stale-data"]);
+
+    cluster.run_local("down", &[]);
+    let nodes = cluster.list_nodes();
+    cluster.run_local("start", &Vec::from_iter(nodes.iter().map(|node| node.name.as_str())));
+    assert_eq!(cluster.get_status()["groups"]["total"], 4);
+    assert_eq!(fs::read_to_string(cluster.get_mount_point(0).join("file")).unwrap(), "saved");
+}

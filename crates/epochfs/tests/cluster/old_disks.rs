@@ -97,7 +97,9 @@ fn copies_are_equal_after_a_continuation_from_old_disks_and_the_return_of_the_th
     let [old_data, _] = restart_two_servers_on_old_disks(&cluster);
     cluster.run_command(&["server", "add", "storage-3"]);
     let arguments = wait_for_continuation_command(&cluster);
-    let arguments = Vec::from_iter(arguments.iter().map(String::as_str));
+    let mut arguments = Vec::from_iter(arguments.iter().map(String::as_str));
+    assert_contains(&cluster.run_refused(&arguments), "may lack saved writes");
+    arguments.push("--accept-stale-data");
     assert_contains(&cluster.run_command(&arguments), "saved writes");
     assert_contains(&cluster.run_command(&arguments), "Nothing to change");
     check_file(&cluster, &old_data);
@@ -109,6 +111,23 @@ fn copies_are_equal_after_a_continuation_from_old_disks_and_the_return_of_the_th
 
 fn wait_for_proposals(cluster: &TestCluster) {
     wait_until("no group is changing its members", || cluster.get_status()["groups"]["changing"] == 0);
+}
+
+#[test]
+fn data_that_two_old_disks_may_lack_is_listed_and_fails_after_the_loss_of_the_third_member() {
+    let cluster = start_three_servers(&[]);
+    cluster.run_local("add-server", &[]);
+    cluster.run_command(&["server", "drain", "storage-3", "--wait"]);
+    restart_two_servers_on_old_disks(&cluster);
+    cluster.run_command(&["server", "add", "storage-3"]);
+    wait_for_continuation_command(&cluster);
+    cluster.run_refused(&["server", "remove", "--lost", "storage-2"]);
+    cluster.run_command(&["server", "remove", "--lost", "--accept-data-loss", "storage-2"]);
+    cluster.run_command(&["discard-lost-data"]);
+    cluster.run_command(&["migration", "wait"]);
+    assert_contains(&cluster.run_command(&["locate", "--damaged"]), "/file");
+    let error = fs::read(cluster.get_mount_point(1).join("file")).map(|data| data.len()).unwrap_err();
+    assert_eq!(error.raw_os_error(), Some(libc::EIO));
 }
 
 /// Overwrites a file of which only `storage-2` is a complete member, kills all servers, and gives the other two members
@@ -153,7 +172,7 @@ fn continue_from_incomplete_members() -> (TestCluster, [Vec<u8>; 2]) {
     cluster.run_local("start", &["storage-3", "storage-4"]);
     wait_for_continuation_command(&cluster);
     cluster.run_command(&["server", "add", "storage-5"]);
-    cluster.run_command(&["server", "continue-without", "storage-2"]);
+    cluster.run_command(&["server", "continue-without", "storage-2", "--accept-stale-data"]);
     wait_for_proposals(&cluster);
     (cluster, data)
 }

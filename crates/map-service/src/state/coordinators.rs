@@ -9,7 +9,7 @@ use epochfs_map::{Member, Proposal, ServerState};
 use epochfs_protocol::admin::{AdminRefusal, ContinuationReport, ContinueWithoutServers};
 use epochfs_protocol::map::ReportCorruptTail;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::ServerId;
+use epochfs_types::{REPLICA_COUNT, ServerId};
 use smallvec::{SmallVec, smallvec};
 
 use super::{Change, Liveness, MapState, has_unrepaired_extents};
@@ -79,17 +79,26 @@ impl MapState {
         if members.iter().any(|member| self.is_missing(*member)) && !has_whole_log(&present_members) {
             return None;
         }
-        if !present_members.is_empty() {
+        let has_current_log = !self.list_current_disks(&present_members).is_empty();
+        has_current_log.then(|| {
             record_coverage("map: restarted members compare their logs");
-            return Some(self.list_live_members(&present_members));
-        }
+            self.list_live_members(&present_members)
+        })
+    }
 
-        // An old disk coordinates only after the operator has declared both other members lost.
-        let is_lost = |member: &Member| self.map.servers[&member.server_id].state == ServerState::Lost;
-        let [last_member] = Vec::from_iter(members.iter().copied().filter(|member| !is_lost(member)))[..] else {
-            return None;
+    /// Returns those of `members` that count as having all that they stored.
+    ///
+    /// A copy of a crashed server's files can have any age. One of three copies is current within the failure model.
+    pub(super) fn list_current_disks(&self, members: &[Member]) -> Vec<Member> {
+        let mut members = Vec::from_iter(members.iter().copied().filter(|member| self.has_trusted_disk(*member)));
+        let is_copy = |member: &Member| {
+            self.map.servers[&member.server_id].copied_disk_incarnation > member.incarnation
+                && !self.has_stopped_cleanly(*member)
         };
-        self.get_live_member(last_member.server_id).map(|member| smallvec![member])
+        if members.len() < REPLICA_COUNT || !members.iter().all(is_copy) {
+            members.retain(|member| !is_copy(member));
+        }
+        members
     }
 
     /// Returns the candidates of the group's proposal if all of them still run. They are sealed, so they stay eligible.
@@ -102,10 +111,15 @@ impl MapState {
     /// whether that one has every saved write.
     pub(crate) fn list_awaited_servers(&self, group_index: usize) -> Vec<ServerId> {
         let Some(configuration) = &self.map.groups[group_index].configuration else { return Vec::new() };
-        let is_waiting = configuration.members.iter().any(|member| self.is_up(*member))
-            && self.select_coordinator_candidates(group_index).is_none();
+        let is_waiting = self.is_waiting(group_index);
         let members = configuration.members.iter().filter(|member| is_waiting && self.is_missing(**member));
         members.map(|member| member.server_id).collect()
+    }
+
+    /// Returns whether the group has no eligible coordinator, although a member is up.
+    fn is_waiting(&self, group_index: usize) -> bool {
+        let mut members = self.map.groups[group_index].configuration.iter().flat_map(|active| active.members);
+        members.any(|member| self.is_up(member)) && self.select_coordinator_candidates(group_index).is_none()
     }
 
     /// Returns the missing members whose logs the group's proposal omits because of `continue-without`.
@@ -127,10 +141,10 @@ impl MapState {
         }
     }
 
-    /// Returns whether every member of the group that is up is known to have an old disk.
+    /// Returns whether every member of the group that is up has an old disk, or a copy of unknown age.
     pub(crate) fn has_only_old_disks(&self, group_index: usize) -> bool {
-        let mut members = self.map.groups[group_index].configuration.iter().flat_map(|active| active.members);
-        !members.any(|member| self.is_up(member) && self.has_trusted_disk(member))
+        let members = self.map.groups[group_index].configuration.iter().flat_map(|active| active.members);
+        self.list_current_disks(&Vec::from_iter(members.filter(|member| self.is_up(*member)))).is_empty()
     }
 
     /// Makes the members that are up the candidates of each group that waits only for the servers in `request`.
@@ -147,14 +161,19 @@ impl MapState {
         let mut report = ContinuationReport::default();
         for index in 0..self.map.groups.len() {
             let awaited_ids = self.list_awaited_servers(index);
-            let active = self.map.groups[index].configuration.as_ref().filter(|_| !awaited_ids.is_empty());
+            let active = self.map.groups[index].configuration.as_ref().filter(|_| self.is_waiting(index));
             let Some(active) = active else { continue };
             if !awaited_ids.iter().all(|server_id| server_ids.contains(server_id)) {
                 report.waiting_group_count += 1;
                 continue;
             }
+            if self.has_only_old_disks(index) {
+                report.old_disk_group_count += 1;
+                if !request.accepts_stale_data {
+                    continue;
+                }
+            }
             report.continued_group_count += 1;
-            report.old_disk_group_count += u32::from(self.has_only_old_disks(index));
             let coordinator_candidates = self.list_live_members(&active.members);
             self.group_records[index].has_incomplete_continuation = false;
             let group = &mut self.map.groups[index];

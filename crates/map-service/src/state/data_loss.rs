@@ -50,7 +50,7 @@ impl MapState {
         let groups = self.list_groups_with_lost_data();
         for index in groups.iter().map(|group| group.to_usize()) {
             let active = self.map.groups[index].configuration.clone()?;
-            let has_member = active.members.iter().any(|member| self.has_trusted_disk(*member));
+            let has_member = !self.list_current_disks(&active.members).is_empty();
             let (group, record) = (&mut self.map.groups[index], &mut self.group_records[index]);
             let last_version = if has_member {
                 record_coverage("map: a group continues without its older data");

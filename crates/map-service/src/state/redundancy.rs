@@ -84,7 +84,7 @@ impl MapState {
     pub(crate) fn list_holder_sets(&self, group: GroupIndex) -> Vec<BTreeSet<ServerId>> {
         let Some(active) = &self.map.groups[group.to_usize()].configuration else { return Vec::new() };
         let mut sets = self.expand_history(group.to_usize(), active).holder_sets;
-        sets.push(self.list_trusted_members(active));
+        sets.push(self.list_current_disks(&active.members).into_iter().map(|member| member.server_id).collect());
         sets
     }
 

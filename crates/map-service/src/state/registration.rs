@@ -103,6 +103,7 @@ impl MapState {
             down_since: None,
             exclusion: None,
             old_disk_incarnation: Incarnation(0),
+            copied_disk_incarnation: Incarnation(0),
         };
         let configured_failure_domain =
             same_name_id.and_then(|id| self.server_records[&id].configured_failure_domain.clone());
@@ -128,6 +129,9 @@ impl MapState {
             record.old_disk_incarnation = server.incarnation;
         }
         server.old_disk_incarnation = record.old_disk_incarnation;
+        if request.is_copy {
+            server.copied_disk_incarnation = server.incarnation;
+        }
         if record.configured_failure_domain.as_deref() == Some(UNKNOWN_FAILURE_DOMAIN) {
             record.configured_failure_domain.clone_from(&request.failure_domain);
         }

@@ -3,15 +3,16 @@
 //! The group table of an old backup is never used: servers would discard what they have stored since. It comes from
 //! the storage servers. The backup adds what only the map service knew, as far as that cannot have changed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochfs_map::{ClusterMap, Exclusion, Group, RESTORE_MARGIN, Server, ServerState};
 use epochfs_protocol::admin::AdminRefusal;
 use epochfs_protocol::map_offer::OfferMap;
-use epochfs_types::{Epoch, Revision, ServerId};
+use epochfs_types::{Epoch, REPLICA_COUNT, Revision, ServerId};
 
 use super::registration::UNKNOWN_FAILURE_DOMAIN;
 use super::{Change, CopyHistory, GroupRecord, Liveness, MapState, ServerRecord, Totals};
+use crate::text::join_names;
 
 #[derive(Clone, Debug)]
 pub struct Restoration {
@@ -52,6 +53,33 @@ impl Restoration {
         }
         let MapState { next_server_id, retired_totals, .. } = backup;
         Self { map, backup_revision: backup.map.revision, server_records, next_server_id, retired_totals }
+    }
+
+    /// Checks that no data can depend on a newer map, given the servers that have shown that they have none.
+    ///
+    /// A write needs three members, so two silent servers have stored none by themselves. They may have done so with
+    /// servers that were added later, if the others had failed. At most two fail at once, so three must have answered.
+    pub fn check_witnesses(&self, has_answered: impl Fn(ServerId, &Server) -> bool) -> Result<(), AdminRefusal> {
+        let configurations = self.map.groups.iter().flat_map(|group| &group.configuration);
+        let member_ids =
+            BTreeSet::from_iter(configurations.flat_map(|active| active.members).map(|member| member.server_id));
+        // A server that is down and in no group counts like one that has yet to be added.
+        let servers = self.map.servers.iter().filter(|(server_id, server)| {
+            server.is_in_service() && (server.down_since.is_none() || member_ids.contains(server_id))
+        });
+        let (witnesses, silent_servers): (Vec<_>, Vec<_>) =
+            servers.partition(|(id, server)| has_answered(**id, server));
+        if silent_servers.is_empty() || (silent_servers.len() < REPLICA_COUNT && witnesses.len() >= REPLICA_COUNT) {
+            return Ok(());
+        }
+        Err(AdminRefusal(format!(
+            "{} servers do not answer ({}), or have old disks, and may have data under a newer map than revision {}. \
+             Start all but two storage servers, and at least three, with their current disks. If their disks are gone, \
+             run `epochfs restore map` with --accept-stale-data.",
+            silent_servers.len(),
+            join_names(&Vec::from_iter(silent_servers.iter().map(|(_, server)| &server.name))),
+            self.map.revision
+        )))
     }
 
     /// Returns whether the sender of `offer` cannot have stored data under a newer map than this one.

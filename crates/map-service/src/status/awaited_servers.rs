@@ -22,11 +22,12 @@ pub fn diagnose_awaited_servers(state: &MapState) -> Option<Diagnosis> {
     }
     let server_names = Vec::from_iter(names.into_iter().cloned());
     let arguments = join_arguments(&server_names);
-    let risk = match old_disk_group_count {
-        0 => "If the other members have old disks, saved writes are then lost".to_owned(),
-        count => {
-            format!("In {count} groups the other members are known to have old disks, so expect to lose saved writes")
-        }
+    let old_disk_advice = match old_disk_group_count {
+        0 => String::new(),
+        count => format!(
+            " It skips {count} groups whose other members are known to have old disks, or copies. If the missing disks \
+             are gone, the section on lost servers in docs/recovery.md applies to those."
+        ),
     };
     let names = join_names(&server_names);
     Some(Diagnosis {
@@ -35,8 +36,7 @@ pub fn diagnose_awaited_servers(state: &MapState) -> Option<Diagnosis> {
             "{group_count} groups wait for {names}: their other members have restarted, and may lack saved writes."
         ),
         remedy: format!(
-            "Start {names}. If that is not possible, run `epochfs server continue-without {arguments}`. {risk}. \
-             Their ranges read as before those writes: older data, or zeros where there was none."
+            "Start {names}. If that is not possible, run `epochfs server continue-without {arguments}`.{old_disk_advice}"
         ),
         server_names,
     })

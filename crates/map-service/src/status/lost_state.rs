@@ -6,7 +6,9 @@ use crate::state::MapState;
 
 pub fn diagnose_lost_state(state: &MapState) -> Diagnosis {
     let remedy = match state.map.is_in_use() {
-        true => "It takes over their map as soon as all but two storage servers run. Start those that are down.",
+        true => {
+            "It takes over their map as soon as all but two storage servers run, and at least three. Start those that are down."
+        }
         false => "Run `epochfs restore map FILE`. Keep the storage servers' directories.",
     };
     Diagnosis {

@@ -116,7 +116,8 @@ pub(super) async fn one_missing_after_a_power_loss(injector: Arc<Injector>) {
     let name = missing_node.machine.name.to_string();
     let (diagnoses, command) = (cluster.fetch_status().await.diagnoses, format!("server continue-without {name}"));
     assert!(diagnoses.iter().any(|diagnosis| diagnosis.remedy.contains(&command)), "no {command:?} in {diagnoses:?}");
-    let report = cluster.call_map_service(&ContinueWithoutServers { names: vec![name] }).await;
+    let report =
+        cluster.call_map_service(&ContinueWithoutServers { names: vec![name], accepts_stale_data: false }).await;
     assert_eq!(report.expect("the server exists").waiting_group_count, 0);
     check_idle_file(cluster).await;
     save_idle_file(cluster).await;

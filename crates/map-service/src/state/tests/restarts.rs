@@ -1,7 +1,7 @@
 //! Restarts of all members of a group, after which some are missing or have old or empty disks.
 
 use epochfs_map::ServerState;
-use epochfs_protocol::admin::{ContinuationReport, ContinueWithoutServers, Health};
+use epochfs_protocol::admin::{ContinuationReport, ContinueWithoutServers, Health, ServerChange};
 use epochfs_protocol::map::{RegisterServer, ReportCorruptTail};
 use epochfs_types::{GroupIndex, Incarnation};
 
@@ -28,7 +28,17 @@ impl Cluster {
     }
 
     fn continue_without(&mut self, indexes: &[u32]) -> ContinuationReport {
-        let request = ContinueWithoutServers { names: indexes.iter().copied().map(get_name).collect() };
+        self.request_continuation(indexes, false)
+    }
+
+    fn start_server_on_copy(&mut self, index: u32) {
+        let request = self.create_registration(index);
+        self.register(RegisterServer { is_copy: true, ..request }).unwrap();
+    }
+
+    fn request_continuation(&mut self, indexes: &[u32], accepts_stale_data: bool) -> ContinuationReport {
+        let request =
+            ContinueWithoutServers { names: indexes.iter().copied().map(get_name).collect(), accepts_stale_data };
         let Outcome::Continued(result) = self.apply(Operation::ContinueWithoutServers(request)) else {
             panic!("wrong outcome")
         };
@@ -132,6 +142,34 @@ fn known_old_disks_are_reported_before_and_after_a_continuation() {
     cluster.start_server_on_old_disk(second);
     assert!(cluster.find_continuation_remedy().unwrap().contains("known to have old disks"));
     assert_eq!(cluster.continue_without(&[third]).old_disk_group_count, 1);
+}
+
+#[test]
+fn old_disks_and_copies_coordinate_only_if_the_operator_accepts_stale_data() {
+    for start_server in [Cluster::start_server_on_old_disk, Cluster::start_server_on_copy] {
+        let (mut cluster, [first, second, third]) = create_stopped_cluster();
+        start_server(&mut cluster, first);
+        start_server(&mut cluster, second);
+        assert_eq!((cluster.continue_without(&[third]).continued_group_count, cluster.list_candidate_ids()), (0, None));
+        assert!(cluster.change_server(third, ServerChange::RemoveLost).is_err());
+        cluster.change_server(third, ServerChange::RemoveLastCopies).unwrap();
+        assert_eq!(
+            (cluster.list_candidate_ids(), cluster.state.list_groups_with_lost_data()),
+            (None, vec![GroupIndex(0)])
+        );
+        assert_eq!(cluster.request_continuation(&[third], true).continued_group_count, 1);
+        assert_eq!(cluster.list_candidate_ids(), Some(vec![first, second]));
+    }
+}
+
+#[test]
+fn three_copies_compare_their_logs() {
+    let (mut cluster, members) = create_stopped_cluster();
+    members.into_iter().for_each(|index| cluster.start_server_on_copy(index));
+    assert_eq!(
+        (cluster.list_candidate_ids(), cluster.state.list_groups_with_lost_data()),
+        (Some(members.into()), vec![])
+    );
 }
 
 #[test]
