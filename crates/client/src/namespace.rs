@@ -145,8 +145,12 @@ impl Client {
         node: NewNode,
         permissions: Permissions,
     ) -> Result<Attributes, Error> {
-        if matches!(&node, NewNode::SymbolicLink(target) if target.len() > MAX_LINK_TARGET_BYTES) {
-            return Err(MetadataError::NameTooLong.into());
+        if let NewNode::SymbolicLink(target) = &node {
+            if target.len() > MAX_LINK_TARGET_BYTES {
+                return Err(MetadataError::NameTooLong.into());
+            } else if target.contains(&0) {
+                return Err(Error::InvalidArgument(format!("the link target {} contains NUL", target.escape_ascii())));
+            }
         }
         self.mutate_attributes(Operation::Create { entry: build_entry(parent_id, name)?, node, permissions }).await
     }
@@ -265,6 +269,11 @@ impl Client {
     ) -> Result<(), Error> {
         if value.len() > MAX_EXTENDED_ATTRIBUTE_BYTES {
             return Err(MetadataError::ValueTooLarge.into());
+        }
+        // `listxattr` terminates each name with NUL.
+        if name.is_empty() || name.contains(&0) {
+            let message = format!("the attribute name \"{}\" is empty or contains NUL", name.escape_ascii());
+            return Err(Error::InvalidArgument(message));
         }
         let name = check_name(name)?;
         self.mutate(Operation::SetExtendedAttribute { inode_id, name, value, must_exist }).await

@@ -19,22 +19,44 @@ fn split_path(path: &[u8]) -> Result<Vec<Name>, Error> {
     Ok(path.split(|byte| *byte == b'/').filter(|name| !name.is_empty()).map(<[u8]>::to_vec).collect())
 }
 
+/// Like [`split_path`], for a path whose last name is followed. A trailing slash then requires a directory.
+fn split_followed_path(path: &[u8]) -> Result<Vec<Name>, Error> {
+    let mut names = split_path(path)?;
+    names.extend(path.ends_with(b"/").then(|| b".".to_vec()));
+    Ok(names)
+}
+
 impl Client {
     /// Returns the attributes of `path`, following symbolic links.
     pub async fn resolve_path(&self, path: &str) -> Result<Attributes, Error> {
-        self.resolve_names(split_path(path.as_bytes())?).await
+        self.resolve_names(InodeId::ROOT, split_followed_path(path.as_bytes())?).await
     }
 
     /// Opens the regular file at `path`. A new file gets the mode 0644.
     pub async fn open_path(&self, path: &str, options: OpenOptions) -> Result<File, Error> {
-        let (parent_id, name) = self.resolve_parent(path).await?;
-        match self.create_file(parent_id, &name, self.build_permissions(FILE_MODE), options).await {
-            // The entry may be a symbolic link.
-            Err(Error::Metadata(MetadataError::NotRegularFile)) => {
-                self.open_inode(self.resolve_path(path).await?.inode_id, options).await
+        let (mut start_id, mut path) = (InodeId::ROOT, path.as_bytes().to_vec());
+        for _ in 0..=MAX_SYMBOLIC_LINK_COUNT {
+            let (parent_id, name) = self.resolve_parent(start_id, &path).await?;
+            if path.ends_with(b"/") {
+                if !options.create {
+                    self.resolve_names(parent_id, vec![name, b".".to_vec()]).await?;
+                }
+                return Err(MetadataError::IsDirectory.into());
             }
-            result => Ok(result?.0),
+            match self.create_file(parent_id, &name, self.build_permissions(FILE_MODE), options).await {
+                Err(Error::Metadata(MetadataError::NotRegularFile)) => {}
+                result => return Ok(result?.0),
+            }
+            let entry = self.lookup(parent_id, &name).await?;
+            match entry.file_type {
+                FileType::SymbolicLink => (start_id, path) = (parent_id, self.read_link(entry.inode_id).await?),
+                _ => return self.open_inode(entry.inode_id, options).await,
+            }
+            if path.starts_with(b"/") {
+                start_id = InodeId::ROOT;
+            }
         }
+        Err(Error::TooManySymbolicLinks)
     }
 
     /// Creates the directory `path` and its missing ancestors with the mode 0755, and returns its attributes.
@@ -43,7 +65,7 @@ impl Client {
         let mut directory = self.get_attributes(InodeId::ROOT).await?;
         for (index, name) in names.iter().enumerate() {
             let permissions = self.build_permissions(DIRECTORY_MODE);
-            directory = match self.resolve_names(names[..=index].to_vec()).await {
+            directory = match self.resolve_names(InodeId::ROOT, names[..=index].to_vec()).await {
                 Err(Error::Metadata(MetadataError::NotFound)) => {
                     match self.create_node(directory.inode_id, name, NewNode::Directory, permissions).await {
                         Err(Error::Metadata(MetadataError::AlreadyExists)) => {
@@ -60,7 +82,10 @@ impl Client {
 
     /// Removes the file, symbolic link or empty directory at `path`.
     pub async fn remove_path(&self, path: &str) -> Result<(), Error> {
-        let (parent_id, name) = self.resolve_parent(path).await?;
+        let (parent_id, name) = self.resolve_parent(InodeId::ROOT, path.as_bytes()).await?;
+        if path.ends_with('/') {
+            return self.remove_directory(parent_id, &name).await;
+        }
         match self.unlink(parent_id, &name).await {
             Err(Error::Metadata(MetadataError::IsDirectory)) => self.remove_directory(parent_id, &name).await,
             result => result,
@@ -69,8 +94,13 @@ impl Client {
 
     /// Renames `path` to `new_path` atomically, and replaces what is there.
     pub async fn rename_path(&self, path: &str, new_path: &str) -> Result<(), Error> {
-        let (parent_id, name) = self.resolve_parent(path).await?;
-        let (new_parent_id, new_name) = self.resolve_parent(new_path).await?;
+        let (parent_id, name) = self.resolve_parent(InodeId::ROOT, path.as_bytes()).await?;
+        let (new_parent_id, new_name) = self.resolve_parent(InodeId::ROOT, new_path.as_bytes()).await?;
+        if (path.ends_with('/') || new_path.ends_with('/'))
+            && self.lookup(parent_id, &name).await?.file_type != FileType::Directory
+        {
+            return Err(MetadataError::NotDirectory.into());
+        }
         self.rename(parent_id, &name, new_parent_id, &new_name, RenameMode::Replace).await
     }
 
@@ -95,17 +125,17 @@ impl Client {
     }
 
     /// Returns the directory that contains `path`, and the last name of `path`.
-    async fn resolve_parent(&self, path: &str) -> Result<(InodeId, Name), Error> {
-        let mut names = split_path(path.as_bytes())?;
+    async fn resolve_parent(&self, start_id: InodeId, path: &[u8]) -> Result<(InodeId, Name), Error> {
+        let mut names = split_path(path)?;
         let name = names.pop().ok_or(MetadataError::IsDirectory)?;
-        let parent_id = if names.is_empty() { InodeId::ROOT } else { self.resolve_names(names).await?.inode_id };
+        let parent_id = if names.is_empty() { start_id } else { self.resolve_names(start_id, names).await?.inode_id };
         Ok((parent_id, name))
     }
 
-    async fn resolve_names(&self, names: Vec<Name>) -> Result<Attributes, Error> {
+    async fn resolve_names(&self, start_id: InodeId, names: Vec<Name>) -> Result<Attributes, Error> {
         let session = self.get_session().await?.session;
         let _request_guard = session.begin_request();
-        let mut request = ResolvePath { session_id: Some(session.id), start_id: InodeId::ROOT, names };
+        let mut request = ResolvePath { session_id: Some(session.id), start_id, names };
         for _ in 0..=MAX_SYMBOLIC_LINK_COUNT {
             let resolved = session.call_metadata(&request).await?;
             if resolved.attributes.file_type != FileType::SymbolicLink {
@@ -114,7 +144,7 @@ impl Client {
             let target = self.read_link(resolved.attributes.inode_id).await?;
             request.start_id = if target.starts_with(b"/") { InodeId::ROOT } else { resolved.parent_id };
             let resolved_count = request.names.len().min(resolved.resolved_count as usize);
-            request.names.splice(..resolved_count, split_path(&target)?);
+            request.names.splice(..resolved_count, split_followed_path(&target)?);
         }
         Err(Error::TooManySymbolicLinks)
     }

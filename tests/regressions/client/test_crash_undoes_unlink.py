@@ -2,14 +2,12 @@
 
 import os
 
-import pytest
 from harness.cluster import get_mount_point, get_pid, list_names, start_cluster
 from harness.environment import IS_CONTROL, SetupError
 from harness.files import write_file
 from harness.processes import Worker, call_with_timeout
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_crash_undoes_unlink():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
     paths = [f"{get_mount_point(index)}/file" for index in range(2)]

@@ -10,7 +10,6 @@ import subprocess
 import sys
 import time
 
-import pytest
 from harness.cluster import get_mount_point, start_cluster
 from harness.environment import IS_CONTROL, STATE_DIRECTORY, SetupError
 
@@ -69,7 +68,6 @@ def run_scenario(paths):
     return results
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_lock_cycle_never_detected():
     start_cluster("--servers", 3, "--mounts", 3, "--groups", 64, "--capacity", "1GiB")
     local_results = run_scenario([f"{STATE_DIRECTORY}/local"] * 3)

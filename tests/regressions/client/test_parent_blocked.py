@@ -38,7 +38,6 @@ def save_file(path):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_parent_blocked():
     start_cluster("--servers", 6, "--mounts", 3)
     remover, observer, other = (get_mount_point(index) for index in range(3))

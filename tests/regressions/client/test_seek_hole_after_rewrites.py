@@ -5,12 +5,10 @@ A 64 MiB file has data only in its first stripe, which is written 17 times. With
 
 import os
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_seek_hole_after_rewrites():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     descriptor = os.open(get_mount_path(0, "file"), os.O_RDWR | os.O_CREAT)

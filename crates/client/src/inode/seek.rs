@@ -35,8 +35,8 @@ fn get_data_end(layout: Layout, piece: &Range<u64>, stored_end_offset: u64) -> u
 impl Inode {
     pub async fn seek_data(self: &Arc<Self>, offset: u64) -> Result<Option<u64>, Error> {
         let attributes = self.refresh_attributes().await?;
-        if offset >= attributes.size || attributes.allocated_bytes >= attributes.size {
-            return Ok((offset < attributes.size).then_some(offset));
+        if offset >= attributes.size {
+            return Ok(None);
         }
         let found = self.search_pieces(offset..attributes.size, |piece, data_end| data_end > piece.start).await?;
         Ok(found.map(|data_range| data_range.start))
@@ -44,8 +44,8 @@ impl Inode {
 
     pub async fn seek_hole(self: &Arc<Self>, offset: u64) -> Result<Option<u64>, Error> {
         let attributes = self.refresh_attributes().await?;
-        if offset >= attributes.size || attributes.allocated_bytes >= attributes.size {
-            return Ok((offset < attributes.size).then_some(attributes.size));
+        if offset >= attributes.size {
+            return Ok(None);
         }
         let end_offset = attributes.size.min(offset + get_search_interval(self.get_layout()));
         let found = self.search_pieces(offset..end_offset, |piece, data_end| data_end < piece.end).await?;

@@ -46,3 +46,21 @@ fn cancelled_request_leaves_no_lock() {
         assert_eq!(files[0].test_lock(EXCLUSIVE).await, Ok(None));
     });
 }
+
+#[test]
+fn cycle_through_a_lock_with_several_holders_is_a_deadlock() {
+    run_with_cluster(async |cluster| {
+        let files = open_on_new_clients(cluster, 3).await;
+        for file in &files {
+            file.set_lock(Lock { mode: LockMode::Shared, ..EXCLUSIVE }, false).await.unwrap();
+        }
+        for indexes in [[0, 1], [1, 2], [2, 0]] {
+            let upgrades = indexes.map(|index| Box::pin(files[index].set_lock(EXCLUSIVE, true)));
+            assert_eq!(futures::future::select_all(upgrades).await.0.unwrap_err().get_errno(), libc::EDEADLK);
+            for file in &files {
+                // It waits until the other upgrade is cancelled.
+                file.set_lock(Lock { mode: LockMode::Shared, ..EXCLUSIVE }, false).await.unwrap();
+            }
+        }
+    });
+}

@@ -52,3 +52,63 @@ fn truncating_open_discards_the_writes_of_another_descriptor() {
         assert_eq!(read_all(&file).await, b"\0\0\0\0new");
     });
 }
+
+#[test]
+fn trailing_slash_requires_a_directory() {
+    run_with_cluster(async |cluster| {
+        let client = cluster.connect_client().await;
+        for name in ["source", "target"] {
+            client.open_path(name, OpenOptions::CREATE).await.unwrap();
+        }
+        let results = [
+            client.rename_path("source", "target/").await,
+            client.rename_path("source/", "new").await,
+            client.remove_path("target/").await,
+            client.resolve_path("target/").await.map(drop),
+            client.open_path("target/", OpenOptions::READ).await.map(drop),
+        ];
+        assert_eq!(results.map(|result| result.map_err(|error| error.get_errno())), [Err(libc::ENOTDIR); 5]);
+        assert_eq!(client.open_path("new/", OpenOptions::CREATE).await.unwrap_err().get_errno(), libc::EISDIR);
+        client.create_directories("directory/").await.unwrap();
+        client.rename_path("directory/", "new/").await.unwrap();
+        assert_eq!(client.list_path("new/").await, Ok(Vec::new()));
+        assert_eq!(client.remove_path("new/").await, Ok(()));
+    });
+}
+
+#[test]
+fn create_follows_a_link_to_a_missing_file() {
+    run_with_cluster(async |cluster| {
+        let client = cluster.connect_client().await;
+        let directory_id = client.create_directories("directory").await.unwrap().inode_id;
+        let permissions = Permissions { mode: 0o777, user_id: 0, group_id: 0 };
+        for (name, target) in [("first", "/directory/second"), ("second", "../file"), ("loop", "loop")] {
+            let node = NewNode::SymbolicLink(target.into());
+            client.create_node(directory_id, name.as_bytes(), node, permissions).await.unwrap();
+        }
+        let get_errno = async |path, options| client.open_path(path, options).await.unwrap_err().get_errno();
+        assert_eq!(get_errno("directory/first", OpenOptions::READ).await, libc::ENOENT);
+        assert_eq!(
+            get_errno("directory/first", OpenOptions { exclusive: true, ..OpenOptions::CREATE }).await,
+            libc::EEXIST
+        );
+        assert_eq!(get_errno("directory/loop", OpenOptions::CREATE).await, libc::ELOOP);
+        let file = client.open_path("directory/first", OpenOptions::CREATE).await.unwrap();
+        assert_eq!(client.resolve_path("file").await.unwrap().inode_id, file.get_inode());
+    });
+}
+
+#[test]
+fn link_targets_and_attribute_names_that_a_mount_cannot_show_are_refused() {
+    run_with_cluster(async |cluster| {
+        let client = cluster.connect_client().await;
+        let directory = client.create_directories("directory").await.unwrap();
+        let node = NewNode::SymbolicLink("a\0b".into());
+        let results = [
+            client.create_node(directory.inode_id, b"link", node, directory.get_permissions()).await.map(drop),
+            client.set_xattr(directory.inode_id, b"", Vec::new(), None).await,
+            client.set_xattr(directory.inode_id, b"user.a\0b", Vec::new(), None).await,
+        ];
+        assert_eq!(results.map(|result| result.map_err(|error| error.get_errno())), [Err(libc::EINVAL); 3]);
+    });
+}

@@ -1,9 +1,11 @@
 //! Advisory locks and their queues.
 
+use std::collections::BTreeSet;
+
 use epochfs_protocol::metadata::{
     HeldLock, InodeId, Lock, LockKind, LockMode, LockStatus, MetadataError, NO_PROCESS_ID,
 };
-use epochfs_types::{RequestId, SessionId};
+use epochfs_types::{FeatureVersion, RequestId, SessionId};
 
 use super::keys::RowKind;
 use super::mutation::Caller;
@@ -151,6 +153,10 @@ impl State {
 
     /// Returns whether the owner that blocks `request` waits, directly or indirectly, for the owner of `request`.
     fn would_deadlock(&self, inode_id: InodeId, request: &HeldLock) -> bool {
+        if self.get_feature_version() >= FeatureVersion::V3 {
+            return self.would_close_cycle(inode_id, request);
+        }
+        // The members of earlier versions follow only the first conflicting lock of each request.
         let find_next_blocker = |blocker: &HeldLock| {
             self.files_with_queued_locks.iter().find_map(|inode_id| {
                 let queued_locks = &self.get_holder(*inode_id, blocker.session_id).ok()?.queued_locks;
@@ -161,6 +167,31 @@ impl State {
         };
         let blockers = std::iter::successors(self.find_conflicting_lock(inode_id, request), find_next_blocker);
         blockers.take(MAX_DEADLOCK_CHAIN_LENGTH).any(|blocker| has_same_owner(&blocker, request))
+    }
+
+    /// Like [`Self::would_deadlock`], through every conflicting lock and every queued request of its owner.
+    fn would_close_cycle(&self, inode_id: InodeId, request: &HeldLock) -> bool {
+        let get_owner = |held: &HeldLock| (held.session_id, held.lock.owner);
+        let (mut requests, mut visited_owners) = (vec![(inode_id, *request)], BTreeSet::new());
+        for _ in 0..MAX_DEADLOCK_CHAIN_LENGTH {
+            let blockers = requests.iter().flat_map(|(inode_id, request)| {
+                iter_locks(&self.open_files[inode_id]).filter(|held| conflicts(held, request))
+            });
+            let owners = BTreeSet::from_iter(
+                blockers.map(|held| get_owner(&held)).filter(|owner| visited_owners.insert(*owner)),
+            );
+            if owners.is_empty() || owners.contains(&get_owner(request)) {
+                return !owners.is_empty();
+            }
+            let queued_requests = self.files_with_queued_locks.iter().flat_map(|inode_id| {
+                let queued_locks = self.open_files.get(inode_id).into_iter().flat_map(iter_queued_locks);
+                queued_locks.map(|(session_id, queued)| (*inode_id, HeldLock { session_id, lock: queued.lock }))
+            });
+            requests = queued_requests
+                .filter(|(_, queued)| can_deadlock(&queued.lock) && owners.contains(&get_owner(queued)))
+                .collect();
+        }
+        false
     }
 
     /// Grants, in ticket order, every queued request that conflicts with no lock.
