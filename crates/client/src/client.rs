@@ -1,6 +1,6 @@
 //! The client, which replaces its session after an eviction.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use epochfs_data_client::{Statistics, StorageClient};
 use epochfs_protocol::metadata::InodeId;
@@ -29,6 +29,8 @@ struct Shared {
     session_handle: Mutex<Option<SessionHandle>>,
     /// Held while the session is replaced or closed.
     replacement_mutex: tokio::sync::Mutex<()>,
+    /// The replaced sessions, which may still have open files.
+    evicted_sessions: Mutex<Vec<Weak<Session>>>,
 }
 
 impl Client {
@@ -37,16 +39,26 @@ impl Client {
         options.check_values()?;
         let resources = Arc::new(Resources::new(endpoint, options));
         let session_handle = Mutex::new(Some(Session::open(resources.clone()).await?));
-        Ok(Self { shared: Arc::new(Shared { resources, session_handle, replacement_mutex: Default::default() }) })
+        let (replacement_mutex, evicted_sessions) = Default::default();
+        Ok(Self { shared: Arc::new(Shared { resources, session_handle, replacement_mutex, evicted_sessions }) })
     }
 
     /// Saves the writes of all files, and ends the session. Later calls fail with [`Error::SessionEnded`].
+    ///
+    /// It fails if a file that is still open has lost a write.
     pub async fn close(&self) -> Result<(), Error> {
         let shared = self.shared.clone();
         run_to_completion(async move {
             let _replacement_guard = shared.replacement_mutex.lock().await;
             let Some(session_handle) = shared.session_handle.lock().take() else { return Ok(()) };
-            session_handle.session.close().await
+            shared.resources.cancelled_calls.wait_for_calls(None).await;
+            session_handle.session.close().await?;
+            let evicted_sessions = Vec::from_iter(shared.evicted_sessions.lock().iter().filter_map(Weak::upgrade));
+            if evicted_sessions.iter().any(|session| session.has_lost_writes()) {
+                Err(Error::SessionEnded)
+            } else {
+                Ok(())
+            }
         })
         .await
     }
@@ -103,19 +115,30 @@ impl Client {
 
     /// Returns a valid session, which is a new one if the current one has been evicted.
     pub(crate) async fn get_session(&self) -> Result<SessionHandle, Error> {
+        self.shared.resources.cancelled_calls.wait_for_calls(None).await;
         loop {
             let session_handle = self.shared.session_handle.lock().clone().ok_or(Error::SessionEnded)?;
             if session_handle.session.wait_valid().await.is_ok() {
                 return Ok(session_handle);
             }
-            let _replacement_guard = self.shared.replacement_mutex.lock().await;
-            let is_current = |current: &SessionHandle| Arc::ptr_eq(&current.session, &session_handle.session);
-            if self.shared.session_handle.lock().as_ref().is_some_and(is_current) {
-                record_coverage("session: replaced after an eviction");
-                tracing::warn!(session_id = %session_handle.session.id, "the session was evicted; opening a new one");
-                let new_handle = Session::open(self.shared.resources.clone()).await?;
-                *self.shared.session_handle.lock() = Some(new_handle);
-            }
+            // The mutex must not depend on a caller that polls this future.
+            Box::pin(run_to_completion(self.shared.clone().replace_session(session_handle.session))).await?;
         }
+    }
+}
+
+impl Shared {
+    async fn replace_session(self: Arc<Self>, session: Arc<Session>) -> Result<(), Error> {
+        let _replacement_guard = self.replacement_mutex.lock().await;
+        if self.session_handle.lock().as_ref().is_some_and(|current| Arc::ptr_eq(&current.session, &session)) {
+            record_coverage("session: replaced after an eviction");
+            tracing::warn!(session_id = %session.id, "the session was evicted; opening a new one");
+            let new_handle = Session::open(self.resources.clone()).await?;
+            *self.session_handle.lock() = Some(new_handle);
+            let mut evicted_sessions = self.evicted_sessions.lock();
+            evicted_sessions.retain(|session| session.strong_count() > 0);
+            evicted_sessions.push(Arc::downgrade(&session));
+        }
+        Ok(())
     }
 }

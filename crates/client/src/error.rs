@@ -27,8 +27,8 @@ pub enum Error {
     /// A path leads through a loop of symbolic links.
     #[error("the path has too many levels of symbolic links")]
     TooManySymbolicLinks,
-    /// A lock request was interrupted while it waited for a conflicting lock.
-    #[error("the wait for the lock was interrupted")]
+    /// A lock request was interrupted while it waited for a conflicting lock, or a [`crate::CallToken`] was withdrawn.
+    #[error("the call was interrupted")]
     Interrupted,
     /// An argument is invalid. The text names the values.
     #[error("invalid argument: {0}")]
@@ -80,6 +80,7 @@ fn get_metadata_errno(error: &MetadataError) -> i32 {
         MetadataError::Pending | MetadataError::SessionEnded | MetadataError::Duplicate | MetadataError::LeaseHeld => {
             libc::EIO
         }
+        MetadataError::Expired(_) => libc::EIO,
         MetadataError::NotFound => libc::ENOENT,
         MetadataError::StaleInode => libc::ESTALE,
         MetadataError::AlreadyExists => libc::EEXIST,

@@ -8,8 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::{
-    Access, Attributes, HeldLock, InodeId, Lease, Lock, LockMode, MetadataError, Operation,
+    Access, Attributes, HeldLock, InodeId, Lease, Lock, LockMode, MetadataError, Operation, Permissions,
 };
+use epochfs_runtime::start_task;
 use epochfs_types::{MAX_FILE_SIZE_BYTES, RequestId};
 use parking_lot::Mutex;
 
@@ -37,7 +38,7 @@ pub struct File {
     reported_error_count: AtomicU64,
     read_ahead: Mutex<ReadAhead>,
     prefetch_token: OnceLock<Arc<()>>,
-    write_pattern: Mutex<WritePattern>,
+    write_pattern: Arc<Mutex<WritePattern>>,
 }
 
 fn check_range(offset: u64, length: u64) -> Result<Range<u64>, Error> {
@@ -58,7 +59,7 @@ impl File {
             reported_error_count: AtomicU64::new(initial_error_count),
             read_ahead: Mutex::default(),
             prefetch_token: OnceLock::new(),
-            write_pattern: Mutex::default(),
+            write_pattern: Arc::default(),
         }
     }
 
@@ -89,7 +90,8 @@ impl File {
         operation: Operation,
         options: OpenOptions,
     ) -> Result<(Self, Attributes), Error> {
-        run_to_completion(async move {
+        let resources = session_handle.session.resources.clone();
+        let open = async move {
             let has_write_handle = options.get_access() != Access::Read;
             let (inode, mut opened) = Inode::open_handle(&session_handle.session, operation, has_write_handle).await?;
             let file = Self::new(session_handle, inode, Some(opened.handle_id), options.write);
@@ -101,8 +103,32 @@ impl File {
                 opened.attributes = file.inode.merge_attributes(opened.attributes);
             }
             Ok((file, opened.attributes))
-        })
-        .await
+        };
+        resources.cancelled_calls.run_change(None, open).await
+    }
+
+    /// Runs a change in its own task, which is withdrawn if the future is dropped.
+    ///
+    /// The inode's locks and the write buffer are shared, so their holders must not depend on a caller that polls them.
+    async fn run_change<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
+        &self,
+        build_change: impl FnOnce(Arc<Inode>) -> F,
+    ) -> Result<T, Error> {
+        let calls = &self.session_handle.session.resources.cancelled_calls;
+        calls.run_change(Some(self.inode.id), Box::pin(build_change(self.inode.clone()))).await
+    }
+
+    /// Like [`Self::run_change`], for a query. Its task ends if the future is dropped.
+    async fn run_query<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
+        &self,
+        build_query: impl FnOnce(Arc<Inode>) -> F,
+    ) -> Result<T, Error> {
+        self.wait_for_cancelled_calls().await;
+        start_task(build_query(self.acquire_handle().await?.clone())).await
+    }
+
+    async fn wait_for_cancelled_calls(&self) {
+        self.session_handle.session.resources.cancelled_calls.wait_for_calls(Some(self.inode.id)).await;
     }
 
     /// Returns the file's inode.
@@ -113,6 +139,11 @@ impl File {
     /// Returns the placement of the file's contents.
     pub fn get_layout(&self) -> Layout {
         self.inode.get_layout()
+    }
+
+    /// Returns the owner and mode as of the open, or later ones, without a request.
+    pub fn get_known_permissions(&self) -> Permissions {
+        self.inode.get_known_permissions().expect("every open records the file's attributes")
     }
 
     /// Returns the size that this client last learned, without a request. Other clients may have changed it since.
@@ -206,7 +237,8 @@ impl File {
             // Between the loss of a write and the trim, its range reads as a hole.
             let error_count = self.inode.get_error_count();
             self.inode.trim_lost_writes().await?;
-            let result = self.inode.read(enclosing_range.clone(), &plan).await;
+            let (range, plan) = (enclosing_range.clone(), plan.clone());
+            let result = self.run_query(async move |inode| inode.read(range, &plan).await).await;
             if self.inode.get_error_count() == error_count {
                 return result;
             }
@@ -227,7 +259,8 @@ impl File {
         self.check_writable().await?;
         let length = get_total_length(&chunks);
         let old_end = self.inode.get_end_before_write().filter(|_| length > 0);
-        self.inode.write(offset, &chunks, &self.write_pattern, self.initial_error_count).await?;
+        let (pattern, known_error_count) = (self.write_pattern.clone(), self.initial_error_count);
+        self.run_change(async move |inode| inode.write(offset, &chunks, &pattern, known_error_count).await).await?;
         self.inode.announce_growth(old_end, offset + length).await;
         Ok(())
     }
@@ -235,7 +268,7 @@ impl File {
     /// Like [`Self::write`], but it omits the bytes beyond the end of the file, also beside a truncation.
     pub async fn write_within_size(&self, offset: u64, data: Bytes) -> Result<(), Error> {
         self.check_writable().await?;
-        self.inode.write_within_size(offset, &[data]).await
+        self.run_change(async move |inode| inode.write_within_size(offset, &[data]).await).await
     }
 
     /// Returns whether the cluster's feature version allows [`Self::write_into_hole`].
@@ -250,8 +283,10 @@ impl File {
         self.check_writable().await?;
         check_range(offset, get_total_length(&chunks))?;
         let old_end = self.inode.get_end_before_write();
-        let end_offset =
-            self.inode.write_into_hole(offset, &chunks, &self.write_pattern, self.initial_error_count).await?;
+        let (pattern, known_error_count) = (self.write_pattern.clone(), self.initial_error_count);
+        let write =
+            async move |inode: Arc<Inode>| inode.write_into_hole(offset, &chunks, &pattern, known_error_count).await;
+        let end_offset = self.run_change(write).await?;
         self.inode.announce_growth(old_end.filter(|_| end_offset > offset), end_offset).await;
         Ok(end_offset)
     }
@@ -277,7 +312,7 @@ impl File {
     pub async fn append_chunks(&self, chunks: Vec<Bytes>) -> Result<u64, Error> {
         self.check_writable().await?;
         let (length, old_end) = (get_total_length(&chunks), self.inode.get_end_before_write());
-        let offset = self.inode.append(chunks).await?;
+        let offset = self.run_change(async move |inode| inode.append(chunks).await).await?;
         self.inode.announce_growth(old_end, offset + length).await;
         Ok(offset)
     }
@@ -286,6 +321,7 @@ impl File {
     ///
     /// Once a write has been lost, every sync of a `File` that was open at that time fails.
     pub async fn sync(&self) -> Result<(), Error> {
+        self.wait_for_cancelled_calls().await;
         self.inode.sync(self.initial_error_count).await
     }
 
@@ -313,21 +349,21 @@ impl File {
         if let Some(size) = self.find_leased_size() {
             return Ok(size);
         }
-        self.acquire_handle().await?.get_size().await
+        self.run_query(async |inode| inode.get_size().await).await
     }
 
     /// `SEEK_DATA`: returns the first offset from `offset` on that may hold data, or `None` if there is none.
     ///
     /// It recognizes a hole that extends to the end of a stripe. Other holes count as data.
     pub async fn seek_data(&self, offset: u64) -> Result<Option<u64>, Error> {
-        self.acquire_handle().await?.seek_data(offset).await
+        self.run_query(async move |inode| inode.seek_data(offset).await).await
     }
 
     /// `SEEK_HOLE`: returns the first offset from `offset` on that [`Self::seek_data`] takes for a hole, or the size.
     ///
     /// It returns `None` if `offset` is not below the size.
     pub async fn seek_hole(&self, offset: u64) -> Result<Option<u64>, Error> {
-        self.acquire_handle().await?.seek_hole(offset).await
+        self.run_query(async move |inode| inode.seek_hole(offset).await).await
     }
 
     /// Shrinks the file, or extends it with a hole.
@@ -362,8 +398,8 @@ impl File {
     /// Like [`Self::set_size_unannounced`], for [`Self::punch_hole`].
     pub async fn punch_hole_unannounced(&self, offset: u64, length: u64) -> Result<(), Error> {
         self.check_writable().await?;
-        let (inode, range) = (self.inode.clone(), check_range(offset, length)?);
-        run_to_completion(async move { inode.punch_hole(range).await }).await
+        let range = check_range(offset, length)?;
+        self.run_change(async move |inode| inode.punch_hole(range).await).await
     }
 
     /// Acquires, converts or releases a lock, among all clients.
@@ -403,8 +439,8 @@ impl File {
         if !self.is_writable {
             return Err(Error::NotWritable);
         }
-        let (inode, known_error_count) = (self.inode.clone(), self.initial_error_count);
-        run_to_completion(async move { inode.resize(size, is_grow_only, known_error_count).await }).await
+        let known_error_count = self.initial_error_count;
+        self.run_change(async move |inode| inode.resize(size, is_grow_only, known_error_count).await).await
     }
 
     async fn check_writable(&self) -> Result<(), Error> {

@@ -7,8 +7,8 @@
 //! - Overlapping writes never mix within a 64 KiB block.
 //!
 //! Calls wait while the cluster is unavailable, so apply a timeout where you need one. Every future is cancel-safe:
-//! dropping it leaks no handle or lock, and its operation may or may not take effect. The library checks no
-//! permissions.
+//! dropping it leaks no handle or lock, and its operation takes effect before the client's later calls, or not at all.
+//! The library checks no permissions.
 //!
 //! ```no_run
 //! use epochfs_client::{Client, Error, OpenOptions};
@@ -20,6 +20,7 @@
 //! }
 //! ```
 
+mod call_token;
 mod client;
 mod deferred_open;
 mod directory_cache;
@@ -44,6 +45,7 @@ mod unsent_writes;
 mod write_budget;
 mod write_pattern;
 
+pub use call_token::{CallToken, ChangeGuard, prevent_withdrawal};
 pub use client::Client;
 pub use epochfs_data_client::{DataError, RangeLock, Statistics, StorageClient};
 pub use epochfs_protocol::metadata;

@@ -9,7 +9,6 @@ use epochfs_protocol::metadata::{
 };
 use epochfs_types::FeatureVersion;
 
-use crate::session::run_to_completion;
 use crate::{Client, Error, File, OpenOptions};
 
 /// Refuses an oversized name here, because the service would refuse an oversized message without an `errno`.
@@ -119,15 +118,34 @@ impl Client {
     /// If only this client has the file open and has unsaved writes to it, the change is saved together with those.
     /// A change of the owner saves them at once.
     pub async fn set_attributes(&self, inode_id: InodeId, changes: AttributeChanges) -> Result<Attributes, Error> {
-        // It is kept until it has learned the new change time from the reply.
-        let inode = self.get_session().await?.session.find_inode(inode_id);
-        if let Some(inode) = &inode
-            && let Some(attributes) = inode.defer_changes(changes).await?
+        self.set_attributes_as(None, inode_id, changes).await
+    }
+
+    /// Like [`Self::set_attributes`], but it fails with `EPERM` if the inode has another owner than `required_owner_id`.
+    pub async fn set_attributes_as(
+        &self,
+        required_owner_id: Option<u32>,
+        inode_id: InodeId,
+        changes: AttributeChanges,
+    ) -> Result<Attributes, Error> {
+        let session = self.get_session().await?.session;
+        let is_checked_by_service = *session.feature_version.lock() >= FeatureVersion::V3;
+        if let Some(user_id) = required_owner_id.filter(|_| !is_checked_by_service)
+            && self.get_attributes(inode_id).await?.user_id != user_id
         {
-            return Ok(attributes);
+            return Err(MetadataError::NotPermitted.into());
+        }
+        // It is kept until it has learned the new change time from the reply.
+        let inode = session.find_inode(inode_id);
+        if let Some(inode) = inode.clone() {
+            let deferral = async move { inode.defer_changes(changes, required_owner_id).await };
+            if let Some(attributes) = self.get_resources().cancelled_calls.run_change(Some(inode_id), deferral).await? {
+                return Ok(attributes);
+            }
         }
         let last_timestamp = inode.as_ref().map(|inode| inode.get_last_timestamp());
-        let operation = Operation::SetAttributes { inode_id, changes, last_timestamp };
+        let required_owner_id = required_owner_id.filter(|_| is_checked_by_service);
+        let operation = Operation::SetAttributes { inode_id, changes, last_timestamp, required_owner_id };
         match self.mutate_attributes(operation.clone()).await {
             Err(Error::Metadata(MetadataError::LeaseHeld)) => {
                 let _file = self.open_inode(inode_id, OpenOptions::READ).await?;
@@ -300,11 +318,17 @@ impl Client {
 
     async fn mutate(&self, operation: Operation) -> Result<(), Error> {
         let session = self.get_session().await?.session;
-        run_to_completion(async move { session.send_mutation(operation).await.map(drop) }).await
+        self.get_resources()
+            .cancelled_calls
+            .run_change(None, async move { session.send_mutation(operation).await.map(drop) })
+            .await
     }
 
     async fn mutate_attributes(&self, operation: Operation) -> Result<Attributes, Error> {
         let session = self.get_session().await?.session;
-        run_to_completion(async move { session.mutate_attributes(operation).await }).await
+        self.get_resources()
+            .cancelled_calls
+            .run_change(None, async move { session.mutate_attributes(operation).await })
+            .await
     }
 }

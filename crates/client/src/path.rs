@@ -26,14 +26,29 @@ fn split_followed_path(path: &[u8]) -> Result<Vec<Name>, Error> {
     Ok(names)
 }
 
+/// Repeats `call` while an inode is deleted between two of its requests. The path may lead to another one by then.
+async fn repeat_while_stale<T, F: Future<Output = Result<T, Error>>>(call: impl Fn() -> F) -> Result<T, Error> {
+    loop {
+        match call().await {
+            Err(Error::Metadata(MetadataError::StaleInode)) => {}
+            result => return result,
+        }
+    }
+}
+
 impl Client {
     /// Returns the attributes of `path`, following symbolic links.
     pub async fn resolve_path(&self, path: &str) -> Result<Attributes, Error> {
-        self.resolve_names(InodeId::ROOT, split_followed_path(path.as_bytes())?).await
+        let names = split_followed_path(path.as_bytes())?;
+        repeat_while_stale(|| self.resolve_names(InodeId::ROOT, names.clone())).await
     }
 
     /// Opens the regular file at `path`. A new file gets the mode 0644.
     pub async fn open_path(&self, path: &str, options: OpenOptions) -> Result<File, Error> {
+        repeat_while_stale(|| self.try_open_path(path, options)).await
+    }
+
+    async fn try_open_path(&self, path: &str, options: OpenOptions) -> Result<File, Error> {
         let (mut start_id, mut path) = (InodeId::ROOT, path.as_bytes().to_vec());
         for _ in 0..=MAX_SYMBOLIC_LINK_COUNT {
             let (parent_id, name) = self.resolve_parent(start_id, &path).await?;
@@ -47,7 +62,10 @@ impl Client {
                 Err(Error::Metadata(MetadataError::NotRegularFile)) => {}
                 result => return Ok(result?.0),
             }
-            let entry = self.lookup(parent_id, &name).await?;
+            let entry = match self.lookup(parent_id, &name).await {
+                Err(Error::Metadata(MetadataError::NotFound)) => return Err(MetadataError::StaleInode.into()),
+                result => result?,
+            };
             match entry.file_type {
                 FileType::SymbolicLink => (start_id, path) = (parent_id, self.read_link(entry.inode_id).await?),
                 _ => return self.open_inode(entry.inode_id, options).await,
@@ -61,6 +79,10 @@ impl Client {
 
     /// Creates the directory `path` and its missing ancestors with the mode 0755, and returns its attributes.
     pub async fn create_directories(&self, path: &str) -> Result<Attributes, Error> {
+        repeat_while_stale(|| self.try_create_directories(path)).await
+    }
+
+    async fn try_create_directories(&self, path: &str) -> Result<Attributes, Error> {
         let names = split_path(path.as_bytes())?;
         let mut directory = self.get_attributes(InodeId::ROOT).await?;
         for (index, name) in names.iter().enumerate() {
@@ -82,6 +104,10 @@ impl Client {
 
     /// Removes the file, symbolic link or empty directory at `path`.
     pub async fn remove_path(&self, path: &str) -> Result<(), Error> {
+        repeat_while_stale(|| self.try_remove_path(path)).await
+    }
+
+    async fn try_remove_path(&self, path: &str) -> Result<(), Error> {
         let (parent_id, name) = self.resolve_parent(InodeId::ROOT, path.as_bytes()).await?;
         if path.ends_with('/') {
             return self.remove_directory(parent_id, &name).await;
@@ -94,6 +120,10 @@ impl Client {
 
     /// Renames `path` to `new_path` atomically, and replaces what is there.
     pub async fn rename_path(&self, path: &str, new_path: &str) -> Result<(), Error> {
+        repeat_while_stale(|| self.try_rename_path(path, new_path)).await
+    }
+
+    async fn try_rename_path(&self, path: &str, new_path: &str) -> Result<(), Error> {
         let (parent_id, name) = self.resolve_parent(InodeId::ROOT, path.as_bytes()).await?;
         let (new_parent_id, new_name) = self.resolve_parent(InodeId::ROOT, new_path.as_bytes()).await?;
         if (path.ends_with('/') || new_path.ends_with('/'))
@@ -106,6 +136,10 @@ impl Client {
 
     /// Returns all entries of the directory at `path`, without `.` and `..`.
     pub async fn list_path(&self, path: &str) -> Result<Vec<DirectoryEntry>, Error> {
+        repeat_while_stale(|| self.try_list_path(path)).await
+    }
+
+    async fn try_list_path(&self, path: &str) -> Result<Vec<DirectoryEntry>, Error> {
         let inode_id = self.resolve_path(path).await?.inode_id;
         let mut entries = Vec::<DirectoryEntry>::new();
         loop {

@@ -16,19 +16,21 @@ impl Client {
     /// Returns an unused inode ID. One call in [`RESERVED_ID_COUNT`] sends a request.
     pub async fn reserve_inode(&self) -> Result<ReservedInode, Error> {
         let session_handle = self.get_session().await?;
-        let mut reserved_ids = session_handle.session.reserved_ids.lock().await;
-        if reserved_ids.is_empty() {
-            let session = session_handle.session.clone();
-            let reservation = async move { Ok(session.send_mutation(Operation::ReserveInodeIds).await?.0) };
-            *reserved_ids = match run_to_completion(reservation).await? {
-                Outcome::ReservedIds(InodeId(first_id)) => first_id..first_id.saturating_add(RESERVED_ID_COUNT),
-                outcome => return Err(Error::from_unexpected_reply(outcome)),
-            };
-        }
-        let inode_id = InodeId(reserved_ids.start);
-        reserved_ids.next();
-        drop(reserved_ids);
-        Ok(ReservedInode { session_handle, inode_id })
+        run_to_completion(async move {
+            let session = &session_handle.session;
+            let mut reserved_ids = session.reserved_ids.lock().await;
+            if reserved_ids.is_empty() {
+                *reserved_ids = match session.send_mutation(Operation::ReserveInodeIds).await?.0 {
+                    Outcome::ReservedIds(InodeId(first_id)) => first_id..first_id.saturating_add(RESERVED_ID_COUNT),
+                    outcome => return Err(Error::from_unexpected_reply(outcome)),
+                };
+            }
+            let inode_id = InodeId(reserved_ids.start);
+            reserved_ids.next();
+            drop(reserved_ids);
+            Ok(ReservedInode { session_handle, inode_id })
+        })
+        .await
     }
 }
 

@@ -11,6 +11,7 @@ use epochfs_transport::{Endpoint, ServiceClient};
 use epochfs_types::BLOCK_SIZE_BYTES;
 use tokio::sync::broadcast;
 
+use crate::call_token::CancelledCalls;
 use crate::read_cache::ReadCache;
 use crate::write_budget::WriteBudget;
 use crate::{ClientOptions, Error, ExternalCache};
@@ -26,6 +27,7 @@ pub(crate) struct Resources {
     _connection_task: Task,
     _routing_source_task: Task,
     pub storage: StorageClient,
+    pub cancelled_calls: CancelledCalls,
     pub write_budget: WriteBudget,
     pub read_cache: ReadCache,
     pub lease_losses: broadcast::Sender<InodeId>,
@@ -43,6 +45,7 @@ impl Resources {
             _connection_task: spawn_owned(metadata.clone().maintain_standby_connections()),
             metadata,
             storage,
+            cancelled_calls: CancelledCalls::default(),
             write_budget: WriteBudget::new(options.write_buffer_bytes),
             read_cache: ReadCache::new(options.read_cache_bytes),
             lease_losses: broadcast::Sender::new(LEASE_LOSS_QUEUE_LENGTH),
@@ -59,12 +62,20 @@ impl Resources {
     /// Sends `request` to the metadata service until it has a result.
     pub async fn call_metadata<T, M: Method<Response = MetadataResponse<T>>>(&self, request: &M) -> Result<T, Error> {
         loop {
-            match self.metadata.call_leader(request, ATTEMPT_TIMEOUT).await? {
+            match self.attempt_metadata_call(request).await {
                 // The leader has already held the request, so this is not a busy loop.
-                Err(MetadataError::Pending) => {}
-                result => return Ok(result?),
+                Err(Error::Metadata(MetadataError::Pending)) => {}
+                result => return result,
             }
         }
+    }
+
+    /// Sends `request` until a leader answers it, possibly with `Pending`.
+    pub async fn attempt_metadata_call<T, M: Method<Response = MetadataResponse<T>>>(
+        &self,
+        request: &M,
+    ) -> Result<T, Error> {
+        Ok(self.metadata.call_leader(request, ATTEMPT_TIMEOUT).await??)
     }
 
     pub fn report_lease_loss(&self, inode_id: InodeId) {

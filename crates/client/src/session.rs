@@ -4,37 +4,39 @@ mod background;
 mod clock;
 mod directory_leases;
 mod link_reports;
+mod mutations;
 mod rate_meter;
 mod requests;
 mod retention_leases;
+mod slot_permits;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use epochfs_data_client::Writer;
 use epochfs_protocol::Method;
 use epochfs_protocol::metadata::{
-    Attributes, CloseSession, InodeId, MAX_LEASE_TIME, MetadataResponse, Mutate, OpenSession, Operation, Outcome,
-    SLOT_COUNT, SessionGrant, Timestamp,
+    Attributes, CloseSession, InodeId, MAX_LEASE_TIME, MetadataResponse, OpenSession, Operation, Outcome, SessionGrant,
+    Timestamp,
 };
-use epochfs_runtime::{expect_more_events, get_boot_time, get_random_u64, record_coverage, start_detached_task};
+use epochfs_runtime::{get_boot_time, get_random_u64, get_wall_time, record_coverage, start_detached_task};
 use epochfs_types::{Epoch, FeatureVersion, RequestId, SessionId};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, oneshot};
 
 pub(crate) use self::background::SessionHandle;
 use self::clock::SessionClock;
 use self::directory_leases::DirectoryLeases;
+use self::mutations::LeaderClock;
 use self::requests::RequestTable;
+use self::slot_permits::SlotPermits;
 use crate::Error;
+use crate::call_token::inherit_call;
 use crate::inode::Inode;
 use crate::resources::Resources;
-
-/// Opens can wait for other clients, which may in turn wait for this one, so they must leave slots for other requests.
-const MAX_CONCURRENT_OPEN_COUNT: usize = SLOT_COUNT as usize / 2;
 
 pub(crate) struct Session {
     pub id: SessionId,
@@ -47,8 +49,8 @@ pub(crate) struct Session {
     /// The metadata service's, as of the last renewal.
     pub feature_version: Mutex<FeatureVersion>,
     requests: Mutex<RequestTable<Arc<Inode>>>,
-    slot_permits: Semaphore,
-    pub open_permits: Semaphore,
+    slot_permits: SlotPermits,
+    leader_clock: Mutex<LeaderClock>,
     /// The inode IDs that the session has reserved and not used.
     pub reserved_ids: tokio::sync::Mutex<Range<u64>>,
     inodes: Mutex<BTreeMap<InodeId, Weak<Inode>>>,
@@ -73,7 +75,7 @@ impl Drop for RequestGuard<'_> {
 pub(crate) async fn run_to_completion<T: Send + 'static>(
     future: impl Future<Output = Result<T, Error>> + Send + 'static,
 ) -> Result<T, Error> {
-    let (sender, receiver) = oneshot::channel();
+    let ((sender, receiver), future) = (oneshot::channel(), inherit_call(future));
     start_detached_task(async move { drop(sender.send(future.await)) });
     // The runtime is shutting down.
     receiver.await.unwrap_or(Err(Error::SessionEnded))
@@ -82,9 +84,9 @@ pub(crate) async fn run_to_completion<T: Send + 'static>(
 impl Session {
     /// Starts a session and its background task.
     pub async fn open(resources: Arc<Resources>) -> Result<SessionHandle, Error> {
-        let (sent_at, SessionGrant { session_id, timeout, service_time, feature_version, cursor }) = loop {
+        let (sent_at, SessionGrant { session_id, timeout, service_time, feature_version, cursor, leader_time }) = loop {
             let request = OpenSession { nonce: get_random_u64(), client_name: resources.options.name.clone() };
-            let sent_at = get_boot_time();
+            let sent_at = (get_boot_time(), get_wall_time());
             match resources.call_metadata(&request).await {
                 // The reply was lost, and the session was evicted before the request was repeated.
                 Err(Error::SessionEnded) => {}
@@ -101,8 +103,8 @@ impl Session {
             renewed: Notify::new(),
             feature_version: Mutex::new(feature_version),
             requests: Mutex::default(),
-            slot_permits: Semaphore::new(SLOT_COUNT.into()),
-            open_permits: Semaphore::new(MAX_CONCURRENT_OPEN_COUNT),
+            slot_permits: SlotPermits::default(),
+            leader_clock: Mutex::new(LeaderClock::new(leader_time)),
             reserved_ids: tokio::sync::Mutex::default(),
             inodes: Mutex::default(),
         });
@@ -110,10 +112,18 @@ impl Session {
         Ok(SessionHandle::start(session, cursor))
     }
 
-    /// Saves the writes of all open files, and ends the session.
+    /// Returns whether a file of this ended session is still open, and has lost a write.
+    pub fn has_lost_writes(&self) -> bool {
+        self.list_inodes().iter().any(|inode| inode.has_lost_writes())
+    }
+
+    /// Saves the writes of all open files, and ends the session. It fails if one of them has lost a write.
     pub async fn close(&self) -> Result<(), Error> {
         let inodes = self.list_inodes();
-        let sync_inode = async |inode: &Arc<Inode>| inode.sync(inode.get_error_count()).await;
+        let sync_inode = async |inode: &Arc<Inode>| {
+            self.resources.cancelled_calls.wait_for_calls(Some(inode.id)).await;
+            inode.sync(inode.get_error_count_at_open()).await
+        };
         let sync_result = join_all(inodes.iter().map(sync_inode)).await.into_iter().collect();
         self.writer.mark_evicted();
         let has_unsaved_writes = self.list_inodes().iter().any(|inode| !inode.is_clean());
@@ -132,7 +142,8 @@ impl Session {
 
     /// Returns whether the service cannot have given this session's leases to another.
     pub fn is_valid(&self) -> bool {
-        !self.writer.is_evicted() && self.clock.lock().is_valid(get_boot_time())
+        let clock = *self.clock.lock();
+        !self.writer.is_evicted() && clock.is_valid(get_boot_time()) && !clock.has_expired_by_wall_time(get_wall_time())
     }
 
     pub fn get_lease_deadline(&self) -> Duration {
@@ -159,8 +170,16 @@ impl Session {
         }
     }
 
-    fn record_renewal(&self, sent_at: Duration, wait_time: Duration, service_time: Timestamp) {
-        self.clock.lock().record_renewal(sent_at, wait_time, service_time, get_boot_time());
+    fn record_renewal(
+        &self,
+        (sent_at, wall_sent_at): (Duration, SystemTime),
+        wait_time: Duration,
+        service_time: Timestamp,
+    ) {
+        let mut clock = self.clock.lock();
+        clock.record_renewal(sent_at, wait_time, service_time, get_boot_time());
+        clock.record_wall_time(wall_sent_at);
+        drop(clock);
         self.renewed.notify_waiters();
     }
 
@@ -184,24 +203,6 @@ impl Session {
 
     pub fn begin_request(&self) -> RequestGuard<'_> {
         RequestGuard { session: self, request_id: self.requests.lock().begin_request() }
-    }
-
-    /// Applies `operation` once. It is not cancel-safe, so it must run inside [`run_to_completion`] or its own task.
-    pub async fn send_mutation(&self, operation: Operation) -> Result<(Outcome, RequestGuard<'_>), Error> {
-        let changed_ids = operation.list_changed_inodes();
-        self.directories.cache.lock().begin_mutation(&changed_ids);
-        let _permit = self.slot_permits.acquire().await.expect("the semaphore is never closed");
-        // The ID is assigned after the slot, so it is above that of the slot's previous request.
-        let slot = self.requests.lock().take_slot();
-        let guard = self.begin_request();
-        let request = Mutate { session_id: self.id, slot, request_id: guard.request_id, operation };
-        let result = self.call_metadata(&request).await;
-        self.directories.cache.lock().finish_mutation(&changed_ids, &request.operation, &result);
-        self.requests.lock().free_slot(slot);
-        if self.resources.options.busy_poll {
-            expect_more_events();
-        }
-        Ok((result?, guard))
     }
 
     /// Applies `operation`, and returns the attributes that result. It is not cancel-safe.

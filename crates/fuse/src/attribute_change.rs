@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
-use epochfs_client::metadata::{AttributeChanges, Attributes, InodeId, NewTime};
+use epochfs_client::metadata::{AttributeChanges, Attributes, InodeId, NewTime, WRITE_ACCESS};
 use epochfs_client::{Client, Error, OpenOptions};
 use fuser::{SetAttr, TimeOrNow};
 
+use crate::caller::Caller;
 use crate::open_file::OpenFile;
 use crate::size_changes::SizeChange;
 
 /// Applies `request`. `file` is the descriptor of an `ftruncate`. A truncation needs its `size_change`.
 pub async fn change_attributes(
     client: &Client,
+    caller: Caller,
     inode_id: InodeId,
     file: Option<Arc<OpenFile>>,
     request: SetAttr,
@@ -31,7 +33,11 @@ pub async fn change_attributes(
     if let Some((size, size_change)) = request.size.zip(size_change) {
         match file {
             Some(file) => size_change.truncate_file(file.get_file(), size).await?,
-            None => size_change.truncate_file(&client.open_inode(inode_id, OpenOptions::WRITE).await?, size).await?,
+            None => {
+                let file = client.open_inode(inode_id, OpenOptions::WRITE).await?;
+                caller.check_mode(file.get_known_permissions(), WRITE_ACCESS)?;
+                size_change.truncate_file(&file, size).await?;
+            }
         }
         // Setting the size has set the modification time.
         changes.modification_time.take_if(|time| *time == NewTime::Now);
@@ -39,5 +45,5 @@ pub async fn change_attributes(
             return client.get_attributes(inode_id).await;
         }
     }
-    client.set_attributes(inode_id, changes).await
+    caller.set_attributes(client, inode_id, changes).await
 }

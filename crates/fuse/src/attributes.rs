@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use epochfs_client::metadata::{AttributeChanges, Attributes, FileType, InodeId, NewNode, Permissions};
-use epochfs_client::{Client, Error};
+use epochfs_client::{Client, Error, prevent_withdrawal};
 use fuser::{FileAttr, INodeNo, Mode, Owner, SetAttr};
 
 /// `st_blksize`. `cp`, stdio and netCDF size their buffers by it.
@@ -90,6 +90,8 @@ pub fn remove_set_id_bits(mode: u16) -> u16 {
 pub async fn clear_set_id_bits(client: &Client, inode_id: InodeId) -> Result<(), Error> {
     let mode = client.get_attributes(inode_id).await?.mode;
     if remove_set_id_bits(mode) != mode {
+        // The write of a killed caller may have taken effect.
+        let _change_guard = prevent_withdrawal();
         let changes = AttributeChanges { mode: Some(remove_set_id_bits(mode)), ..AttributeChanges::default() };
         client.set_attributes(inode_id, changes).await?;
     }

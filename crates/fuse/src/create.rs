@@ -1,9 +1,10 @@
 //! `O_CREAT` for a name that the kernel has just failed to look up. Another client can have created it since.
 
 use epochfs_client::OpenOptions;
-use epochfs_client::metadata::{Attributes, FileType, InodeId, Name, Permissions, READ_ACCESS, WRITE_ACCESS};
-use fuser::{Errno, FopenFlags, OpenAccMode, OpenFlags};
+use epochfs_client::metadata::{Attributes, FileType, InodeId, Name, Permissions};
+use fuser::{Errno, FopenFlags, OpenFlags};
 
+use crate::access_checks::get_access_bits;
 use crate::attributes::remove_set_id_bits;
 use crate::convert_error;
 use crate::credentials::read_user;
@@ -22,14 +23,6 @@ pub struct CreateRequest {
 }
 
 impl CreateRequest {
-    fn get_access_bits(&self) -> u16 {
-        match self.flags.acc_mode() {
-            OpenAccMode::O_RDONLY if self.flags.0 & libc::O_TRUNC == 0 => READ_ACCESS,
-            OpenAccMode::O_WRONLY => WRITE_ACCESS,
-            _ => READ_ACCESS | WRITE_ACCESS,
-        }
-    }
-
     /// Returns an error unless the request may open the `existing` inode. The kernel checks no permission after a
     /// create, so `ESTALE` makes it repeat the lookup and open normally, where that is possible.
     fn check_access(&self, existing: &Attributes) -> Result<(), Errno> {
@@ -38,7 +31,9 @@ impl CreateRequest {
             FileType::Regular if is_plain_own_file => Ok(()),
             FileType::Regular if self.is_repetition => {
                 let user = read_user(self.thread_id).ok_or(Errno::ESTALE)?;
-                user.may_access(existing.get_permissions(), self.get_access_bits()).then_some(()).ok_or(Errno::EACCES)
+                user.may_access(existing.get_permissions(), get_access_bits(self.flags))
+                    .then_some(())
+                    .ok_or(Errno::EACCES)
             }
             FileType::Directory => Err(Errno::EISDIR),
             _ => Err(Errno::ESTALE),

@@ -3,14 +3,24 @@
 use std::ops::RangeInclusive;
 
 use epochfs_client::metadata::{MAX_USER_LIST_LENGTH, User};
-use procfs::process::Process;
+use procfs::FromRead;
+use procfs::process::Status;
 
-const CAP_DAC_OVERRIDE_MASK: u64 = 1 << 1;
-const CAP_FOWNER_MASK: u64 = 1 << 3;
+pub const CAP_CHOWN_MASK: u64 = 1;
+pub const CAP_DAC_OVERRIDE_MASK: u64 = 1 << 1;
+pub const CAP_DAC_READ_SEARCH_MASK: u64 = 1 << 2;
+pub const CAP_FOWNER_MASK: u64 = 1 << 3;
+pub const CAP_FSETID_MASK: u64 = 1 << 4;
+
+fn read_status(thread_id: u32) -> Option<Status> {
+    // The thread's name can be any bytes.
+    let bytes = std::fs::read(format!("/proc/{thread_id}/status")).ok()?;
+    Status::from_read(String::from_utf8_lossy(&bytes).as_bytes()).ok()
+}
 
 /// Returns `None` for a thread outside the mount's PID namespace.
 pub fn read_user(thread_id: u32) -> Option<User> {
-    let status = Process::new(thread_id as i32).ok()?.status().ok()?;
+    let status = read_status(thread_id)?;
     let list_override_ids = |capability_mask| match status.capeff & capability_mask {
         0 => Some(Vec::new()),
         _ => read_mapped_user_ids(thread_id),
@@ -22,6 +32,12 @@ pub fn read_user(thread_id: u32) -> Option<User> {
         owner_override_ids: list_override_ids(CAP_FOWNER_MASK)?,
         mode_override_ids: list_override_ids(CAP_DAC_OVERRIDE_MASK)?,
     })
+}
+
+/// Returns whether `thread_id` has a capability of `capability_mask` for the inodes of `owner_id`.
+pub fn has_capability(thread_id: u32, capability_mask: u64, owner_id: u32) -> bool {
+    read_status(thread_id).is_some_and(|status| status.capeff & capability_mask != 0)
+        && read_mapped_user_ids(thread_id).is_some_and(|ranges| ranges.iter().any(|ids| ids.contains(&owner_id)))
 }
 
 /// Returns the IDs that the user namespace of `thread_id` maps. Its capabilities apply only to their inodes.

@@ -8,8 +8,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochfs_client::ReservedInode;
 use epochfs_client::metadata::{InodeId, Name};
+use epochfs_client::{CallToken, ReservedInode};
 use fuser::{Errno, FileHandle, ReplyCreate};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -35,7 +35,7 @@ struct Entries {
     /// The creates without a result.
     by_name: FxHashMap<(InodeId, Name), Completion>,
     /// The creates whose result the kernel has not received.
-    by_inode_id: FxHashMap<InodeId, Completion>,
+    by_inode_id: FxHashMap<InodeId, (Completion, CallToken)>,
     /// The thread of the last create, and when its creates in sequence began.
     last_creator: Option<(u32, Instant)>,
 }
@@ -67,10 +67,17 @@ impl DeferredCreates {
         }
     }
 
+    /// Withdraws the create of `inode_id`, if the kernel has released its file without asking for the result.
+    pub fn withdraw_create(&self, inode_id: InodeId) {
+        if let Some((_, token)) = self.0.lock().by_inode_id.get(&inode_id) {
+            token.withdraw_call();
+        }
+    }
+
     /// Returns the result of the create of `inode_id`, unless the kernel has received it.
     pub async fn take_result(&self, inode_id: InodeId) -> Result<(), Errno> {
-        let Some(completion) = self.0.lock().by_inode_id.get(&inode_id).cloned() else { return Ok(()) };
-        let result = *completion.wait().await;
+        let Some((completion, token)) = self.0.lock().by_inode_id.get(&inode_id).cloned() else { return Ok(()) };
+        let result = *token.join_call(completion.wait()).await;
         self.0.lock().by_inode_id.remove(&inode_id);
         result
     }
@@ -90,11 +97,11 @@ impl MountState {
     /// Sends `reply`, and then creates the file in the background.
     pub fn start_deferred_create(self: Arc<Self>, request: CreateRequest, inode: ReservedInode, reply: ReplyCreate) {
         let (completion, handle) = (Completion::default(), self.files.allocate_handle());
-        let entry = (request.parent_id, request.name.clone());
+        let (entry, token) = ((request.parent_id, request.name.clone()), CallToken::default());
         {
             let mut entries = self.deferred_creates.0.lock();
             entries.by_name.insert(entry.clone(), completion.clone());
-            entries.by_inode_id.insert(inode.get_id(), completion.clone());
+            entries.by_inode_id.insert(inode.get_id(), (completion.clone(), token.clone()));
         }
         let attributes = build_provisional_attributes(inode.get_id(), request.permissions);
         send_created(
@@ -105,7 +112,7 @@ impl MountState {
             KernelAttributes { attributes, lifetime: Duration::ZERO },
         );
         epochfs_runtime::start_detached_task(async move {
-            let result = self.commit_create(request, inode, handle).await;
+            let result = token.run_call(self.commit_create(request, inode, handle)).await;
             self.deferred_creates.0.lock().by_name.remove(&entry);
             completion.set(result).expect("only this task sets the result");
         });

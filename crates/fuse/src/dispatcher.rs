@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochfs_client::CallToken;
 use fuser::{Errno, Request, RequestId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -51,8 +52,8 @@ impl Dispatcher {
     /// Runs `operation` to completion, and passes its result to `send_result`.
     ///
     /// An operation that does not wait, such as a buffered write, finishes on the calling thread. Signals do not
-    /// interrupt it, as on a local disk. A caller that is being killed gets `EINTR` while the operation continues,
-    /// because the kernel does not let a process exit before the reply.
+    /// interrupt it, as on a local disk. The kernel does not let a process exit before the reply, so the call of one that
+    /// is being killed is withdrawn. It gets `EINTR` as soon as the call cannot take effect after a later one.
     pub fn run<R: Reply, T: Send + 'static>(
         &self,
         request: &Request,
@@ -61,12 +62,18 @@ impl Dispatcher {
         send_result: impl FnOnce(R, T) + Send + 'static,
     ) {
         let _runtime_context = self.runtime.enter();
-        let (thread_id, mut operation) = (request.pid(), Box::pin(operation));
+        let (thread_id, token) = (request.pid(), CallToken::default());
+        let mut operation = Box::pin(token.run_call(operation));
         let task = async move {
+            let withdrawal = async {
+                wait_until_killed(thread_id).await;
+                token.withdraw_call();
+                token.wait_until_settled().await;
+            };
             tokio::select! {
                 biased;
                 result = &mut operation => send_reply(reply, result, send_result),
-                () = wait_until_killed(thread_id) => {
+                () = withdrawal => {
                     reply.send_error(Errno::EINTR);
                     drop(operation.await);
                 }

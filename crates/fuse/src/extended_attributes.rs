@@ -5,7 +5,10 @@ use std::os::unix::ffi::OsStrExt;
 
 use epochfs_client::metadata::{InodeId, MetadataError, Name};
 use epochfs_client::{Client, Error};
-use fuser::{Errno, ReplyXattr, XattrFlags};
+use fuser::{Errno, INodeNo, ReplyXattr, XattrFlags};
+
+use crate::caller::Caller;
+use crate::convert_error;
 
 const PRIVILEGED_PREFIX: &[u8] = b"trusted.";
 
@@ -18,6 +21,20 @@ pub fn check_name(name: &OsStr) -> Result<Name, Errno> {
         Some(_) => Ok(name.to_vec()),
         None => Err(Errno::EOPNOTSUPP),
     }
+}
+
+/// Returns `name` if the inode's mode grants `access_bits` to `caller`. The privileged namespace needs no mode bit.
+pub async fn check_access(
+    client: &Client,
+    caller: Caller,
+    inode: INodeNo,
+    name: Name,
+    access_bits: u16,
+) -> Result<Name, Errno> {
+    if !name.starts_with(PRIVILEGED_PREFIX) {
+        caller.check_access(client, InodeId(inode.0), access_bits).await.map_err(convert_error)?;
+    }
+    Ok(name)
 }
 
 /// `setxattr`. With both `XATTR_CREATE` and `XATTR_REPLACE` it fails as the flag does whose condition is not met.

@@ -2,18 +2,29 @@
 
 /// Returns whether a signal is terminating `thread_id`.
 pub fn is_being_killed(thread_id: u32) -> bool {
-    std::fs::read_to_string(format!("/proc/{thread_id}/stat")).is_ok_and(|text| shows_fatal_signal(&text))
+    // The thread's name can be any bytes.
+    std::fs::read(format!("/proc/{thread_id}/stat"))
+        .is_ok_and(|bytes| shows_fatal_signal(&String::from_utf8_lossy(&bytes)))
 }
 
 /// Interprets `/proc/TID/stat`. The kernel turns every fatal signal into a pending `SIGKILL` for each thread. A thread
-/// that has dequeued it has `PF_SIGNALED`, and closes its files next.
+/// that has dequeued it has `PF_SIGNALED`, and closes its files next. A normal exit ends the process's other threads
+/// in the same way, but with an exit code that names no signal.
 fn shows_fatal_signal(stat_text: &str) -> bool {
+    const PF_EXITING: u64 = 0x4;
+    const PF_DUMPCORE: u64 = 0x200;
+    const EXIT_SIGNAL_MASK: u64 = 0x7f;
     const PF_SIGNALED: u64 = 0x400;
     const SIGKILL_MASK: u64 = 1 << (libc::SIGKILL - 1);
     // The field numbers are those of proc_pid_stat(5). Field 2, the command, can contain spaces and parentheses.
     let (_, fields_from_third) = stat_text.rsplit_once(')').unwrap_or_default();
     let get_field = |number: usize| fields_from_third.split_ascii_whitespace().nth(number - 3)?.parse::<u64>().ok();
-    get_field(9).is_some_and(|flags| flags & PF_SIGNALED != 0)
+    let flags = get_field(9).unwrap_or(0);
+    if flags & PF_EXITING != 0 {
+        return get_field(52).is_some_and(|exit_code| exit_code & EXIT_SIGNAL_MASK != 0);
+    }
+    // The writes of a core dump follow the signal.
+    flags & (PF_SIGNALED | PF_DUMPCORE) == PF_SIGNALED
         || get_field(31).is_some_and(|pending_signals| pending_signals & SIGKILL_MASK != 0)
 }
 
@@ -23,12 +34,18 @@ mod tests {
 
     #[test]
     fn only_fatal_signals_count_as_being_killed() {
-        let format_stat = |flags: u64, pending_signals: u64| {
-            format!("7 (a) b) S 1 7 7 0 -1 {flags} {}{pending_signals} 0 0", "0 ".repeat(21))
+        let is_fatal = |flags: u64, pending_signals: u64, exit_code: i32| {
+            let [first_fields, later_fields] = [21, 20].map(|count| "0 ".repeat(count));
+            shows_fatal_signal(&format!(
+                "7 (a) b) S 1 7 7 0 -1 {flags} {first_fields}{pending_signals} {later_fields}{exit_code}"
+            ))
         };
-        assert!(!shows_fatal_signal(&format_stat(0x40_0000, 1 << (libc::SIGALRM - 1))));
-        assert!(!shows_fatal_signal(&format_stat(0x40_0004, 0)), "a normal exit waits for its data to be saved");
-        assert!(shows_fatal_signal(&format_stat(0x40_0000, 0x100)));
-        assert!(shows_fatal_signal(&format_stat(0x40_0404, 0)));
+        assert!(!is_fatal(0x40_0000, 1 << (libc::SIGALRM - 1), 0));
+        assert!(!is_fatal(0x40_0004, 0, 0), "a normal exit waits for its data to be saved");
+        assert!(!is_fatal(0x40_0404, 0, 1 << 8), "so does another thread of the process");
+        assert!(!is_fatal(0x40_0600, 0, 0), "a core dump continues");
+        assert!(is_fatal(0x40_0600, 0x100, 0));
+        assert!(is_fatal(0x40_0000, 0x100, 0));
+        assert!(is_fatal(0x40_0404, 0, libc::SIGTERM));
     }
 }

@@ -9,10 +9,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use epochfs_client::get_total_length;
-use epochfs_client::metadata::{EntryName, InodeId, LockKind, NewNode, RenameMode};
+use epochfs_client::metadata::{EntryName, InodeId, LockKind, NewNode, READ_ACCESS, RenameMode, WRITE_ACCESS};
 use fuser::*;
 
+use crate::access_checks::get_access_bits;
 use crate::attributes::{build_node, build_permissions};
+use crate::caller::Caller;
 use crate::create::CreateRequest;
 use crate::data_call::Direction;
 use crate::dispatcher::{Dispatcher, send_ok};
@@ -98,11 +100,11 @@ impl Filesystem for FileSystem {
         should_clear_set_id_bits: bool,
         reply: ReplyAttr,
     ) {
-        let (thread_id, user_id) = (request.pid(), request.uid());
+        let caller @ Caller { thread_id, user_id } = request.into();
         let operation = async move |state: Arc<MountState>| {
             let should_clear_set_id_bits = should_clear_set_id_bits
                 || crate::attributes::is_empty_owner_change(&state.client, InodeId(inode.0), &changes, user_id).await;
-            state.set_attributes(InodeId(inode.0), handle, changes, should_clear_set_id_bits, thread_id).await
+            state.set_attributes(InodeId(inode.0), handle, changes, should_clear_set_id_bits, caller).await
         };
         let state = self.state.clone();
         self.run(request, reply, operation, move |reply, attributes| {
@@ -214,13 +216,14 @@ impl Filesystem for FileSystem {
         if inode.0 == PROBE_INODE_ID.0 {
             return reply.opened(PROBE_HANDLE, FopenFlags::FOPEN_DIRECT_IO);
         }
-        let (inode_id, thread_id, open_flags) =
-            (InodeId(inode.0), request.pid(), self.choose_open_flags(request, flags));
+        let (inode_id, caller @ Caller { thread_id, .. }, open_flags) =
+            (InodeId(inode.0), request.into(), self.choose_open_flags(request, flags));
         let generation = self.state.generations.find_generation(inode_id);
         let operation = async move |state: Arc<MountState>| {
             state.repeated_calls.take_failure(thread_id);
             let _pin = state.repeated_calls.take_pin(thread_id, inode_id);
             let file = state.open_file(inode_id, flags, should_clear_set_id_bits).await?;
+            caller.check_mode(file.file.get_known_permissions(), get_access_bits(flags)).map_err(convert_error)?;
             // The kernel's inode belongs to an ended session. The kernel repeats the lookup, which replaces it.
             if generation.is_none() || state.generations.find_generation(inode_id) != generation {
                 return Err(Errno::ESTALE);
@@ -343,6 +346,7 @@ impl Filesystem for FileSystem {
         reply: ReplyEmpty,
     ) {
         let operation = async move |state: Arc<MountState>| {
+            state.deferred_creates.withdraw_create(InodeId(inode.0));
             state.deferred_creates.take_result(InodeId(inode.0)).await?;
             let file = state.files.remove_file(handle).ok_or(Errno::EBADF)?;
             // The kernel discards the error of a release.
@@ -399,9 +403,10 @@ impl Filesystem for FileSystem {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        let (name, value) = (extended_attributes::check_name(name), value.to_vec());
+        let (caller, name, value) = (Caller::from(request), extended_attributes::check_name(name), value.to_vec());
         let operation = async move |state: Arc<MountState>| {
-            extended_attributes::set_value(&state.client, InodeId(inode.0), &name?, value, flags)
+            let name = extended_attributes::check_access(&state.client, caller, inode, name?, WRITE_ACCESS).await?;
+            extended_attributes::set_value(&state.client, InodeId(inode.0), &name, value, flags)
                 .await
                 .map_err(convert_error)
         };
@@ -411,12 +416,13 @@ impl Filesystem for FileSystem {
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, buffer_bytes: u32, reply: ReplyXattr) {
         let (inode_id, thread_id) = (InodeId(inode.0), request.pid());
         let is_notice = crate::write_rollback::is_truncation_notice(name, buffer_bytes);
-        let name = extended_attributes::check_name(name);
+        let (caller, name) = (Caller::from(request), extended_attributes::check_name(name));
         let operation = async move |state: Arc<MountState>| {
             if is_notice {
                 state.clone().prepare_truncation(inode_id, thread_id).await;
             }
-            state.client.get_xattr(InodeId(inode.0), &name?).await.map_err(convert_error)
+            let name = extended_attributes::check_access(&state.client, caller, inode, name?, READ_ACCESS).await?;
+            state.client.get_xattr(InodeId(inode.0), &name).await.map_err(convert_error)
         };
         self.run(request, reply, operation, move |reply, value| {
             extended_attributes::send_value(reply, buffer_bytes, &value)
@@ -432,14 +438,15 @@ impl Filesystem for FileSystem {
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let name = extended_attributes::check_name(name);
+        let (caller, name) = (Caller::from(request), extended_attributes::check_name(name));
         let operation = async move |state: Arc<MountState>| {
             // This is the request of a call barrier, or another one under the same exclusive lock.
             if let Some(inode) = state.files.find_inode(InodeId(inode.0)) {
                 inode.retained_writes.end_calls(|_, _| true);
                 inode.kernel_size.record_exclusive_lock();
             }
-            state.client.remove_xattr(InodeId(inode.0), &name?).await.map_err(convert_error)
+            let name = extended_attributes::check_access(&state.client, caller, inode, name?, WRITE_ACCESS).await?;
+            state.client.remove_xattr(InodeId(inode.0), &name).await.map_err(convert_error)
         };
         self.run(request, reply, operation, send_ok);
     }

@@ -6,6 +6,7 @@
 //! - A FUSE thread never waits for the cluster, so a blocked request does not delay others.
 //! - This is the only crate that depends on `fuser`.
 
+mod access_checks;
 mod attribute_cache;
 mod attribute_change;
 mod attributes;

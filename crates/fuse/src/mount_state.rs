@@ -14,7 +14,7 @@ use crate::attribute_cache::{AttributeCache, get_kernel_lifetime};
 use crate::attribute_change::change_attributes;
 use crate::attributes::{clear_set_id_bits, convert_attributes, remove_set_id_bits};
 use crate::call_barrier::InodeAliases;
-use crate::caller::CallInspector;
+use crate::caller::{CallInspector, Caller};
 use crate::convert_error;
 use crate::deferred_create::DeferredCreates;
 use crate::file_table::FileTable;
@@ -198,7 +198,7 @@ impl MountState {
         handle: Option<FileHandle>,
         request: SetAttr,
         should_clear_set_id_bits: bool,
-        thread_id: u32,
+        caller: Caller,
     ) -> Result<KernelAttributes, Errno> {
         let size_change = request.size.map(|_| self.size_changes.begin_change(inode_id));
         let (inode, file) =
@@ -206,13 +206,13 @@ impl MountState {
         if let Some(inode) = &inode {
             inode.retained_writes.flush_all_tails().await;
         }
-        let changes = self.filter_write_rollback(inode_id, file.as_ref(), request, thread_id).await?;
+        let changes = self.filter_write_rollback(inode_id, file.as_ref(), request, caller.thread_id).await?;
         let change = async {
             if should_clear_set_id_bits && self.files.find_file(inode_id, |file| !file.may_have_set_id_bits()).is_none()
             {
                 clear_set_id_bits(&self.client, inode_id).await?;
             }
-            change_attributes(&self.client, inode_id, file, changes, size_change.as_ref()).await
+            change_attributes(&self.client, caller, inode_id, file, changes, size_change.as_ref()).await
         };
         let attributes = match change.await {
             Ok(attributes) => attributes,

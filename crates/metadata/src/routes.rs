@@ -28,7 +28,8 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     routes.add_query_methods();
     routes.add_lease_methods();
     routes.add_backup_methods();
-    routes.add_mutate_method();
+    routes.add_mutate_method(|request: Mutate| (request, None));
+    routes.add_mutate_method(|MutateBefore { request, deadline }| (request, Some(deadline)));
     routes
         .add_method("wait_for_lock", |leader, request: WaitForLock| async move { leader.wait_for_lock(request).await });
     routes.add_handler("announce_server", |request: AnnounceServer, reply| {
@@ -210,20 +211,24 @@ impl Routes<'_> {
     }
 
     /// Most mutations wait for nothing but their commit. The proposer answers those, which saves a task and a timer.
-    fn add_mutate_method(&mut self) {
-        self.add_handler("mutate", |request: Mutate, reply| {
+    fn add_mutate_method<M>(&mut self, split_message: fn(M) -> (Mutate, Option<LeaderTime>))
+    where
+        M: Method<Response = MetadataResponse<Outcome>>,
+    {
+        self.add_handler("mutate", move |message: M, reply| {
+            let (request, deadline) = split_message(message);
             let (leader, session_id) = (reply.leader.clone(), request.session_id);
             if let Err(error) = leader.check_not_suspended() {
                 return reply.send(Ok(Err(error)));
             }
-            let on_result = move |reply: Reply<Mutate>, result| match result {
+            let on_result = move |reply: Reply<M>, result| match result {
                 Ok(Applied::Complete(outcome)) => reply.send(Ok(Ok(outcome))),
                 Err(error) => reply.send(Ok(Err(error))),
                 Ok(applied) => reply
                     .spawn(move |leader| limit_wait(async move { leader.finish_mutation(session_id, applied).await })),
             };
-            if let Some((request, reply)) = leader.try_start_mutation(request, reply, on_result) {
-                reply.spawn(|leader| limit_wait(async move { leader.mutate(request).await }));
+            if let Some((request, reply)) = leader.try_start_mutation(request, deadline, reply, on_result) {
+                reply.spawn(|leader| limit_wait(async move { leader.mutate(request, deadline).await }));
             }
         });
     }

@@ -10,7 +10,10 @@
 //!
 //! A [`Mutate`] takes effect exactly once. Each session has [`SLOT_COUNT`] slots, and the service stores the request ID
 //! and the result of each slot's last request. The client takes its lowest free slot and a new, higher request ID, and
-//! frees the slot only after a reply other than `Pending`. It finishes a request even if the caller has gone.
+//! frees the slot only after a reply other than `Pending`.
+//!
+//! A change of names, attributes or sizes is a [`MutateBefore`]. If its caller has gone, the client stops renewing the
+//! deadline, and sends a request without effect with the same slot and ID. The reply says which of the two was applied.
 //!
 //! # Sessions
 //!
@@ -105,6 +108,7 @@ crate::define_methods! {
     503, Client: ReportSize => MetadataResponse<()>;
     504, Client: ClaimRanges => MetadataResponse<Option<RangeGrant>>;
     510, Client: Mutate => MetadataResponse<Outcome>;
+    511, Client: MutateBefore => MetadataResponse<Outcome>;
     520, Client: Lookup => MetadataResponse<Attributes>;
     521, Client: ResolvePath => MetadataResponse<ResolvedPath>;
     522, Client: GetAttributes => MetadataResponse<Attributes>;

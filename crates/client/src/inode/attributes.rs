@@ -5,19 +5,27 @@
 
 use std::sync::Arc;
 
-use epochfs_protocol::metadata::{AttributeChanges, Attributes, DeferredChanges, Lease, Timestamp};
+use epochfs_protocol::metadata::{
+    AttributeChanges, Attributes, DeferredChanges, Lease, MetadataError, Permissions, Timestamp,
+};
+use epochfs_runtime::start_task;
 
 use super::Inode;
 use crate::Error;
+use crate::call_token::begin_change;
 
 impl Inode {
     /// Records `changes` and returns the new attributes, if a commit under an exclusive lease is due anyway.
     /// Otherwise the caller must send them.
     ///
     /// A new owner is committed at once, because the service needs it for the sticky bit.
-    pub async fn defer_changes(self: &Arc<Self>, changes: AttributeChanges) -> Result<Option<Attributes>, Error> {
+    pub async fn defer_changes(
+        self: &Arc<Self>,
+        changes: AttributeChanges,
+        required_owner_id: Option<u32>,
+    ) -> Result<Option<Attributes>, Error> {
         let previous_user_id = self.state.lock().size.get_user_id();
-        let attributes = self.record_changes(changes).await?;
+        let attributes = self.record_changes(changes, required_owner_id).await?;
         if attributes.is_some_and(|attributes| Some(attributes.user_id) != previous_user_id) {
             // The descriptors report a lost write.
             self.sync(u64::MAX).await?;
@@ -25,14 +33,21 @@ impl Inode {
         Ok(attributes)
     }
 
-    async fn record_changes(&self, changes: AttributeChanges) -> Result<Option<Attributes>, Error> {
+    async fn record_changes(
+        &self,
+        changes: AttributeChanges,
+        required_owner_id: Option<u32>,
+    ) -> Result<Option<Attributes>, Error> {
         // A returned lease holds the lease lock until its commit is applied, so the caller's request cannot overtake
         // that.
         let _lease_guard = self.lease_lock.read().await;
         self.session.wait_valid().await?;
-        let time = self.session.estimate_service_time();
+        let (_change_guard, time) = (begin_change()?, self.session.estimate_service_time());
         let mut state = self.state.lock();
         if state.lease == Lease::Exclusive && !state.size.is_committed(state.size.get_cursor()) {
+            if required_owner_id.is_some() && required_owner_id != state.size.get_user_id() {
+                return Err(MetadataError::NotPermitted.into());
+            }
             return Ok(state.size.defer_changes(changes, time));
         }
         Ok(None)
@@ -42,14 +57,19 @@ impl Inode {
     ///
     /// Another client can replace them as soon as the service has applied that commit, and a reply that shows this can
     /// overtake the reply to the commit.
-    pub async fn wait_for_deferred_changes(&self) {
+    pub async fn wait_for_deferred_changes(self: Arc<Self>) {
         let is_commit_running = {
             let state = self.state.lock();
             state.lease != Lease::Exclusive && state.size.get_uncommitted_changes().is_some()
         };
         if is_commit_running {
-            drop(self.lease_lock.read().await);
+            start_task(async move { drop(self.lease_lock.read().await) }).await;
         }
+    }
+
+    /// Returns the owner and mode in the newest attributes that this client has seen.
+    pub fn get_known_permissions(&self) -> Option<Permissions> {
+        self.state.lock().size.get_permissions()
     }
 
     /// Returns the timestamp of this client's last write.

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 
 use super::Inode;
 use super::extension::Predecessors;
+use crate::call_token::{begin_change, prevent_withdrawal};
 use crate::write_pattern::WritePattern;
 use crate::{Error, get_total_length};
 
@@ -81,6 +82,8 @@ impl Inode {
         chunks: &[Bytes],
         predecessors: Predecessors,
     ) -> Result<AppendOutcome, Error> {
+        // An append is written whole.
+        let _change_guards = if pieces.len() > 1 { Some((begin_change()?, prevent_withdrawal())) } else { None };
         loop {
             let result =
                 self.write_shared((contents, size), &mut pieces, size, chunks, Some(predecessors), Some(size)).await;

@@ -26,6 +26,8 @@ pub(super) struct Handle {
     /// The request that set `lease`. A recall that names another one is out of date.
     granted_by: RequestId,
     is_writable: bool,
+    /// The inode's error count at the open.
+    initial_error_count: u64,
     /// Serializes the requests that change or close the handle.
     mutex: Arc<tokio::sync::Mutex<()>>,
 }
@@ -67,7 +69,6 @@ impl Inode {
         operation: Operation,
         is_writable: bool,
     ) -> Result<(Arc<Self>, Opened), Error> {
-        let _permit = session.open_permits.acquire().await.expect("the semaphore is never closed");
         let (outcome, _request_guard) = session.send_mutation(operation).await?;
         let (mut opened, contents) = match outcome {
             Outcome::Opened(opened) if let Some(contents) = opened.attributes.contents => (opened, contents),
@@ -77,10 +78,25 @@ impl Inode {
         let inode_id = opened.attributes.inode_id;
         let inode = session.find_or_insert_inode(inode_id, || Self::new(session.clone(), inode_id, contents));
         opened.attributes = session.merge_attributes(opened.attributes);
-        let handle = Handle { lease: opened.lease, granted_by: opened.handle_id, is_writable, mutex: Arc::default() };
+        let (initial_error_count, mutex) = (inode.get_error_count(), Arc::default());
+        let handle =
+            Handle { lease: opened.lease, granted_by: opened.handle_id, is_writable, initial_error_count, mutex };
         inode.state.lock().handles.insert(opened.handle_id, handle);
         inode.apply_grant().await;
         Ok((inode, opened))
+    }
+
+    /// Returns the error count at the earliest open for writing that is not closed, or the current one.
+    pub fn get_error_count_at_open(&self) -> u64 {
+        let state = self.state.lock();
+        let writable_handles = state.handles.values().filter(|handle| handle.is_writable);
+        writable_handles.map(|handle| handle.initial_error_count).min().unwrap_or(state.error_count)
+    }
+
+    /// Returns whether a handle for writing has a write that was not saved when the session ended.
+    pub fn has_lost_writes(&self) -> bool {
+        let has_writer = self.state.lock().handles.values().any(|handle| handle.is_writable);
+        has_writer && (!self.is_clean() || self.check_errors(self.get_error_count_at_open()).is_err())
     }
 
     pub fn hold_exclusive_lease(&self) -> Option<LeaseHold> {
@@ -123,7 +139,6 @@ impl Inode {
 
     /// The reply also means that no lease of another client conflicts with the handle. Its mutex must be held.
     async fn request_upgrade(self: &Arc<Self>, handle_id: RequestId) -> Result<(), Error> {
-        let _permit = self.session.open_permits.acquire().await.expect("the semaphore is never closed");
         self.state.lock().invalidation.was_shared = true;
         let operation = Operation::UpgradeLease { inode_id: self.id, handle_id };
         let (outcome, request_guard) = self.session.send_mutation(operation).await?;
@@ -137,6 +152,8 @@ impl Inode {
 
     /// Saves and commits the file's writes and closes a handle. It fails like [`Self::sync`].
     pub async fn release_handle(self: &Arc<Self>, handle_id: RequestId, known_error_count: u64) -> Result<(), Error> {
+        self.session.resources.cancelled_calls.wait_for_calls(Some(self.id)).await;
+        self.locks.wait_for_cancellations().await;
         let result = self.close_handle(handle_id, known_error_count).await;
         result.and(self.announce_commits().await)
     }
@@ -148,6 +165,7 @@ impl Inode {
         if self.state.lock().remove_redundant_handle(handle_id) {
             // The handle is closed also if the sync fails.
             let sync_result = if is_writable { self.sync_without_trim(known_error_count).await } else { Ok(()) };
+            self.release_locks_if_closed().await;
             self.session.send_mutation(build_close(None)).await?;
             // A trim waits for every `Range` lease, and only the close returns that of this handle.
             return if is_writable { self.trim_lost_writes().await.and(sync_result) } else { Ok(()) };
@@ -155,6 +173,7 @@ impl Inode {
         let _lease_guard = self.lease_lock.write().await;
         self.state.lock().handles.remove(&handle_id);
         self.switch_lease().await;
+        self.release_locks_if_closed().await;
         self.save_and_commit(build_close).await?;
         self.session.retain_inode(self.clone());
         if is_writable { self.check_errors(known_error_count) } else { Ok(()) }

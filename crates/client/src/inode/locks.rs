@@ -6,10 +6,10 @@ use std::sync::Arc;
 use epochfs_protocol::metadata::{
     FindConflictingLock, HeldLock, Lock, LockKind, LockMode, LockStatus, Operation, Outcome, WaitForLock,
 };
-use epochfs_runtime::{record_coverage, spawn};
+use epochfs_runtime::{record_coverage, spawn, start_task};
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveMap;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{RwLock, oneshot, watch};
 
 use super::Inode;
 use crate::Error;
@@ -30,9 +30,15 @@ pub(super) struct LockState {
     held: Mutex<BTreeMap<(LockKind, u64), RangeInclusiveMap<u64, LockMode>>>,
     /// Number of cancelled requests that are still being undone. New requests wait, so that they are not undone too.
     cancellation_count: watch::Sender<usize>,
+    /// Each running unlock holds it shared.
+    unlock_lock: RwLock<()>,
 }
 
 impl LockState {
+    pub async fn wait_for_cancellations(&self) {
+        self.cancellation_count.subscribe().wait_for(|count| *count == 0).await.map(drop).expect("self is the sender");
+    }
+
     fn record_lock(&self, lock: Lock) {
         let mut held = self.held.lock();
         let ranges = held.entry((lock.kind, lock.owner)).or_default();
@@ -91,12 +97,18 @@ impl Inode {
         if lock.mode == LockMode::Unlocked && !self.locks.held.lock().contains_key(&(lock.kind, lock.owner)) {
             return Ok(());
         }
-        self.publish_shared_writes().await;
-        let mut cancellation_count = self.locks.cancellation_count.subscribe();
-        cancellation_count.wait_for(|count| *count == 0).await.map(drop).expect("self is the sender");
         if lock.mode == LockMode::Unlocked {
-            return run_to_completion(async move { inode.apply_lock(lock).await }).await;
+            return run_to_completion(async move {
+                let _unlock_guard = inode.locks.unlock_lock.read().await;
+                inode.prepare_lock_request().await;
+                inode.apply_lock(lock).await
+            })
+            .await;
         }
+        // The caller of an earlier unlock may be gone, and a mount's `close` returns before its unlock.
+        let waiting_inode = self.clone();
+        start_task(async move { drop(waiting_inode.locks.unlock_lock.write().await) }).await;
+        self.prepare_lock_request().await;
         let (result_sender, result_receiver) = oneshot::channel();
         let (cancellation_sender, cancellation) = oneshot::channel();
         spawn(inode.run_lock_request(lock, is_blocking, interrupt, result_sender, cancellation));
@@ -104,6 +116,23 @@ impl Inode {
         let result = result_receiver.await.map_err(|_| Error::SessionEnded)?;
         guard.sender = None;
         result.inspect(|()| self.locks.record_lock(lock))
+    }
+
+    /// Waits until other clients see the earlier writes, and until the cancelled requests are undone.
+    async fn prepare_lock_request(self: &Arc<Self>) {
+        self.session.resources.cancelled_calls.wait_for_calls(Some(self.id)).await;
+        self.publish_shared_writes().await;
+        self.locks.wait_for_cancellations().await;
+    }
+
+    /// Releases all locks if the session has no handle left. The service would keep them for a concurrent open.
+    pub(super) async fn release_locks_if_closed(&self) {
+        let is_closed = self.state.lock().handles.is_empty();
+        let owners = Vec::from_iter(self.locks.held.lock().keys().copied().filter(|_| is_closed));
+        for (kind, owner) in owners {
+            // The close that follows has the same error.
+            self.apply_lock(Lock { kind, owner, mode: LockMode::Unlocked, ..APPEND_LOCK }).await.ok();
+        }
     }
 
     /// Returns a lock of another owner that conflicts with `lock`.

@@ -11,6 +11,7 @@ use super::Inode;
 use super::size_bounds::Durability;
 use super::write::{clip_pieces, remove_written_pieces};
 use crate::Error;
+use crate::call_token::begin_change;
 
 impl Inode {
     /// Sets the size. With `is_grow_only`, a larger size is kept. `known_error_count` is for [`Self::check_hole`].
@@ -19,8 +20,9 @@ impl Inode {
         let keeps_ranges = self.get_lease() == Lease::Range && (is_grow_only || size >= self.get_size().await?);
         if keeps_ranges {
             let _lease_guard = self.lease_lock.write().await;
-            let time = self.session.estimate_service_time();
+            let (change_guard, time) = (begin_change()?, self.session.estimate_service_time());
             self.state.lock().size.record_change(0, time);
+            drop(change_guard);
             match self.send_resize(size, true, known_error_count).await {
                 Err(Error::Metadata(MetadataError::LeaseHeld)) => {}
                 result => return result,
@@ -31,7 +33,7 @@ impl Inode {
             let (contents, old_size) = self.resolve_size().await?;
             if size >= old_size || is_grow_only {
                 self.check_hole(size, known_error_count).await?;
-                let time = self.session.estimate_service_time();
+                let (_change_guard, time) = (begin_change()?, self.session.estimate_service_time());
                 let mut state = self.state.lock();
                 state.size.record_end_offset(contents, size, Durability::Stable);
                 state.size.record_change(0, time);
@@ -86,6 +88,7 @@ impl Inode {
     /// Writes zeros in the parts of `pieces` that lie within the file, and removes the pieces that succeed.
     async fn write_zeros(self: &Arc<Self>, pieces: &mut Vec<Range<u64>>) -> Result<(), Error> {
         let (contents, size) = self.resolve_size().await?;
+        let _change_guard = begin_change()?;
         clip_pieces(pieces, size);
         let start_piece =
             |piece: &Range<u64>| self.write_through(contents, WriteData::Zeros(piece.clone()), None, None, None);

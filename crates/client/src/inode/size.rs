@@ -1,6 +1,8 @@
 //! The changes of a file that the metadata service has yet to learn, and their effect on its replies.
 
-use epochfs_protocol::metadata::{AttributeChanges, Attributes, Contents, DeferredChanges, SizeCommit, Timestamp};
+use epochfs_protocol::metadata::{
+    AttributeChanges, Attributes, Contents, DeferredChanges, Permissions, SizeCommit, Timestamp,
+};
 use epochfs_types::Epoch;
 
 use super::attributes::apply_changes;
@@ -93,6 +95,10 @@ impl SizeState {
     /// Returns the file's owner, as of the last attributes.
     pub fn get_user_id(&self) -> Option<u32> {
         self.attributes.map(|attributes| attributes.user_id)
+    }
+
+    pub fn get_permissions(&self) -> Option<Permissions> {
+        self.attributes.map(|attributes| attributes.get_permissions())
     }
 
     pub fn get_uncommitted_changes(&self) -> Option<DeferredChanges> {

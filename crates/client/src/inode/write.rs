@@ -16,9 +16,9 @@ use super::extension::Predecessors;
 use super::size_bounds::Durability;
 use super::{Inode, State, split_range};
 use crate::Error;
+use crate::call_token::{begin_change, run_until_withdrawn};
 use crate::extent_map::{get_total_length, slice_chunks};
 use crate::request_batching::build_requests;
-use crate::session::run_to_completion;
 use crate::unsent_writes::Batch;
 use crate::write_budget::{FLUSH_CHECK_INTERVAL, WRITE_OVERHEAD_BYTES};
 use crate::write_pattern::WritePattern;
@@ -167,7 +167,8 @@ impl Inode {
         }
     }
 
-    /// Writes `chunks` at the end of the file, atomically among all clients, and returns their offset.
+    /// Writes `chunks` at the end of the file, atomically among all clients, and returns their offset. It is not
+    /// cancel-safe.
     pub async fn append(self: &Arc<Self>, chunks: Vec<Bytes>) -> Result<u64, Error> {
         {
             let _append_guard = self.append_mutex.lock().await;
@@ -178,23 +179,19 @@ impl Inode {
                 return Ok(offset);
             }
         }
-        let inode = self.clone();
-        run_to_completion(async move {
-            let _append_guard = inode.append_mutex.lock().await;
-            // The lease lock is not held during the wait for the lock, because its holder may wait for a recall.
-            let write_at_end = async |has_lock| {
-                let _lease_guard = inode.lock_lease_shared().await?;
-                inode.write_at_end(&chunks, has_lock).await
-            };
-            // A client that is paused without the lock delays no other.
-            if inode.has_conditional_writes()
-                && let Some(offset) = write_at_end(false).await?
-            {
-                return Ok(offset);
-            }
-            Ok(inode.run_with_append_lock(write_at_end(true)).await?.expect("the holder of the lock never gives up"))
-        })
-        .await
+        let _append_guard = run_until_withdrawn(self.append_mutex.lock()).await?;
+        // The lease lock is not held during the wait for the lock, because its holder may wait for a recall.
+        let write_at_end = async |has_lock| {
+            let _lease_guard = self.lock_lease_shared().await?;
+            self.write_at_end(&chunks, has_lock).await
+        };
+        // A client that is paused without the lock delays no other.
+        if self.has_conditional_writes()
+            && let Some(offset) = write_at_end(false).await?
+        {
+            return Ok(offset);
+        }
+        Ok(self.run_with_append_lock(write_at_end(true)).await?.expect("the holder of the lock never gives up"))
     }
 
     /// If `result` says that another client has shrunk the file, gets the new generation and returns `true`.
@@ -222,8 +219,9 @@ impl Inode {
         let budget = &self.session.resources.write_budget;
         for segment in self.split_into_segments(get_write_range(offset, chunks)?) {
             let length = segment.end - segment.start;
-            let permit = budget.reserve_share(length).await;
+            let permit = run_until_withdrawn(budget.reserve_share(length)).await?;
             self.session.wait_valid().await?;
+            let _change_guard = begin_change()?;
             let (segment_chunks, time) = (slice_chunks(offset, chunks, &segment), self.session.estimate_service_time());
             let mut state = self.state.lock();
             let (contents, durability) = (state.size.bounds.contents, get_durability(state.lease));
@@ -328,14 +326,20 @@ impl Inode {
             let fills_stripe = first_piece.end == contents.layout.get_stripe_range(first_piece.start).end;
             // A piece that extends the file must not overtake an earlier one, or a reader could see zeros there.
             let piece_count = 1 + later_pieces.iter().take_while(|piece| piece.end <= known_size).count();
-            let mut acknowledgements = Vec::new();
+            let (mut acknowledgements, mut change_guards) = (Vec::new(), Vec::new());
             for piece in &pieces[..piece_count] {
-                let permit = self.session.resources.write_budget.reserve_share(piece.end - piece.start).await;
+                let reservation = self.session.resources.write_budget.reserve_share(piece.end - piece.start);
+                let (Ok(permit), Ok(change_guard)) = (run_until_withdrawn(reservation).await, begin_change()) else {
+                    join_all(acknowledgements).await;
+                    return Err(Error::Interrupted);
+                };
+                change_guards.push(change_guard);
                 let data =
                     WriteData::Chunks { ranges: vec![piece.clone()], chunks: slice_chunks(offset, chunks, piece) };
                 acknowledgements.push(self.write_through(contents, data, Some(permit), predecessors, preserved_size));
             }
             remove_written_pieces(pieces, join_all(acknowledgements).await)?;
+            drop(change_guards);
             if predecessors.is_some() && fills_stripe && is_safeguard_enabled(Safeguard::StripeEndSave) {
                 self.save_writes().await;
             }

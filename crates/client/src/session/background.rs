@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochfs_protocol::metadata::{
     CloseSession, ConfirmInvalidation, Notification, NotificationCursor, PollSession, ReportSize,
 };
-use epochfs_runtime::{get_boot_time, record_coverage, spawn};
+use epochfs_runtime::{get_boot_time, get_wall_time, record_coverage, spawn};
 use epochfs_transport::TransportError;
 use epochfs_types::{FeatureVersion, RequestId};
 use futures::StreamExt;
@@ -78,7 +78,7 @@ impl Session {
         let mut is_refused = false;
         let mut rate_meter = RateMeter::new(get_boot_time(), self.resources.storage.get_statistics());
         while self.check_active().is_ok() {
-            let sent_at = get_boot_time();
+            let (sent_at, wall_sent_at) = (get_boot_time(), get_wall_time());
             let request = PollSession {
                 session_id: self.id,
                 cursor,
@@ -89,7 +89,7 @@ impl Session {
             let Ok(result) = self.run_until_ended(self.resources.call_metadata(&request)).await else { break };
             match self.observe_result(result) {
                 Ok(renewal) => {
-                    self.record_renewal(sent_at, renewal.wait_time, renewal.service_time);
+                    self.record_renewal((sent_at, wall_sent_at), renewal.wait_time, renewal.service_time);
                     if cursor.leader_id != renewal.cursor.leader_id {
                         self.repeat_invalidations();
                     }

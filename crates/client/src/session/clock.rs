@@ -1,6 +1,6 @@
 //! The validity of a session, and the estimate of the metadata service's clock.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use epochfs_protocol::metadata::Timestamp;
 
@@ -9,6 +9,8 @@ use epochfs_protocol::metadata::Timestamp;
 pub(super) struct SessionClock {
     timeout: Duration,
     valid_until: Duration,
+    /// The same moment on the wall clock, which a guest corrects after a suspension that `CLOCK_BOOTTIME` has missed.
+    wall_valid_until: SystemTime,
     /// The service's clock minus `CLOCK_BOOTTIME`.
     offset_nanoseconds: i64,
 }
@@ -20,7 +22,12 @@ fn get_offset(service_time: Timestamp, now: Duration) -> i64 {
 impl SessionClock {
     /// Returns the clock of a session that is not valid before its first renewal.
     pub fn new(timeout: Duration) -> Self {
-        Self { timeout, valid_until: Duration::ZERO, offset_nanoseconds: i64::MIN }
+        Self {
+            timeout,
+            valid_until: Duration::ZERO,
+            wall_valid_until: SystemTime::UNIX_EPOCH,
+            offset_nanoseconds: i64::MIN,
+        }
     }
 
     /// Records the reply to a renewal that was first sent at `sent_at`, and that the service held for `wait_time`.
@@ -30,6 +37,16 @@ impl SessionClock {
         // The service read its clock after this moment. That limits the error of a clock that runs fast or has jumped.
         self.offset_nanoseconds = self.offset_nanoseconds.min(get_offset(service_time, sent_at + wait_time));
         self.observe_service_time(service_time, now);
+    }
+
+    /// Records the wall time at which the renewal of [`Self::record_renewal`] was first sent.
+    pub fn record_wall_time(&mut self, sent_at: SystemTime) {
+        self.wall_valid_until = sent_at + self.timeout;
+    }
+
+    /// Returns whether the wall clock shows that the validity has ended.
+    pub fn has_expired_by_wall_time(&self, now: SystemTime) -> bool {
+        now >= self.wall_valid_until
     }
 
     /// Records that the service's clock has reached `service_time`.
@@ -66,6 +83,14 @@ mod tests {
         clock.record_renewal(10 * SECOND, SECOND, build_timestamp(0), 65 * SECOND);
         assert!(clock.is_valid(69 * SECOND));
         assert!(!clock.is_valid(70 * SECOND));
+    }
+
+    #[test]
+    fn wall_clock_ends_the_validity_while_the_boot_time_stands_still() {
+        let (mut clock, wall_time) = (SessionClock::new(20 * SECOND), SystemTime::UNIX_EPOCH + 1000 * SECOND);
+        clock.record_wall_time(wall_time);
+        assert!(!clock.has_expired_by_wall_time(wall_time + 19 * SECOND));
+        assert!(clock.has_expired_by_wall_time(wall_time + 20 * SECOND));
     }
 
     #[test]

@@ -103,3 +103,14 @@ fn write_beyond_a_remote_truncation_repeats_the_error_of_the_lost_write() {
         assert_eq!(other_file.get_size().await, Ok(0));
     });
 }
+
+#[test]
+fn close_of_the_client_reports_the_lost_write_of_an_open_file() {
+    run_with_small_pool(async |cluster| {
+        let client = cluster.connect_client().await;
+        let file = client.open_path(PATH, OpenOptions::CREATE).await.unwrap();
+        file.write(0, generate_data(1, DATA_BYTES)).await.unwrap();
+        wait_until(async || file.get_size().await.unwrap() < DATA_BYTES).await;
+        assert_eq!(client.close().await.unwrap_err().get_errno(), libc::ENOSPC);
+    });
+}

@@ -1,5 +1,6 @@
 //! Tests of the client library against a cluster in the same process.
 
+mod cancellation;
 mod cluster;
 mod coding;
 mod conditional_writes;
@@ -9,5 +10,6 @@ mod locks;
 mod losses;
 mod metadata_space;
 mod paths;
+mod progress;
 mod sessions;
 mod sharing;

@@ -112,3 +112,27 @@ fn link_targets_and_attribute_names_that_a_mount_cannot_show_are_refused() {
         assert_eq!(results.map(|result| result.map_err(|error| error.get_errno())), [Err(libc::EINVAL); 3]);
     });
 }
+
+#[test]
+fn open_succeeds_while_a_link_is_replaced() {
+    run_with_cluster(async |cluster| {
+        let (publisher, reader) = (cluster.connect_client().await, cluster.connect_client().await);
+        let directory = publisher.create_directories("run").await.unwrap();
+        publisher.open_path("run/data", OpenOptions::CREATE).await.unwrap();
+        let publish_link = async || {
+            let node = NewNode::SymbolicLink(".".into());
+            publisher.create_node(directory.inode_id, b"new", node, directory.get_permissions()).await.unwrap();
+            publisher.rename_path("run/new", "run/latest").await.unwrap();
+        };
+        publish_link().await;
+        let open_files = futures::future::join_all((0..8).map(async |_| {
+            for _ in 0..100 {
+                reader.open_path("run/latest/data", OpenOptions::READ).await.unwrap();
+            }
+        }));
+        tokio::select! {
+            _ = open_files => {}
+            _ = async { loop { publish_link().await } } => {}
+        }
+    });
+}

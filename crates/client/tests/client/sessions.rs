@@ -35,8 +35,12 @@ fn dropping_a_client_saves_its_files_and_ends_its_session() {
 fn cancelled_open_leaks_no_handle() {
     run_with_cluster(async |cluster| {
         let client = cluster.connect_client().await;
-        assert!(futures::poll!(Box::pin(client.open_path("/file", OpenOptions::CREATE))).is_pending());
-        wait_until(async || client.resolve_path("/file").await.is_ok()).await;
+        // The open has no effect if the leader is too slow for its deadline.
+        wait_until(async || {
+            drop(futures::poll!(Box::pin(client.open_path("/file", OpenOptions::CREATE))));
+            client.resolve_path("/file").await.is_ok()
+        })
+        .await;
         wait_until(async || cluster.list_open_file_counts().await == [0]).await;
     });
 }
@@ -48,5 +52,17 @@ fn closed_client_refuses_calls() {
         client.close().await.unwrap();
         assert_eq!(client.resolve_path("/").await, Err(Error::SessionEnded));
         assert_eq!(cluster.list_open_file_counts().await, [0u64; 0]);
+    });
+}
+
+#[test]
+fn close_reports_the_lost_writes_of_a_replaced_session() {
+    run_with_cluster(async |cluster| {
+        let client = cluster.connect_client().await;
+        let file = client.open_path("evicted", OpenOptions::CREATE).await.unwrap();
+        file.write(0, "unsaved".into()).await.unwrap();
+        cluster.evict_all_clients().await;
+        client.resolve_path("evicted").await.unwrap();
+        assert_eq!(client.close().await.unwrap_err().get_errno(), libc::EIO);
     });
 }

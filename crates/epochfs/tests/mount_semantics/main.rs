@@ -12,10 +12,12 @@ mod failures;
 mod file_operations;
 mod kernel_races;
 mod kernel_size;
+mod killed_calls;
 mod locks;
 mod permissions;
 mod saved_reads;
 mod short_writes;
+mod stale_permissions;
 #[path = "../support/mod.rs"]
 mod support;
 mod visibility;

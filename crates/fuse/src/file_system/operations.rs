@@ -177,10 +177,11 @@ impl FileSystem {
         let file = self.state.files.get_file(handle);
         let start_operation =
             async move |interrupt| locks::set_lock(&*file?, lock, interrupt).await.map_err(convert_error);
-        if should_wait && lock.mode != LockMode::Unlocked {
-            self.dispatcher.run_interruptible(request, reply, |interrupt| start_operation(Some(interrupt)));
-        } else {
+        if lock.mode == LockMode::Unlocked {
             self.dispatcher.run(request, reply, start_operation(None), send_ok);
+        } else {
+            let start_request = |interrupt| start_operation(should_wait.then_some(interrupt));
+            self.dispatcher.run_interruptible(request, reply, start_request);
         }
     }
 }

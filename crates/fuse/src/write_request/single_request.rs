@@ -42,6 +42,8 @@ impl CallRequest {
         let (offset, end_offset, thread_id) = (self.position.offset, self.end_offset, self.position.thread_id);
         let position = WritePosition { handle: self.file.get_handle(), thread_id, offset, is_append };
         let (guard, previous_tail) = if role.starts_call { None } else { writes.take_tail(position)? }.unzip();
+        // The tail can belong to a call that has returned.
+        let _change_guard = guard.is_some().then(epochfs_client::prevent_withdrawal);
         let (has_exclusive_lock, prefix_length) = (self.end_other_calls(is_append), prefix.len() as u64);
         let is_locked = |tail: &Tail| tail.range_lock.as_ref().is_some_and(|lock| lock.is_valid());
         if previous_tail.as_ref().is_some_and(|tail| tail.chunks.is_empty() && !file.is_cacheable() && !is_locked(tail))

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    Attributes, DirectoryPage, GetAttributes, LockStatus, Lookup, MetadataError, Mutate, Operation, Outcome,
-    PromptAttributes, ReadDirectory, ResolvePath, ResolvedPath, Statistics, WaitForLock,
+    Attributes, DirectoryPage, GetAttributes, LeaderTime, LockStatus, Lookup, MetadataError, Mutate, Operation,
+    Outcome, PromptAttributes, ReadDirectory, ResolvePath, ResolvedPath, Statistics, WaitForLock,
 };
+use epochfs_runtime::get_boot_time;
 use epochfs_types::{FeatureVersion, SessionId};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -21,14 +22,17 @@ const MAX_PATH_NAME_COUNT: usize = 2048;
 const PROMPT_SIZE_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Leader {
-    pub async fn mutate(self: &Arc<Self>, mut request: Mutate) -> RequestResult<Outcome> {
+    pub async fn mutate(self: &Arc<Self>, mut request: Mutate, deadline: Option<LeaderTime>) -> RequestResult<Outcome> {
+        self.check_deadline(deadline)?;
         let (size_bytes, session_id) = (check_request_limits(&request)?, request.session_id);
         let (mut end_offset, mut timestamp_exchange) = (None, None);
         match request.operation {
             Operation::Resize { inode_id, is_grow_only, .. } => {
                 end_offset = self.prepare_resize(inode_id, session_id, is_grow_only).await?;
             }
-            Operation::SetAttributes { inode_id, changes, ref mut last_timestamp } if changes.concerns_writers() => {
+            Operation::SetAttributes { inode_id, changes, ref mut last_timestamp, .. }
+                if changes.concerns_writers() =>
+            {
                 let informed_id = last_timestamp.map(|_| session_id);
                 *last_timestamp = self.exchange_timestamps(inode_id, informed_id).await?.max(*last_timestamp);
                 timestamp_exchange = Some((inode_id, informed_id));
@@ -41,6 +45,8 @@ impl Leader {
         let is_link = matches!(request.operation, Operation::Link { .. });
         let ticket = self.begin_change(&request)?;
         self.resolve_conflicts(|| self.find_conflict(&request, &ticket).map_or(Ok(()), Err)).await;
+        // The queue of proposals is fair, so no later request can overtake this one from here on.
+        self.check_deadline(deadline)?;
         let change = self.create_change(request, end_offset);
         let applied = self.propose_with_ticket(change, size_bytes, Some(ticket)).await?;
         if let Some((inode_id, informed_id)) = timestamp_exchange {
@@ -59,6 +65,7 @@ impl Leader {
     pub fn try_start_mutation<T: Send + 'static>(
         &self,
         request: Mutate,
+        deadline: Option<LeaderTime>,
         context: T,
         on_result: impl FnOnce(T, ChangeResult) + Send + 'static,
     ) -> Option<(Mutate, T)> {
@@ -72,13 +79,26 @@ impl Leader {
         else {
             return Some((request, context));
         };
-        let ticket = self.begin_change(&request).ok().filter(|ticket| self.find_conflict(&request, ticket).is_none());
+        let is_ready = |ticket: &TicketGuard| {
+            self.find_conflict(&request, ticket).is_none() && self.check_deadline(deadline).is_ok()
+        };
+        let ticket = self.begin_change(&request).ok().filter(is_ready);
         let Some(finish_ticket) = ticket.map(TicketGuard::into_completion) else { return Some((request, context)) };
         permit.send(Proposal::new(self.create_change(request, None), size_bytes, |result| {
             finish_ticket();
             on_result(context, result);
         }));
         None
+    }
+
+    pub(super) fn get_leader_time(&self) -> LeaderTime {
+        LeaderTime { term: self.term, boot_time: get_boot_time() }
+    }
+
+    fn check_deadline(&self, deadline: Option<LeaderTime>) -> Result<(), MetadataError> {
+        let now = self.get_leader_time();
+        let has_passed = |deadline: LeaderTime| deadline.term != now.term || deadline.boot_time <= now.boot_time;
+        if deadline.is_some_and(has_passed) { Err(MetadataError::Expired(now)) } else { Ok(()) }
     }
 
     /// Returns whether every member can decode `operation`.

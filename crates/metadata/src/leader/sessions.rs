@@ -41,6 +41,7 @@ impl Leader {
             service_time: get_wall_time().into(),
             feature_version: self.get_feature_version(),
             cursor: NotificationCursor { leader_id: self.notifier.leader_id, sequence: 0 },
+            leader_time: self.get_leader_time(),
         })
     }
 

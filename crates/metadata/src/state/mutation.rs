@@ -136,7 +136,8 @@ impl State {
             Operation::Resize { inode_id, size, is_grow_only, commit } => {
                 self.resize(inode_id, session_id, size, is_grow_only, commit, end_offset).map(Outcome::Attributes)
             }
-            Operation::SetAttributes { inode_id, changes, last_timestamp } => {
+            Operation::SetAttributes { inode_id, changes, last_timestamp, required_owner_id } => {
+                self.check_owner(inode_id, required_owner_id)?;
                 self.set_attributes(inode_id, session_id, changes, last_timestamp).map(Outcome::Attributes)
             }
             Operation::Link { inode_id, entry } => self.link(inode_id, &entry).map(Outcome::Attributes),

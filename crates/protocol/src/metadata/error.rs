@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::LeaderTime;
+
 /// The reason why a request failed. Unless noted, it had no effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum MetadataError {
@@ -80,4 +82,7 @@ pub enum MetadataError {
     /// The user may not write a directory whose parent would change. `EACCES`.
     #[error("the user may not write the directory that would move")]
     AccessDenied,
+    /// The deadline of a `MutateBefore` has passed at this time. An earlier attempt may have taken effect.
+    #[error("the request's deadline has passed")]
+    Expired(LeaderTime),
 }

@@ -1,5 +1,7 @@
 //! Requests that change the namespace, handles or locks.
 
+use std::time::Duration;
+
 use epochfs_types::{Epoch, RequestId, SessionId};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +18,27 @@ pub struct Mutate {
     pub request_id: RequestId,
     /// What to do.
     pub operation: Operation,
+}
+
+/// A [`Mutate`] that the leader proposes only before `deadline`, and otherwise answers with `Expired`. It needs feature
+/// version 3.
+///
+/// After the deadline, the mutation is either ordered before every request that any client sends, or has no effect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MutateBefore {
+    /// The mutation.
+    pub request: Mutate,
+    /// It has passed for the leader of every other term.
+    pub deadline: LeaderTime,
+}
+
+/// A moment on the clock of one leader. No leader has the default term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderTime {
+    /// The leader's term.
+    pub term: u64,
+    /// Its `CLOCK_BOOTTIME`.
+    pub boot_time: Duration,
 }
 
 /// A mutation. Each variant names its [`Outcome`], unless that is `Done`.
@@ -137,6 +160,9 @@ pub enum Operation {
         changes: AttributeChanges,
         /// The timestamp of the client's last write, if it has the file open. The new change time is later.
         last_timestamp: Option<Timestamp>,
+        /// The request fails with `NotPermitted` if the inode has another owner.
+        #[serde(with = "epochfs_types::since_v3")]
+        required_owner_id: Option<u32>,
     },
     /// Adds a hard link. Returns `Attributes`.
     Link {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochfs_types::{Epoch, FeatureVersion, RequestId, SessionId};
 use serde::{Deserialize, Serialize};
 
-use super::{Growth, InodeId, RecallCursor, SizeCommit, StableSize, Timestamp};
+use super::{Growth, InodeId, LeaderTime, RecallCursor, SizeCommit, StableSize, Timestamp};
 
 /// Starts a session. The reply counts as its first renewal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +31,9 @@ pub struct SessionGrant {
     /// The cursor for the first poll.
     #[serde(with = "epochfs_types::since_v2")]
     pub cursor: NotificationCursor,
+    /// The base of the first deadlines.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub leader_time: LeaderTime,
 }
 
 /// Renews a session. It returns when there are notifications after `cursor`, or after `MAX_WAIT`; never `Pending`.

@@ -1,0 +1,266 @@
+//! The withdrawal of a call whose caller was killed or cancelled.
+//!
+//! Invariant: once a withdrawn call is *settled*, each of its changes is ordered before every later call of every
+//! client, or never takes effect. Each step that changes a file or a name therefore starts with [`begin_change`], or
+//! has a deadline that it records with [`set_deadline`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_protocol::metadata::InodeId;
+use epochfs_runtime::get_boot_time;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::Error;
+use crate::session::run_to_completion;
+
+tokio::task_local! {
+    static CURRENT_TOKEN: Option<CallToken>;
+}
+
+/// Identifies the library calls that belong to one call of an application, so that they can be withdrawn.
+#[derive(Clone, Default)]
+pub struct CallToken(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    state: Mutex<State>,
+    changed: Notify,
+}
+
+#[derive(Clone, Copy, Default)]
+struct State {
+    is_withdrawn: bool,
+    /// Number of [`ChangeGuard`]s.
+    guard_count: usize,
+    /// Number of those that let the call start further changes after its withdrawal.
+    preventing_count: usize,
+    /// The `CLOCK_BOOTTIME` until which the metadata service can accept a request of the call.
+    deadline: Duration,
+}
+
+impl State {
+    fn must_stop(&self) -> bool {
+        self.is_withdrawn && self.preventing_count == 0
+    }
+
+    fn is_settled(&self, now: Duration) -> bool {
+        self.guard_count == 0 && self.deadline <= now
+    }
+}
+
+/// Keeps the current call from being settled until it is dropped.
+#[must_use]
+pub struct ChangeGuard {
+    token: Option<CallToken>,
+    prevents_withdrawal: bool,
+}
+
+impl Drop for ChangeGuard {
+    fn drop(&mut self) {
+        if let Some(token) = &self.token {
+            token.update_state(|state| {
+                state.guard_count -= 1;
+                state.preventing_count -= usize::from(self.prevents_withdrawal);
+            });
+        }
+    }
+}
+
+impl CallToken {
+    /// Returns a future that runs `future` as a part of this call.
+    pub fn run_call<F: Future>(&self, future: F) -> impl Future<Output = F::Output> + use<F> {
+        CURRENT_TOKEN.scope(Some(self.clone()), future)
+    }
+
+    /// Makes the changes that the call has not started fail with [`Error::Interrupted`].
+    pub fn withdraw_call(&self) {
+        self.update_state(|state| state.is_withdrawn = true);
+    }
+
+    /// Waits until no change of the withdrawn call can take effect after a later call of any client.
+    pub async fn wait_until_settled(&self) {
+        loop {
+            let changed = self.0.changed.notified();
+            let (state, now) = (*self.0.state.lock(), get_boot_time());
+            if state.is_settled(now) {
+                return;
+            } else if state.guard_count > 0 {
+                changed.await;
+            } else {
+                tokio::time::timeout(state.deadline - now, changed).await.ok();
+            }
+        }
+    }
+
+    /// Runs `future`, which waits for the result of this call. The current call is withdrawn and settled with this one.
+    pub async fn join_call<F: Future>(&self, future: F) -> F::Output {
+        let guard = begin_change();
+        let forward_withdrawal = async {
+            wait_for_withdrawal().await;
+            self.withdraw_call();
+            self.wait_until_settled().await;
+            drop(guard);
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            output = future => output,
+            output = forward_withdrawal => output,
+        }
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut State)) {
+        let mut state = self.0.state.lock();
+        update(&mut state);
+        if state.is_withdrawn {
+            self.0.changed.notify_waiters();
+        }
+    }
+}
+
+fn find_current_token() -> Option<CallToken> {
+    CURRENT_TOKEN.try_with(Clone::clone).ok().flatten()
+}
+
+/// Returns a future that runs `future` as a part of the current call, also in another task.
+pub(crate) fn inherit_call<F: Future>(future: F) -> impl Future<Output = F::Output> {
+    CURRENT_TOKEN.scope(find_current_token(), future)
+}
+
+/// Fails if the current call is withdrawn. Otherwise the guard must be held until the change is ordered.
+pub(crate) fn begin_change() -> Result<ChangeGuard, Error> {
+    let token = find_current_token();
+    if let Some(token) = &token {
+        let mut state = token.0.state.lock();
+        if state.must_stop() {
+            return Err(Error::Interrupted);
+        }
+        state.guard_count += 1;
+    }
+    Ok(ChangeGuard { token, prevents_withdrawal: false })
+}
+
+/// Lets the current call start changes while the guard is held, for steps that must not be left undone.
+pub fn prevent_withdrawal() -> ChangeGuard {
+    let token = find_current_token().inspect(|token| {
+        let mut state = token.0.state.lock();
+        state.guard_count += 1;
+        state.preventing_count += 1;
+    });
+    ChangeGuard { token, prevents_withdrawal: true }
+}
+
+/// Records the `CLOCK_BOOTTIME` until which the current call's request can take effect.
+pub(crate) fn set_deadline(deadline: Duration) {
+    if let Some(token) = find_current_token() {
+        token.update_state(|state| state.deadline = deadline);
+    }
+}
+
+async fn wait_for_withdrawal() {
+    let Some(token) = find_current_token() else { return std::future::pending().await };
+    while let changed = token.0.changed.notified()
+        && !token.0.state.lock().must_stop()
+    {
+        changed.await;
+    }
+}
+
+/// Runs `future`, which changes nothing, unless the current call is withdrawn while it waits.
+pub(crate) async fn run_until_withdrawn<F: Future>(future: F) -> Result<F::Output, Error> {
+    tokio::select! {
+        biased;
+        output = future => Ok(output),
+        () = wait_for_withdrawal() => Err(Error::Interrupted),
+    }
+}
+
+/// The calls whose futures were dropped, until they are settled. Each has the open file that it changes, if any.
+#[derive(Default)]
+pub(crate) struct CancelledCalls(Mutex<Vec<(Option<InodeId>, CallToken)>>);
+
+/// Withdraws and records a call when it is dropped, unless `token` was taken.
+struct CancellationGuard<'a> {
+    calls: &'a CancelledCalls,
+    inode_id: Option<InodeId>,
+    token: Option<CallToken>,
+}
+
+impl Drop for CancellationGuard<'_> {
+    fn drop(&mut self) {
+        if let Some(token) = self.token.take() {
+            token.withdraw_call();
+            self.calls.0.lock().push((self.inode_id, token));
+        }
+    }
+}
+
+impl CancelledCalls {
+    /// Waits for the cancelled changes of names and attributes, and for those of the open file `inode_id`.
+    pub async fn wait_for_calls(&self, inode_id: Option<InodeId>) {
+        let tokens = {
+            let mut calls = self.0.lock();
+            calls.retain(|(_, token)| !token.0.state.lock().is_settled(get_boot_time()));
+            let earlier_calls = calls.iter().filter(|(other_id, _)| other_id.is_none() || *other_id == inode_id);
+            Vec::from_iter(earlier_calls.map(|(_, token)| token.clone()))
+        };
+        for token in tokens {
+            token.wait_until_settled().await;
+        }
+    }
+
+    /// Runs `change` in its own task, after the cancelled calls. Dropping the future withdraws it, unless it belongs to
+    /// a [`CallToken`] of the caller.
+    pub async fn run_change<T: Send + 'static>(
+        &self,
+        inode_id: Option<InodeId>,
+        change: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Result<T, Error> {
+        self.wait_for_calls(inode_id).await;
+        let (token, new_token) = match find_current_token() {
+            Some(token) => (token, None),
+            None => {
+                let token = CallToken::default();
+                (token.clone(), Some(token))
+            }
+        };
+        let mut guard = CancellationGuard { calls: self, inode_id, token: new_token };
+        let result = run_to_completion(token.run_call(change)).await;
+        guard.token = None;
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn run_in_call<T>(token: &CallToken, step: impl FnOnce() -> T) -> T {
+        token.run_call(async { step() }).now_or_never().unwrap()
+    }
+
+    #[test]
+    fn withdrawn_call_starts_no_change_and_is_settled_after_its_running_one() {
+        let token = CallToken::default();
+        let guard = run_in_call(&token, begin_change).unwrap();
+        token.withdraw_call();
+        assert!(run_in_call(&token, begin_change).is_err());
+        assert_eq!(token.wait_until_settled().now_or_never(), None);
+        drop(guard);
+        assert_eq!(token.wait_until_settled().now_or_never(), Some(()));
+    }
+
+    #[test]
+    fn prevented_withdrawal_applies_after_its_guard() {
+        let token = CallToken::default();
+        let guard = run_in_call(&token, prevent_withdrawal);
+        token.withdraw_call();
+        assert!(run_in_call(&token, begin_change).is_ok());
+        drop(guard);
+        assert!(run_in_call(&token, begin_change).is_err());
+    }
+}

@@ -1,0 +1,142 @@
+//! Sends mutations: their slots, their deadlines and their withdrawal.
+
+use std::time::Duration;
+
+use epochfs_protocol::metadata::{
+    Access, InodeId, LeaderTime, LockStatus, MetadataError, Mutate, MutateBefore, Operation, Outcome,
+};
+use epochfs_runtime::{expect_more_events, get_boot_time, record_coverage};
+use epochfs_types::{FeatureVersion, RequestId};
+
+use super::{RequestGuard, Session};
+use crate::Error;
+use crate::call_token::{begin_change, run_until_withdrawn, set_deadline};
+
+/// Time within which the leader must propose a change. It doubles each time that the leader has needed longer.
+const INITIAL_PROPOSAL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// No lock request has this ID, so the operation has no effect. No change has its outcome.
+const EMPTY_OPERATION: Operation = Operation::CancelLock { inode_id: InodeId::ROOT, lock_request_id: RequestId(0) };
+
+/// A time of the leader, and the `CLOCK_BOOTTIME` at which this client received it.
+#[derive(Clone, Copy)]
+pub(super) struct LeaderClock {
+    leader_time: LeaderTime,
+    received_at: Duration,
+}
+
+impl LeaderClock {
+    pub fn new(leader_time: LeaderTime) -> Self {
+        Self { leader_time, received_at: get_boot_time() }
+    }
+
+    /// Returns a time that the leader reaches before this client's clock reaches `local_time`.
+    fn convert_time(self, local_time: Duration) -> LeaderTime {
+        // The margin allows for a leader's clock that runs up to 1% slower than this one.
+        let elapsed_time = local_time.saturating_sub(self.received_at);
+        LeaderTime { boot_time: self.leader_time.boot_time + elapsed_time - elapsed_time / 100, ..self.leader_time }
+    }
+}
+
+/// Returns whether `operation` makes a change that an application has asked for, and that a later call can replace.
+fn is_withdrawable(operation: &Operation) -> bool {
+    use Operation::*;
+    matches!(
+        operation,
+        Create { .. }
+            | CreateReserved { .. }
+            | OpenEntry { create: Some(_), .. }
+            | OpenEntry { access: Access::Truncate, .. }
+            | Open { access: Access::Truncate, .. }
+            | Resize { .. }
+            | SetAttributes { .. }
+            | Link { .. }
+            | Unlink(..)
+            | RemoveDirectory(..)
+            | Rename { .. }
+            | SetExtendedAttribute { .. }
+            | RemoveExtendedAttribute { .. }
+    )
+}
+
+impl Session {
+    /// Applies `operation` once. It is not cancel-safe, so it must run inside [`super::run_to_completion`] or its own
+    /// task.
+    pub async fn send_mutation(&self, operation: Operation) -> Result<(Outcome, RequestGuard<'_>), Error> {
+        let is_withdrawable = is_withdrawable(&operation);
+        let acquisition = self.slot_permits.acquire_permit(&operation);
+        let _permit = if is_withdrawable { run_until_withdrawn(acquisition).await? } else { acquisition.await };
+        let changed_ids = operation.list_changed_inodes();
+        self.directories.cache.lock().begin_mutation(&changed_ids);
+        // The ID is assigned after the slot, so it is above that of the slot's previous request.
+        let slot = self.requests.lock().take_slot();
+        let guard = self.begin_request();
+        let request = Mutate { session_id: self.id, slot, request_id: guard.request_id, operation };
+        let mut message = MutateBefore { request, deadline: LeaderTime::default() };
+        let result = match is_withdrawable {
+            true => self.send_change(&mut message).await,
+            false => self.call_metadata(&message.request).await,
+        };
+        self.directories.cache.lock().finish_mutation(&changed_ids, &message.request.operation, &result);
+        self.requests.lock().free_slot(slot);
+        if self.resources.options.busy_poll {
+            expect_more_events();
+        }
+        Ok((result?, guard))
+    }
+
+    /// Sends `message` with a new deadline each time, until it has a result or the current call is withdrawn.
+    async fn send_change(&self, message: &mut MutateBefore) -> Result<Outcome, Error> {
+        if *self.feature_version.lock() < FeatureVersion::V3 {
+            // Without a deadline, only the result orders the change.
+            let _change_guard = begin_change()?;
+            return self.call_metadata(&message.request).await;
+        }
+        let mut timeout = INITIAL_PROPOSAL_TIMEOUT;
+        while let Ok(change_guard) = begin_change() {
+            let deadline = get_boot_time() + timeout;
+            set_deadline(deadline);
+            drop(change_guard);
+            message.deadline = self.leader_clock.lock().convert_time(deadline);
+            match self.observe_result(self.run_until_ended(self.resources.attempt_metadata_call(message)).await?) {
+                Err(Error::Metadata(MetadataError::Pending)) => {}
+                Err(Error::Metadata(MetadataError::Expired(leader_time))) => {
+                    if leader_time.term == message.deadline.term {
+                        timeout = timeout.saturating_mul(2);
+                    }
+                    *self.leader_clock.lock() = LeaderClock::new(leader_time);
+                }
+                result => {
+                    if matches!(result, Ok(_) | Err(Error::Metadata(_))) {
+                        set_deadline(Duration::ZERO);
+                    }
+                    return result;
+                }
+            }
+        }
+        Box::pin(self.find_withdrawn_result(&message.request)).await
+    }
+
+    /// Returns the result of `request` if it was applied. Otherwise it keeps every copy of it from being applied.
+    async fn find_withdrawn_result(&self, request: &Mutate) -> Result<Outcome, Error> {
+        record_coverage("mutation: withdrawn");
+        match self.call_metadata(&Mutate { operation: EMPTY_OPERATION, ..*request }).await? {
+            Outcome::Lock(LockStatus::Cancelled) => Err(Error::Interrupted),
+            // The leader repeats the steps that follow the commit.
+            _ => self.call_metadata(request).await,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deadline_allows_for_a_slow_clock_of_the_leader() {
+        let leader_time = LeaderTime { term: 3, boot_time: Duration::from_secs(1000) };
+        let clock = LeaderClock { leader_time, received_at: Duration::from_secs(10) };
+        let expected_time = LeaderTime { term: 3, boot_time: Duration::from_secs(1099) };
+        assert_eq!(clock.convert_time(Duration::from_secs(110)), expected_time);
+    }
+}

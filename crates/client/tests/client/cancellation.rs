@@ -1,0 +1,119 @@
+//! A call whose future is dropped takes effect before the later calls, or not at all.
+
+use std::time::Duration;
+
+use epochfs_client::metadata::{Lock, LockKind, LockMode};
+use epochfs_client::{CallToken, Error, OpenOptions};
+use futures::FutureExt;
+
+use crate::cluster::{read_all, run_with_cluster};
+use crate::sharing::open_on_new_clients;
+
+const ROUND_COUNT: usize = 10;
+const LOCK: Lock =
+    Lock { kind: LockKind::Range, owner: 1, process_id: 1, mode: LockMode::Exclusive, first_offset: 0, last_offset: 7 };
+
+/// Gives a cancelled call that is still running the time to take effect.
+async fn wait_for_late_effects() {
+    tokio::time::sleep(Duration::from_millis(100)).await;
+}
+
+#[test]
+fn cancelled_append_does_not_overwrite_an_append_after_the_close() {
+    run_with_cluster(async |cluster| {
+        let (client, other_client) = (cluster.connect_client().await, cluster.connect_client().await);
+        for path in (0..ROUND_COUNT).map(|round| round.to_string()) {
+            let file = client.open_path(&path, OpenOptions::CREATE).await.unwrap();
+            let other_file = other_client.open_path(&path, OpenOptions::WRITE).await.unwrap();
+            other_file.append("first".into()).await.unwrap();
+            file.append("second".into()).await.unwrap();
+            file.append(vec![b'x'; 1 << 20].into()).now_or_never();
+            file.close().await.unwrap();
+            let offset = other_file.append("last".into()).await.unwrap();
+            other_file.sync().await.unwrap();
+            wait_for_late_effects().await;
+            assert!([11, 11 + (1 << 20)].contains(&offset), "a part of the append ends at {offset}");
+            assert!(read_all(&other_file).await[offset as usize..] == *b"last", "round {path}");
+        }
+        assert_eq!(client.close().await, Ok(()));
+    });
+}
+
+#[test]
+fn cancelled_truncation_and_hole_punch_keep_a_later_write() {
+    run_with_cluster(async |cluster| {
+        let clients = [cluster.connect_client().await, cluster.connect_client().await];
+        for round in 0..ROUND_COUNT {
+            let file = clients[0].open_path(&round.to_string(), OpenOptions::CREATE).await.unwrap();
+            let _other_file = clients[1].open_path(&round.to_string(), OpenOptions::WRITE).await.unwrap();
+            file.write(0, "old".into()).await.unwrap();
+            file.sync().await.unwrap();
+            async { if round % 2 == 0 { file.set_size(0).await } else { file.punch_hole(0, 100).await } }
+                .now_or_never();
+            file.write(0, "new".into()).await.unwrap();
+            file.sync().await.unwrap();
+            wait_for_late_effects().await;
+            assert_eq!(read_all(&file).await, b"new", "round {round}");
+        }
+    });
+}
+
+#[test]
+fn cancelled_truncating_open_keeps_a_later_write() {
+    run_with_cluster(async |cluster| {
+        let [file] = open_on_new_clients(cluster, 1).await.try_into().unwrap();
+        let client = cluster.connect_client().await;
+        let other_file = client.open_inode(file.get_inode(), OpenOptions::WRITE).await.unwrap();
+        for round in 0..ROUND_COUNT {
+            client.open_inode(file.get_inode(), OpenOptions { truncate: true, ..OpenOptions::WRITE }).now_or_never();
+            other_file.write(0, "new".into()).await.unwrap();
+            other_file.sync().await.unwrap();
+            wait_for_late_effects().await;
+            assert_eq!(read_all(&other_file).await, b"new", "round {round}");
+        }
+    });
+}
+
+#[test]
+fn cancelled_lock_request_does_not_restore_a_lock_from_before_the_close() {
+    run_with_cluster(async |cluster| {
+        let (client, observer) = (cluster.connect_client().await, cluster.connect_client().await);
+        let file = client.open_path("locked", OpenOptions::CREATE).await.unwrap();
+        let observed_file = observer.open_path("locked", OpenOptions::READ).await.unwrap();
+        file.set_lock(LOCK, true).await.unwrap();
+        // The announcement of this write keeps the inode's state beyond the close.
+        file.write(0, "record".into()).await.unwrap();
+        file.close().await.unwrap();
+        let file = client.open_path("locked", OpenOptions::WRITE).await.unwrap();
+        assert_eq!(file.set_lock(LOCK, true).now_or_never(), None);
+        // A later request of the client waits until the cancellation is complete.
+        file.set_lock(Lock { first_offset: 100, last_offset: 100, ..LOCK }, false).await.unwrap();
+        assert_eq!(observed_file.test_lock(LOCK).await, Ok(None));
+    });
+}
+
+#[test]
+fn withdrawn_call_changes_nothing() {
+    run_with_cluster(async |cluster| {
+        let client = cluster.connect_client().await;
+        let file = client.open_path("file", OpenOptions::CREATE).await.unwrap();
+        file.write(0, "data".into()).await.unwrap();
+        let token = CallToken::default();
+        token.withdraw_call();
+        let calls = [
+            client.remove_path("file").boxed(),
+            client.rename_path("file", "other").boxed(),
+            client.set_xattr(file.get_inode(), b"user.name", Vec::new(), None).boxed(),
+            file.write(0, "late".into()).boxed(),
+            file.append("late".into()).map(|result| result.map(drop)).boxed(),
+            file.set_size(0).boxed(),
+            file.allocate(0, 100).boxed(),
+            file.punch_hole(0, 4).boxed(),
+        ];
+        for (index, call) in calls.into_iter().enumerate() {
+            assert_eq!(token.run_call(call).await, Err(Error::Interrupted), "call {index}");
+        }
+        assert_eq!(read_all(&client.open_path("file", OpenOptions::READ).await.unwrap()).await, b"data");
+        assert_eq!(client.list_xattrs(file.get_inode()).await, Ok(Vec::new()));
+    });
+}
