@@ -251,7 +251,7 @@ impl DirectoryCache {
             (Operation::Create { entry, .. } | Operation::Link { entry, .. }, Ok(Outcome::Attributes(attributes))) => {
                 self.change_entry(entry, Some(attributes.inode_id), None);
             }
-            (Operation::Unlink(entry, _) | Operation::RemoveDirectory(entry, _), Ok(_)) => {
+            (Operation::Unlink(entry, _) | Operation::RemoveDirectory(entry, ..), Ok(_)) => {
                 self.change_entry(entry, None, None);
             }
             _ => changed_ids.iter().for_each(|inode_id| self.discard_directory(*inode_id)),

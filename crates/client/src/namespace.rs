@@ -219,7 +219,7 @@ impl Client {
 
     /// Removes an empty directory.
     pub async fn remove_directory(&self, parent_id: InodeId, name: &[u8]) -> Result<(), Error> {
-        self.remove_entry_as(None, parent_id, name, true).await
+        self.remove_directory_as(None, (parent_id, name), None).await
     }
 
     /// [`Self::remove_directory`] if `is_directory`, and otherwise [`Self::unlink`]. The sticky bit applies to `user`.
@@ -230,9 +230,27 @@ impl Client {
         name: &[u8],
         is_directory: bool,
     ) -> Result<(), Error> {
-        let entry = build_entry(parent_id, name)?;
-        let build_operation = if is_directory { Operation::RemoveDirectory } else { Operation::Unlink };
-        self.mutate(build_operation(entry, user)).await
+        if is_directory {
+            return self.remove_directory_as(user, (parent_id, name), None).await;
+        }
+        self.mutate(Operation::Unlink(build_entry(parent_id, name)?, user)).await
+    }
+
+    /// Like [`Self::remove_entry_as`] for a directory. `removed_id` is like `replaced_id` of [`Self::replace_as`].
+    pub async fn remove_directory_as(
+        &self,
+        user: Option<User>,
+        (parent_id, name): (InodeId, &[u8]),
+        removed_id: Option<InodeId>,
+    ) -> Result<(), Error> {
+        let removed_id = self.filter_condition(removed_id).await?;
+        self.mutate(Operation::RemoveDirectory(build_entry(parent_id, name)?, user, removed_id)).await
+    }
+
+    /// Returns `None` if the service cannot check the condition of a mutation yet.
+    async fn filter_condition<T>(&self, condition: Option<T>) -> Result<Option<T>, Error> {
+        let session = self.get_session().await?.session;
+        Ok(condition.filter(|_| *session.feature_version.lock() >= FeatureVersion::V3))
     }
 
     /// Renames an entry atomically.
@@ -252,12 +270,26 @@ impl Client {
     pub async fn rename_as(
         &self,
         user: Option<User>,
+        source: (InodeId, &[u8]),
+        target: (InodeId, &[u8]),
+        mode: RenameMode,
+    ) -> Result<(), Error> {
+        self.replace_as(user, source, target, mode, None).await
+    }
+
+    /// Like [`Self::rename_as`]. From feature version 3, it fails with `ESTALE` if the directory `replaced_id` exists
+    /// under another name than the new one.
+    pub async fn replace_as(
+        &self,
+        user: Option<User>,
         (parent_id, name): (InodeId, &[u8]),
         (new_parent_id, new_name): (InodeId, &[u8]),
         mode: RenameMode,
+        replaced_id: Option<InodeId>,
     ) -> Result<(), Error> {
+        let replaced_id = self.filter_condition(replaced_id).await?;
         let (source, target) = (build_entry(parent_id, name)?, build_entry(new_parent_id, new_name)?);
-        self.mutate(Operation::Rename { source, target, mode, user }).await
+        self.mutate(Operation::Rename { source, target, mode, user, replaced_id }).await
     }
 
     /// Returns a directory's entries after the one with `after_cookie`. A listing starts with 0.

@@ -5,6 +5,7 @@ use epochfs_client::metadata::{InodeId, MetadataError, Name, RenameMode, User};
 
 use crate::caller::Caller;
 use crate::credentials::read_user;
+use crate::kernel_inodes::convert_deleted_directory;
 use crate::mount_state::MountState;
 
 impl Caller {
@@ -38,8 +39,27 @@ impl MountState {
         (parent_id, name): (InodeId, Name),
         is_directory: bool,
     ) -> Result<(), Error> {
-        let remove = |user| self.client.remove_entry_as(user, parent_id, &name, is_directory);
-        self.change_entries(&[(parent_id, &name)], caller.run_as_user(false, remove)).await
+        let (entry, client) = ((parent_id, name.as_slice()), &self.client);
+        let removed_id = self.entry_lookups.take_directory(caller.thread_id, entry);
+        let remove = |user| async move {
+            match is_directory {
+                true => client.remove_directory_as(user, entry, removed_id).await,
+                false => client.remove_entry_as(user, parent_id, entry.1, false).await,
+            }
+        };
+        self.replace_entries(&[entry], removed_id, caller.run_as_user(false, remove)).await
+    }
+
+    /// Like [`Self::change_entries`], for a change that fails if the directory `replaced_id` has moved.
+    async fn replace_entries(
+        &self,
+        entries: &[(InodeId, &[u8])],
+        replaced_id: Option<InodeId>,
+        change: impl Future<Output = Result<(), Error>>,
+    ) -> Result<(), Error> {
+        // `ESTALE` makes the kernel repeat the call, whose lookups also find a deleted parent.
+        let result = self.change_entries(entries, async { Ok(change.await) }).await?;
+        if replaced_id.is_some() { result } else { result.map_err(convert_deleted_directory) }
     }
 
     pub async fn rename_entry(
@@ -49,11 +69,11 @@ impl MountState {
         (new_parent_id, new_name): (InodeId, Name),
         mode: RenameMode,
     ) -> Result<(), Error> {
-        let rename = |user| self.client.rename_as(user, (parent_id, &name), (new_parent_id, &new_name), mode);
-        self.change_entries(
-            &[(parent_id, &name), (new_parent_id, &new_name)],
-            caller.run_as_user(parent_id != new_parent_id, rename),
-        )
-        .await
+        let (source, target) = ((parent_id, name.as_slice()), (new_parent_id, new_name.as_slice()));
+        let replaced_id =
+            self.entry_lookups.take_directory(caller.thread_id, target).filter(|_| mode == RenameMode::Replace);
+        let rename = |user| self.client.replace_as(user, source, target, mode, replaced_id);
+        self.replace_entries(&[source, target], replaced_id, caller.run_as_user(parent_id != new_parent_id, rename))
+            .await
     }
 }

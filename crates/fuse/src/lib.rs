@@ -20,6 +20,7 @@ mod descriptor_info;
 mod directory;
 mod dispatcher;
 mod entry_change;
+mod entry_lookups;
 mod extended_attributes;
 mod fatal_signal;
 mod file_system;

@@ -17,6 +17,7 @@ use crate::call_barrier::InodeAliases;
 use crate::caller::{CallInspector, Caller};
 use crate::convert_error;
 use crate::deferred_create::DeferredCreates;
+use crate::entry_lookups::EntryLookups;
 use crate::file_table::FileTable;
 use crate::io_uring::IoUringSupport;
 use crate::kernel_generations::KernelGenerations;
@@ -52,6 +53,7 @@ pub struct MountState {
     pub reducing_threads: ReducingThreads,
     pub attribute_cache: AttributeCache,
     pub deferred_creates: DeferredCreates,
+    pub entry_lookups: EntryLookups,
     pub repeated_calls: RepeatedCalls,
     pub paths: PathPrefetcher,
     pub predictor: NamePredictor,
@@ -81,6 +83,7 @@ impl MountState {
             size_changes: SizeChanges::default(),
             inode_aliases: InodeAliases::new(mount_point.clone()),
             deferred_creates: DeferredCreates::default(),
+            entry_lookups: EntryLookups::default(),
             repeated_calls: RepeatedCalls::default(),
             paths: PathPrefetcher::new(mount_point.as_os_str().as_encoded_bytes().to_vec()),
             path_descriptors: PathDescriptors::new(mount_point),

@@ -61,7 +61,7 @@ impl Leader {
         };
         let ticket = match &request.operation {
             _ if changed_ids.is_empty() => return Ok(TicketGuard(self, None)),
-            Operation::RemoveDirectory(entry, _) => {
+            Operation::RemoveDirectory(entry, ..) => {
                 self.read_state(|state| Ok(create_ticket(&[find_subdirectory(state, entry)?])))?
             }
             Operation::Rename { source, target, .. } => self.read_state(|state| {

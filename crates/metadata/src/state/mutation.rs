@@ -45,7 +45,7 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
         | Operation::OpenEntry { entry, .. }
         | Operation::CreateReserved { entry, .. }
         | Operation::Link { entry, .. } => check_name(&entry.name)?,
-        Operation::Unlink(entry, user) | Operation::RemoveDirectory(entry, user) => {
+        Operation::Unlink(entry, user) | Operation::RemoveDirectory(entry, user, _) => {
             check_name(&entry.name)? + check_user_limits(user.as_ref())?
         }
         Operation::Rename { source, target, user, .. } => {
@@ -142,8 +142,12 @@ impl State {
             }
             Operation::Link { inode_id, entry } => self.link(inode_id, &entry).map(Outcome::Attributes),
             Operation::Unlink(entry, user) => finish(self.remove_entry(&entry, false, user.as_ref())),
-            Operation::RemoveDirectory(entry, user) => finish(self.remove_entry(&entry, true, user.as_ref())),
-            Operation::Rename { source, target, mode, user } => {
+            Operation::RemoveDirectory(entry, user, removed_id) => {
+                self.check_unmoved(removed_id, &entry)?;
+                finish(self.remove_entry(&entry, true, user.as_ref()))
+            }
+            Operation::Rename { source, target, mode, user, replaced_id } => {
+                self.check_unmoved(replaced_id, &target)?;
                 finish(self.rename(&source, &target, mode, user.as_ref()))
             }
             Operation::SetExtendedAttribute { inode_id, name, value, must_exist } => {

@@ -5,7 +5,7 @@ use epochfs_protocol::metadata::{EntryName, InodeId, MetadataError, RenameMode, 
 use super::inode::{Body, Inode};
 use super::namespace::check_removable;
 use super::permissions::{check_parent_change, check_sticky_bit};
-use super::{State, StateResult};
+use super::{State, StateResult, require, split_failure};
 
 impl State {
     pub(super) fn rename(
@@ -48,6 +48,13 @@ impl State {
         self.move_inode(moved_id, moved, target, Some(&replaced))?;
         self.drop_link(replaced_id, replaced);
         Ok(())
+    }
+
+    /// Returns an error if `directory_id` exists, and `entry` does not refer to it.
+    pub(super) fn check_unmoved(&self, directory_id: Option<InodeId>, entry: &EntryName) -> StateResult<()> {
+        let Some(directory_id) = directory_id else { return Ok(()) };
+        let is_deleted = split_failure(self.get_inode(directory_id))?.is_err();
+        require(is_deleted || self.locate_entry(entry)?.1.get_target() == Some(directory_id), MetadataError::StaleInode)
     }
 
     /// Returns an error if moving `inode` into `directory_id` would create a cycle.

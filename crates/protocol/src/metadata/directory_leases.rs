@@ -112,7 +112,7 @@ impl Operation {
             | Self::OpenEntry { entry, .. }
             | Self::CreateReserved { entry, .. }
             | Self::Unlink(entry, _)
-            | Self::RemoveDirectory(entry, _) => vec![entry.parent_id],
+            | Self::RemoveDirectory(entry, ..) => vec![entry.parent_id],
             Self::Open { inode_id, .. }
             | Self::SetAttributes { inode_id, .. }
             | Self::SetExtendedAttribute { inode_id, .. }

@@ -173,8 +173,8 @@ pub enum Operation {
     },
     /// Removes an entry that is not a directory. The sticky bit applies if there is a user.
     Unlink(EntryName, Option<User>),
-    /// Removes an empty directory. The sticky bit applies if there is a user.
-    RemoveDirectory(EntryName, Option<User>),
+    /// Removes an empty directory. The sticky bit applies if there is a user. The ID is like `replaced_id` of `Rename`.
+    RemoveDirectory(EntryName, Option<User>, #[serde(with = "epochfs_types::since_v3")] Option<InodeId>),
     /// `renameat2`.
     Rename {
         /// The existing entry.
@@ -185,6 +185,10 @@ pub enum Operation {
         mode: RenameMode,
         /// The user to whom the sticky bit applies, and who must be able to write a directory that changes its parent.
         user: Option<User>,
+        /// The directory that the caller takes for deleted afterwards. If it has another name, the request fails with
+        /// `StaleInode`.
+        #[serde(with = "epochfs_types::since_v3")]
+        replaced_id: Option<InodeId>,
     },
     /// `setxattr`.
     SetExtendedAttribute {

@@ -31,7 +31,8 @@ fn file_that_left_a_directory_is_deleted_with_its_last_retention_lease() {
         Operation::Create { entry: build_entry(ROOT, "other"), node: NewNode::Directory, permissions: PERMISSIONS };
     let Ok(Outcome::Attributes(other)) = fixture.mutate(session_ids[0], create) else { panic!("no directory") };
     let (source, target) = (build_entry(ROOT, "file"), build_entry(other.inode_id, "file"));
-    let rename = Operation::Rename { source, target: target.clone(), mode: RenameMode::Replace, user: None };
+    let rename =
+        Operation::Rename { source, target: target.clone(), mode: RenameMode::Replace, user: None, replaced_id: None };
     for operation in [rename, Operation::Unlink(target, None), Operation::ReturnRetentionLease(ROOT)] {
         fixture.mutate(session_ids[0], operation).unwrap();
     }

@@ -34,10 +34,10 @@ fn build_operation(step: &Step, inode_ids: &[InodeId], model: &Model) -> Operati
         2 | 3 => Operation::Create { entry, node: NewNode::Directory, permissions: PERMISSIONS },
         4 => Operation::Link { inode_id: *step.parents[1].get(inode_ids), entry },
         5 => Operation::Unlink(entry, None),
-        6 => Operation::RemoveDirectory(entry, None),
-        7 => Operation::Rename { source: entry, target, mode: RenameMode::NoReplace, user: None },
-        8 => Operation::Rename { source: entry, target, mode: RenameMode::Exchange, user: None },
-        _ => Operation::Rename { source: entry, target, mode: RenameMode::Replace, user: None },
+        6 => Operation::RemoveDirectory(entry, None, None),
+        7 => Operation::Rename { source: entry, target, mode: RenameMode::NoReplace, user: None, replaced_id: None },
+        8 => Operation::Rename { source: entry, target, mode: RenameMode::Exchange, user: None, replaced_id: None },
+        _ => Operation::Rename { source: entry, target, mode: RenameMode::Replace, user: None, replaced_id: None },
     }
 }
 

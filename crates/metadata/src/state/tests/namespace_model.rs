@@ -81,12 +81,14 @@ impl Model {
                 self.entries.insert(get_location(entry), new_id);
                 self.directories.extend((*node == NewNode::Directory).then_some(new_id));
             }
-            Operation::Unlink(entry, None) | Operation::RemoveDirectory(entry, None) => {
+            Operation::Unlink(entry, None) | Operation::RemoveDirectory(entry, None, None) => {
                 let inode_id = self.find_entry(entry)?.ok_or(NotFound)?;
                 self.check_removable(inode_id, matches!(operation, Operation::RemoveDirectory(..)))?;
                 self.entries.remove(&get_location(entry));
             }
-            Operation::Rename { source, target, mode, user: None } => self.rename(source, target, *mode)?,
+            Operation::Rename { source, target, mode, user: None, replaced_id: None } => {
+                self.rename(source, target, *mode)?
+            }
             _ => unreachable!("the test generates only namespace operations"),
         }
         Ok(())

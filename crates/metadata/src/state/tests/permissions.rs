@@ -18,11 +18,12 @@ const MOVE_ENTRY: OperationBuilder = |_, source, user| Operation::Rename {
     target: build_entry(InodeId::ROOT, "new"),
     mode: RenameMode::Replace,
     user,
+    replaced_id: None,
 };
 const REPLACE_ENTRY: OperationBuilder =
-    |source, target, user| Operation::Rename { source, target, mode: RenameMode::Replace, user };
+    |source, target, user| Operation::Rename { source, target, mode: RenameMode::Replace, user, replaced_id: None };
 const EXCHANGE_TARGET: OperationBuilder =
-    |source, target, user| Operation::Rename { source, target, mode: RenameMode::Exchange, user };
+    |source, target, user| Operation::Rename { source, target, mode: RenameMode::Exchange, user, replaced_id: None };
 const EXCHANGE_SOURCE: OperationBuilder = |own_entry, entry, user| EXCHANGE_TARGET(entry, own_entry, user);
 
 /// Applies an operation to a `node` of `OWNER_ID` with `mode`, in a directory with `parent_mode`.
@@ -51,7 +52,7 @@ fn apply_to_entry(
 fn sticky_bit_restricts_each_removal_of_an_entry() {
     let operations: [(OperationBuilder, _); 6] = [
         (|_, entry, user| Operation::Unlink(entry, user), NewNode::Regular),
-        (|_, entry, user| Operation::RemoveDirectory(entry, user), NewNode::Directory),
+        (|_, entry, user| Operation::RemoveDirectory(entry, user, None), NewNode::Directory),
         (MOVE_ENTRY, NewNode::Regular),
         (REPLACE_ENTRY, NewNode::Regular),
         (EXCHANGE_TARGET, NewNode::Regular),

@@ -1,0 +1,101 @@
+//! The lookups with which the kernel prepares a `rename` or an `rmdir`, while another mount renames the same entries.
+//!
+//! The kernel looks up the source and then the target. If both are one inode, it takes them for hard links and returns
+//! success without a request. After the request, it marks the directory that it has found at the target as deleted.
+
+use std::time::{Duration, Instant};
+
+use epochfs_client::metadata::{Attributes, EntryName, FileType, InodeId};
+use fuser::Errno;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::caller::SystemCall;
+use crate::convert_error;
+use crate::mount_state::MountState;
+
+/// The table drops the entries of threads that were idle for `IDLE_TIMEOUT` at each power of two from this count on.
+const MIN_PRUNED_THREAD_COUNT: usize = 1024;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// The kernel repeats a failed lookup of an entry that it had cached, before it repeats the call.
+const MAX_REFUSAL_COUNT: u8 = 2;
+
+struct Lookups {
+    system_call: SystemCall,
+    time: Instant,
+    /// The last entry, and what it referred to.
+    last: (EntryName, Option<(InodeId, FileType)>),
+    /// The same for the entry before it.
+    previous: Option<(EntryName, Option<(InodeId, FileType)>)>,
+    refusal_count: u8,
+}
+
+/// The last two entries that each thread has looked up in its running `rename` or `rmdir`.
+#[derive(Default)]
+pub struct EntryLookups(Mutex<FxHashMap<u32, Lookups>>);
+
+impl EntryLookups {
+    /// Records a lookup, and returns the entry before it if that referred to the same inode.
+    fn record_lookup(
+        &self,
+        (thread_id, system_call): (u32, SystemCall),
+        entry: EntryName,
+        target: Option<(InodeId, FileType)>,
+    ) -> Option<EntryName> {
+        let mut threads = self.0.lock();
+        if threads.len() >= MIN_PRUNED_THREAD_COUNT && threads.len().is_power_of_two() {
+            threads.retain(|_, lookups| lookups.time.elapsed() < IDLE_TIMEOUT);
+        }
+        let (previous, refusal_count) = match threads.remove(&thread_id) {
+            Some(lookups) if lookups.system_call != system_call => (None, 0),
+            Some(lookups) if lookups.last.0 == entry => (lookups.previous, lookups.refusal_count),
+            lookups => (lookups.map(|lookups| lookups.last), 0),
+        };
+        let is_same_inode = |(_, other): &&(EntryName, _)| target.is_some() && *other == target;
+        let source = previous.as_ref().filter(is_same_inode).filter(|_| refusal_count < MAX_REFUSAL_COUNT);
+        let source = source.map(|(source, _)| source.clone());
+        let lookups = Lookups { system_call, time: Instant::now(), last: (entry, target), previous, refusal_count };
+        threads.insert(thread_id, lookups);
+        source
+    }
+
+    fn record_refusal(&self, thread_id: u32) {
+        self.0.lock().entry(thread_id).and_modify(|lookups| lookups.refusal_count += 1);
+    }
+
+    /// Ends the lookups of `thread_id`, and returns the directory that the last one has found at `entry`.
+    pub fn take_directory(&self, thread_id: u32, (parent_id, name): (InodeId, &[u8])) -> Option<InodeId> {
+        let (entry, target) = self.0.lock().remove(&thread_id)?.last;
+        let (inode_id, file_type) = target.filter(|_| entry.parent_id == parent_id && entry.name == name)?;
+        (file_type == FileType::Directory).then_some(inode_id)
+    }
+}
+
+impl MountState {
+    /// Records the result of a lookup. It fails with `ESTALE`, which makes the kernel repeat the call, if the target of a
+    /// `rename` is its source, and the source's name is gone.
+    pub async fn check_entry_lookup(
+        &self,
+        thread_id: u32,
+        (parent_id, name): (InodeId, &[u8]),
+        attributes: Option<&Attributes>,
+    ) -> Result<(), Errno> {
+        let Some(system_call) =
+            self.inspector.find_system_call(thread_id).filter(|call| call.is_rename() || call.is_directory_removal())
+        else {
+            return Ok(());
+        };
+        let (entry, target) =
+            (EntryName { parent_id, name: name.to_vec() }, attributes.map(|found| (found.inode_id, found.file_type)));
+        let source = self.entry_lookups.record_lookup((thread_id, system_call), entry, target);
+        let Some(source) = source.filter(|_| system_call.is_rename()) else { return Ok(()) };
+        match self.client.lookup(source.parent_id, &source.name).await {
+            Ok(current) if Some((current.inode_id, current.file_type)) == target => return Ok(()),
+            Err(error) if !matches!(error.get_errno(), libc::ENOENT | libc::ESTALE) => {
+                return Err(convert_error(error));
+            }
+            _ => self.entry_lookups.record_refusal(thread_id),
+        }
+        Err(Errno::ESTALE)
+    }
+}
