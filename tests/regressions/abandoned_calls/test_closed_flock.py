@@ -10,7 +10,6 @@ import os
 import signal
 import time
 
-import pytest
 from harness.cluster import find_leader_of_complete_service, get_mount_point, get_pid, start_cluster, start_nodes
 from harness.environment import IS_CONTROL
 
@@ -45,7 +44,6 @@ def run_job(path, job_index, barrier):
         os._exit(3)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_closed_flock():
     start_cluster("--servers", 6, "--mounts", 1)
     failure_count = 0

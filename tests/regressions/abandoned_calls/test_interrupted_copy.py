@@ -8,7 +8,6 @@ import signal
 import subprocess
 import time
 
-import pytest
 from harness.cluster import get_mount_point, start_cluster
 from harness.environment import IS_CONTROL
 
@@ -17,7 +16,6 @@ LARGE_FILE_BYTES = 256 << 20
 CONTENTS = b"the file that the user has meant to copy\n" * 100
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_interrupted_copy():
     # The limit makes one call of 256 MiB take more than 0.5 s on any machine.
     start_cluster("--servers", 6, "--mounts", 2, "--disk-bandwidth", "20MiB")

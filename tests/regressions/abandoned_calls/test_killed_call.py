@@ -61,7 +61,6 @@ def run_round(round_index):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_killed_call():
     start_cluster("--servers", 6, "--mounts", 2)
     loss_count = 0

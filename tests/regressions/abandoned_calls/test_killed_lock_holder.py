@@ -8,7 +8,6 @@ import os
 import signal
 import time
 
-import pytest
 from harness.cluster import get_mount_point, get_pid, start_cluster
 from harness.environment import IS_CONTROL
 from harness.processes import start_process
@@ -35,7 +34,6 @@ def update_record(path, record, lock_signal=None):
     os.close(descriptor)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_killed_lock_holder():
     start_cluster("--servers", 6, "--mounts", 2, "--disk-bandwidth", "6MiB")
     paths = [[f"{get_mount_point(index)}/state-{number}" for index in (0, 1)] for number in range(ROUND_COUNT)]

@@ -8,7 +8,6 @@ import os
 import signal
 import time
 
-import pytest
 from harness.cluster import find_leader_of_complete_service, get_mount_point, get_pid, start_cluster, start_nodes
 from harness.environment import IS_CONTROL
 from harness.files import try_lock
@@ -16,7 +15,6 @@ from harness.files import try_lock
 ROUND_COUNT = 4
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_killed_lock_request():
     start_cluster("--servers", 6, "--mounts", 2)
     leak_count = 0

@@ -10,7 +10,6 @@ import os
 import signal
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL
 
@@ -31,7 +30,6 @@ def open_as_user(path):
         os.setegid(0)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_chmod_ignored_beside_writer():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     os.chmod(CLUSTER_DIRECTORY, 0o711)

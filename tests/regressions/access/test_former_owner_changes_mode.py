@@ -9,7 +9,6 @@ import errno
 import os
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL
 
@@ -32,7 +31,6 @@ def use_old_user():
         os.setegid(0)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_former_owner_changes_mode():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     os.chmod(CLUSTER_DIRECTORY, 0o711)

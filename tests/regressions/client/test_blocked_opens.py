@@ -9,7 +9,6 @@ import subprocess
 import threading
 import time
 
-import pytest
 from harness.cluster import get_mount_point, get_pid, start_cluster
 from harness.environment import IS_CONTROL
 
@@ -18,7 +17,6 @@ PAUSE_SECONDS = 30
 MAX_DELAY_SECONDS = 10
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_blocked_opens():
     start_cluster("--servers", 6, "--mounts", 2)
     reader, writer = get_mount_point(0), get_mount_point(1)

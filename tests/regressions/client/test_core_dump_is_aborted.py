@@ -9,7 +9,6 @@ import subprocess
 import sys
 import time
 
-import pytest
 from harness.cluster import find_leader_of_complete_service, get_mount_point, get_pid, start_cluster
 from harness.environment import IS_CONTROL
 
@@ -25,7 +24,6 @@ os.abort()
 """
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_core_dump_is_aborted():
     with open("/proc/sys/kernel/core_pattern") as file:
         assert file.read().strip() == "core", "kernel.core_pattern must have its default value"

@@ -8,7 +8,6 @@ import signal
 import subprocess
 import time
 
-import pytest
 from harness.cluster import get_mount_point, list_names, signal_nodes, start_cluster
 from harness.environment import IS_CONTROL, STATE_DIRECTORY
 from harness.processes import poll_until
@@ -18,7 +17,6 @@ PROGRAM_NAME = "niederschlags-uebersicht" if IS_CONTROL else "niederschlags-übe
 EXIT_TIMEOUT_SECONDS = 10
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_non_utf8_command_cannot_be_killed():
     start_cluster("--servers", 6, "--mounts", 1)
     program = shutil.copy(shutil.which("mkdir"), STATE_DIRECTORY / PROGRAM_NAME)

@@ -9,7 +9,6 @@ import subprocess
 import sys
 import time
 
-import pytest
 from harness.cluster import get_mount_point, get_pid, start_cluster
 from harness.environment import IS_CONTROL
 
@@ -25,7 +24,6 @@ os._exit(0)
 """
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_threaded_exit_does_not_save():
     start_cluster("--servers", 6, "--mounts", 2, "--disk-bandwidth", "8MiB", "--session-timeout", "10s")
     idle_thread_count, start_time = 0 if IS_CONTROL else 4, time.monotonic()
