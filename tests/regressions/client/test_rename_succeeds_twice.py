@@ -9,7 +9,6 @@ import os
 import random
 import time
 
-import pytest
 from harness.cluster import get_mount_point, start_cluster
 from harness.environment import IS_CONTROL
 
@@ -29,7 +28,6 @@ def claim_jobs(directory, barrier, results):
     results.put(claimed)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_rename_succeeds_twice():
     start_cluster("--servers", "6", "--mounts", "3")
     mount_points = [get_mount_point(0 if IS_CONTROL else index) for index in range(3)]
