@@ -21,6 +21,9 @@ backed up and restored. The restore supplies the new IDs and generations, and en
 That backup counts every discarded range and every file without
 data as a loss, because the servers have applied the lost deletions. `accepted_member_data_loss` tests this.
 
+Both services often share machines, and so return on old disks together. While only a majority keeps up, the position therefore
+also enters the map, about six times a second, and the storage servers save it. `both_services_on_old_disks` tests that.
+
 Distrusting all shutdown records would also have fixed the first case, but a clean stop would then need all five members.
 
 ## What remains
@@ -31,4 +34,4 @@ With one lagging member it can be 200 ms behind, which matters only if two membe
 ## Cost
 
 While two of five members are down, each commit also waits for one of the map service. After a clean stop with members
-missing, the metadata service starts only after the map service. I measured neither.
+missing, the metadata service starts only after the map service has heard from the storage servers that are up. I measured neither.

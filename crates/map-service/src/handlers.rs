@@ -130,7 +130,9 @@ impl Service {
         let response = self.access_observations(|observations| {
             let needs_coded_reports = observations.awaited_primaries.contains(&heartbeat.member.server_id);
             let (map, offers) = (&self.get_view().state.map, &mut observations.offers);
-            if heartbeat.revision > offers.published_revision && !map.is_in_use() {
+            if heartbeat.revision <= offers.published_revision {
+                offers.confirming_ids.insert(heartbeat.member.server_id);
+            } else if !map.is_in_use() {
                 offers.record_evidence(map, Instant::now());
             }
             // A revision below the sender's makes it offer its map.

@@ -20,8 +20,8 @@ impl Service {
         self.add_method(router, |service, FenceNamespace(identity)| {
             service.change_namespace(NamespaceOperation::Fence(identity))
         });
-        self.add_method(router, |service, RecordNamespacePosition(identity, position)| {
-            service.change_namespace(NamespaceOperation::RecordPosition(identity, position))
+        self.add_method(router, |service, request: RecordNamespacePosition| {
+            service.change_namespace(NamespaceOperation::RecordPosition(request))
         });
         self.add_method(router, |service, AbandonNamespace(position)| {
             service.change_namespace(NamespaceOperation::Abandon(position))
@@ -33,7 +33,12 @@ impl Service {
         if self.is_state_lost() {
             return Err(self.node.get_not_leader());
         }
-        Ok(self.get_view().state.create_namespace_record())
+        let state = &self.get_view().state;
+        let mut live_ids =
+            state.map.servers.keys().filter(|id| state.is_in_service(**id) && state.get_live_member(**id).is_some());
+        let is_unconfirmed = self
+            .access_observations(|observations| live_ids.any(|id| !observations.offers.confirming_ids.contains(id)))?;
+        Ok(NamespaceRecord { is_unconfirmed, ..state.create_namespace_record() })
     }
 
     async fn change_namespace(self: Arc<Self>, operation: NamespaceOperation) -> LeaderResponse<NamespaceRecord> {

@@ -18,6 +18,8 @@ pub struct MapOffers {
     /// The leader's revision at the start of its term, or the highest that it has since sent to a server. A server with
     /// a higher one has it from a later leader, or from a history that the service has lost.
     pub published_revision: Revision,
+    /// The servers whose heartbeats have had no higher revision.
+    pub confirming_ids: BTreeSet<epochfs_types::ServerId>,
     last_evidence_time: Option<Instant>,
     /// The last offer of each store, without its map.
     pub by_store_id: BTreeMap<u64, OfferMap>,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use epochfs_types::{Epoch, FeatureVersion, GroupIndex, Incarnation, Revision, ServerId, SessionId};
+use epochfs_types::{Epoch, FeatureVersion, GroupIndex, Incarnation, LogPosition, Revision, ServerId, SessionId};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -139,6 +139,9 @@ pub struct ClusterMap {
     /// Identifies the namespace whose files the servers store. No other one admits clients or deletes data.
     #[serde(with = "epochfs_types::since_v3")]
     pub namespace_id: Option<u64>,
+    /// An entry that only a majority of the metadata members had. It is here so that it outlasts old map members' disks.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub namespace_position: Option<LogPosition>,
 }
 
 /// The parts of a [`ClusterMap`] that changed after `base_revision`.
@@ -172,6 +175,9 @@ pub struct MapDelta {
     /// Identifies the namespace whose files the servers store. No other one admits clients or deletes data.
     #[serde(with = "epochfs_types::since_v3")]
     pub namespace_id: Option<u64>,
+    /// An entry that only a majority of the metadata members had. It is here so that it outlasts old map members' disks.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub namespace_position: Option<LogPosition>,
 }
 
 impl ClusterMap {
@@ -214,6 +220,7 @@ impl ClusterMap {
             coding: self.coding,
             feature_version: self.feature_version,
             namespace_id: self.namespace_id,
+            namespace_position: self.namespace_position,
         }
     }
 
@@ -224,7 +231,7 @@ impl ClusterMap {
         }
         (self.revision, self.epoch, self.migration) = (delta.revision, delta.epoch, delta.migration);
         (self.feature_version, self.coding) = (delta.feature_version, delta.coding);
-        self.namespace_id = delta.namespace_id;
+        (self.namespace_id, self.namespace_position) = (delta.namespace_id, delta.namespace_position);
         self.groups.resize(delta.group_count as usize, Group::default());
         for (index, group) in delta.groups {
             self.groups[index.to_usize()] = group;

@@ -5,12 +5,13 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochfs_protocol::map::HEARTBEAT_INTERVAL;
 use epochfs_protocol::metadata::ATTEMPT_TIMEOUT;
 use epochfs_protocol::namespace::{GetNamespaceRecord, NamespaceRecord, RecordNamespacePosition};
-use epochfs_protocol::raft::LogPosition;
 use epochfs_protocol::{LeaderResponse, Method};
 use epochfs_raft::Witness;
 use epochfs_transport::{ServiceClient, TransportError};
+use epochfs_types::LogPosition;
 use futures::future::BoxFuture;
 use tokio::sync::watch;
 
@@ -73,16 +74,24 @@ impl fmt::Debug for RecordFollower {
 
 impl Witness for RecordFollower {
     fn read_position(&self) -> BoxFuture<'_, Option<LogPosition>> {
-        Box::pin(async { self.fetch_record().await.log_position })
+        Box::pin(async {
+            loop {
+                // The map's members may have started from old disks together with these.
+                match self.fetch_record().await {
+                    record if record.is_unconfirmed => tokio::time::sleep(HEARTBEAT_INTERVAL).await,
+                    record => return record.log_position,
+                }
+            }
+        })
     }
 
-    fn record_position(&self, position: LogPosition) -> BoxFuture<'_, ()> {
+    fn record_position(&self, position: LogPosition, is_published: bool) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             // Earlier versions of the map cannot store it.
             if *self.replica.feature_version.borrow() >= epochfs_types::FeatureVersion::V3 {
                 let identity = self.replica.read_state().get_identity();
                 // A permanent refusal stops the member through its other calls.
-                drop(self.call_map_service(&RecordNamespacePosition(identity, position)).await);
+                drop(self.call_map_service(&RecordNamespacePosition { identity, position, is_published }).await);
             }
         })
     }

@@ -2,11 +2,10 @@
 //!
 //! A metadata service cannot tell from its own state that it has been emptied, or that a restore has replaced it.
 
-use epochfs_types::{Epoch, FeatureVersion, Revision, SessionId};
+use epochfs_types::{Epoch, FeatureVersion, LogPosition, Revision, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::LeaderResponse;
-use crate::raft::LogPosition;
 
 crate::define_methods! {
     350, Client: GetNamespaceRecord => LeaderResponse<NamespaceRecord>;
@@ -41,6 +40,8 @@ pub struct NamespaceRecord {
     pub last_ended_session_id: SessionId,
     /// The highest position of a [`RecordNamespacePosition`] of the current namespace.
     pub log_position: Option<LogPosition>,
+    /// Whether a storage server that is up has yet to show the leader that it has no newer map.
+    pub is_unconfirmed: bool,
 }
 
 impl NamespaceRecord {
@@ -77,7 +78,14 @@ pub struct FenceNamespace(pub NamespaceIdentity);
 
 /// Records that the metadata service has committed the entry at this position. Only the cluster's namespace can.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct RecordNamespacePosition(pub NamespaceIdentity, pub LogPosition);
+pub struct RecordNamespacePosition {
+    /// The sender's namespace.
+    pub identity: NamespaceIdentity,
+    /// The entry.
+    pub position: LogPosition,
+    /// Whether the storage servers save the position too, which takes a revision of the map.
+    pub is_published: bool,
+}
 
 /// Gives up the entries up to the recorded position, if it is still this one. The map then excludes every namespace
 /// until a restore, because what is left of this one would repeat IDs and report live data as deleted.

@@ -39,17 +39,6 @@ pub struct MemberState {
     pub outdated_connection_count: u64,
 }
 
-/// Identifies a log entry. A log that ends at or after a committed entry's position contains that entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LogPosition {
-    /// The term of the leader that has created the entry.
-    pub term: u64,
-    /// That leader's member ID.
-    pub leader_id: u64,
-    /// The entry's index.
-    pub index: u64,
-}
-
 /// Makes one member stop waiting for other members. They remain members, but entries that only they have are lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ContinueWithoutMembers {

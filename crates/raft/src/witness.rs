@@ -7,8 +7,8 @@ use std::fmt::Debug;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use epochfs_protocol::raft::LogPosition;
 use epochfs_runtime::record_coverage;
+use epochfs_types::LogPosition;
 use futures::future::BoxFuture;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
@@ -29,7 +29,9 @@ pub trait Witness: Debug + Send + Sync {
     fn read_position(&self) -> BoxFuture<'_, Option<LogPosition>>;
 
     /// Records that the entry at `position` is committed.
-    fn record_position(&self, position: LogPosition) -> BoxFuture<'_, ()>;
+    ///
+    /// With `is_published`, the witness also passes it on to its own witnesses. That is set a few times a second at most.
+    fn record_position(&self, position: LogPosition, is_published: bool) -> BoxFuture<'_, ()>;
 }
 
 #[derive(Default)]
@@ -58,15 +60,15 @@ impl Member {
 
     /// Records the commit of `log_id` if a single missing member and two old disks could hide it.
     pub async fn record_exposed_commit(&self, log_id: LogId) {
-        if self.witness_state.is_synchronous.load(Ordering::SeqCst) && !self.record_with_witness(log_id).await {
+        if self.witness_state.is_synchronous.load(Ordering::SeqCst) && !self.record_with_witness(log_id, false).await {
             self.witness_state.is_synchronous.store(false, Ordering::SeqCst);
         }
     }
 
-    async fn record_with_witness(&self, log_id: LogId) -> bool {
+    async fn record_with_witness(&self, log_id: LogId, is_published: bool) -> bool {
         let Some(witness) = &self.options.witness else { return false };
         record_coverage("raft: position recorded with the witness");
-        timeout(RECORD_TIMEOUT, witness.record_position(convert_log_id(log_id))).await.is_ok()
+        timeout(RECORD_TIMEOUT, witness.record_position(convert_log_id(log_id), is_published)).await.is_ok()
     }
 
     /// As the leader, records the position of the log whenever a voter lags.
@@ -87,15 +89,13 @@ impl Member {
                 (voters().count(), current_voters.count(), metrics.last_applied)
             });
             let has_lag = current_count < voter_count;
-            let is_synchronous = has_lag && current_count <= voter_count / 2 + 1 && !is_witness_silent;
-            self.witness_state.is_synchronous.store(is_synchronous, Ordering::SeqCst);
+            let is_exposed = has_lag && current_count <= voter_count / 2 + 1;
+            self.witness_state.is_synchronous.store(is_exposed && !is_witness_silent, Ordering::SeqCst);
             match applied_id {
                 Some(log_id) if has_lag && applied_id != recorded_id => {
-                    is_witness_silent = !self.record_with_witness(log_id).await;
+                    is_witness_silent = !self.record_with_witness(log_id, is_exposed).await;
                     recorded_id = applied_id.filter(|_| !is_witness_silent);
-                    if !is_synchronous {
-                        sleep(self.options.heartbeat_interval).await;
-                    }
+                    sleep(self.options.heartbeat_interval).await;
                 }
                 _ => {
                     while self.read_metrics(|metrics| metrics.last_applied) == checked_id {

@@ -63,3 +63,14 @@ impl GroupIndex {
         self.0 as usize
     }
 }
+
+/// Identifies an entry of a service's log. A log that ends at or after a committed entry's position contains that entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The term of the leader that has created the entry.
+    pub term: u64,
+    /// That leader's member ID.
+    pub leader_id: u64,
+    /// The entry's index.
+    pub index: u64,
+}

@@ -259,7 +259,7 @@ pub struct MapState {
     pub holder_epoch: Option<Epoch>,
     /// An entry that the metadata service has committed while some of its members lagged.
     #[serde(with = "epochfs_types::since_v3")]
-    pub namespace_position: Option<epochfs_protocol::raft::LogPosition>,
+    pub namespace_position: Option<epochfs_types::LogPosition>,
 }
 
 impl MapState {

@@ -1,8 +1,7 @@
 //! Records which namespace the cluster has, and ends the sessions of its predecessors.
 
-use epochfs_protocol::namespace::{NamespaceIdentity, NamespaceRecord};
-use epochfs_protocol::raft::LogPosition;
-use epochfs_types::{FeatureVersion, SessionId};
+use epochfs_protocol::namespace::{NamespaceIdentity, NamespaceRecord, RecordNamespacePosition};
+use epochfs_types::{FeatureVersion, LogPosition, SessionId};
 
 use super::{Change, MapState};
 
@@ -13,7 +12,7 @@ const ABANDONED_NAMESPACE_ID: u64 = u64::MAX;
 pub enum NamespaceOperation {
     Register(NamespaceIdentity),
     Fence(NamespaceIdentity),
-    RecordPosition(NamespaceIdentity, LogPosition),
+    RecordPosition(RecordNamespacePosition),
     Abandon(LogPosition),
 }
 
@@ -30,7 +29,8 @@ impl MapState {
             namespace_id: map.namespace_id,
             first_unended_session_id: SessionId(map.ended_sessions.get(&0).map_or(0, |range| range.end)),
             last_ended_session_id: SessionId(map.ended_sessions.last().map_or(0, |range| range.end - 1)),
-            log_position: self.namespace_position,
+            log_position: self.namespace_position.max(map.namespace_position),
+            is_unconfirmed: false,
         }
     }
 
@@ -46,15 +46,21 @@ impl MapState {
                 self.map.ended_sessions.insert(0..identity.last_session_id.0.saturating_add(1));
                 self.map.ended_sessions_revision = change.use_revision();
                 self.store_namespace_id(identity.namespace_id, change);
-                self.namespace_position = None;
+                (self.namespace_position, self.map.namespace_position) = (None, None);
             }
-            NamespaceOperation::RecordPosition(identity, position) => {
+            NamespaceOperation::RecordPosition(RecordNamespacePosition { identity, position, is_published }) => {
                 if record.namespace_id.is_some() && !record.excludes(&identity) {
                     self.namespace_position = self.namespace_position.max(Some(position));
+                    if is_published && self.map.namespace_position < Some(position) {
+                        change.use_revision();
+                        self.map.namespace_position = Some(position);
+                    }
                 }
             }
             NamespaceOperation::Abandon(position) => {
-                if self.namespace_position.take_if(|recorded| *recorded == position).is_some() {
+                if record.log_position == Some(position) {
+                    change.use_revision();
+                    (self.namespace_position, self.map.namespace_position) = (None, None);
                     self.store_namespace_id(ABANDONED_NAMESPACE_ID, change);
                 }
             }
@@ -94,7 +100,8 @@ mod tests {
         let [lost, first, second] =
             [(7, 10), (8, 100), (7, 200)].map(|(id, session_id)| create_identity(id, session_id));
         let position = LogPosition { term: 9, leader_id: 1, index: 50 };
-        let record = apply_operations(&mut cluster, [Register(lost), Register(first), RecordPosition(lost, position)]);
+        let report = RecordPosition(RecordNamespacePosition { identity: lost, position, is_published: true });
+        let record = apply_operations(&mut cluster, [Register(lost), Register(first), report]);
         assert_eq!(
             (record.excludes(&lost), record.excludes(&first), record.log_position),
             (false, true, Some(position))
@@ -103,7 +110,7 @@ mod tests {
         let restored = apply_operations(&mut cluster, [Fence(first), Fence(second)]);
         assert_eq!([lost, first, second].map(|identity| restored.excludes(&identity)), [true, true, false]);
         assert_eq!((restored.epoch.0, restored.log_position), (record.epoch.0 + 2, None));
-        let delayed = [Fence(first), Fence(second), Register(lost), RecordPosition(lost, position), Abandon(position)];
+        let delayed = [Fence(first), Fence(second), Register(lost), report, Abandon(position)];
         assert_eq!(apply_operations(&mut cluster, delayed), restored);
     }
 }
