@@ -3,6 +3,7 @@
 //! An unused namespace needs the map service's consent. A used one has had it, and so does not depend on that service.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use epochfs_protocol::metadata::MetadataError;
 use epochfs_protocol::namespace::{GetNamespaceRecord, NamespaceIdentity, NamespaceRecord, RegisterNamespace};
@@ -11,6 +12,9 @@ use epochfs_types::FeatureVersion;
 
 use super::{Leader, RequestResult};
 use crate::state::Change;
+
+/// Time between two queries while the first client of a new cluster waits for a storage server's registration.
+const SERVER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 const EMPTIED_MESSAGE: &str = "the metadata service is empty, but the cluster has had a namespace; start the members \
     that have it, or run `epochfs restore namespace`, or give up all files with `epochfs restore empty-namespace`";
@@ -67,8 +71,7 @@ impl Leader {
     async fn register_unused_namespace(&self, identity: NamespaceIdentity) -> RequestResult<()> {
         let mut record = self.request_record(&GetNamespaceRecord).await?;
         while !record.has_servers {
-            let mut records = self.service.record_follower.record.subscribe();
-            records.changed().await.expect("the service holds the sender");
+            tokio::time::sleep(SERVER_POLL_INTERVAL).await;
             record = self.request_record(&GetNamespaceRecord).await?;
         }
         if record.namespace_id.is_none() {
