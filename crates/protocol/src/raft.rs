@@ -11,7 +11,7 @@ define_methods! {
     701, Administrator: ChangeMembers => LeaderResponse<Result<Vec<MemberStatus>, MemberChangeError>>;
     720, Administrator: GetMemberState => MemberState;
     721, Administrator: ContinueWithoutMembers => ();
-    730, Administrator: CreateService => Result<(), String>;
+    722, Administrator: CreateService => Result<(), String>;
 }
 
 /// Asks one member about itself. It needs no leader.
