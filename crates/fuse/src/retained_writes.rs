@@ -174,6 +174,11 @@ impl RetainedWrites {
         state.entries.iter().any(|entry| !entry.is_flushing) || !state.refused_positions.is_empty()
     }
 
+    /// Returns whether a request at `position` would continue a tail.
+    pub fn has_tail(&self, position: WritePosition) -> bool {
+        !self.list_ids(|entry| entry.tail.next == position).is_empty()
+    }
+
     /// Returns the lowest file size that includes all tails.
     pub fn get_end_offset(&self) -> u64 {
         self.state.lock().entries.iter().map(|entry| entry.tail.next.offset).max().unwrap_or(0)

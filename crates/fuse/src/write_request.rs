@@ -223,8 +223,18 @@ impl CallRequest {
             RestOfCall::Unknown(role) => {
                 let prefix = self.get_block_prefix();
                 let last_block = role.ends_call.then(|| self.copy_last_block(&prefix, &data)).flatten();
-                let (range, write) =
-                    (self.position.offset..self.end_offset, self.write_single_request(prefix, data, is_append, role));
+                // A save would wait for other mounts' page reads, which can wait for the block.
+                let is_filling = role.ends_call
+                    && (last_block.is_some() || !prefix.is_empty())
+                    && !is_append
+                    && !self.is_synchronous();
+                let write = async {
+                    match is_filling {
+                        true => self.write_filling(prefix, data, last_block.as_ref()).await,
+                        false => self.write_single_request(prefix, data, is_append, role).await,
+                    }
+                };
+                let range = self.position.offset..self.end_offset;
                 let result = self.state.run_direct_change(&self.file, range, is_append, write).await;
                 if result.map_or_else(|errno| errno == Errno::EINTR, |end_offset| end_offset < self.end_offset) {
                     self.prepare_repetition().await;

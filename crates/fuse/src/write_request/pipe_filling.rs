@@ -1,14 +1,28 @@
 //! Keeps the blocks of a `sendfile` whole. The kernel makes a separate write of each filling of its internal pipe.
 //!
 //! It releases the inode lock between them, so no call barrier shows the end of the call. Each filling is therefore
-//! written at once, and the next one of the same call writes the first part of its block again.
+//! written at once, and the next one of the same call writes the first part of its block again. Meanwhile reads
+//! wait for that block, unless another write on this mount intervenes.
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_types::BLOCK_SIZE_BYTES;
+use epochfs_runtime::run_blocking;
+use epochfs_types::{BLOCK_SIZE_BYTES, MAX_FILE_SIZE_BYTES};
+use fuser::Errno;
 use procfs::process::Process;
 
 use super::CallRequest;
+use crate::convert_error;
+use crate::retained_writes::{Tail, TailGuard, WritePosition};
 use crate::split_write::PartialBlock;
+
+/// The capacity of the kernel's pipe. A filling with fewer pages has reached the end of the source or of the call.
+const PIPE_PAGE_COUNT: u64 = 16;
+const CALL_CHECK_INTERVAL: Duration = Duration::from_millis(1);
+/// Reads wait for at most this many checks, because the next filling can wait for its source.
+const MAX_CALL_CHECK_COUNT: u32 = 2000;
 
 impl CallRequest {
     /// Returns the bytes that this call has written to the block in which the request starts.
@@ -26,6 +40,66 @@ impl CallRequest {
             None => [prefix, data].concat(),
         };
         Some(PartialBlock { call_index, data: data.into() })
+    }
+
+    /// Writes a filling after its `prefix`, and excludes reads from its `last_block` until the next filling or the end.
+    pub(super) async fn write_filling(
+        &self,
+        prefix: Bytes,
+        data: Bytes,
+        last_block: Option<&PartialBlock>,
+    ) -> Result<u64, Errno> {
+        let (writes, file) = (&self.file.get_inode().retained_writes, self.file.get_file());
+        let (offset, end_offset, thread_id) = (self.position.offset, self.end_offset, self.position.thread_id);
+        let position = WritePosition { handle: self.file.get_handle(), thread_id, offset, is_append: false };
+        // The prefix completes the block also if its exclusion has ended.
+        let previous_tail = writes.take_tail(position).ok().flatten();
+        self.end_other_calls(false);
+        let write_offset = offset - prefix.len() as u64;
+        let start_offset = if previous_tail.is_some() { offset } else { write_offset };
+        let last_block = last_block.filter(|_| data.len() as u64 > (PIPE_PAGE_COUNT - 1) * self.limit.page_size_bytes);
+        let _permit = writes.begin_write(start_offset..end_offset, last_block.is_some()).await;
+        let (lease_hold, mut range_lock) = (last_block.and_then(|_| file.hold_exclusive_lease()), None);
+        let block_offset = end_offset - end_offset % BLOCK_SIZE_BYTES;
+        if last_block.is_some() && lease_hold.is_none() && file.has_range_locks() {
+            // A call waits only for locks above those that it has, so calls cannot deadlock.
+            let stripe_offset = file.get_layout().get_stripe_range(block_offset).start;
+            let lock_offset = if previous_tail.is_some() { block_offset } else { write_offset.max(stripe_offset) };
+            let range = lock_offset..(block_offset + BLOCK_SIZE_BYTES).min(MAX_FILE_SIZE_BYTES);
+            range_lock = Some(Arc::new(file.lock_stored_range(range).await.map_err(convert_error)?));
+        }
+        self.file.write_or_append(write_offset, vec![prefix, data], false).await?;
+        if let Some(block) = last_block {
+            let next = WritePosition { offset: end_offset, ..position };
+            // Like the tail of a call with the exclusive inode lock, it ends with any other write on this mount.
+            let tail = Tail {
+                start_offset: block_offset,
+                next,
+                chunks: Vec::new(),
+                has_exclusive_lock: true,
+                follows_full_request: false,
+                lease_hold,
+                range_lock,
+            };
+            writes.retain_tail(TailGuard::new(self.file.clone(), self.state.page_cache.clone()), tail);
+            epochfs_runtime::spawn(self.clone().end_tail_after_call(next, block.call_index));
+        }
+        Ok(end_offset)
+    }
+
+    async fn end_tail_after_call(self, next: WritePosition, call_index: u64) {
+        let writes = &self.file.get_inode().retained_writes;
+        for _ in 0..MAX_CALL_CHECK_COUNT {
+            tokio::time::sleep(CALL_CHECK_INTERVAL).await;
+            let request = self.clone();
+            if !writes.has_tail(next) {
+                return;
+            }
+            if run_blocking(move || request.read_call_index()).await != Some(call_index) {
+                break;
+            }
+        }
+        writes.end_calls(|position, _| position == next);
     }
 
     /// Returns the number of the thread's finished write calls. Consecutive calls can have equal arguments.
