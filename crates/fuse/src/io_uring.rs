@@ -16,8 +16,9 @@ use epochfs_client::metadata::InodeId;
 use epochfs_runtime::run_blocking;
 use fuser::{Errno, OpenFlags};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
-use self::probe::OffsetDefects;
+use self::probe::{OffsetDefects, PROBE_TIMEOUT};
 use self::repetitions::{Repetitions, TrackedRequest};
 use crate::data_call::{DataCall, Direction};
 use crate::mount_state::MountState;
@@ -32,6 +33,7 @@ const RECENT_OFFSET_COUNT: usize = 64;
 pub struct IoUringSupport {
     /// Empty if the probe has not succeeded, as under a seccomp filter that the callers may not have.
     defects: OnceLock<OffsetDefects>,
+    has_probe_ended: watch::Sender<bool>,
     /// io_uring polls a descriptor without `O_NONBLOCK` before its first operation.
     has_received_poll: AtomicBool,
 }
@@ -39,6 +41,14 @@ pub struct IoUringSupport {
 impl IoUringSupport {
     pub fn record_poll(&self) {
         self.has_received_poll.store(true, Ordering::SeqCst);
+    }
+
+    /// The first callers can overtake the probe. The timeout ends a wait for a directory lock that depends on them.
+    async fn wait_for_probe(&self) {
+        if self.defects.get().is_none() {
+            let mut receiver = self.has_probe_ended.subscribe();
+            tokio::time::timeout(PROBE_TIMEOUT, receiver.wait_for(|has_ended| *has_ended)).await.ok();
+        }
     }
 
     /// Returns whether an operation on a descriptor with `flags` keeps its offset, or `None` if that is unknown.
@@ -96,6 +106,10 @@ impl DirectRequest {
         count_bytes: impl FnOnce(&T) -> u64,
     ) -> Result<T, Errno> {
         let (inode_id, operations) = (file.get_file().get_inode(), &file.io_uring_operations);
+        if !state.io_uring.may_be_affected(self.open_flags) {
+            return operation.await;
+        }
+        state.io_uring.wait_for_probe().await;
         if !state.io_uring.may_be_affected(self.open_flags) {
             return operation.await;
         }

@@ -21,7 +21,7 @@ pub const PROBE_INODE_ID: InodeId = InodeId(u64::MAX - 1);
 pub const PROBE_HANDLE: FileHandle = FileHandle(u64::MAX);
 pub const PROBE_CONTENTS: &[u8] = b"p";
 /// The path of the file needs the attributes of the root directory, which can wait for the cluster.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// For which descriptors an operation leaves its offset unchanged.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +47,7 @@ pub fn run_probe(state: Arc<MountState>) {
             }
             Err(error) => tracing::info!(%error, "cannot test io_uring; assuming that it repeats at wrong offsets"),
         }
+        state.io_uring.has_probe_ended.send_replace(true);
     });
     if result.is_ok() {
         end_receiver.recv_timeout(PROBE_TIMEOUT).ok();

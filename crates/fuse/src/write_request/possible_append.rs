@@ -15,7 +15,7 @@ use crate::convert_error;
 use crate::io_uring::submissions::has_only_plain_writes;
 use crate::split_read::split_off_chunks;
 
-/// The end offset of an inode's last uninspected write, if that may have been an append.
+/// The file's end after an inode's last uninspected write, if that may have been an append.
 #[derive(Default)]
 pub struct LastPossibleAppend(Mutex<Option<u64>>);
 
@@ -50,10 +50,13 @@ impl CallRequest {
             if is_complete {
                 return Ok(end_offset);
             }
-            // Stored bytes beyond the size are remnants of lost writes.
             if !self.is_plain_io_uring_write().await
-                && file.get_size().await.map_err(convert_error)? > written_end_offset
+                && let size = file.get_size().await.map_err(convert_error)?
+                // Stored bytes beyond the size are remnants of lost writes.
+                && size > written_end_offset
             {
+                // The repetition of an append has at least this offset, and that of a plain write a lower one.
+                *self.file.get_inode().last_possible_append.0.lock() = Some(size);
                 return Some(written_end_offset).filter(|end| *end > self.position.offset).ok_or(Errno::EINTR);
             }
         }
