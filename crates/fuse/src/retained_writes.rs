@@ -104,6 +104,10 @@ impl TailGuard {
         Self { id, file, page_cache }
     }
 
+    pub fn get_id(&self) -> u64 {
+        self.id
+    }
+
     async fn flush_tail(self, tail: Tail) {
         if let Err(errno) =
             self.file.write_or_append(tail.get_unwritten_offset(), tail.chunks, tail.next.is_append).await
@@ -174,9 +178,13 @@ impl RetainedWrites {
         state.entries.iter().any(|entry| !entry.is_flushing) || !state.refused_positions.is_empty()
     }
 
-    /// Returns whether a request at `position` would continue a tail.
-    pub fn has_tail(&self, position: WritePosition) -> bool {
-        !self.list_ids(|entry| entry.tail.next == position).is_empty()
+    pub fn has_tail(&self, id: u64) -> bool {
+        !self.list_ids(|entry| entry.id == id).is_empty()
+    }
+
+    /// Like [`Self::end_calls`], for the tail `id`.
+    pub fn end_call(&self, id: u64) {
+        self.state.lock().entries.iter_mut().find(|entry| entry.id == id).map(Entry::start_flush);
     }
 
     /// Returns the lowest file size that includes all tails.

@@ -6,9 +6,9 @@ With CONTROL=1 the offset is a multiple of the block size.
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, KIB
+from harness.io_uring import xfail_on_untested_kernel
 
 BLOCK_BYTES, BLOCK_COUNT, CALL_COUNT = 64 * KIB, 4, 100
 TARGET_OFFSET = 0 if IS_CONTROL else 1000
@@ -37,7 +37,7 @@ def count_mixed_blocks(name, reader_index, copy_bytes):
     return mixed_count
 
 
-@pytest.mark.xfail(reason="known issue")
+@xfail_on_untested_kernel
 def test_read_during_sendfile():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     calls = {
@@ -45,4 +45,4 @@ def test_read_during_sendfile():
         "copy": lambda source, target, length: os.copy_file_range(source, target, length, 0),
     }
     counts = [count_mixed_blocks(f"{name}-{index}", index, call) for name, call in calls.items() for index in [0, 1]]
-    assert counts == [0] * 4
+    assert counts == [0] * 4, f"mixed blocks by call and reading mount: {counts}"

@@ -81,25 +81,27 @@ impl CallRequest {
                 lease_hold,
                 range_lock,
             };
-            writes.retain_tail(TailGuard::new(self.file.clone(), self.state.page_cache.clone()), tail);
-            epochfs_runtime::spawn(self.clone().end_tail_after_call(next, block.call_index));
+            let guard = TailGuard::new(self.file.clone(), self.state.page_cache.clone());
+            let tail_id = guard.get_id();
+            writes.retain_tail(guard, tail);
+            epochfs_runtime::spawn(self.clone().end_tail_after_call(tail_id, block.call_index));
         }
         Ok(end_offset)
     }
 
-    async fn end_tail_after_call(self, next: WritePosition, call_index: u64) {
+    async fn end_tail_after_call(self, tail_id: u64, call_index: u64) {
         let writes = &self.file.get_inode().retained_writes;
         for _ in 0..MAX_CALL_CHECK_COUNT {
             tokio::time::sleep(CALL_CHECK_INTERVAL).await;
             let request = self.clone();
-            if !writes.has_tail(next) {
+            if !writes.has_tail(tail_id) {
                 return;
             }
             if run_blocking(move || request.read_call_index()).await != Some(call_index) {
                 break;
             }
         }
-        writes.end_calls(|position, _| position == next);
+        writes.end_call(tail_id);
     }
 
     /// Returns the number of the thread's finished write calls. Consecutive calls can have equal arguments.
