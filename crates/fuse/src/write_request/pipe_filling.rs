@@ -69,7 +69,7 @@ impl CallRequest {
             range_lock = Some(Arc::new(file.lock_stored_range(range).await.map_err(convert_error)?));
         }
         self.file.write_or_append(write_offset, vec![prefix, data], false).await?;
-        if let Some(block) = last_block {
+        if let Some(block) = last_block.filter(|_| lease_hold.is_some() || range_lock.is_some()) {
             let next = WritePosition { offset: end_offset, ..position };
             // Like the tail of a call with the exclusive inode lock, it ends with any other write on this mount.
             let tail = Tail {
