@@ -33,3 +33,5 @@ None but the last was built.
   in every inode and read.
 - A writer that answers the service before it has processed a reply that the lost servers had sent reports too low an
   end offset. That needs a client that is paused from the loss until the operator's command. No seed has shown it.
+  After a pause of more than 2 s the query needs a new poll, a whole round trip after the reply is readable, so signals cannot
+  force the race. A fix would have the client discard its unprocessed replies from lost servers before it answers. It is not built.
