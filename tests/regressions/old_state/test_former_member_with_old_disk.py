@@ -58,5 +58,6 @@ def test_former_member_with_old_disk():
     time.sleep(1)
     status = get_json("status")
     show_epochfs("status")
-    counts_former_member = status["health"] == "ok" and status["groups"]["backfilling"] > 0
+    [server] = [server for server in status["servers"] if server["name"] == "storage-0"]
+    counts_former_member = status["health"] == "ok" and server["former_group_count"] > 0
     assert counts_former_member == IS_CONTROL, f"the health is {status['health']} with {status['groups']}"
