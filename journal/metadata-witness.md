@@ -18,8 +18,8 @@ waits for the missing members if no log reaches it. `continue-without` is then r
 
 `--accept-data-loss` makes the map exclude the namespace, which then serves no client and deletes nothing until it has been
 backed up and restored. The restore supplies the new IDs and generations, and ends the old sessions.
-That backup counts every discarded range and every file without
-data as a loss, because the servers have applied the lost deletions. `accepted_member_data_loss` tests this.
+That backup counts every discarded range and every group without
+data of a file as a loss, because the servers have applied the lost deletions. `accepted_member_data_loss` tests this.
 
 Both services often share machines, and so return on old disks together. While only a majority keeps up, the position therefore
 also enters the map, about six times a second, and the storage servers save it. `both_services_on_old_disks` tests that.
@@ -34,4 +34,5 @@ With one lagging member it can be 200 ms behind, which matters only if two membe
 ## Cost
 
 While two of five members are down, each commit also waits for one of the map service. After a clean stop with members
-missing, the metadata service starts only after the map service has heard from the storage servers that are up. I measured neither.
+missing, the metadata service starts only after the map service has heard from the storage servers that are up. A model tester measured serial `mkdir` 4 to 6 times slower
+with two members down and 16,384 groups, in a debug build on a loaded machine.

@@ -11,6 +11,7 @@ use epochfs_types::{DataId, GroupIndex, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::copies::{RETRY_DELAYS, get_batch_size};
+use crate::files::count_stripes_by_group;
 use crate::{AdminClient, Service};
 
 /// The groups in which each file has an extent. Consecutive stripes use consecutive groups, so most files need one run.
@@ -26,10 +27,6 @@ impl FileGroups {
             Some((_, last_group)) if last_group.0 + 1 >= group.0 => *last_group = group.max(*last_group),
             _ => drop(self.runs.insert((data_id, group), group)),
         }
-    }
-
-    fn contains_file(&self, data_id: DataId) -> bool {
-        self.runs.range((data_id, GroupIndex(0))..=(data_id, GroupIndex(u32::MAX))).next().is_some()
     }
 
     pub fn contains(&self, data_id: DataId, group: GroupIndex) -> bool {
@@ -104,7 +101,7 @@ impl AdminClient {
         Ok(lost_groups)
     }
 
-    /// Makes a restore count each tombstone and each file without data as a loss. `on_page` runs before each page of files.
+    /// Makes a restore count each tombstone and each group without data of a file as a loss. `on_page` runs before each page of files.
     ///
     /// The servers have followed a later history than an outdated namespace, so their holes need not be its holes.
     pub(crate) async fn distrust_holes<F: Future<Output = Result<()>>>(
@@ -119,8 +116,8 @@ impl AdminClient {
             let page = self.call_metadata(&ListFiles { cursor }).await?;
             next_cursor = page.next_cursor;
             for file in page.files {
-                if file.size > 0 && !survey.file_groups.contains_file(file.layout.data_id) {
-                    survey.file_groups.insert(file.layout.data_id, file.layout.get_group(0, group_count));
+                for (group, _) in count_stripes_by_group(file.layout, file.size, group_count) {
+                    survey.file_groups.insert(file.layout.data_id, group);
                 }
             }
         }

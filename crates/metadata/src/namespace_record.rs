@@ -5,6 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochfs_protocol::admin::GetMap;
 use epochfs_protocol::map::HEARTBEAT_INTERVAL;
 use epochfs_protocol::metadata::ATTEMPT_TIMEOUT;
 use epochfs_protocol::namespace::{GetNamespaceRecord, NamespaceRecord, RecordNamespacePosition};
@@ -57,6 +58,22 @@ impl RecordFollower {
         }
     }
 
+    async fn fetch_confirmed_position(&self) -> Option<LogPosition> {
+        loop {
+            // The map's members may have started from old disks together with these.
+            match self.fetch_record().await {
+                record if record.is_unconfirmed => tokio::time::sleep(HEARTBEAT_INTERVAL).await,
+                record => return record.log_position,
+            }
+        }
+    }
+
+    /// Returns whether the map's feature version is too low to store a position.
+    async fn has_earlier_map(&self) -> bool {
+        let map = self.map_service.call_leader(&GetMap, ATTEMPT_TIMEOUT).await;
+        map.is_ok_and(|map| map.feature_version < epochfs_types::FeatureVersion::V3)
+    }
+
     /// Runs on followers too, so that a new leader has the record while the map service is down.
     pub async fn refresh_record(&self) -> Infallible {
         loop {
@@ -75,12 +92,11 @@ impl fmt::Debug for RecordFollower {
 impl Witness for RecordFollower {
     fn read_position(&self) -> BoxFuture<'_, Option<LogPosition>> {
         Box::pin(async {
-            loop {
-                // The map's members may have started from old disks together with these.
-                match self.fetch_record().await {
-                    record if record.is_unconfirmed => tokio::time::sleep(HEARTBEAT_INTERVAL).await,
-                    record => return record.log_position,
-                }
+            tokio::select! {
+                biased;
+                position = self.fetch_confirmed_position() => position,
+                // An earlier release's leader ignores the other request, and later followers keep redirecting to it.
+                true = self.has_earlier_map() => None,
             }
         })
     }
