@@ -128,7 +128,7 @@ fn describe_client(client: &ClientStatus) -> String {
     format!("{} (session {})", client.client_name, client.session_id)
 }
 
-fn join_nodes(nodes: &[String]) -> String {
+pub(crate) fn join_nodes(nodes: &[String]) -> String {
     match nodes.split_at(nodes.len().min(MAX_NAMED_NODE_COUNT)) {
         (named_nodes, []) => named_nodes.join(", "),
         (named_nodes, other_nodes) => format!("{} and {} more", named_nodes.join(", "), other_nodes.len()),

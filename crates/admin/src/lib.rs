@@ -11,6 +11,7 @@ mod credentials;
 mod drain;
 mod files;
 mod founding;
+mod leader_links;
 mod member_states;
 mod members;
 mod missing_data;

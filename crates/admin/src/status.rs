@@ -121,6 +121,7 @@ impl AdminClient {
                 view.add_diagnosis(Diagnosis { kind, server_names: Vec::new(), message, remedy });
             }
         }
+        self.diagnose_leader_links(&view.members).await.into_iter().for_each(|diagnosis| view.add_diagnosis(diagnosis));
         Ok(view)
     }
 

@@ -6,7 +6,7 @@ use std::slice::from_ref;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -16,6 +16,8 @@ use crate::cluster::{Cluster, retry_until_success};
 use crate::network::run_command;
 
 const CLIENT_PAUSE: Duration = Duration::from_secs(30);
+/// It exceeds the time after which the map service marks a silent server as down.
+const LINK_FAILURE_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Fault {
@@ -41,6 +43,8 @@ pub enum Fault {
     InterruptConversion,
     /// Kills every server and every service member at once, which can lose unsaved writes
     KillEverything,
+    /// Separates a mount and two servers from both leaders, and those from each other, until the mount has saved a file
+    CutLeaderLinks,
 }
 
 pub struct FaultInjector<'a> {
@@ -81,6 +85,7 @@ impl FaultInjector<'_> {
                 }
                 self.heal_later()
             }
+            Fault::CutLeaderLinks => self.cut_leader_links(),
             Fault::ReplaceServer => self.replace_server(),
             Fault::RestoreOldDisk => self.restore_old_disk(),
             Fault::PauseClientWithFormerOwner => self.pause_client_with_former_owner(),
@@ -114,6 +119,32 @@ impl FaultInjector<'_> {
         self.cluster.kill_nodes(names)?;
         self.wait_random_time();
         self.cluster.start_nodes(names)
+    }
+
+    fn cut_leader_links(&mut self) -> Result<()> {
+        let [map_host, metadata_host] = retry_until_success(|| {
+            let status = self.cluster.get_status()?;
+            let members = status["members"].as_array().context("the status has no members")?;
+            let leaders = members.iter().filter(|member| member["role"] == "leader");
+            let hosts = leaders.filter_map(|member| Some(self.cluster.get_host(member["name"].as_str()?)));
+            <[_; 2]>::try_from(Vec::from_iter(hosts)).ok().context("a service has no leader")
+        })?;
+        let ([mount], [first_server, second_server]) = (self.choose_nodes("mount"), self.choose_nodes("storage"));
+        let hosts = [&mount, &first_server, &second_server].map(|name| self.cluster.get_host(name));
+        self.cluster.network.partition_hosts(&hosts, &[map_host, metadata_host])?;
+        self.cluster.network.partition_hosts(&[map_host], &[metadata_host])?;
+        sleep(LINK_FAILURE_TIME);
+        let path = self.cluster.get_directory(&mount).join("leader-links");
+        let save = std::thread::spawn(move || fs::write(&path, [1; 4096]).and_then(|()| fs::remove_file(path)));
+        retry_until_success(|| {
+            ensure!(save.is_finished(), "{mount} saves no file");
+            let status = self.cluster.get_status()?;
+            let servers = status["servers"].as_array().context("the status has no servers")?;
+            ensure!(servers.iter().all(|server| server["is_up"] == true), "a running server is down: {status}");
+            Ok(())
+        })?;
+        save.join().expect("the thread does not panic")?;
+        self.cluster.network.heal_partitions()
     }
 
     fn kill_service_members(&mut self) -> Result<()> {

@@ -11,7 +11,7 @@
 //! | 400 to 499 | [`admin`]: operators to the map service; 470 and 471 are in [`credentials`] |
 //! | 500 to 599 | [`metadata`]: clients and operators to the metadata service |
 //! | 600 to 699 | [`reclamation`]: storage servers to the metadata service |
-//! | 700 to 799 | [`raft`]: operators to either service; 730 and 731 are in [`service`]; from 750, the members of a service to each other |
+//! | 700 to 799 | [`raft`]: operators to either service; 730 to 732 are in [`service`]; from 750, the members of a service to each other |
 //! | 180 to 189, 280 to 289, 380 to 389, 480 to 489 | [`coding`]: the same parties, about coded extents |
 //! | 350 to 359 | [`namespace`]: the metadata service and operators to the map service |
 //! | 10,100 to 10,199 | [`relay`]: the methods from 100 to 199, through another storage server |

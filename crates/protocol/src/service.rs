@@ -8,6 +8,7 @@ use crate::{NotLeader, Role};
 crate::define_methods! {
     730, Client: GetMemberAddresses => NotLeader;
     731, Server: DispatchForwarded => ();
+    732, Administrator: ListForwardedCallers => Vec<Option<CredentialId>>;
 }
 
 /// Added to a method ID, it asks a follower to forward the request to its leader.
@@ -18,6 +19,10 @@ pub const FORWARDING_FLAG: u16 = 0x8000;
 /// Returns the members that the receiver knows. `leader_address` is `None` if the receiver itself leads.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetMemberAddresses;
+
+/// Returns the credentials whose requests have kept reaching the receiver through a follower.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListForwardedCallers;
 
 /// Makes the receiver handle a request as if its caller had sent it directly. The reply is that of the inner request.
 ///

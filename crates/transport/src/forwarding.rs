@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_protocol::service::{DispatchForwarded, FORWARDING_FLAG, GetMemberAddresses};
-use epochfs_protocol::{Method, NotLeader};
+use epochfs_protocol::service::{DispatchForwarded, FORWARDING_FLAG, GetMemberAddresses, ListForwardedCallers};
+use epochfs_protocol::{Method, NotLeader, Role};
 use epochfs_runtime::{record_coverage, spawn};
 
+use crate::forwarded_callers::ForwardedCallers;
 use crate::frame::{Frame, decode_body};
 use crate::router::PendingRequest;
 use crate::{Endpoint, Payload, Request, Router, TransportError};
@@ -18,6 +19,7 @@ const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct Forwarder {
     endpoint: Endpoint,
     get_members: Arc<dyn Fn() -> NotLeader + Send + Sync>,
+    callers: ForwardedCallers,
 }
 
 impl Router {
@@ -28,8 +30,10 @@ impl Router {
         get_members: impl Fn() -> NotLeader + Send + Sync + 'static,
     ) {
         let get_members = Arc::new(get_members);
-        self.forwarder =
-            Some(Arc::new(Forwarder { endpoint: endpoint.new_isolated(), get_members: get_members.clone() }));
+        let endpoint = endpoint.new_isolated();
+        let forwarder = Arc::new(Forwarder { endpoint, get_members: get_members.clone(), callers: Default::default() });
+        self.forwarder = Some(forwarder.clone());
+        self.add_method(move |ListForwardedCallers| std::future::ready(forwarder.callers.list_credentials()));
         self.add_synchronous_handler::<GetMemberAddresses>(move |_, responder| responder.send(&get_members()));
     }
 }
@@ -82,8 +86,9 @@ impl Forwarder {
             return Err(TransportError::Incompatible(format!("a forwarded request has the other version {version}")));
         }
         pending_request.caller_credential_id = credential_id;
+        self.callers.record_request(credential_id);
         // A storage server has the same role as a follower, and must not be able to act as an administrator.
-        let role = if request.role.includes(role) { role } else { epochfs_protocol::Role::Client };
+        let role = if request.role.includes(role) { role } else { Role::Client };
         Ok((method_id, Request { message: body.into(), payload: Bytes::new(), role }))
     }
 

@@ -15,6 +15,7 @@ mod channel;
 mod credentials;
 mod endpoint;
 mod error;
+mod forwarded_callers;
 mod forwarding;
 mod frame;
 mod handshake;

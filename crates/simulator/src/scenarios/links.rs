@@ -76,10 +76,12 @@ pub(super) async fn client_cut_off_from_the_metadata_leader(injector: Arc<Inject
     .await;
     let check_progress = async {
         sleep(2 * cluster.settings.session_timeout).await;
+        wait_for_diagnosis(cluster, DiagnosisKind::LinkFailed, &[&leader], true).await;
         run_within((PROGRESS_TIMEOUT, "the close"), &node, |_| file.close()).await;
         check_file(&node, "/unsaved", "unsaved".into()).await;
     };
-    injector.cut_links(&node, &[leader], check_progress).await;
+    injector.cut_links(&node, std::slice::from_ref(&leader), check_progress).await;
+    wait_for_diagnosis(cluster, DiagnosisKind::LinkFailed, &[], false).await;
 }
 
 /// An eviction needs the map service.
