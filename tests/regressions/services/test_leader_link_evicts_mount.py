@@ -12,7 +12,7 @@ import subprocess
 import sys
 import time
 
-from harness.cluster import find_leader, get_mount_point, list_names
+from harness.cluster import find_leader, get_mount_point, get_status, list_names
 from harness.environment import IS_CONTROL, MIB, SetupError
 from harness.links import block_links, restore_links, start_filtered_cluster
 from harness.processes import Call
@@ -64,9 +64,11 @@ def test_leader_link_evicts_mount():
     print(file=worker.stdin, flush=True)
     sync_call = Call(lambda: worker.stdout.readline().strip())
     time.sleep(FAILURE_SECONDS)
+    messages = [diagnosis["message"] for diagnosis in get_status()["diagnoses"]]
     restore_links()
     sync_call.wait_for_end(60)
     print("fsync:", sync_call.describe_outcome())
     size, has_lock = os.stat(second_mount + "/output").st_size, is_locked(second_mount + "/output")
     print(f"on the other mount: size {size} of {MIB}; the lock is {'held' if has_lock else 'gone'}")
     assert sync_call.result == "ok" and size == MIB and has_lock, "one failed link has evicted the mount"
+    assert IS_CONTROL or any(f"leader {leader} is unreachable" in message for message in messages), messages
