@@ -11,6 +11,13 @@ pub trait ExternalCache: Send + Sync {
     /// of this client. It can precede the return of the file's open.
     fn invalidate_file(&self, inode_id: InodeId, size: u64) -> BoxFuture<'_, ()>;
 
+    /// Passes the writes for which it keeps a [`crate::LeaseHold`] to the client, because another client waits for the lease.
+    ///
+    /// If it returns true, the lease is returned only after all holds have been dropped.
+    fn release_lease_holds(&self, _: InodeId) -> BoxFuture<'_, bool> {
+        Box::pin(async { false })
+    }
+
     /// Stops all use of the file's data and size, because its session has ended and no invalidation will follow.
     ///
     /// The default does nothing, which suits a cache that checks [`crate::File::is_active`] at each use.

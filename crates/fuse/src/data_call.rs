@@ -177,15 +177,27 @@ impl DataCall {
     }
 
     /// Fills `buffer` with the call's bytes from `start_index` on, and returns how many of them were readable.
-    pub fn copy_bytes(&self, mut start_index: u64, buffer: &mut [u8]) -> usize {
+    pub fn copy_bytes(&self, start_index: u64, buffer: &mut [u8]) -> usize {
+        gather_memory(self.thread_id, &self.list_buffers(start_index, buffer.len()), buffer)
+    }
+
+    /// Returns the index of the file offset `offset` in the bytes of a read, if the call reads `inode_id`.
+    pub fn find_index(&self, inode_id: InodeId, offset: u64) -> Option<u64> {
+        // The kernel advances the descriptor's offset only at the end of the call.
+        let descriptor_offset = find_descriptor(self.thread_id, self.descriptor, inode_id)?.offset;
+        let start_offset = self.start_offset.unwrap_or(descriptor_offset);
+        self.covers_offset(start_offset, offset).then(|| offset - start_offset)
+    }
+
+    /// Returns the memory of the call's bytes from `start_index` on. Each part has at most `max_length` bytes.
+    pub fn list_buffers(&self, mut start_index: u64, max_length: usize) -> Vec<RemoteIoVec> {
         let skip_prefix = |segment: &Segment| {
             let skipped_length = start_index.min(segment.length);
             start_index -= skipped_length;
             let base = segment.address.wrapping_add(skipped_length) as usize;
-            RemoteIoVec { base, len: (segment.length - skipped_length).min(buffer.len() as u64) as usize }
+            RemoteIoVec { base, len: (segment.length - skipped_length).min(max_length as u64) as usize }
         };
-        let sources = Vec::from_iter(self.segments.iter().map(skip_prefix).filter(|source| source.len > 0));
-        gather_memory(self.thread_id, &sources, buffer)
+        Vec::from_iter(self.segments.iter().map(skip_prefix).filter(|source| source.len > 0))
     }
 
     /// Returns the caller's soft `RLIMIT_FSIZE`, at which the kernel ends a write.
@@ -237,7 +249,7 @@ fn find_submitted_operation(
             descriptor: (opcode_and_descriptor >> 32) as i32,
             segments,
             flags: (key_and_flags >> 32) as i32,
-            start_offset: (operation_count > 1).then_some(start_offset),
+            start_offset: (operation_count > 1 || direction == Direction::Read).then_some(start_offset),
         };
         if call.covers_offset(start_offset, offset) || call.is_append(has_append_flag) {
             candidates.push(call);

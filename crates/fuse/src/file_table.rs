@@ -5,14 +5,19 @@ use std::sync::Arc;
 use epochfs_client::File;
 use epochfs_client::metadata::InodeId;
 use fuser::{Errno, FileHandle};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::open_file::OpenFile;
 use crate::open_inode::OpenInode;
 
 #[derive(Default)]
-pub struct FileTable(RwLock<Entries>);
+pub struct FileTable {
+    entries: RwLock<Entries>,
+    /// The highest size that the kernel was given for each regular file that it has not forgotten. An open file's
+    /// [`crate::kernel_size::KernelSize`] can have a higher one. Its lock follows that of `entries`.
+    max_kernel_sizes: Mutex<FxHashMap<InodeId, u64>>,
+}
 
 #[derive(Default)]
 struct Entries {
@@ -20,20 +25,28 @@ struct Entries {
     files: FxHashMap<FileHandle, Arc<OpenFile>>,
     /// Each inode with its entries in `files`.
     inodes: FxHashMap<InodeId, (Arc<OpenInode>, FxHashSet<FileHandle>)>,
+    /// Those of `inodes` that have had cached pages beside a writable file.
+    mapped_inode_ids: FxHashSet<InodeId>,
 }
 
 impl FileTable {
     pub fn allocate_handle(&self) -> FileHandle {
-        let mut entries = self.0.write();
+        let mut entries = self.entries.write();
         entries.last_handle += 1;
         FileHandle(entries.last_handle)
     }
 
     pub fn insert_file(&self, handle: FileHandle, file: File, is_writable: bool, kernel_size: u64) -> Arc<OpenFile> {
-        let mut entries = self.0.write();
+        let entries = &mut *self.entries.write();
         let (inode, handles) = entries.inodes.entry(file.get_inode()).or_default();
         if handles.is_empty() && !file.is_cacheable() {
-            inode.kernel_size.record_unknown_initial_size();
+            match self.max_kernel_sizes.lock().get(&file.get_inode()) {
+                Some(size) => inode.kernel_size.record_pending_growth(*size),
+                None => inode.kernel_size.record_unknown_initial_size(),
+            }
+        }
+        if is_writable && inode.kernel_size.has_cached_pages() {
+            entries.mapped_inode_ids.insert(file.get_inode());
         }
         handles.insert(handle);
         inode.kernel_size.record_applied_growth(kernel_size);
@@ -43,7 +56,7 @@ impl FileTable {
     }
 
     pub fn remove_file(&self, handle: FileHandle) -> Option<Arc<OpenFile>> {
-        let mut entries = self.0.write();
+        let mut entries = self.entries.write();
         let file = entries.files.remove(&handle)?;
         let inode_id = file.get_file().get_inode();
         if let Some((_, handles)) = entries.inodes.get_mut(&inode_id)
@@ -51,6 +64,8 @@ impl FileTable {
             && handles.is_empty()
         {
             entries.inodes.remove(&inode_id);
+            entries.mapped_inode_ids.remove(&inode_id);
+            self.raise_kernel_size(inode_id, file.get_inode().kernel_size.get_upper_bound());
         }
         Some(file)
     }
@@ -63,24 +78,58 @@ impl FileTable {
 
     /// Makes the present files of `inode_id` reachable only by their handles. Later ones get a new [`OpenInode`].
     pub fn detach_files(&self, inode_id: InodeId) {
-        self.0.write().inodes.remove(&inode_id);
+        let mut entries = self.entries.write();
+        entries.inodes.remove(&inode_id);
+        entries.mapped_inode_ids.remove(&inode_id);
+    }
+
+    /// Records a size that the kernel gets for a regular file. Call it before [`Self::find_inode`].
+    pub fn record_kernel_size(&self, inode_id: InodeId, size: u64) {
+        self.max_kernel_sizes
+            .lock()
+            .entry(inode_id)
+            .and_modify(|old_size| *old_size = size.max(*old_size))
+            .or_insert(size);
+    }
+
+    /// Like [`Self::record_kernel_size`], for a file that the kernel may have forgotten.
+    pub fn raise_kernel_size(&self, inode_id: InodeId, size: u64) {
+        self.max_kernel_sizes.lock().entry(inode_id).and_modify(|old_size| *old_size = size.max(*old_size));
+    }
+
+    pub fn forget_kernel_size(&self, inode_id: InodeId) {
+        self.max_kernel_sizes.lock().remove(&inode_id);
+    }
+
+    /// Call it after the first page read of `inode_id` has been recorded in its [`OpenInode`].
+    pub fn record_first_page_read(&self, inode_id: InodeId) {
+        let entries = &mut *self.entries.write();
+        let is_writable = |handle| entries.files[handle].is_writable();
+        if entries.inodes.get(&inode_id).is_some_and(|(_, handles)| handles.iter().any(is_writable)) {
+            entries.mapped_inode_ids.insert(inode_id);
+        }
+    }
+
+    /// Returns false if no process can have a page of a shared, writable mapping.
+    pub fn may_have_writable_pages(&self) -> bool {
+        !self.entries.read().mapped_inode_ids.is_empty()
     }
 
     pub fn get_file(&self, handle: FileHandle) -> Result<Arc<OpenFile>, Errno> {
-        self.0.read().files.get(&handle).cloned().ok_or(Errno::EBADF)
+        self.entries.read().files.get(&handle).cloned().ok_or(Errno::EBADF)
     }
 
     pub fn find_inode(&self, inode_id: InodeId) -> Option<Arc<OpenInode>> {
-        self.0.read().inodes.get(&inode_id).map(|(inode, _)| inode.clone())
+        self.entries.read().inodes.get(&inode_id).map(|(inode, _)| inode.clone())
     }
 
     pub fn count_files(&self, inode_id: InodeId) -> usize {
-        self.0.read().inodes.get(&inode_id).map_or(0, |(_, handles)| handles.len())
+        self.entries.read().inodes.get(&inode_id).map_or(0, |(_, handles)| handles.len())
     }
 
     /// Returns an open file of `inode_id` that `is_suitable` accepts.
     pub fn find_file(&self, inode_id: InodeId, is_suitable: impl Fn(&OpenFile) -> bool) -> Option<Arc<OpenFile>> {
-        let entries = self.0.read();
+        let entries = self.entries.read();
         entries
             .inodes
             .get(&inode_id)?
@@ -97,10 +146,10 @@ impl FileTable {
     }
 
     pub fn list_inodes(&self) -> Vec<InodeId> {
-        self.0.read().inodes.keys().copied().collect()
+        self.entries.read().inodes.keys().copied().collect()
     }
 
     pub fn list_files(&self) -> Vec<Arc<OpenFile>> {
-        self.0.read().files.values().cloned().collect()
+        self.entries.read().files.values().cloned().collect()
     }
 }

@@ -220,7 +220,10 @@ impl MountState {
         let (file, kernel_size) = (open_file.get_file(), &open_file.get_inode().kernel_size);
         let (end_offset, was_cacheable) = (offset + length, file.is_cacheable());
         kernel_size.page_read_end_offset.fetch_max(end_offset, Ordering::SeqCst);
-        open_file.get_inode().guard_slot.get_or_init(|| self.guard_table.insert_inode(file.get_inode()));
+        open_file.get_inode().guard_slot.get_or_init(|| {
+            self.files.record_first_page_read(file.get_inode());
+            self.guard_table.insert_inode(file.get_inode())
+        });
         file.watch_data().await.map_err(convert_error)?;
         if end_offset >= kernel_size.get_lower_bound() {
             let size = file.get_size().await.map_err(convert_error)?;

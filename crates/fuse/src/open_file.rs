@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochfs_client::metadata::LockKind;
 use epochfs_client::{Error, File};
-use fuser::{Errno, FileHandle, FopenFlags, LockOwner};
+use fuser::{Errno, FileHandle, FopenFlags, LockOwner, OpenFlags};
 use parking_lot::Mutex;
 
 use crate::convert_error;
@@ -21,6 +21,7 @@ pub struct OpenFile {
     inode: Arc<OpenInode>,
     is_writable: bool,
     is_released: AtomicBool,
+    is_synchronous: AtomicBool,
     pub split_reads: SplitReads,
     pub split_writes: SplitWrites,
     pub io_uring_operations: IoUringOperations,
@@ -41,6 +42,7 @@ impl OpenFile {
             inode,
             is_writable,
             is_released: AtomicBool::new(false),
+            is_synchronous: AtomicBool::new(false),
             split_reads: SplitReads::default(),
             split_writes: SplitWrites::default(),
             io_uring_operations: IoUringOperations::default(),
@@ -72,6 +74,23 @@ impl OpenFile {
 
     pub fn get_inode(&self) -> &Arc<OpenInode> {
         &self.inode
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.is_writable
+    }
+
+    pub fn record_open_flags(&self, flags: OpenFlags) {
+        self.is_synchronous.store(flags.0 & libc::O_DSYNC != 0, Ordering::Relaxed);
+    }
+
+    /// Saves a new size for `O_SYNC` and `O_DSYNC`. Without the exclusive lease, its change has done that.
+    pub async fn sync_size_change(&self) -> Result<(), Error> {
+        if self.is_synchronous.load(Ordering::Relaxed) && self.file.is_cacheable() {
+            self.file.sync().await
+        } else {
+            Ok(())
+        }
     }
 
     pub fn is_released(&self) -> bool {

@@ -30,6 +30,10 @@ impl PathDescriptors {
         Ok(self.device.get_or_init(|| (root.stx_dev_major, root.stx_dev_minor)).1)
     }
 
+    pub fn get_device(&self) -> Option<(u32, u32)> {
+        self.device.get().copied()
+    }
+
     /// Opens `inode_id` through the descriptor that `thread_id` seeks or sends, or else by its handle, which needs root.
     ///
     /// It can wait for a request to the mount.
@@ -60,7 +64,7 @@ impl PathDescriptors {
 
     fn is_inode(&self, descriptor: &OwnedFd, inode_id: InodeId) -> bool {
         query_attributes(descriptor, AtFlags::STATX_DONT_SYNC).is_ok_and(|found| {
-            found.stx_ino == inode_id.0 && self.device.get() == Some(&(found.stx_dev_major, found.stx_dev_minor))
+            found.stx_ino == inode_id.0 && self.get_device() == Some((found.stx_dev_major, found.stx_dev_minor))
         })
     }
 

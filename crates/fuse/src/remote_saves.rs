@@ -33,8 +33,19 @@ impl ExternalCache for KernelCache {
             match state.files.find_active_file(inode_id) {
                 Some(file) => state.apply_remote_save(file).await,
                 // An open may already have set the size. The kernel drops the pages when that open returns.
-                None => drop(state.notify_size(inode_id, size).await),
+                None => {
+                    state.files.raise_kernel_size(inode_id, size);
+                    state.notify_size(inode_id, size).await;
+                }
             }
+        })
+    }
+
+    fn release_lease_holds(&self, inode_id: InodeId) -> BoxFuture<'_, bool> {
+        Box::pin(async move {
+            let Some(inode) = self.0.upgrade().and_then(|state| state.files.find_inode(inode_id)) else { return false };
+            inode.retained_writes.wait_for_tails_with_timeout(&(0..u64::MAX)).await;
+            true
         })
     }
 

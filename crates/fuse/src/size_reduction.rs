@@ -117,13 +117,13 @@ impl MountState {
         Ok(())
     }
 
-    /// Opens `inode_id` by its alias, or through `thread_id` if the mount is no longer at its mount point.
+    /// Opens `inode_id` through `thread_id`, or else by its alias, which needs the mount point and the root's lock.
     async fn open_without_handle(self: &Arc<Self>, inode_id: InodeId, thread_id: u32) -> Option<OwnedFd> {
-        if let Some(inode) = self.open_alias(inode_id).await {
-            return Some(inode);
-        }
         let state = self.clone();
-        run_kernel_call(move || state.path_descriptors.search_process(inode_id, thread_id)).await
+        match run_kernel_call(move || state.path_descriptors.search_process(inode_id, thread_id)).await {
+            None => self.open_alias(inode_id).await,
+            inode => inode,
+        }
     }
 
     async fn open_alias(self: &Arc<Self>, inode_id: InodeId) -> Option<OwnedFd> {

@@ -3,9 +3,12 @@
 //! Invariant: an inspected call reads each block from the client library once, so it returns one version of it. Any
 //! other call ends with a short count if the block in which a request has ended changes before the next request.
 
+mod mapped_buffers;
+
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -112,7 +115,17 @@ pub struct ReadRequest {
 
 impl ReadRequest {
     /// It must be polled first on a FUSE thread.
-    pub async fn read(self, state: &MountState, file: &OpenFile, limit: RequestLimit) -> Result<Vec<Bytes>, Errno> {
+    pub async fn read(
+        self,
+        state: &Arc<MountState>,
+        file: &OpenFile,
+        limit: RequestLimit,
+    ) -> Result<Vec<Bytes>, Errno> {
+        let chunks = self.read_chunks(state, file, limit).await?;
+        self.fill_mapped_buffers(state, file.get_file().get_inode(), &chunks).await.map(|()| chunks)
+    }
+
+    async fn read_chunks(self, state: &MountState, file: &OpenFile, limit: RequestLimit) -> Result<Vec<Bytes>, Errno> {
         let unfinished_read = file.split_reads.calls_by_thread_id.lock().remove(&self.thread_id);
         let needs_inspection = unfinished_read.is_some() || limit.may_split_any_call(self.length);
         let system_call = needs_inspection.then(|| state.inspector.find_system_call(self.thread_id)).flatten();

@@ -5,7 +5,6 @@ import signal
 import subprocess
 import time
 
-import pytest
 from harness.cluster import get_mount_point, get_pid, list_names, start_cluster, stop_nodes
 from harness.environment import IS_CONTROL, KIB, SetupError, log_message
 from harness.files import read_file, write_file
@@ -13,7 +12,6 @@ from harness.links import apply_rules
 from harness.processes import Worker, call_with_timeout, wait_until
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_cut_off_mount_maps_old_pages():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
     paths = [f"{get_mount_point(index)}/file" for index in range(2)]

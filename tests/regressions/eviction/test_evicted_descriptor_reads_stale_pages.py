@@ -11,7 +11,6 @@ import subprocess
 import sys
 import time
 
-import pytest
 from harness.cluster import get_mount_point, list_session_ids, signal_nodes, start_cluster
 from harness.environment import IS_CONTROL, KIB, SetupError
 from harness.files import write_file
@@ -35,7 +34,6 @@ for name, read_bytes in [("pread", lambda: os.pread(descriptor, 4, 0)),
 """
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_evicted_descriptor_reads_stale_pages():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 64, "--capacity", "1GiB", "--session-timeout", "5s")
     first_path, second_path = [mount + "/table" for mount in map(get_mount_point, range(2))]

@@ -14,7 +14,6 @@ import select
 import signal
 import time
 
-import pytest
 from harness.cluster import get_mount_path, get_pid, start_cluster
 from harness.environment import IS_CONTROL
 
@@ -32,7 +31,6 @@ def store_and_save(descriptor, mapping):
     return bool(select.select([result_reader], [], [], 3)[0] and os.read(result_reader, 1))
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_evicted_mapping_still_writes():
     start_cluster("--servers", 3, "--mounts", 3, "--groups", 16, "--session-timeout", "10s")
     failure_count = 0

@@ -9,12 +9,10 @@ import os
 import signal
 import time
 
-import pytest
 from harness.cluster import get_mount_path, get_pid, list_session_ids, run_epochfs, start_cluster
 from harness.environment import IS_CONTROL, MIB
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_fsync_on_evicted_descriptor():
     start_cluster("--servers", 12, "--mounts", 2, "--groups", 64)
     path, data = get_mount_path(0, "table"), os.urandom(MIB)

@@ -11,7 +11,6 @@ import subprocess
 import sys
 import time
 
-import pytest
 from harness.cluster import get_mount_point, list_session_ids, signal_nodes, start_cluster
 from harness.environment import SetupError
 from harness.files import try_lock
@@ -31,7 +30,6 @@ print("locked", flush=True)
 """
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_lock_outlives_process_after_eviction():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 64, "--capacity", "1GiB", "--session-timeout", "5s")
     first_path, second_path = [mount + "/database" for mount in map(get_mount_point, range(2))]

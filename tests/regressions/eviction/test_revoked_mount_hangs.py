@@ -38,7 +38,6 @@ except OSError as error:
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_revoked_mount_hangs():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 64)
     assert run_shell(f"head -c 4M /dev/urandom > {CLUSTER_DIRECTORY}/mount-0/file")[0] == 0

@@ -3,14 +3,12 @@
 import signal
 import time
 
-import pytest
 from harness.cluster import get_mount_point, list_names, signal_nodes, start_cluster
 from harness.environment import IS_CONTROL, KIB, SetupError, log_message
 from harness.files import write_file
 from harness.processes import Worker, call_with_timeout
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_stopped_mount_maps_old_pages():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
     paths = [f"{get_mount_point(index)}/file" for index in range(2)]

@@ -10,7 +10,6 @@ import mmap
 import os
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 
@@ -63,7 +62,6 @@ def count_failures(name, change_attributes):
     return lost_count, fault_count
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_attribute_change_drops_mapped_stores():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     results = [

@@ -56,7 +56,6 @@ def wait_for_processes(pids, deadline):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_blocking_pool_deadlock():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     for name in ["file", "other-file"]:

@@ -12,7 +12,6 @@ import mmap
 import os
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
 
@@ -29,7 +28,6 @@ def get_result(call_name, descriptor):
         return errno.errorcode[error.errno]
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_close_hides_lost_mapped_stores():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16, "--capacity", "128MiB")
     sequences, descriptors, failure_count = [["pread", "close"], ["fsync", "fsync", "close"]], [], 0

@@ -4,12 +4,10 @@ import mmap
 import os
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_copy_drops_mapped_stores():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     descriptor = os.open(get_mount_path(0, "file"), os.O_RDWR | os.O_CREAT)

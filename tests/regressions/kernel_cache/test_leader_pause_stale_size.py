@@ -8,7 +8,6 @@ import os
 import signal
 import time
 
-import pytest
 from harness.cluster import find_leader, get_mount_path, get_pid, start_cluster
 from harness.environment import IS_CONTROL
 
@@ -34,7 +33,6 @@ class SharedFile:
             return os.sendfile(destination.fileno(), self.reader, self.size - RECORD_BYTES, RECORD_BYTES)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_leader_pause_stale_size():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 64)
     log, reverse_log = SharedFile("log", 0, 1), SharedFile("reverse-log", 1, 0)

@@ -7,14 +7,12 @@ fstat. The name `file` is never removed, and no node fails. With CONTROL=1 there
 import os
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 
 DURATION_SECONDS = 40
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_link_fails_for_existing_file():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     path, alias_path = get_mount_path(0, "file"), get_mount_path(0, "alias")

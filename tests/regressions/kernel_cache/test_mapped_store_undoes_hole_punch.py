@@ -5,12 +5,10 @@ import mmap
 import os
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_mapped_store_undoes_hole_punch():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     libc = ctypes.CDLL(None, use_errno=True)

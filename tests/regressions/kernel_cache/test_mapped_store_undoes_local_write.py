@@ -9,7 +9,6 @@ import mmap
 import os
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL
 
@@ -40,7 +39,6 @@ def count_lost_writes(path):
     return lost_count, write_count
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_mapped_store_undoes_local_write():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     lost_count, write_count = count_lost_writes(f"{CLUSTER_DIRECTORY}/local-file")

@@ -12,7 +12,6 @@ import resource
 import signal
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL
 
@@ -53,7 +52,6 @@ def count_failures(path, duration_seconds):
     return len(exit_codes) - exit_codes.count(0)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_mapping_faults_below_stat_size():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     assert count_failures(f"{CLUSTER_DIRECTORY}/local-file", 5) == 0, "the local file system fails the test"

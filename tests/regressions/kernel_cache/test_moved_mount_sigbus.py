@@ -10,7 +10,6 @@ import os
 import signal
 import subprocess
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import BINARY, CLUSTER_DIRECTORY, IS_CONTROL
 
@@ -45,7 +44,6 @@ def read_mapping(descriptor):
     return signal.Signals(-status).name if status < 0 else ["ok", "wrong bytes"][status]
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_moved_mount_sigbus():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 64)
     failures = []

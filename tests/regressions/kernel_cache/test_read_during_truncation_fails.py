@@ -10,13 +10,13 @@ import mmap
 import os
 import signal
 import subprocess
+import threading
 import time
 
-import pytest
 from harness.cluster import get_mount_path, get_pid, start_cluster
 from harness.environment import IS_CONTROL
 
-FALLOC_FL_ZERO_RANGE = 16
+FALLOC_FL_ZERO_RANGE, PAUSE_SECONDS = 16, 12
 KEPT_DATA = bytes(100) + b"x" * 9900
 
 
@@ -60,18 +60,19 @@ def run_case(name, read_data):
     ]
     if not IS_CONTROL:
         os.kill(get_pid("mount-2"), signal.SIGSTOP)
+    # The saves wait for mount 2, so its pause ends independently of them.
+    timer = threading.Timer(PAUSE_SECONDS, os.kill, [get_pid("mount-2"), signal.SIGCONT])
+    timer.start()
     fallocate = ctypes.CDLL(None).fallocate
     for _ in range(4):
         assert fallocate(descriptor, FALLOC_FL_ZERO_RANGE, ctypes.c_long(0), ctypes.c_long(100)) == 0
-    time.sleep(1)
-    os.kill(get_pid("mount-2"), signal.SIGCONT)
+    timer.join()
     status, *other_statuses = [os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) for pid in pids]
     assert not any(other_statuses), f"truncate failed with {other_statuses}"
     holder.communicate(b"\n")
     return signal.Signals(-status).name if status < 0 else {0: "ok", 1: "wrong bytes"}.get(status, os.strerror(status))
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_read_during_truncation_fails():
     start_cluster("--servers", 3, "--mounts", 3, "--groups", 64)
     results = []

@@ -2,8 +2,8 @@
 
 One process reads 16 KiB of a source file into a shared mapping of a target file, as readinto() does with a NumPy
 memmap, and calls msync and fsync. Meanwhile (1) a process on the same mount calls stat on the target, (2) it
-opens the target read-only, or (3) another mount only keeps the target open. No node fails. With CONTROL=1 the
-bytes pass through a buffer.
+opens the target read-only, (3) another mount only keeps the target open, or (4) it saves another page of the
+target. No node fails. With CONTROL=1 the bytes pass through a buffer.
 """
 
 import mmap
@@ -11,9 +11,9 @@ import os
 import random
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, KIB, MIB
+from harness.files import write_file
 
 RECORD_BYTES, DURATION_SECONDS = 16 * KIB, 8
 
@@ -32,7 +32,9 @@ def count_lost_reads(source_path, source_data, target_path, disturb):
         if IS_CONTROL:
             mapping[:] = os.pread(source, RECORD_BYTES, offset)
         else:
-            assert os.preadv(source, [mapping], offset) == RECORD_BYTES
+            os.lseek(source, offset, os.SEEK_SET)
+            count = os.readv(source, [mapping]) if offset % 2 else os.preadv(source, [mapping], offset)
+            assert count == RECORD_BYTES
         mapping.flush()
         os.fsync(target)
         read_count += 1
@@ -41,7 +43,6 @@ def count_lost_reads(source_path, source_data, target_path, disturb):
     return lost_count, read_count
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_read_into_mapping_is_lost():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     source_data, total_count = os.urandom(64 * MIB), 0
@@ -49,6 +50,7 @@ def test_read_into_mapping_is_lost():
         "stat": os.stat,
         "open": lambda path: os.close(os.open(path, os.O_RDONLY)),
         "other-mount": lambda path: None,
+        "other-save": lambda path: write_file(get_mount_path(1, path.name), b"x", 2 * RECORD_BYTES),
     }
     for name, disturb in cases.items():
         for file_name, data in [(f"source-{name}", source_data), (name, bytes(RECORD_BYTES))]:

@@ -10,7 +10,6 @@ import mmap
 import os
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
 
@@ -18,7 +17,6 @@ PAGE_BYTES, WRITER_COUNT, ROUND_COUNT = 4096, 16, 3
 READ_OFFSET, FILE_BYTES = 100 * PAGE_BYTES, 100 * PAGE_BYTES + 100
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_stale_mapping_behind_full_buffer():
     start_cluster(
         "--servers", 3, "--mounts", 2, "--groups", 64, "--disk-bandwidth", "10MiB", "--memory-limit", "128MiB"

@@ -11,14 +11,12 @@ import os
 import random
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 
 ROUND_COUNT = 1500
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_truncating_open_hides_saved_write():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     path, barrier = get_mount_path(0, "file"), multiprocessing.Barrier(2, timeout=60)

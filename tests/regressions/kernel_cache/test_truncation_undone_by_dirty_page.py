@@ -8,14 +8,12 @@ import mmap
 import os
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
 
 ROUND_COUNT = 6
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_truncation_undone_by_dirty_page():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     failure_count = 0

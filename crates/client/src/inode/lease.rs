@@ -14,7 +14,9 @@ use crate::session::Session;
 /// The holder of a [`LeaseHold`] may itself be waiting for the client that has caused the recall.
 const LEASE_HOLD_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Delays the return of a file's exclusive lease until all clones are dropped, by at most 2 s.
+/// Delays the return of a file's exclusive lease until all clones are dropped.
+///
+/// After 2 s, the lease is returned anyway, unless [`crate::ExternalCache::release_lease_holds`] ends the holds.
 #[derive(Clone)]
 pub struct LeaseHold {
     _guard: Arc<tokio::sync::OwnedRwLockReadGuard<()>>,
@@ -104,6 +106,19 @@ impl Inode {
         (self.get_lease() == Lease::Exclusive).then(|| LeaseHold { _guard: Arc::new(guard) })
     }
 
+    /// Returns a guard that prevents new holds, or `None` if the present ones have timed out.
+    async fn wait_for_lease_holds(&self) -> Option<tokio::sync::RwLockWriteGuard<'_, ()>> {
+        let mut guard = std::pin::pin!(self.recall_lock.write());
+        loop {
+            if let Ok(guard) = tokio::time::timeout(LEASE_HOLD_TIMEOUT, &mut guard).await {
+                return Some(guard);
+            }
+            if !self.session.resources.external_cache.get()?.release_lease_holds(self.id).await {
+                return None;
+            }
+        }
+    }
+
     /// Returns the lease of a handle, if it is still the one that `granted_by` set.
     pub async fn return_lease(self: &Arc<Self>, handle_id: RequestId, granted_by: RequestId) -> Result<(), Error> {
         let Some((_handle_guard, lease)) = self.lock_handle(handle_id).await else { return Ok(()) };
@@ -111,7 +126,7 @@ impl Inode {
             return Ok(());
         }
         record_coverage("lease: returned");
-        let _recall_guard = tokio::time::timeout(LEASE_HOLD_TIMEOUT, self.recall_lock.write()).await;
+        let _recall_guard = self.wait_for_lease_holds().await;
         let lease_guard = self.lease_lock.write().await;
         let build_return = |commit| Operation::ReturnLease { inode_id: self.id, handle_id, commit };
         if lease == Lease::Range {

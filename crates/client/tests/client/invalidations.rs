@@ -1,10 +1,10 @@
-//! The number of invalidations that saves cause.
+//! The calls of an external cache: the invalidations that saves cause, and the release of lease holds.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use epochfs_client::metadata::InodeId;
-use epochfs_client::{ExternalCache, File, OpenOptions};
+use epochfs_client::{ExternalCache, File, LeaseHold, OpenOptions};
 use futures::future::BoxFuture;
 
 use crate::cluster::{Cluster, generate_data, run_with_cluster};
@@ -89,5 +89,36 @@ fn each_watch_causes_one_invalidation() {
                 assert_eq!(count_invalidations(&caches), watch_count);
             }
         }
+    });
+}
+
+/// Retains a write under a lease hold, as a mount does with the last block of a call.
+#[derive(Default)]
+struct RetainingCache(tokio::sync::Mutex<Option<(Arc<File>, LeaseHold)>>);
+
+impl ExternalCache for RetainingCache {
+    fn invalidate_file(&self, _: InodeId, _: u64) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
+    fn release_lease_holds(&self, _: InodeId) -> BoxFuture<'_, bool> {
+        Box::pin(async {
+            if let Some((file, _hold)) = self.0.lock().await.take() {
+                write_rank(&file, 0).await;
+            }
+            true
+        })
+    }
+}
+
+#[test]
+fn lease_is_returned_only_after_the_cache_has_released_its_hold() {
+    run_with_cluster(async |cluster| {
+        let (client, cache) = (cluster.connect_client().await, Arc::new(RetainingCache::default()));
+        client.set_external_cache(cache.clone()).unwrap();
+        let file = Arc::new(client.open_path("/file", OpenOptions::CREATE).await.unwrap());
+        *cache.0.lock().await = Some((file.clone(), file.hold_exclusive_lease().unwrap()));
+        let reader = cluster.connect_client().await.open_path("/file", OpenOptions::READ).await.unwrap();
+        assert_eq!(reader.read(0, RANK_BYTES).await.unwrap().concat(), generate_data(0, RANK_BYTES));
     });
 }
