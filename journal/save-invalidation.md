@@ -39,8 +39,7 @@ The last order is quadratic unless the size is set first. Each close saves a siz
 kernel may read at its old one without a request. Write-only descriptors are not exempt, because the kernel's size is also
 the offset of an `RWF_APPEND` write that the mount cannot recognize.
 
-A mount that has timed out is waited for again at each save. Skipping it would return a save while it is running again,
-but has not yet read its notifications.
+The first version let a save return after 1.4 s without a confirmation. [That broke a promise](save-confirmation.md).
 
 ## The test that failed on Linux 7.3
 
@@ -62,4 +61,4 @@ Polling had corrected each of these within seconds. I found them by reading, and
 | A page whose read waits for a server blocks the invalidation of all later pages beyond the timeout | After 250 ms the mount invalidates from the end of each running read, and repeats those reads |
 | The leader changes before a stopped mount has its notification | A mount invalidates its shared files when it sees a new leader |
 | Lowering a size needs a descriptor, which needed root or the caller's `/proc` entry | The mount looks up an unlisted alias in its root directory. Without any descriptor, the read fails |
-| The kernel sets the size to 0 after the reply to an `O_TRUNC` open, although another mount has saved data since the truncation | Raising it again afterwards was not enough: a `sendfile` was short in round 36 of a test. The kernel also sets it to 0 after the query of `security.capability` that follows. A save now waits for that reply, for at most 1 s because the open can wait for another such open. My first version still failed: the truncation's announcement waited for its own mount's notification |
+| The kernel sets the size to 0 after the reply to an `O_TRUNC` open, although another mount has saved data since the truncation | Raising it again afterwards was not enough: a `sendfile` was short in round 36 of a test. The kernel also sets it to 0 after the query of `security.capability` that follows. A save now waits for that reply, for at most 1 s because the open can wait for another such open. My first version still failed: the truncation's announcement waited for its own mount's notification. [`O_TRUNC` is now an ordinary truncation](forced-sizes.md) |
