@@ -37,6 +37,7 @@ impl MountState {
             self.drop_former_entry(attributes.inode_id, parent_id).await;
         }
         self.order_link_count(&attributes).await;
+        self.lower_size_of_cached_file(attributes.inode_id).await;
         self.raise_size_of_cached_file(&attributes).await;
         self.predictor.record_kernel_entry(parent_id, name);
         Ok(self.publish_attributes(&attributes))

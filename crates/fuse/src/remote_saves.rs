@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use epochfs_client::ExternalCache;
 use epochfs_client::metadata::InodeId;
-use epochfs_runtime::spawn;
 use epochfs_types::MAX_FILE_SIZE_BYTES;
 use futures::StreamExt;
 use futures::future::{BoxFuture, join_all};
@@ -93,6 +92,10 @@ impl PageReads {
         }
     }
 
+    pub fn contains_offset(&self, offset: u64) -> bool {
+        self.0.lock().reads.iter().any(|read| read.range.contains(&offset))
+    }
+
     /// Has the running reads repeated, and returns the parts of `range` between them. It returns `None` unless one of them has an
     /// ID above `last_skipped_id`.
     fn skip_reads(&self, range: &Range<u64>, last_skipped_id: &mut u64) -> Option<Vec<Range<u64>>> {
@@ -121,15 +124,7 @@ impl MountState {
         self.send_size(file, kernel_size, size).await;
         // A size that is being sent can predate a truncation.
         kernel_size.wait_for_raises().await;
-        if file.get_known_size() < kernel_size.get_upper_bound() {
-            // After a failure, or until it ends, each read that depends on the size lowers it too.
-            let (state, open_file) = (self.clone(), open_file.clone());
-            let reduction = spawn(async move { state.lower_kernel_size(&open_file, 0).await });
-            tokio::select! {
-                _ = reduction => {}
-                () = self.size_changes.wait_for_state(inode_id, true) => {}
-            }
-        }
+        self.lower_size_unless_changing(&open_file).await;
     }
 
     /// The kernel drops pages in ascending order and waits at each locked one. After a stall, this function therefore

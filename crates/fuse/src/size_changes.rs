@@ -85,6 +85,7 @@ impl MountState {
         if !keeps_size {
             file.allocate(start, end - start).await.map_err(convert_error)?;
             open_file.get_inode().kernel_size.record_growth(end);
+            open_file.sync_size_change().await.map_err(convert_error)?;
         }
         Ok(())
     }

@@ -25,6 +25,8 @@ use crate::path_descriptors::query_attributes;
 const MAX_ATTEMPT_COUNT: usize = 1000;
 /// The lookup of an alias needs the root directory's lock, whose holder can wait for the page read that started it.
 const ALIAS_OPEN_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request for attributes can hold that lock itself.
+const REPLY_DELAY_LIMIT: Duration = Duration::from_millis(250);
 
 /// The mount's own threads that are calling `statx`. Their requests must not wait for a page read.
 #[derive(Default)]
@@ -67,6 +69,35 @@ impl MountState {
         Err(Errno::EIO)
     }
 
+    /// Like [`Self::lower_kernel_size`], but it does not wait for this mount's change of the size, which may wait for
+    /// other mounts. After a failure, or until it ends, each read that depends on the size lowers it too.
+    pub async fn lower_size_unless_changing(self: &Arc<Self>, open_file: &Arc<OpenFile>) {
+        let file = open_file.get_file();
+        if file.get_known_size() < open_file.get_inode().kernel_size.get_upper_bound() {
+            let (state, open_file) = (self.clone(), open_file.clone());
+            tokio::select! {
+                _ = epochfs_runtime::spawn(async move { state.lower_kernel_size(&open_file, 0).await }) => {}
+                () = self.size_changes.wait_for_state(file.get_inode(), true) => {}
+            }
+        }
+    }
+
+    /// Call it before a reply with attributes, whose lower size would make the kernel clear a part of a cached page.
+    pub async fn lower_size_of_cached_file(self: &Arc<Self>, inode_id: InodeId) {
+        let file = self.files.find_active_file(inode_id);
+        if let Some(file) = file.filter(|file| file.get_inode().kernel_size.has_cached_pages()) {
+            tokio::time::timeout(REPLY_DELAY_LIMIT, self.lower_size_unless_changing(&file)).await.ok();
+        }
+    }
+
+    /// Drops the page in which the file now ends. The kernel would clear its rest, also in a pipe that refers to it.
+    async fn drop_last_page(&self, open_file: &OpenFile) {
+        let (inode, size) = (open_file.get_inode(), open_file.get_file().get_known_size());
+        if inode.kernel_size.has_cached_pages() && !inode.page_reads.contains_offset(size) {
+            self.drop_pages_around_reads(open_file, size..size + 1).await;
+        }
+    }
+
     /// Makes the kernel's size of `open_file` at most its known size.
     ///
     /// `thread_id` is the caller of the request, or 0. A page read may wait for this function.
@@ -97,6 +128,7 @@ impl MountState {
                 continue;
             }
             attempt_count += 1;
+            self.drop_last_page(open_file).await;
             let (state, inode) = (self.clone(), inode.clone());
             let mut adoption = start_kernel_call(move || state.reducing_threads.adopt_current_size(&inode));
             // The `statx` that lowers the size then waits for the pages beyond it, which a read may have locked.
