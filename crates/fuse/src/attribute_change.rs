@@ -32,7 +32,10 @@ pub async fn change_attributes(
     };
     if let Some((size, size_change)) = request.size.zip(size_change) {
         match file {
-            Some(file) => size_change.truncate_file(file.get_file(), size).await?,
+            Some(file) => {
+                size_change.truncate_file(file.get_file(), size).await?;
+                file.sync_size_change().await?;
+            }
             None => {
                 let file = client.open_inode(inode_id, OpenOptions::WRITE).await?;
                 caller.check_mode(file.get_known_permissions(), WRITE_ACCESS)?;

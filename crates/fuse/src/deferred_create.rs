@@ -133,7 +133,7 @@ impl MountState {
             errno if errno == Errno::EEXIST && flags.0 & libc::O_EXCL == 0 => Errno::ESTALE,
             errno => errno,
         })?;
-        self.files.insert_file(handle, file, options.write, 0);
+        self.files.insert_file(handle, file, options.write, 0).record_open_flags(flags);
         self.record_creation(&attributes, thread_id);
         // The kernel may have read the directory's times between the reply and the commit.
         self.page_cache.invalidate_attributes(parent_id);

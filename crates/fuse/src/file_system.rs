@@ -70,6 +70,7 @@ impl Filesystem for FileSystem {
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
         self.state.kernel_inodes.forget_lookups(inode, lookup_count);
+        self.state.files.forget_kernel_size(InodeId(inode.0));
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
@@ -232,6 +233,7 @@ impl Filesystem for FileSystem {
         };
         self.run(request, reply, operation, move |reply, (file, state)| {
             let (file, mut open_flags) = (state.register_file(file, open_flags), open_flags);
+            file.record_open_flags(flags);
             // Another descriptor has kept these pages current, and a read into a mapping may have pinned them.
             open_flags.set(FopenFlags::FOPEN_KEEP_CACHE, file.get_inode().kernel_size.has_cached_pages());
             reply.opened(file.get_handle(), open_flags);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use epochfs_client::metadata::{Attributes, InodeId, MetadataError};
+use epochfs_client::metadata::{Attributes, FileType, InodeId, MetadataError};
 use epochfs_client::{Client, Error, OpenOptions};
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, SetAttr};
 use tokio::sync::broadcast::error::RecvError;
@@ -147,7 +147,11 @@ impl MountState {
         Ok(self.publish_attributes(&attributes))
     }
 
-    pub async fn get_attributes(&self, inode_id: InodeId, thread_id: u32) -> Result<KernelAttributes, Errno> {
+    pub async fn get_attributes(
+        self: &Arc<Self>,
+        inode_id: InodeId,
+        thread_id: u32,
+    ) -> Result<KernelAttributes, Errno> {
         self.deferred_creates.take_result(inode_id).await?;
         let open_count = self.files.count_files(inode_id);
         if let Some(attributes) = self.attribute_cache.find_attributes(inode_id, open_count, thread_id, &self.inspector)
@@ -163,7 +167,12 @@ impl MountState {
         };
         if !self.reducing_threads.contains_thread(thread_id) {
             self.order_link_count(&attributes).await;
+            self.lower_size_of_cached_file(inode_id).await;
             self.raise_size_of_open_file(inode_id, attributes.size).await;
+        } else if let Some(inode) = self.files.find_inode(inode_id) {
+            // The file may have grown again, and the kernel's last page must be dropped before it learns of that.
+            let size = attributes.size.min(inode.kernel_size.get_upper_bound());
+            return Ok(self.publish_attributes(&Attributes { size, ..attributes }));
         }
         Ok(self.publish_attributes(&attributes))
     }
@@ -183,6 +192,9 @@ impl MountState {
     /// Records current `attributes`, and prepares them for the kernel.
     pub fn publish_attributes(&self, attributes: &Attributes) -> KernelAttributes {
         self.attribute_cache.record_directory(attributes);
+        if attributes.file_type == FileType::Regular {
+            self.files.record_kernel_size(attributes.inode_id, attributes.size);
+        }
         let attributes = &mut { *attributes };
         if let Some(inode) = self.files.find_inode(attributes.inode_id) {
             attributes.size = attributes.size.max(inode.retained_writes.get_end_offset());

@@ -145,10 +145,12 @@ impl FileSystem {
             return self
                 .call_client(request, reply, call, |reply, inode| state.start_deferred_create(create, inode, reply));
         }
-        let CreateRequest { reply_flags, thread_id, .. } = create;
+        let CreateRequest { flags, reply_flags, thread_id, .. } = create;
         let operation = async move |state: Arc<MountState>| state.create_file(create).await;
         self.run(request, reply, operation, move |reply, (file, attributes)| {
-            let handle = state.register_file(file, reply_flags).get_handle();
+            let file = state.register_file(file, reply_flags);
+            file.record_open_flags(flags);
+            let handle = file.get_handle();
             let generation = state.generations.publish_generation(attributes.inode_id);
             let send = move |attributes| send_created(reply, generation, handle, reply_flags, attributes);
             state.send_forced_reply(thread_id, state.record_creation(&attributes, thread_id), send);
