@@ -69,7 +69,7 @@ with `open_by_handle_at`, which the kernel answers from its inode cache.
 A loop of `sendfile` and `stat` beside 1,252 remote truncations and regrowths still got zeros in 141 of 267,557 calls. In
 137 the count ended at a page boundary, which fits the kernel's clearing of a page that is already in the pipe. The other
 4 had an older size's padding; my guess is a size notification that overtakes a reduction. The same loop on ext4 got zeros
-in 32 of 506,924 calls, so a program cannot rely on such a call anywhere, and I did not serialize the two.
+in 32 of 506,924 calls, so a program cannot rely on such a call anywhere, and I did not serialize the two. [A later fix](forced-sizes.md) addresses both causes.
 
 ## A killed mount
 

@@ -7,7 +7,7 @@ cut-off mount. Independent model testers showed that it breaks the second promis
 |---|---|
 | `stale_mapping_behind_full_buffer` | The invalidation waited for the write of a dirty page |
 | `leader_pause_stale_size` | The reader found the new metadata leader later than the writer |
-| `stopped_mount_maps_old_pages`, `cut_off_mount_maps_old_pages` | It never came |
+| `stopped_mount_maps_old_pages`, `cut_off_mount_maps_old_pages` | It never came. `page_guard` adds a dirty page, and a killed mount |
 
 The simulator's `saves_beside_external_caches` and `saved_reads` now require a current cache on the paused client too.
 
@@ -38,4 +38,6 @@ Each mount has one more process.
 
 - No process runs while the whole machine or control group is frozen. After it resumes, a mapping can be read before the guard runs.
 - A notification waits at each page that is dirty or being read. The guard splits the range around those, up to 2,048 of them.
-- Until a stopped or cut-off mount learns of its eviction, its kernel ends a read at the old size without a request.
+- Until a stopped or cut-off mount learns of its eviction, its kernel ends a read at the old size without a request
+  (`stopped_mount_keeps_old_size`, an expected failure). The only fence is a huge size, which the mount sends once it knows.
+  The guard cannot tell an eviction from a pause or an outage, after which appends would take their offsets from that size.

@@ -28,7 +28,7 @@ pub const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const STALL_TIME: Duration = Duration::from_millis(20);
 /// Number of parts into which the range of a stalled notification is split.
 const PART_COUNT: u64 = 16;
-/// No range is split once this many notifications have stalled. Each one occupies a thread.
+/// Upper limit of the stalled notifications that splitting causes. Each one occupies a thread.
 const MAX_STALLED_COUNT: usize = 2048;
 const FUSE_NOTIFY_INVAL_INODE: u32 = 2;
 const SLOT_BYTES: u64 = 8;
@@ -138,17 +138,19 @@ fn drop_all_pages(device: &Arc<File>, table: &File) -> io::Result<()> {
     let inode_ids = read_slots(table, 1..table.metadata()?.len() / SLOT_BYTES)?.into_iter().filter(|id| *id != 0);
     let mut ranges = Vec::from_iter(inode_ids.map(|inode_id| (inode_id, 0..i64::MAX as u64 / page_bytes)));
     let mut stalled_count = 0;
-    while !ranges.is_empty() && stalled_count < MAX_STALLED_COUNT {
+    while !ranges.is_empty() {
         let mut notifications = Vec::from_iter(ranges.drain(..).map(|(inode_id, pages)| {
             let message = encode_invalidation(inode_id, pages.start * page_bytes..pages.end * page_bytes);
             let device = device.clone();
             // It fails if the kernel has forgotten the inode.
             (inode_id, pages, start_kernel_call(move || drop((&*device).write(&message))))
         }));
-        let start_time = Instant::now();
-        while !notifications.is_empty() && start_time.elapsed() < STALL_TIME {
+        let mut progress_time = Instant::now();
+        while !notifications.is_empty() && progress_time.elapsed() < STALL_TIME {
             std::thread::sleep(BLOCKED_CHECK_INTERVAL);
-            notifications.retain(|(.., notification)| !notification.is_finished());
+            if notifications.extract_if(.., |(.., notification)| notification.is_finished()).count() > 0 {
+                progress_time = Instant::now();
+            }
         }
         stalled_count += notifications.len();
         for (inode_id, pages, _) in notifications.into_iter().filter(|(_, pages, _)| pages.end - pages.start > 1) {
@@ -156,6 +158,7 @@ fn drop_all_pages(device: &Arc<File>, table: &File) -> io::Result<()> {
             let starts = pages.clone().step_by(part_length as usize);
             ranges.extend(starts.map(|start| (inode_id, start..pages.end.min(start + part_length))));
         }
+        ranges.truncate(MAX_STALLED_COUNT.saturating_sub(stalled_count));
     }
     Ok(())
 }

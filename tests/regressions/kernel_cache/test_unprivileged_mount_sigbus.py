@@ -57,7 +57,6 @@ def read_mapping(path, barrier):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
 def test_unprivileged_mount_sigbus():
     start_cluster("--servers", 6, "--mounts", 2)
     user_mount, barrier = start_user_mount(), multiprocessing.Barrier(2, timeout=60)
