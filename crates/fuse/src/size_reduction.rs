@@ -25,7 +25,7 @@ use crate::path_descriptors::query_attributes;
 const MAX_ATTEMPT_COUNT: usize = 1000;
 /// The lookup of an alias needs the root directory's lock, whose holder can wait for the page read that started it.
 const ALIAS_OPEN_TIMEOUT: Duration = Duration::from_secs(10);
-/// A request for attributes can hold that lock itself.
+/// Longest wait of a request for a step that may need the request's own lock of a directory or a page.
 const REPLY_DELAY_LIMIT: Duration = Duration::from_millis(250);
 
 /// The mount's own threads that are calling `statx`. Their requests must not wait for a page read.
@@ -91,10 +91,13 @@ impl MountState {
     }
 
     /// Drops the page in which the file now ends. The kernel would clear its rest, also in a pipe that refers to it.
+    ///
+    /// The page read that has called this function may have locked that page, so the wait is limited.
     async fn drop_last_page(&self, open_file: &OpenFile) {
         let (inode, size) = (open_file.get_inode(), open_file.get_file().get_known_size());
         if inode.kernel_size.has_cached_pages() && !inode.page_reads.contains_offset(size) {
-            self.drop_pages_around_reads(open_file, size..size + 1).await;
+            let invalidation = self.page_cache.invalidate_range(open_file.get_file().get_inode(), size..size + 1);
+            tokio::time::timeout(REPLY_DELAY_LIMIT, invalidation).await.ok();
         }
     }
 
@@ -119,7 +122,9 @@ impl MountState {
                 Errno::EIO
             })?,
         });
-        let is_lowered = || has_size_at_most(&inode, file.get_known_size());
+        // The known size is read last, because both can grow.
+        let is_lowered =
+            || query_size(&inode, AtFlags::STATX_DONT_SYNC).is_some_and(|size| size <= file.get_known_size());
         let mut attempt_count = 0;
         'attempts: while !is_lowered() {
             // The kernel ignores all replies during a change of the size.
@@ -128,7 +133,9 @@ impl MountState {
                 continue;
             }
             attempt_count += 1;
-            self.drop_last_page(open_file).await;
+            if attempt_count == 1 {
+                self.drop_last_page(open_file).await;
+            }
             let (state, inode) = (self.clone(), inode.clone());
             let mut adoption = start_kernel_call(move || state.reducing_threads.adopt_current_size(&inode));
             // The `statx` that lowers the size then waits for the pages beyond it, which a read may have locked.
