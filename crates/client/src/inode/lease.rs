@@ -126,7 +126,8 @@ impl Inode {
             return Ok(());
         }
         record_coverage("lease: returned");
-        let _recall_guard = self.wait_for_lease_holds().await;
+        // The guard must not be held during a request, which can wait for the return of another handle's lease.
+        let recall_guard = if lease == Lease::Exclusive { self.wait_for_lease_holds().await } else { None };
         let lease_guard = self.lease_lock.write().await;
         let build_return = |commit| Operation::ReturnLease { inode_id: self.id, handle_id, commit };
         if lease == Lease::Range {
@@ -138,6 +139,7 @@ impl Inode {
         }
         self.state.lock().set_handle_lease(handle_id, Lease::Uncached, granted_by);
         self.switch_lease().await;
+        drop(recall_guard);
         let (outcome, request_id) = self.save_and_commit(build_return).await?;
         let Outcome::Lease(lease) = outcome else { return Err(Error::from_unexpected_reply(outcome)) };
         self.state.lock().set_handle_lease(handle_id, lease, request_id);
