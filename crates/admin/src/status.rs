@@ -138,8 +138,10 @@ impl AdminClient {
 
     async fn diagnose_namespace(&self) -> Option<Diagnosis> {
         let remedy = tokio::time::timeout(METADATA_TIMEOUT, self.fetch_namespace_refusal()).await.ok()?.ok()??;
+        let is_replaced = remedy == epochfs_protocol::metadata::REPLACED_NAMESPACE_MESSAGE;
+        let kind = if is_replaced { DiagnosisKind::MetadataUnavailable } else { DiagnosisKind::RestoreAwaited };
         let (message, remedy) = ("No client can use the namespace:".to_owned(), format!("{remedy}."));
-        Some(Diagnosis { kind: DiagnosisKind::RestoreAwaited, server_names: Vec::new(), message, remedy })
+        Some(Diagnosis { kind, server_names: Vec::new(), message, remedy })
     }
 }
 

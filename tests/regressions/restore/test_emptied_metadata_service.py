@@ -5,6 +5,7 @@ import shutil
 import signal
 
 from harness.cluster import (
+    get_health,
     get_mount_path,
     get_node,
     list_names,
@@ -80,6 +81,7 @@ def test_replaced_namespace_returns_only_through_a_restore():
     start_nodes(names)
     assert_is_refused("does not have the cluster's current namespace", "backup", "namespace", BACKUP_PATH)
     assert read_file(BACKUP_PATH) == backup
+    assert get_health() == "unavailable"
     assert start_nodes(["mount-0"], check=False).returncode != 0
     run_epochfs("backup", "namespace", f"{BACKUP_PATH}-replaced")
     restore_namespace(f"{BACKUP_PATH}-replaced")

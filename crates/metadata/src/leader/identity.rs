@@ -5,7 +5,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use epochfs_protocol::metadata::MetadataError;
+use epochfs_protocol::metadata::{MetadataError, REPLACED_NAMESPACE_MESSAGE};
 use epochfs_protocol::namespace::{GetNamespaceRecord, NamespaceIdentity, NamespaceRecord, RegisterNamespace};
 use epochfs_protocol::{LeaderResponse, Method};
 use epochfs_types::FeatureVersion;
@@ -18,8 +18,6 @@ const SERVER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 const EMPTIED_MESSAGE: &str = "the metadata service is empty, but the cluster has had a namespace; start the members \
     that have it, or run `epochfs restore namespace`, or give up all files with `epochfs restore empty-namespace`";
-const REPLACED_MESSAGE: &str = "the metadata service does not have the cluster's current namespace; start the members \
-    that have it. To use this one, run `epochfs backup namespace` with a new file, empty the members, and restore it";
 
 impl Leader {
     pub(super) fn get_identity(&self) -> NamespaceIdentity {
@@ -56,7 +54,7 @@ impl Leader {
             // The record may precede a restore that another member has led.
             self.request_record(&GetNamespaceRecord).await?;
             if self.is_current_namespace() == Some(false) {
-                return Err(MetadataError::Invalid(REPLACED_MESSAGE.to_owned()).into());
+                return Err(MetadataError::Invalid(REPLACED_NAMESPACE_MESSAGE.to_owned()).into());
             }
         }
         Ok(())

@@ -203,6 +203,11 @@ pub struct RestoreEmptyNamespace;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckNamespace;
 
+/// The reason that [`CheckNamespace`] gives for a namespace that has been replaced or abandoned.
+pub const REPLACED_NAMESPACE_MESSAGE: &str = "the metadata service does not have the cluster's current namespace; \
+    start the members that have it. To use this one, run `epochfs backup namespace` with a new file, \
+    empty the members, and restore it";
+
 /// Lets the storage servers delete the contents that a lost namespace created after its backup.
 ///
 /// Until then, a new or restored namespace never reports contents as deleted that it has not known. It is refused
