@@ -25,17 +25,18 @@ pub struct MemberView {
     pub role: &'static str,
     pub is_reachable: bool,
     pub missing_entry_count: u64,
+    pub is_stalled: bool,
 }
 
 impl MemberView {
     fn new(service: Service, member: MemberStatus) -> Self {
-        let MemberStatus { name, address, role, is_reachable, missing_entry_count } = member;
+        let MemberStatus { name, address, role, is_reachable, missing_entry_count, is_stalled } = member;
         let role = match role {
             MemberRole::Leader => "leader",
             MemberRole::Follower => "follower",
             MemberRole::Learner => "learner",
         };
-        Self { service, name, address, role, is_reachable, missing_entry_count }
+        Self { service, name, address, role, is_reachable, missing_entry_count, is_stalled }
     }
 }
 

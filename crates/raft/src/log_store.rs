@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochfs_runtime::{Disk, expect_more_events, get_random_u64, run_blocking, spawn};
 use futures::{Stream, TryStreamExt, stream};
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
 
 use crate::StateError;
 use crate::database::{decode_record, open_database, read_record, run_storage_operation, write_record};
@@ -58,6 +60,8 @@ struct Cache {
     /// A suffix of the log, which includes every entry that is not in the database yet.
     recent_entries: VecDeque<Entry>,
     recent_bytes: usize,
+    /// Set while the writer waits for the disk.
+    write_start_time: Option<Instant>,
 }
 
 impl Cache {
@@ -136,6 +140,11 @@ impl LogStore {
             is_newly_formatted: member_id == new_member_id,
             was_shut_down,
         })
+    }
+
+    /// Returns the time for which the running write has waited for the disk.
+    pub fn get_write_duration(&self) -> Duration {
+        self.cache.lock().write_start_time.map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     /// Returns the vote and the ID of the last entry.
@@ -293,7 +302,10 @@ async fn run_writer(
             }
             let (writer, is_sole_voter) = (writer.clone(), cache.lock().is_sole_voter);
             let write = move || writer.lock().write_changes(changes, is_sole_voter);
-            match if is_immediate { write() } else { run_blocking(write).await } {
+            cache.lock().write_start_time = (!is_immediate).then(Instant::now);
+            let result = if is_immediate { write() } else { run_blocking(write).await };
+            cache.lock().write_start_time = None;
+            match result {
                 Ok(stored_end_index) => cache.lock().remove_first_entries(|entry, recent_bytes| {
                     recent_bytes > RECENT_ENTRY_BYTES && entry.log_id.index < stored_end_index
                 }),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochfs_protocol::LeaderResponse;
 use epochfs_protocol::raft::{
@@ -18,6 +19,9 @@ use crate::member::Member;
 use crate::messages::{Describe, Description};
 use crate::network::HEARTBEAT_LANE;
 use crate::types::{MemberId, MemberInfo, StoredMembership};
+
+/// Duration of a write to the log after which the leader reports its own disk. A follower stops answering instead.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// `None` means that this member is no longer the leader.
 type ChangeResult<T> = Option<Result<T, MemberChangeError>>;
@@ -91,7 +95,8 @@ impl Member {
 
     fn list_members(&self) -> Vec<MemberStatus> {
         let membership = self.get_membership();
-        let entry_count = self.get_entry_count(self.log.member_id);
+        // The followers commit entries that the leader's own disk has not stored.
+        let entry_count = membership.nodes().map(|(id, _)| self.get_entry_count(*id)).max().unwrap_or(0);
         let get_status = |(&member_id, member): (&MemberId, &MemberInfo)| MemberStatus {
             name: member.name.clone(),
             address: member.address.clone(),
@@ -102,6 +107,7 @@ impl Member {
             },
             is_reachable: self.is_reachable(member_id),
             missing_entry_count: entry_count.saturating_sub(self.get_entry_count(member_id)),
+            is_stalled: member_id == self.log.member_id && self.log.get_write_duration() > STALL_TIMEOUT,
         };
         let mut members: Vec<_> = membership.nodes().map(get_status).collect();
         members.sort_by(|first, second| first.name.cmp(&second.name));

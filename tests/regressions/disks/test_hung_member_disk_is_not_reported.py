@@ -6,7 +6,6 @@
 import os
 import signal
 
-import pytest
 from harness.cluster import (
     find_leader_of_complete_service,
     get_health,
@@ -23,7 +22,6 @@ from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL
 from harness.processes import poll_until
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_hung_member_disk_is_not_reported():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 64, "--capacity", "256MiB")
     names = list_names("metadata")

@@ -96,6 +96,7 @@ fn format_members(members: &[MemberView]) -> String {
     let rows = members.iter().map(|member| {
         let state = match member.missing_entry_count {
             _ if !member.is_reachable => "unreachable".to_owned(),
+            _ if member.is_stalled => "disk hangs".to_owned(),
             0 => "current".to_owned(),
             count => format!("{count} entries behind"),
         };
