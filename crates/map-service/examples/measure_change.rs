@@ -55,6 +55,7 @@ async fn start_server(service: ServiceClient, index: u64) -> Result<Box<dyn List
         mount_points: Default::default(),
         saved_revision: Default::default(),
         is_copy: false,
+        available_bytes: None,
     };
     let registration = service.call_leader(&request, TIMEOUT).await?;
     let heartbeat = Heartbeat {

@@ -64,6 +64,9 @@ pub struct RegisterServer {
     /// Whether the files are copies of those that the server last used.
     #[serde(with = "epochfs_types::since_v3")]
     pub is_copy: bool,
+    /// The [`ServerStatistics::available_bytes`] of the first heartbeat. A plan can precede that.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub available_bytes: Option<u64>,
 }
 
 /// The reason why a [`RegisterServer`] had no effect.

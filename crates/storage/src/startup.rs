@@ -197,6 +197,7 @@ fn create_registration(
         address: options.address.clone(),
         failure_domain: options.failure_domain.clone(),
         capacity_bytes: store.get_usage().capacity_bytes,
+        available_bytes: Some(store.get_usage().attainable_bytes),
         mount_points,
         saved_revision: saved.map.revision,
         is_copy: saved.is_copy,

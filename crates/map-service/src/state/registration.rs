@@ -152,6 +152,7 @@ impl MapState {
         let stored_bytes = record.statistics.stored_bytes;
         let coding = CodingStatistics { migrated_bytes: 0, ..record.statistics.coding };
         let available_bytes = request.capacity_bytes.saturating_sub(stored_bytes).saturating_sub(coding.fragment_bytes);
+        let available_bytes = available_bytes.min(request.available_bytes.unwrap_or(u64::MAX));
         record.statistics = ServerStatistics { stored_bytes, available_bytes, coding, ..ServerStatistics::default() };
 
         if server.is_in_service() {

@@ -93,6 +93,7 @@ impl Cluster {
             mount_points: Default::default(),
             saved_revision: Default::default(),
             is_copy: false,
+            available_bytes: None,
         }
     }
 

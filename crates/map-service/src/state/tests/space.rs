@@ -145,3 +145,20 @@ fn empty_store_replaces_a_server_only_on_its_disks() {
     cluster.change_server(0, ServerChange::RemoveLost).unwrap();
     register_store(&mut cluster, 100, "/", CAPACITY_BYTES).unwrap();
 }
+
+#[test]
+fn first_plan_uses_the_space_that_servers_have_registered() {
+    const USABLE_MIB: [u64; 5] = [10, 100, 100, 100, 100];
+    let mut cluster = Cluster::format_without_coding(GROUP_COUNT);
+    for (index, usable_mib) in (0..).zip(USABLE_MIB) {
+        let (request, available_bytes) = (cluster.create_registration(index), Some(usable_mib * MIB));
+        cluster.register(RegisterServer { capacity_bytes: 150 * MIB, available_bytes, ..request }).unwrap();
+    }
+    cluster.change_servers((0..5).map(|index| (get_name(index), ServerChange::Add)).collect()).unwrap();
+    cluster.finish_migration();
+    let mut pool = Pool { cluster, monitor: SpaceMonitor::default(), usable_mib: USABLE_MIB.to_vec(), plan_count: 0 };
+    for _ in 0..10 {
+        pool.store_data(0);
+    }
+    assert_eq!(pool.plan_count, 0, "{:?}", pool.list_group_counts());
+}
