@@ -225,6 +225,25 @@ fn members_with_empty_disks_are_swapped_in_one_after_another() {
 }
 
 #[test]
+fn empty_member_is_not_swapped_in_after_its_replacement() {
+    run_seeds(&["raft: empty member found"], |world| async move {
+        let mut service = Service::start(world, 3).await;
+        service.start_member(3);
+        service.insert_numbers(100).await;
+        let follower = service.list_leader_first().await[1];
+        // The slow disk keeps the replacement running until the leader has found the empty member.
+        service.machines[3].set_extra_disk_delay(Duration::from_millis(500));
+        service.machines[follower].erase_disks();
+        sleep(Duration::from_millis(service.world.draw_value(2000..4000))).await;
+        service.start_member(follower);
+        service.change_members(Some(3), Some(follower)).await.unwrap();
+        service.machines[3].set_extra_disk_delay(Duration::ZERO);
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(service.list_members().await.len(), 3, "the replaced member is back");
+    });
+}
+
+#[test]
 fn service_is_not_created_again_by_a_majority_of_empty_members() {
     run_seeds(&[], |world| async move {
         let service = Service::start(world, 3).await;
