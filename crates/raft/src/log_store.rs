@@ -36,6 +36,8 @@ const RECENT_ENTRY_BYTES: usize = 32 << 20;
 /// A replication message ends with the entry that reaches this size.
 const REPLICATION_BATCH_BYTES: usize = 1 << 20;
 const MAX_QUEUED_CHANGES: usize = 256;
+/// Duration of one write after which the member reports its disk.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Describes what a directory holds. Its encoding never changes.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -142,9 +144,9 @@ impl LogStore {
         })
     }
 
-    /// Returns the time for which the running write has waited for the disk.
-    pub fn get_write_duration(&self) -> Duration {
-        self.cache.lock().write_start_time.map_or(Duration::ZERO, |time| time.elapsed())
+    /// Returns whether the running write has waited for the disk for [`STALL_TIMEOUT`].
+    pub fn is_stalled(&self) -> bool {
+        self.cache.lock().write_start_time.is_some_and(|time| time.elapsed() > STALL_TIMEOUT)
     }
 
     /// Returns the vote and the ID of the last entry.

@@ -135,6 +135,7 @@ impl Member {
             has_shutdown_record,
             incarnations,
             fences: self.log.get_fences(),
+            is_stalled: self.log.is_stalled(),
         }
     }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use epochfs_protocol::LeaderResponse;
 use epochfs_protocol::raft::{
@@ -19,9 +18,6 @@ use crate::member::Member;
 use crate::messages::{Describe, Description};
 use crate::network::HEARTBEAT_LANE;
 use crate::types::{MemberId, MemberInfo, StoredMembership};
-
-/// Duration of a write to the log after which the leader reports its own disk. A follower stops answering instead.
-const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// `None` means that this member is no longer the leader.
 type ChangeResult<T> = Option<Result<T, MemberChangeError>>;
@@ -50,7 +46,7 @@ impl Member {
         let member = self.clone();
         router.add_method(move |request: ChangeMembers| {
             let member = member.clone();
-            async move { Ok(member.change_members(&request).await?.map(|()| member.list_members())) }
+            async move { Ok(member.change_members_if(&request, || true).await?.map(|()| member.list_members())) }
         });
     }
 
@@ -70,8 +66,10 @@ impl Member {
                 let description = self.fetch_description(&member.address).await;
                 if description.is_some_and(|description| description.member_id != *member_id) {
                     record_coverage("raft: empty member found");
+                    // An operator's change that runs first may remove the member.
                     let request = ChangeMembers { add_address: Some(member.address.clone()), remove_member: None };
-                    let result = self.change_members(&request).await;
+                    let result =
+                        self.change_members_if(&request, || self.get_membership().get_node(member_id).is_some()).await;
                     tracing::info!(address = member.address, ?result, "replacing a member that has a new directory");
                 }
             }
@@ -107,7 +105,7 @@ impl Member {
             },
             is_reachable: self.is_reachable(member_id),
             missing_entry_count: entry_count.saturating_sub(self.get_entry_count(member_id)),
-            is_stalled: member_id == self.log.member_id && self.log.get_write_duration() > STALL_TIMEOUT,
+            is_stalled: member_id == self.log.member_id && self.log.is_stalled(),
         };
         let mut members: Vec<_> = membership.nodes().map(get_status).collect();
         members.sort_by(|first, second| first.name.cmp(&second.name));
@@ -122,18 +120,24 @@ impl Member {
                 // A member that is only slow stays reachable for the silence timeout.
                 let result = channel.call(&Describe, self.options.heartbeat_interval).await;
                 status.is_reachable = matches!(result, Ok(_) | Err(TransportError::TimedOut));
+                status.is_stalled = result.is_ok_and(|description| description.is_stalled);
             }
             status
         });
         join_all(probes).await
     }
 
-    async fn change_members(&self, request: &ChangeMembers) -> LeaderResponse<Result<(), MemberChangeError>> {
+    /// Applies `request` if `is_needed` returns `true` after the earlier changes have ended.
+    async fn change_members_if(
+        &self,
+        request: &ChangeMembers,
+        is_needed: impl Fn() -> bool,
+    ) -> LeaderResponse<Result<(), MemberChangeError>> {
         let term = self.get_leader_term()?;
         self.run_as_leader(term, async {
             let _guard = self.membership_lock.lock().await;
             self.leave_joint_configuration().await?;
-            self.apply_change(request).await
+            if is_needed() { self.apply_change(request).await } else { Some(Ok(())) }
         })
         .await
     }

@@ -116,6 +116,9 @@ pub(crate) struct Description {
     pub incarnations: Incarnations,
     #[serde(with = "epochfs_types::since_v2")]
     pub fences: Fences,
+    /// Whether a write to the node's log does not complete.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub is_stalled: bool,
 }
 
 impl Description {

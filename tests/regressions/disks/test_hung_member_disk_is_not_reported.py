@@ -1,4 +1,4 @@
-"""A service leader whose disk hangs stays `current`, and the health stays `ok`, although it stores nothing.
+"""A service member whose disk hangs stays `current`, and the health stays `ok`, although it stores nothing.
 
 `member list` thus approves the stop of other members. With CONTROL=1, the member is killed instead.
 """
@@ -6,6 +6,7 @@
 import os
 import signal
 
+import pytest
 from harness.cluster import (
     find_leader_of_complete_service,
     get_health,
@@ -22,7 +23,8 @@ from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL
 from harness.processes import poll_until
 
 
-def test_hung_member_disk_is_not_reported():
+@pytest.mark.parametrize("role", ["leader", "follower"])
+def test_hung_member_disk_is_not_reported(role):
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 64, "--capacity", "256MiB")
     names = list_names("metadata")
     stop_nodes(names, signal.SIGTERM)
@@ -31,9 +33,10 @@ def test_hung_member_disk_is_not_reported():
     start_nodes(names)
     wait_for_health()
     leader_name = find_leader_of_complete_service("metadata")
-    directory = f"{CLUSTER_DIRECTORY}/data/{leader_name}"
+    hung_name = next(name for name in names if (name == leader_name) == (role == "leader"))
+    directory = f"{CLUSTER_DIRECTORY}/data/{hung_name}"
     if IS_CONTROL:
-        stop_nodes([leader_name])
+        stop_nodes([hung_name])
     else:
         set_fault(directory, "ws hang 0 /")
     for index in range(100):
@@ -41,4 +44,4 @@ def test_hung_member_disk_is_not_reported():
     is_reported = poll_until(lambda: get_health() != "ok", 60, interval=1)
     show_epochfs("member", "list")
     set_fault(directory, "")
-    assert is_reported, f"the health is `ok` 60 s after the disk of {leader_name} has hung"
+    assert is_reported, f"the health is `ok` 60 s after the disk of {hung_name} has hung"

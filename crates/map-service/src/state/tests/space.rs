@@ -146,12 +146,13 @@ fn empty_store_replaces_a_server_only_on_its_disks() {
     register_store(&mut cluster, 100, "/", CAPACITY_BYTES).unwrap();
 }
 
-#[test]
-fn first_plan_uses_the_space_that_servers_have_registered() {
+/// Returns the number of plans that follow the first one, for an empty pool in which other programs occupy a server.
+fn count_corrections(is_space_registered: bool) -> u32 {
     const USABLE_MIB: [u64; 5] = [10, 100, 100, 100, 100];
     let mut cluster = Cluster::format_without_coding(GROUP_COUNT);
     for (index, usable_mib) in (0..).zip(USABLE_MIB) {
-        let (request, available_bytes) = (cluster.create_registration(index), Some(usable_mib * MIB));
+        let (request, available_bytes) =
+            (cluster.create_registration(index), is_space_registered.then_some(usable_mib * MIB));
         cluster.register(RegisterServer { capacity_bytes: 150 * MIB, available_bytes, ..request }).unwrap();
     }
     cluster.change_servers((0..5).map(|index| (get_name(index), ServerChange::Add)).collect()).unwrap();
@@ -160,5 +161,10 @@ fn first_plan_uses_the_space_that_servers_have_registered() {
     for _ in 0..10 {
         pool.store_data(0);
     }
-    assert_eq!(pool.plan_count, 0, "{:?}", pool.list_group_counts());
+    pool.plan_count
+}
+
+#[test]
+fn first_plan_uses_the_space_that_servers_have_registered() {
+    assert_eq!([false, true].map(count_corrections), [1, 0]);
 }
