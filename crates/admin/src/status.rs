@@ -166,8 +166,9 @@ impl StatusView {
             let remedy = format!("Restart each, or run `epochfs member add {service} HOST:PORT --replace NAME`.");
             self.add_diagnosis(Diagnosis { kind: DiagnosisKind::MemberDown, server_names, message, remedy });
         }
-        if let Some(MemberView { service, name, .. }) = members.iter().find(|member| member.is_stalled) {
-            let message = format!("A write to the disk of {name}, the {service} service's leader, does not complete.");
+        for MemberView { service, name, .. } in members.iter().filter(|member| member.is_stalled) {
+            let message =
+                format!("A write to the disk of {name}, a member of the {service} service, does not complete.");
             let remedy = format!("Repair its disk, or run `epochfs member add {service} HOST:PORT --replace {name}`.");
             let (kind, server_names) = (DiagnosisKind::MemberDown, vec![name.clone()]);
             self.add_diagnosis(Diagnosis { kind, server_names, message, remedy });

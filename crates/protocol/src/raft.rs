@@ -81,7 +81,7 @@ pub struct MemberStatus {
     pub is_reachable: bool,
     /// Number of the leader's log entries that the member lacks.
     pub missing_entry_count: u64,
-    /// Whether the member is the leader, and a write to its disk does not complete.
+    /// Whether a write to the member's disk does not complete.
     #[serde(with = "epochfs_types::since_v3")]
     pub is_stalled: bool,
 }
