@@ -148,7 +148,7 @@ fn empty_store_replaces_a_server_only_on_its_disks() {
 
 /// Returns the number of plans that follow the first one, for an empty pool in which other programs occupy a server.
 fn count_corrections(is_space_registered: bool) -> u32 {
-    const USABLE_MIB: [u64; 5] = [10, 100, 100, 100, 100];
+    const USABLE_MIB: [u64; 5] = [2, 100, 100, 100, 100];
     let mut cluster = Cluster::format_without_coding(GROUP_COUNT);
     for (index, usable_mib) in (0..).zip(USABLE_MIB) {
         let (request, available_bytes) =
