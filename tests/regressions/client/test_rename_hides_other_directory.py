@@ -24,7 +24,7 @@ def publish_directory(directory, barrier):
         os.rename(f"{directory}/staging", f"{directory}/current")
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.slow
 def test_rename_hides_other_directory():
     start_cluster("--servers", "6", "--mounts", "2")
     first_mount, second_mount = get_mount_point(0), get_mount_point(1)

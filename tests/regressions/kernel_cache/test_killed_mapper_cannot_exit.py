@@ -1,7 +1,7 @@
 """SIGKILL does not end a process with a dirty mapping of a shared file while the storage servers are unavailable.
 
 The process stores to a mapping, and then sleeps. The three servers are stopped, and the process gets SIGKILL.
-With CONTROL=1 it is blocked in pwrite and has no mapping.
+With CONTROL=1 it is blocked in pread and has no mapping.
 """
 
 import mmap
@@ -32,7 +32,7 @@ def test_killed_mapper_cannot_exit():
             os.kill(get_pid(f"storage-{index}"), signal.SIGSTOP)
         time.sleep(0.5)
         if IS_CONTROL:
-            os.pwrite(descriptor, b"a", 0)
+            os.pread(descriptor, 1, 0)
         else:
             mapping[4096] = ord("a")
         time.sleep(100)

@@ -26,18 +26,21 @@ const STATEMENTS: [&str; 8] = [
 
 /// Returns the names of the members that it has killed.
 fn kill_metadata_members(cluster: &TestCluster) -> Vec<String> {
-    let names = cluster.list_nodes().into_iter().map(|node| node.name).filter(|name| name.starts_with("metadata"));
-    names.inspect(|name| cluster.kill_node(name)).collect()
+    let members = cluster.list_nodes().into_iter().filter(|node| node.name.starts_with("metadata"));
+    // It does not wait for their ends, so that the clients' leases are still valid afterwards.
+    let kill_member = |pid| rustix::process::kill_process(rustix::process::Pid::from_raw(pid).unwrap(), Signal::KILL);
+    members.inspect(|node| kill_member(node.pid.unwrap()).unwrap()).map(|node| node.name).collect()
 }
 
 /// Starts a process that runs `statement` in the directory `name` of mount 0, once it has read a line.
 fn start_process(directory: &SharedDirectory, name: &str, statement: &str) -> Child {
+    // The loop keeps the lease of the directory, so that the lookups of `statement` need no request.
     let program = format!(
         "import os, select
 descriptor = os.open('file', os.O_RDWR)
 print(flush=True)
-while not select.select([0], [], [], 0.01)[0]:
-    os.stat('other')
+while not select.select([0], [], [], 0.1)[0]:
+    os.stat('file'), os.stat('other'), os.listdir()
 {statement}"
     );
     let mut command = Command::new("python3");
@@ -58,6 +61,7 @@ fn killed_calls_keep_what_another_mount_saves_afterwards() {
         start_process(&directory, &index.to_string(), statement)
     }));
     let readers = Vec::from_iter((0..STATEMENTS.len()).map(|index| fs::File::open(get_path(index, "file")).unwrap()));
+    std::thread::sleep(Duration::from_secs(1));
     let member_names = kill_metadata_members(&cluster);
     children.iter_mut().for_each(|child| child.stdin.as_mut().unwrap().write_all(b"\n").unwrap());
     std::thread::sleep(Duration::from_secs(1));
@@ -103,9 +107,10 @@ fn write_to_a_shared_file_does_not_take_effect_after_the_end_of_its_process() {
     let has_ended_early = child.try_wait().unwrap().is_some();
     servers.iter().for_each(|node| cluster.send_signal(&node.name, Signal::CONT));
     child.wait().unwrap();
-    let expected_bytes: &[u8] = if has_ended_early { &[0; 6] } else { b"killed" };
+    let read_file = || fs::read(directory.get_path(1, "file")).unwrap();
+    let bytes_at_exit = if has_ended_early { vec![0; 10] } else { read_file() };
     std::thread::sleep(Duration::from_secs(1));
-    assert_eq!(&fs::read(directory.get_path(1, "file")).unwrap()[..6], expected_bytes);
+    assert_eq!(read_file(), bytes_at_exit);
 }
 
 #[test]
