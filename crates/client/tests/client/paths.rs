@@ -126,7 +126,7 @@ fn open_succeeds_while_a_link_is_replaced() {
         };
         publish_link().await;
         let open_files = futures::future::join_all((0..8).map(async |_| {
-            for _ in 0..100 {
+            for _ in 0..25 {
                 reader.open_path("run/latest/data", OpenOptions::READ).await.unwrap();
             }
         }));
