@@ -1,0 +1,35 @@
+"""After another mount has moved a directory that is in use, its `rename` gives ESTALE, and its path is "(deleted)".
+
+With CONTROL=1 the mount that uses the directory moves it.
+"""
+
+import os
+
+import pytest
+from harness.cluster import get_mount_path, start_cluster
+from harness.environment import IS_CONTROL
+
+
+def move_open_directory():
+    """Opens first/directory on mount 0, and moves it to second/directory. Returns the descriptor."""
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
+    for name in ["first", "second", "third", "first/directory"]:
+        os.mkdir(get_mount_path(0, name))
+    descriptor, mount_index = os.open(get_mount_path(0, "first/directory"), os.O_RDONLY), 0 if IS_CONTROL else 1
+    os.rename(get_mount_path(mount_index, "first/directory"), get_mount_path(mount_index, "second/directory"))
+    return descriptor
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_rename_of_moved_directory_is_stale():
+    move_open_directory()
+    os.rename(get_mount_path(0, "second/directory"), get_mount_path(0, "third/directory"))
+    assert os.listdir(get_mount_path(1, "third")) == ["directory"]
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_moved_directory_appears_deleted():
+    descriptor = move_open_directory()
+    assert not get_mount_path(0, "first/directory").exists()
+    path = os.readlink(f"/proc/self/fd/{descriptor}")
+    assert path == str(get_mount_path(0, "second/directory")), f"the path of the descriptor is {path}"

@@ -1,0 +1,49 @@
+"""A read of more than 128 segments from another PID namespace sees two versions of one block.
+
+Another mount overwrites the whole block with each call, and a second thread reads through the same descriptor at the
+offset of the vector's second request. With CONTROL=1 the mount is in the reader's PID namespace.
+"""
+
+import mmap
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness.cluster import get_mount_path, start_cluster
+from harness.environment import KIB
+from harness.files import write_file
+from harness.operations import mount_outside_pid_namespace
+
+BLOCK_BYTES, SEGMENT_BYTES, DURATION_SECONDS = 64 * KIB, 128, 8
+
+
+def overwrite_block(descriptor):
+    end_time, version = time.monotonic() + DURATION_SECONDS, 0
+    while time.monotonic() < end_time:
+        version += 1
+        assert os.pwrite(descriptor, bytes([version % 256]) * BLOCK_BYTES, 0) == BLOCK_BYTES
+
+
+def read_second_half(descriptor, writer):
+    while not writer.done():
+        os.pread(descriptor, 1, BLOCK_BYTES // 2)
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_long_vector_read_mixes_block():
+    start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
+    write_file(get_mount_path(0, "file"), bytes(BLOCK_BYTES))
+    reader = os.open(f"{mount_outside_pid_namespace()}/file", os.O_RDONLY)
+    # No segment crosses a page, so each request has 256 segments.
+    buffer, mixed_count = memoryview(mmap.mmap(-1, BLOCK_BYTES)), 0
+    segments = [buffer[offset : offset + SEGMENT_BYTES] for offset in range(0, BLOCK_BYTES, SEGMENT_BYTES)]
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(overwrite_block, os.open(get_mount_path(0, "file"), os.O_WRONLY))
+        second_reader = executor.submit(read_second_half, reader, writer)
+        while not writer.done():
+            count = os.preadv(reader, segments, 0)
+            mixed_count += len(set(buffer[:count])) > 1
+    writer.result()
+    second_reader.result()
+    assert mixed_count == 0, f"{mixed_count} reads have returned two versions of the block"
