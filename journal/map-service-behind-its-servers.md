@@ -15,5 +15,4 @@ nothing, and restores the servers' newest map with its own state as the backup.
 
 **Cost:** No change of the map until all but two servers have answered.
 
-**What remains:** The proof is lost if the leader first publishes a revision above the servers' newest to a server that
-is also outdated, or if another leader is elected before any current server has been heard.
+**What remains:** see [the overtaken revisions](outdated-map-overtakes-saved-maps.md).

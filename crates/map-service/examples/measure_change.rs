@@ -54,6 +54,7 @@ async fn start_server(service: ServiceClient, index: u64) -> Result<Box<dyn List
         capacity_bytes: 1 << 40,
         mount_points: Default::default(),
         saved_revision: Default::default(),
+        saved_activation_epoch: Default::default(),
         is_copy: false,
         available_bytes: None,
     };

@@ -17,7 +17,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::leader::Observations;
-use crate::offers::MapOffers;
+use crate::offers::{MapOffers, MapPosition};
 use crate::replica::Replica;
 use crate::service::Service;
 use crate::state::{MapState, Operation, Outcome, Restoration};
@@ -188,6 +188,7 @@ impl Service {
         let view = self.get_view();
         let interim_servers = view.state.map.servers.values().filter(|_| !view.state.map.is_in_use());
         let interim_addresses = BTreeSet::from_iter(interim_servers.map(|server| server.address.clone()));
+        let mut known_revision = offers.newest_map.revision;
         loop {
             let servers = select_newest_map(backup_map, &offers.newest_map).servers.iter().filter(|(_, server)| {
                 !offers.by_store_id.contains_key(&server.store_id) && !interim_addresses.contains(&server.address)
@@ -196,15 +197,18 @@ impl Service {
                 Some((self.query_revision(*server_id, &server.address).await?, *server_id, server.address.clone()))
             });
             let answers = Vec::from_iter(join_all(queries).await.into_iter().flatten());
-            let Some((revision, _, address)) = answers.iter().max().filter(|row| row.0 > offers.newest_map.revision)
-            else {
+            let Some((revision, _, address)) = answers.iter().max().filter(|row| row.0 > known_revision) else {
                 return Ok(answers.into_iter().map(|(_, server_id, _)| server_id).collect());
             };
             let channel = self.endpoint.new_isolated().get_channel(address, 0);
             let delta = channel.call(&GetMapDelta { known_revision: Revision(0) }, QUERY_TIMEOUT).await;
-            offers.newest_map = (delta.ok().filter(|delta| delta.revision >= *revision).map(ClusterMap::from_delta))
+            let map = (delta.ok().filter(|delta| delta.revision >= *revision).map(ClusterMap::from_delta))
                 .ok_or_else(|| AdminRefusal(format!("the server at {address} did not return its map. Retry.")))?;
-            offers.revoked_ids.extend(offers.newest_map.credentials.iter_revoked_ids());
+            offers.revoked_ids.extend(map.credentials.iter_revoked_ids());
+            known_revision = map.revision;
+            if MapPosition::from(&map) > MapPosition::from(&offers.newest_map) {
+                offers.newest_map = map;
+            }
         }
     }
 
@@ -217,5 +221,9 @@ impl Service {
 
 /// The revisions of a backup that is not in use may be those of another service, which waited for a restore.
 fn select_newest_map<'a>(backup_map: &'a ClusterMap, server_map: &'a ClusterMap) -> &'a ClusterMap {
-    if backup_map.is_in_use() && backup_map.revision > server_map.revision { backup_map } else { server_map }
+    if backup_map.is_in_use() && MapPosition::from(backup_map) > MapPosition::from(server_map) {
+        backup_map
+    } else {
+        server_map
+    }
 }

@@ -23,6 +23,7 @@ use tokio::time::{Instant, timeout};
 use crate::backup::LOST_STATE_REFUSAL;
 use crate::detector::SILENT_TIME;
 use crate::leader::Observations;
+use crate::offers::MapPosition;
 use crate::replica::View;
 use crate::service::Service;
 use crate::state::{MapState, Operation, Outcome, PoolSpace, validate_labels};
@@ -79,7 +80,9 @@ impl Service {
         }
         let is_state_lost = self.access_observations(|observations| {
             let map = &self.get_view().state.map;
-            observations.offers.record_revision(map, request.store_id, request.saved_revision, Instant::now())
+            let position =
+                MapPosition { activation_epoch: request.saved_activation_epoch, revision: request.saved_revision };
+            observations.offers.record_position(map, request.store_id, position, Instant::now())
         })?;
         // The refusal makes the server offer its saved map. A new store has none, and retries.
         if is_state_lost && request.stored_incarnation.0 > 0 {

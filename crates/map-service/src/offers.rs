@@ -6,12 +6,25 @@ use std::time::Duration;
 use epochfs_map::ClusterMap;
 use epochfs_protocol::admin::AdminRefusal;
 use epochfs_protocol::map_offer::{OfferMap, OfferResponse};
-use epochfs_types::{CredentialId, Revision};
+use epochfs_types::{CredentialId, Epoch, Revision};
 use tokio::time::Instant;
 
 /// Servers repeat their evidence about twice a second. For a map that is not in use it expires, so that an emptied pool
 /// can form a new cluster.
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(10);
+
+/// Orders maps, also those of two histories of which one has activated nothing since they diverged.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MapPosition {
+    pub activation_epoch: Epoch,
+    pub revision: Revision,
+}
+
+impl From<&ClusterMap> for MapPosition {
+    fn from(map: &ClusterMap) -> Self {
+        Self { activation_epoch: map.get_activation_epoch(), revision: map.revision }
+    }
+}
 
 #[derive(Clone, Default)]
 pub struct MapOffers {
@@ -23,7 +36,7 @@ pub struct MapOffers {
     last_evidence_time: Option<Instant>,
     /// The last offer of each store, without its map.
     pub by_store_id: BTreeMap<u64, OfferMap>,
-    /// The offered map with the highest revision, or an empty one.
+    /// The offered map with the highest [`MapPosition`], or an empty one.
     pub newest_map: ClusterMap,
     /// The credential with which `newest_map` was offered.
     source_id: Option<CredentialId>,
@@ -40,11 +53,13 @@ impl MapOffers {
         self.last_evidence_time.is_some_and(|time| now - time < EVIDENCE_LIFETIME || map.is_in_use())
     }
 
-    /// Records the revision of a store's map, and returns [`Self::is_state_lost`].
+    /// Records the position of a store's map, and returns [`Self::is_state_lost`].
     ///
     /// A store that a map in use does not have is no evidence: it may be left over from an earlier cluster.
-    pub fn record_revision(&mut self, map: &ClusterMap, store_id: u64, revision: Revision, now: Instant) -> bool {
-        if revision > self.published_revision && map.servers.values().any(|server| server.store_id == store_id) {
+    pub fn record_position(&mut self, map: &ClusterMap, store_id: u64, position: MapPosition, now: Instant) -> bool {
+        let is_newer =
+            position.revision > self.published_revision || position.activation_epoch > map.get_activation_epoch();
+        if is_newer && map.servers.values().any(|server| server.store_id == store_id) {
             self.record_evidence(map, now);
         }
         self.is_state_lost(map, now)
@@ -74,7 +89,8 @@ impl MapOffers {
         if !map.is_in_use() {
             self.record_evidence(map, now);
         }
-        if !self.record_revision(map, offer.registration.store_id, offer.revision, now) {
+        let position = MapPosition { activation_epoch: offer.activation_epoch, revision: offer.revision };
+        if !self.record_position(map, offer.registration.store_id, position, now) {
             return OfferResponse::NotNeeded;
         }
         self.revoked_ids.extend(&offer.revoked_ids);
@@ -85,11 +101,10 @@ impl MapOffers {
         if is_revoked(caller_id) {
             return OfferResponse::Recorded;
         }
-        if let Some(delta) = offer.map.take().filter(|delta| delta.revision > self.newest_map.revision) {
+        let delta = offer.map.take();
+        if position > MapPosition::from(&self.newest_map) {
+            let Some(delta) = delta else { return OfferResponse::NeedsMap };
             (self.newest_map, self.source_id) = (ClusterMap::from_delta(delta), caller_id);
-        }
-        if offer.revision > self.newest_map.revision {
-            return OfferResponse::NeedsMap;
         }
         self.by_store_id.insert(offer.registration.store_id, offer);
         OfferResponse::Recorded

@@ -188,6 +188,17 @@ impl ClusterMap {
         map
     }
 
+    /// Returns the last epoch in which a group got new members or gave up data. It never decreases.
+    ///
+    /// An activation needs three servers. Unlike the revision, this therefore cannot rise in a service that has returned
+    /// to an earlier state, before a server that knows better has reached it.
+    pub fn get_activation_epoch(&self) -> Epoch {
+        let epochs = self.groups.iter().flat_map(|group| {
+            [group.configuration.as_ref().map(|active| active.epoch), group.data_loss.as_ref().map(|loss| loss.epoch)]
+        });
+        epochs.flatten().max().unwrap_or_default()
+    }
+
     /// Returns whether any group has had members. Otherwise the cluster is new, or its map service waits for a restore.
     pub fn is_in_use(&self) -> bool {
         self.groups.iter().any(|group| group.configuration.is_some() || group.data_loss.is_some())

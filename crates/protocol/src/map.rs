@@ -61,6 +61,9 @@ pub struct RegisterServer {
     /// The revision of the map that the server has saved, or 0.
     #[serde(with = "epochfs_types::since_v3")]
     pub saved_revision: Revision,
+    /// The [`epochfs_map::ClusterMap::get_activation_epoch`] of that map.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub saved_activation_epoch: Epoch,
     /// Whether the files are copies of those that the server last used.
     #[serde(with = "epochfs_types::since_v3")]
     pub is_copy: bool,

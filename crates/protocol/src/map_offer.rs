@@ -22,6 +22,8 @@ pub struct OfferMap {
     pub installed_epoch: Epoch,
     /// The revision of the map, or 0 if the sender has none.
     pub revision: Revision,
+    /// The [`epochfs_map::ClusterMap::get_activation_epoch`] of the map.
+    pub activation_epoch: Epoch,
     /// The credentials that the map has revoked.
     pub revoked_ids: Vec<CredentialId>,
     /// The whole map, after [`OfferResponse::NeedsMap`].

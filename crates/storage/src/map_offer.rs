@@ -24,6 +24,7 @@ fn create_offer(registration: &RegisterServer, map: &ClusterMap, includes_map: b
         is_registered: false,
         installed_epoch: Epoch(0),
         revision: map.revision,
+        activation_epoch: map.get_activation_epoch(),
         revoked_ids: map.credentials.iter_revoked_ids().collect(),
         map: includes_map.then(|| map.compute_delta(Revision(0))),
     }

@@ -200,6 +200,7 @@ fn create_registration(
         available_bytes: Some(store.get_usage().attainable_bytes),
         mount_points,
         saved_revision: saved.map.revision,
+        saved_activation_epoch: saved.map.get_activation_epoch(),
         is_copy: saved.is_copy,
     }
 }

@@ -120,6 +120,12 @@ impl RevokeArguments {
         let is_changed = map.credentials.get(id).is_none_or(|row| row.revocation.is_none());
         let result = json!({ "id": id.to_string(), "name": description.name, "is_changed": is_changed });
         admin.revoke_credential(description).await?;
+        // A service without servers accepts a revocation only while it waits for a restore.
+        ensure!(
+            !admin.get_map().await?.servers.is_empty(),
+            "credential {id} still works, because the map service has lost its state. Its revocation is recorded, and \
+             takes effect with `epochfs restore map FILE`"
+        );
         global.print_result(&result, |_| {
             format!("Credential {id} {} revoked.", if is_changed { "is" } else { "was already" })
         })

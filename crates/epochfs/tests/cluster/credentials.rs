@@ -151,7 +151,7 @@ fn revocations_survive_the_loss_of_the_map_service() {
     assert!(is_refused(&revoked_config, &member.address.unwrap()));
 
     cluster.run_local("start", &map_names);
-    cluster.run_command(&["credential", "revoke", "before-restore"]);
+    assert_contains(&cluster.run_refused(&["credential", "revoke", "before-restore"]), "revocation is recorded");
     cluster.run_command(&["restore", "map", backup_path.to_str().unwrap()]);
     for name in names {
         assert_eq!(list_states(&cluster, name), ["revoked"]);

@@ -92,6 +92,7 @@ impl Cluster {
             capacity_bytes: CAPACITY_BYTES,
             mount_points: Default::default(),
             saved_revision: Default::default(),
+            saved_activation_epoch: Default::default(),
             is_copy: false,
             available_bytes: None,
         }
