@@ -286,7 +286,29 @@ async fn check_directory_owner(raft: &Raft, member_id: MemberId, options: &Optio
     }
 }
 
+/// Returns once this node answers at the address that its service has recorded for it.
+///
+/// A member that has moved with its directory could win an election, and the others would direct every caller to its
+/// old address.
+async fn wait_for_recorded_address(member: &Member) {
+    let member_id = member.log.member_id;
+    let owner =
+        member.raft.with_raft_state(move |state| state.membership_state.effective().get_node(&member_id).cloned());
+    let Some(owner) = owner.await.ok().flatten().filter(|owner| owner.address != member.options.address) else {
+        return;
+    };
+    while member.fetch_description(&owner.address).await.is_none_or(|description| description.member_id != member_id) {
+        tracing::warn!(
+            recorded_address = owner.address,
+            "this member does not answer at its recorded address; restore node.address, or empty the directory and run \
+             `epochfs member add --replace`"
+        );
+        tokio::time::sleep(member.options.get_silence_timeout()).await;
+    }
+}
+
 async fn run_member(member: Arc<Member>) {
+    wait_for_recorded_address(&member).await;
     let mut fenced_ids = FencedIds::new();
     member.finish_survey(&mut fenced_ids).await;
     futures::join!(member.announce_incarnation(), async {
