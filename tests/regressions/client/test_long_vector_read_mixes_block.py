@@ -1,11 +1,12 @@
 """A read of more than 128 segments from another PID namespace sees two versions of one block.
 
-Another mount overwrites the whole block with each call, and a second thread reads through the same descriptor at the
+Another mount overwrites the whole block with each call, and other threads read through the same descriptor at the
 offset of the vector's second request. With CONTROL=1 the mount is in the reader's PID namespace.
 """
 
 import mmap
 import os
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -15,12 +16,12 @@ from harness.environment import KIB
 from harness.files import write_file
 from harness.operations import mount_outside_pid_namespace
 
-BLOCK_BYTES, SEGMENT_BYTES, DURATION_SECONDS = 64 * KIB, 128, 8
+BLOCK_BYTES, SEGMENT_BYTES, DURATION_SECONDS = 64 * KIB, 128, 30
 
 
-def overwrite_block(descriptor):
+def overwrite_block(descriptor, has_mixed_block):
     end_time, version = time.monotonic() + DURATION_SECONDS, 0
-    while time.monotonic() < end_time:
+    while time.monotonic() < end_time and not has_mixed_block.is_set():
         version += 1
         assert os.pwrite(descriptor, bytes([version % 256]) * BLOCK_BYTES, 0) == BLOCK_BYTES
 
@@ -36,14 +37,15 @@ def test_long_vector_read_mixes_block():
     write_file(get_mount_path(0, "file"), bytes(BLOCK_BYTES))
     reader = os.open(f"{mount_outside_pid_namespace()}/file", os.O_RDONLY)
     # No segment crosses a page, so each request has 256 segments.
-    buffer, mixed_count = memoryview(mmap.mmap(-1, BLOCK_BYTES)), 0
+    buffer, has_mixed_block = memoryview(mmap.mmap(-1, BLOCK_BYTES)), threading.Event()
     segments = [buffer[offset : offset + SEGMENT_BYTES] for offset in range(0, BLOCK_BYTES, SEGMENT_BYTES)]
     with ThreadPoolExecutor() as executor:
-        writer = executor.submit(overwrite_block, os.open(get_mount_path(0, "file"), os.O_WRONLY))
-        second_reader = executor.submit(read_second_half, reader, writer)
+        writer = executor.submit(overwrite_block, os.open(get_mount_path(0, "file"), os.O_WRONLY), has_mixed_block)
+        other_readers = [executor.submit(read_second_half, reader, writer) for _ in range(3)]
         while not writer.done():
             count = os.preadv(reader, segments, 0)
-            mixed_count += len(set(buffer[:count])) > 1
-    writer.result()
-    second_reader.result()
-    assert mixed_count == 0, f"{mixed_count} reads have returned two versions of the block"
+            if count and buffer[0] != buffer[count - 1]:
+                has_mixed_block.set()
+    for future in [writer, *other_readers]:
+        future.result()
+    assert not has_mixed_block.is_set(), "a read has returned two versions of the block"
