@@ -23,4 +23,5 @@ Without deferred removals, a grant can follow the reply to a later mutation only
 simulator lacks. Its switch for that check is gone; a unit test of the directory cache covers the check.
 
 **Cost.** Removing 400 files took 807 metadata requests instead of fewer than 400 with the listing: a commit, and a read of the
-directory's times, for each. The rate was not measured.
+directory's times, for each. With all fixes of that time, `rm -r` on one machine fell from 4,440 to 512 files per second
+([method](../docs/performance.md#compared-with-release-75473a1)).
