@@ -1,20 +1,20 @@
 //! Keeps the blocks of a `sendfile` whole. The kernel makes a separate write of each filling of its internal pipe.
 //!
 //! It releases the inode lock between them, so no call barrier shows the end of the call. Each filling is therefore
-//! written at once, and the next one of the same call writes the first part of its block again. Meanwhile reads
-//! wait for that block, unless another write on this mount intervenes.
+//! written at once, and the next one of the same call writes the first part of its block again. Under an exclusive
+//! lease, reads wait for that block meanwhile, unless another write on this mount intervenes.
+//!
+//! A filling takes no range lock, because the next one would hold it while it waits. See `journal/sendfile-deadlock.md`.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_runtime::run_blocking;
-use epochfs_types::{BLOCK_SIZE_BYTES, MAX_FILE_SIZE_BYTES};
+use epochfs_types::BLOCK_SIZE_BYTES;
 use fuser::Errno;
 use procfs::process::Process;
 
 use super::CallRequest;
-use crate::convert_error;
 use crate::retained_writes::{Tail, TailGuard, WritePosition};
 use crate::split_write::PartialBlock;
 
@@ -58,28 +58,20 @@ impl CallRequest {
         let write_offset = offset - prefix.len() as u64;
         let start_offset = if previous_tail.is_some() { offset } else { write_offset };
         let last_block = last_block.filter(|_| data.len() as u64 > (PIPE_PAGE_COUNT - 1) * self.limit.page_size_bytes);
-        let _permit = writes.begin_write(start_offset..end_offset, last_block.is_some()).await;
-        let (lease_hold, mut range_lock) = (last_block.and_then(|_| file.hold_exclusive_lease()), None);
-        let block_offset = end_offset - end_offset % BLOCK_SIZE_BYTES;
-        if last_block.is_some() && lease_hold.is_none() && file.has_range_locks() {
-            // A call waits only for locks above those that it has, so calls cannot deadlock.
-            let stripe_offset = file.get_layout().get_stripe_range(block_offset).start;
-            let lock_offset = if previous_tail.is_some() { block_offset } else { write_offset.max(stripe_offset) };
-            let range = lock_offset..(block_offset + BLOCK_SIZE_BYTES).min(MAX_FILE_SIZE_BYTES);
-            range_lock = Some(Arc::new(file.lock_stored_range(range).await.map_err(convert_error)?));
-        }
+        let lease_hold = last_block.and_then(|_| file.hold_exclusive_lease());
+        let _permit = writes.begin_write(start_offset..end_offset, lease_hold.is_some()).await;
         self.file.write_or_append(write_offset, vec![prefix, data], false).await?;
-        if let Some(block) = last_block.filter(|_| lease_hold.is_some() || range_lock.is_some()) {
+        if let Some(block) = last_block.filter(|_| lease_hold.is_some()) {
             let next = WritePosition { offset: end_offset, ..position };
             // Like the tail of a call with the exclusive inode lock, it ends with any other write on this mount.
             let tail = Tail {
-                start_offset: block_offset,
+                start_offset: end_offset - end_offset % BLOCK_SIZE_BYTES,
                 next,
                 chunks: Vec::new(),
                 has_exclusive_lock: true,
                 follows_full_request: false,
                 lease_hold,
-                range_lock,
+                range_lock: None,
             };
             let guard = TailGuard::new(self.file.clone(), self.state.page_cache.clone());
             let tail_id = guard.get_id();
