@@ -162,7 +162,7 @@ impl Session {
         Ok(())
     }
 
-    async fn run_until_ended<T>(&self, future: impl Future<Output = T>) -> Result<T, Error> {
+    pub async fn run_until_ended<T>(&self, future: impl Future<Output = T>) -> Result<T, Error> {
         tokio::select! {
             biased;
             () = self.writer.wait_evicted() => Err(Error::SessionEnded),

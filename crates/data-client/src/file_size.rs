@@ -1,4 +1,4 @@
-//! The requests with which the metadata service determines the size of a file that has writers without a lease.
+//! The requests that determine the size of a file that has writers without a lease.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -43,13 +43,22 @@ impl StorageClient {
         let queries = &self.shared.size_queries;
         let permit = queries.unbatched_permits.try_acquire();
         if permit.is_ok() || self.shared.routing.get_map().feature_version < FeatureVersion::V2 {
-            let summaries = self.call_all_members(|fence| GetEndOffset { fence, data_id, should_save }).await?;
-            return Ok(summaries.into_iter().fold(WriteSummary::default(), WriteSummary::merge));
+            return self.get_end_offset_unbatched(data_id, should_save).await;
         }
         let client = self.clone();
         let receiver = queries.batcher.submit((data_id, should_save), move |files| client.clone().query_batch(files));
         // The batch's task ends early only with its runtime.
         receiver.await.unwrap_or_else(|error| Err(DataError::Rejected(error.to_string())))
+    }
+
+    /// Like [`Self::get_end_offset`], with requests that a client's credential also permits.
+    pub async fn get_end_offset_unbatched(
+        &self,
+        data_id: DataId,
+        should_save: bool,
+    ) -> Result<WriteSummary, DataError> {
+        let summaries = self.call_all_members(|fence| GetEndOffset { fence, data_id, should_save }).await?;
+        Ok(summaries.into_iter().fold(WriteSummary::default(), WriteSummary::merge))
     }
 
     async fn query_batch(self, files: Vec<(DataId, bool)>) -> Vec<Result<WriteSummary, DataError>> {

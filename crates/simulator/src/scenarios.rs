@@ -56,7 +56,7 @@ use self::links::{
     server_cut_off_from_the_metadata_service, servers_cut_off_from_the_map_leader,
 };
 use self::lost_data::discard_after_three_losses;
-use self::lost_writes::{growth_during_power_losses, size_of_a_lost_write};
+use self::lost_writes::{append_after_an_unsaved_stripe, growth_during_power_losses, size_of_a_lost_write};
 use self::members::{full_member_disks, restart_with_two_old_members};
 use self::partitions::{
     client_cut_off_from_servers, lease_holder_cut_off_from_all_servers, lookups_of_a_dead_clients_files,
@@ -233,11 +233,8 @@ define_scenarios! {
         (settings.server_count, settings.group_count, settings.stripe_size_bytes) = (3, 1, 256 << 10);
         (settings.memory_limit_bytes, settings.store.capacity_bytes) = (MIN_MEMORY_LIMIT_BYTES, Some(LARGE_CAPACITY_BYTES));
     },
-    growth_during_power_losses: |settings| {
-        (settings.server_count, settings.domain_count, settings.buffer_shared_writes) = (5, None, false);
-        (settings.group_count, settings.stripe_size_bytes) = (16, 64 << 10);
-        (settings.session_timeout, settings.store.capacity_bytes) = (Duration::from_secs(60), Some(LARGE_CAPACITY_BYTES));
-    },
+    growth_during_power_losses: lost_writes::use_five_servers,
+    append_after_an_unsaved_stripe: lost_writes::use_five_servers,
     commit_of_released_fragments: coded::use_idle_pool,
     commit_after_a_holder_rollback: coded::use_idle_pool,
     renewal_during_an_inventory: coded::use_idle_pool,

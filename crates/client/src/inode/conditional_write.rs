@@ -60,6 +60,9 @@ impl Inode {
             if !has_lock && pieces.len() > 1 {
                 break;
             }
+            if !self.save_previous_stripe(predecessors, (contents, size)).await? {
+                continue;
+            }
             // If `size` lies within another append, that one has the lock now, or has written the bytes that follow.
             if !has_lock && self.is_append_lock_held().await? {
                 backoff.wait_for_retry().await;

@@ -5,15 +5,18 @@
 //! - A configuration loses only the end of its log. Within a stripe, a write must therefore only check its predecessor
 //!   before it enters a later configuration.
 //! - The next stripe has another log, so the write that fills a stripe returns only when it is saved.
+//!   An append can see that write's size before then, so one that starts a stripe has the servers save it.
 
 use std::sync::Arc;
 
 use epochfs_protocol::metadata::Contents;
-use epochfs_runtime::record_coverage;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::Epoch;
 use tokio::sync::oneshot;
 
 use super::{Inode, State};
+use crate::Error;
+use crate::call_token::run_until_withdrawn;
 
 /// What a call knows about the writes that its data follows.
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +39,28 @@ impl Predecessors {
 }
 
 impl Inode {
+    /// Saves the shared writes below `size`, if that is the start of a stripe. Returns `false` if one may be lost.
+    ///
+    /// `size` is the result of the query that `predecessors` describes.
+    pub(super) async fn save_previous_stripe(
+        &self,
+        predecessors: Predecessors,
+        (contents, size): (Contents, u64),
+    ) -> Result<bool, Error> {
+        let bounds = self.state.lock().size.bounds;
+        let is_saved = size == 0 || (bounds.contents == contents && size <= bounds.get_confirmed_size(Epoch(u64::MAX)));
+        let starts_stripe = contents.layout.get_stripe_range(size).start == size;
+        if is_saved || !starts_stripe || !is_safeguard_enabled(Safeguard::StripeEndSave) {
+            return Ok(true);
+        }
+        record_coverage("append: waited for the save of the previous stripe");
+        let storage = &self.session.resources.storage;
+        let save = self.session.run_until_ended(storage.get_end_offset_unbatched(contents.layout.data_id, true));
+        let summary = self.session.observe_result(run_until_withdrawn(save).await??)?;
+        // The summary lacks a size that a leased write or a truncation has set. No write is lost without a new epoch.
+        Ok(summary.end_offset >= size || predecessors.query_epoch == Some(storage.get_epoch()))
+    }
+
     /// Signals `sender` unless the file now ends before `offset`, which is the start of the write `write_index`.
     pub(super) async fn confirm_predecessors(
         self: Arc<Self>,

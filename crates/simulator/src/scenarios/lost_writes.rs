@@ -9,6 +9,7 @@ use tokio::time::sleep;
 
 use crate::faults::Injector;
 use crate::node::{Node, NodeKind};
+use crate::settings::{LARGE_CAPACITY_BYTES, Settings};
 
 const SAVED_DATA: &str = "saved,";
 const UNSAVED_DATA: &str = "unsaved,";
@@ -155,6 +156,13 @@ async fn check_upgrade(file: ClientFile, other_file: ClientFile) {
     file.check_contents("").await;
 }
 
+/// With five servers, one group can lose its unsaved writes while another keeps them.
+pub(super) fn use_five_servers(settings: &mut Settings) {
+    (settings.server_count, settings.domain_count, settings.buffer_shared_writes) = (5, None, false);
+    (settings.group_count, settings.stripe_size_bytes) = (16, 64 << 10);
+    (settings.session_timeout, settings.store.capacity_bytes) = (Duration::from_secs(60), Some(LARGE_CAPACITY_BYTES));
+}
+
 /// One file grows by sequential writes and one by two clients' appends, while servers with slow disks lose
 /// power. No write that survives may follow a lost one.
 pub(super) async fn growth_during_power_losses(injector: Arc<Injector>) {
@@ -183,6 +191,51 @@ pub(super) async fn growth_during_power_losses(injector: Arc<Injector>) {
         let appends = join_all(appended_files.iter().map(|file| file.extend_file(length, true)));
         futures::join!(written_files[0].extend_file(length, false), appends, cut_power);
         for file in written_files.iter().chain(&appended_files) {
+            file.check_no_zeros().await;
+        }
+        injector.operator.wait_until_clean().await;
+    }
+}
+
+/// One client's append or write fills a stripe. Another client appends before that is saved, and then the stripe's
+/// members lose power. The append goes to another group, and must not survive without the bytes before it.
+pub(super) async fn append_after_an_unsaved_stripe(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    cluster.permit_error(libc::EIO);
+    let stripe_bytes = u64::from(cluster.settings.stripe_size_bytes);
+    let saved_bytes = stripe_bytes - UNSAVED_DATA.len() as u64;
+    for (round_index, is_append) in [true, false, true, false].into_iter().enumerate() {
+        let [writer_node, appender_node] = cluster.world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+        let path = format!("/filled-{round_index}");
+        let writer = ClientFile::open(writer_node, path.clone(), OpenOptions::CREATE).await;
+        let appender = ClientFile::open(appender_node, path, OpenOptions::WRITE).await;
+        let save = |file: Arc<File>| async move {
+            file.append(vec![1; saved_bytes as usize].into()).await.and(file.sync().await)
+        };
+        writer.run_call(save).await.expect("no server fails");
+        // It ends the `Range` leases.
+        appender.check_no_zeros().await;
+
+        let map = cluster.fetch_map().await;
+        let group = &map.groups[writer.file.get_layout().get_group(0, cluster.settings.group_count).to_usize()];
+        let members = group.configuration.as_ref().expect("the cluster was clean").members;
+        let servers = members.map(|member| cluster.find_server(&map, member.server_id).expect("no member was erased"));
+        servers.iter().for_each(|node| node.machine.set_extra_disk_delay(DISK_DELAY));
+        let fill_stripe = writer.run_call(|file| async move {
+            let data = UNSAVED_DATA.into();
+            if is_append { file.append(data).await.map(drop) } else { file.write(saved_bytes, data).await }
+        });
+        let append = async {
+            sleep(DISK_DELAY / 4).await;
+            appender.append_data().await;
+        };
+        let cut_power = async {
+            sleep(DISK_DELAY * 3 / 4).await;
+            injector.power_off_nodes(&servers, cluster.world.draw_duration(1000)).await;
+            servers.iter().for_each(|node| node.machine.set_extra_disk_delay(Duration::ZERO));
+        };
+        cluster.check_result(futures::join!(fill_stripe, append, cut_power).0);
+        for file in [&appender, &writer] {
             file.check_no_zeros().await;
         }
         injector.operator.wait_until_clean().await;
