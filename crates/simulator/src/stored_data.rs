@@ -61,6 +61,11 @@ impl Node {
         })
     }
 
+    /// Returns whether any fragment of `group` is stored.
+    pub fn has_fragments(&self, group: GroupIndex) -> bool {
+        self.get_store().is_some_and(|store| !store.list_fragments(group).is_empty())
+    }
+
     /// Returns whether the fragment with `key` is stored.
     pub fn has_fragment(&self, key: &FragmentKey) -> bool {
         self.get_store().is_some_and(|store| store.get_fragment(key).is_some())

@@ -32,7 +32,18 @@ async fn list_other_servers(cluster: &Cluster) -> Vec<Arc<Node>> {
 pub async fn eviction_during_puts(injector: Arc<Injector>) {
     let (cluster, writer) = (&injector.cluster, injector.cluster.draw_node(&[NodeKind::Client]));
     let (old_data, new_data) = (generate_data(cluster, 900), generate_data(cluster, 100_000).into());
-    save_range(cluster, PATH, 0, &old_data).await;
+    // With a map from before the last server was added, the writer would not use the blocked servers as holders.
+    // Its own write gets it the current map, once the servers have that.
+    sleep(REACTION_TIME).await;
+    let saved_data = old_data.clone().into();
+    let save = |client: epochfs_client::Client| async move {
+        let file = client.open_path(PATH, OpenOptions::CREATE).await?;
+        file.write(0, saved_data).await.and(file.close().await)
+    };
+    run_without_error(&writer, save).await;
+    let servers = cluster.list_nodes(&[NodeKind::Storage]);
+    let blocked_nodes = &list_other_servers(cluster).await[..cluster.world.draw_value(3..7)];
+    let has_fragments = |nodes: &[Arc<Node>]| nodes.iter().any(|node| node.has_fragments(GroupIndex(0)));
     let write = writer.run_client(|client| async move {
         let file = client.open_path(PATH, OpenOptions::CREATE).await?;
         file.write(0, new_data).await.and(file.close().await)
@@ -43,15 +54,15 @@ pub async fn eviction_during_puts(injector: Arc<Injector>) {
         let session =
             sessions.iter().find(|session| *session.client_name == *writer.machine.name).expect("it has a session");
         let request = EvictClient { session_id: session.session_id };
-        assert!(cluster.fetch_status().await.coding.fragment_bytes > 0, "no put has arrived");
+        assert!(has_fragments(&servers), "no put has arrived");
+        assert!(!has_fragments(blocked_nodes), "a put has arrived at a blocked server");
         _ = cluster.metadata_service.call_leader(&request, ATTEMPT_TIMEOUT).await;
         injector.pause_node(&writer, REACTION_TIME).await;
     };
-    let blocked_nodes = &list_other_servers(cluster).await[..cluster.world.draw_value(3..7)];
     let ((), result) =
         join(injector.block_messages(std::slice::from_ref(&writer), blocked_nodes, evict_writer), write).await;
     assert!(result.expect("the client does not crash").is_err(), "the write of an evicted client was saved");
-    while cluster.fetch_status().await.coding.fragment_bytes > 0 {
+    while has_fragments(&servers) || cluster.fetch_status().await.coding.fragment_bytes > 0 {
         sleep(MESSAGE_DELAY).await;
     }
     check_range(cluster, PATH, 0, &old_data).await;
