@@ -56,8 +56,16 @@ pub async fn eviction_during_puts(injector: Arc<Injector>) {
         let request = EvictClient { session_id: session.session_id };
         assert!(has_fragments(&servers), "no put has arrived");
         assert!(!has_fragments(blocked_nodes), "a put has arrived at a blocked server");
+        let previous_epoch = cluster.fetch_map().await.epoch;
         _ = cluster.metadata_service.call_leader(&request, ATTEMPT_TIMEOUT).await;
-        injector.pause_node(&writer, REACTION_TIME).await;
+        // The remaining puts and the commit are valid until the servers have the map that ends the session.
+        let process = writer.machine.get_process().expect("the client does not crash");
+        process.pause();
+        while cluster.fetch_map().await.epoch == previous_epoch {
+            sleep(MESSAGE_DELAY).await;
+        }
+        sleep(REACTION_TIME).await;
+        process.resume();
     };
     let ((), result) =
         join(injector.block_messages(std::slice::from_ref(&writer), blocked_nodes, evict_writer), write).await;
