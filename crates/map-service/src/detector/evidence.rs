@@ -51,6 +51,8 @@ pub struct Evidence {
     /// From its last heartbeat.
     pub stall: Option<StoreStall>,
     pub recent_stalls: Jitter,
+    /// The longest stall that has ended within [`FAULT_MEMORY`], and its end time.
+    finished_stall: (Duration, Duration),
     /// The last time at which a peer reported that this server had synced one of its records.
     pub peer_reply_time: Duration,
     pub complaints: BTreeMap<ServerId, Complaint>,
@@ -77,6 +79,7 @@ impl Evidence {
             jitter: Jitter::default(),
             stall: None,
             recent_stalls: Jitter::default(),
+            finished_stall: Default::default(),
             peer_reply_time: Duration::ZERO,
             complaints: BTreeMap::new(),
             withdrawn_complaints: BTreeMap::new(),
@@ -102,7 +105,16 @@ impl Evidence {
 
     pub fn record_stall(&mut self, stall: Option<StoreStall>, now: Duration) {
         stall.iter().for_each(|stall| self.recent_stalls.record_lateness(stall.duration, now));
+        let previous_duration = self.get_stall_duration();
         self.stall = stall;
+        if previous_duration > self.get_stall_duration().max(self.get_finished_stall_duration(now)) {
+            self.finished_stall = (previous_duration, now);
+        }
+    }
+
+    pub fn get_finished_stall_duration(&self, now: Duration) -> Duration {
+        let (duration, end_time) = self.finished_stall;
+        if now - end_time > FAULT_MEMORY { Duration::ZERO } else { duration }
     }
 
     pub fn observe_liveness(&mut self, liveness: Liveness, now: Duration) {

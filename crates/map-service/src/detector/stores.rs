@@ -15,10 +15,19 @@ use crate::state::{Liveness, MapState};
 
 /// Up to this limit, the timeout is [`JITTER_FACTOR`] times the recent stalls of the pool's upper decile.
 pub const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_PROPOSAL_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Evidence {
-    fn get_stall_duration(&self) -> Duration {
+    pub fn get_stall_duration(&self) -> Duration {
         self.stall.as_ref().map_or(Duration::ZERO, |stall| stall.duration)
+    }
+
+    /// Returns how long a proposal waits for this store. One whose syncs are slow, but end, must be able to finish one.
+    fn get_proposal_timeout(&self, now: Duration) -> Duration {
+        match self.get_finished_stall_duration(now) {
+            duration if duration < MAX_STALL_TIMEOUT => MAX_STALL_TIMEOUT,
+            duration => (duration * 2).min(MAX_PROPOSAL_TIMEOUT),
+        }
     }
 }
 
@@ -57,7 +66,8 @@ impl Detector {
         // A proposal seals its group until each member has synced. Without the stalled one, reads can continue.
         let is_blocking = |server_id: &&ServerId| {
             let mut proposals = state.map.groups.iter().filter_map(|group| group.proposal.as_ref()?.members);
-            self.servers[server_id].get_stall_duration() >= MAX_STALL_TIMEOUT
+            let evidence = &self.servers[server_id];
+            evidence.get_stall_duration() >= evidence.get_proposal_timeout(self.now)
                 && proposals.any(|members| members.iter().any(|member| member.server_id == **server_id))
         };
         verdicts.extend(member_ids.iter().filter(is_blocking).map(|server_id| (*server_id, stalled)));

@@ -305,6 +305,17 @@ fn stalled_server_is_excluded_when_a_proposal_waits_for_it() {
 }
 
 #[test]
+fn proposal_waits_longer_for_a_server_whose_last_stall_has_ended() {
+    let (mut leader, faults) =
+        (Leader::with_servers(4), Faults { stalled: vec![0], killed: vec![1], ..Faults::default() });
+    leader.run(12_000, &faults);
+    let verdicts = leader.run(1000, &Faults { killed: vec![1], ..Faults::default() });
+    assert!(matches!(verdicts[..], [(0, Liveness::Healthy, _)]), "{verdicts:?}");
+    let verdicts = leader.run(30_000, &faults);
+    assert!(matches!(verdicts[..], [(0, Liveness::Stalled, 20_000..)]), "{verdicts:?}");
+}
+
+#[test]
 fn group_whose_proposal_makes_no_progress_is_unwritable() {
     let (mut leader, faults) = (Leader::new(), Faults { killed: vec![1], ..Faults::default() });
     let [early_status, late_status] = [20_000, 15_000].map(|milliseconds| {
