@@ -17,6 +17,15 @@ pub(super) struct RevisionTimes {
 }
 
 impl RevisionTimes {
+    /// Returns whether the detector had seen `revision`, or a later one, at `time`, which is not overdue.
+    pub fn was_known_at(&self, revision: Revision, time: Duration) -> bool {
+        self.overdue_revision >= Some(revision)
+            || self
+                .recent_revisions
+                .iter()
+                .any(|(seen_revision, seen_time)| *seen_revision >= revision && *seen_time <= time)
+    }
+
     pub fn record_revision(&mut self, revision: Revision, now: Duration) {
         if self.recent_revisions.back().is_none_or(|(last_revision, _)| *last_revision != revision) {
             self.recent_revisions.push_back((revision, now));

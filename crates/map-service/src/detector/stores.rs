@@ -15,6 +15,8 @@ use crate::state::{Liveness, MapState};
 
 /// Up to this limit, the timeout is [`JITTER_FACTOR`] times the recent stalls of the pool's upper decile.
 pub const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Age from which a proposal counts as waiting for a stalled member.
+const MIN_BLOCKED_TIME: Duration = Duration::from_secs(5);
 const MAX_PROPOSAL_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Evidence {
@@ -65,7 +67,12 @@ impl Detector {
         member_ids.retain(|server_id| state.map.servers[server_id].is_in_service());
         // A proposal seals its group until each member has synced. Without the stalled one, reads can continue.
         let is_blocking = |server_id: &&ServerId| {
-            let mut proposals = state.map.groups.iter().filter_map(|group| group.proposal.as_ref()?.members);
+            // A stall that the proposal does not wait for, such as that of one read, lets it finish sooner.
+            let start_time = self.now.saturating_sub(MIN_BLOCKED_TIME);
+            let proposals = state.map.groups.iter().filter_map(|group| group.proposal.as_ref());
+            let old_proposals =
+                proposals.filter(|proposal| self.revision_times.was_known_at(proposal.revision, start_time));
+            let mut proposals = old_proposals.filter_map(|proposal| proposal.members);
             let evidence = &self.servers[server_id];
             evidence.get_stall_duration() >= evidence.get_proposal_timeout(self.now)
                 && proposals.any(|members| members.iter().any(|member| member.server_id == **server_id))
