@@ -1,0 +1,27 @@
+"""`copy_file_range` copies another mount's write that has returned. CONTROL=1 saves each write."""
+
+import os
+
+import pytest
+from harness.cluster import get_mount_path, start_cluster
+from harness.environment import IS_CONTROL, KIB
+from harness.files import write_file
+
+FILE_BYTES, WRITE_COUNT = 64 * KIB, 200
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_copy_includes_a_returned_write_of_another_mount():
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
+    write_file(get_mount_path(0, "source"), bytes(FILE_BYTES))
+    writer = os.open(get_mount_path(0, "source"), os.O_RDWR)
+    source = os.open(get_mount_path(1, "source"), os.O_RDONLY)
+    target = os.open(get_mount_path(1, "target"), os.O_RDWR | os.O_CREAT)
+    stale_count = 0
+    for value in range(1, WRITE_COUNT + 1):
+        os.pwrite(writer, bytes([value]) * FILE_BYTES, 0)
+        if IS_CONTROL:
+            os.fsync(writer)
+        os.copy_file_range(source, target, FILE_BYTES, 0, 0)
+        stale_count += os.pread(target, 1, 0)[0] != value
+    assert stale_count == 0, f"{stale_count} of {WRITE_COUNT} copies have old bytes"
