@@ -19,7 +19,8 @@ does not ask at all before a change of attributes.
 
 **What remains.** The kernel's check comes first, so its stale copy can still *refuse* a call that the new mode permits, and
 `access` can report the former mode. For a caller outside the mount's PID namespace, groups and capabilities are unknown: the
-group's bits apply to it, and only user 0 overrides a mode.
+group's bits apply to it, and only user 0 overrides a mode, unless the kernel has checked the current one
+([capabilities-ignored.md](capabilities-ignored.md)).
 
 **Tests.** The regression cases `chmod_ignored_beside_writer` and `former_owner_changes_mode`, and `stale_permissions` in
 `mount_semantics`.

@@ -1,7 +1,8 @@
 //! Repeats the kernel's permission checks with an inode's current owner and mode.
 //!
 //! The kernel checks its own copy. It does not refresh that before a change of attributes, and it discards a reply with
-//! newer attributes if a write or an invalidation of the inode overlaps the request.
+//! newer attributes if a write or an invalidation of the inode overlaps the request. Its result stands if it has used the
+//! current owner and mode, because only the kernel knows every caller's credentials.
 
 use epochfs_client::metadata::{
     AttributeChanges, Attributes, InodeId, MetadataError, NewTime, Permissions, READ_ACCESS, User, WRITE_ACCESS,
@@ -34,6 +35,10 @@ impl Caller {
         self.user_id.filter(|user_id| *user_id != 0)
     }
 
+    fn is_permitted_by_kernel(self, current: Permissions) -> bool {
+        self.checked_permissions == Some(current)
+    }
+
     /// The thread has another identity if the kernel acts for a different user, as io_uring and overlayfs can.
     fn read_identity(self, user_id: u32) -> User {
         read_user(self.thread_id).filter(|user| user.user_id == user_id).unwrap_or(User::new(user_id))
@@ -47,6 +52,7 @@ impl Caller {
             .into_iter()
             .all(|ids| User { group_ids: Some(ids), ..User::new(user_id) }.may_access(permissions, access_bits));
         let is_granted = is_granted_with_any_groups
+            || self.is_permitted_by_kernel(permissions)
             || self.read_identity(user_id).may_access(permissions, access_bits)
             || (access_bits == READ_ACCESS
                 && has_capability(self.thread_id, CAP_DAC_READ_SEARCH_MASK, permissions.user_id));
@@ -81,7 +87,9 @@ impl Caller {
         let permissions = client.get_attributes(inode_id).await?.get_permissions();
         let changes_owner = changes.user_id.is_some() || changes.group_id.is_some();
         let capability_mask = if changes_owner { CAP_CHOWN_MASK } else { CAP_FOWNER_MASK };
-        if !has_capability(self.thread_id, capability_mask, permissions.user_id) {
+        if !self.is_permitted_by_kernel(permissions)
+            && !has_capability(self.thread_id, capability_mask, permissions.user_id)
+        {
             let now = Some(NewTime::Now);
             if changes != (AttributeChanges { access_time: now, modification_time: now, ..Default::default() }) {
                 return Err(MetadataError::NotPermitted.into());
@@ -94,7 +102,9 @@ impl Caller {
     /// Refuses a new group of which the caller is no member, and removes the setgid bit for such a group.
     fn check_group(self, user_id: u32, current: Permissions, changes: &mut AttributeChanges) -> Result<(), Error> {
         let group_id = changes.group_id.unwrap_or(current.group_id);
-        if self.read_identity(user_id).group_ids.is_none_or(|group_ids| group_ids.contains(&group_id)) {
+        if self.is_permitted_by_kernel(current)
+            || self.read_identity(user_id).group_ids.is_none_or(|group_ids| group_ids.contains(&group_id))
+        {
             return Ok(());
         }
         if group_id != current.group_id && !has_capability(self.thread_id, CAP_CHOWN_MASK, current.user_id) {

@@ -3,11 +3,13 @@
 //! FUSE requests do not say which system call caused them.
 
 use std::fs::File;
+use std::hash::{Hash, Hasher};
 use std::io::IoSliceMut;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochfs_client::metadata::Permissions;
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
@@ -22,15 +24,23 @@ const MAX_ATTEMPT_COUNT: u32 = 100_000;
 const RETRY_DELAY: Duration = Duration::from_micros(20);
 
 /// The sender of a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Caller {
     pub thread_id: u32,
     pub user_id: Option<u32>,
+    /// The owner and mode with which the kernel has permitted the request, if they are known.
+    pub checked_permissions: Option<Permissions>,
+}
+
+impl Hash for Caller {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (self.thread_id, self.user_id).hash(hasher);
+    }
 }
 
 impl From<&fuser::Request> for Caller {
     fn from(request: &fuser::Request) -> Self {
-        Self { thread_id: request.pid(), user_id: request.uid() }
+        Self { thread_id: request.pid(), user_id: request.uid(), checked_permissions: None }
     }
 }
 

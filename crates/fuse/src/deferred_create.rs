@@ -104,6 +104,7 @@ impl MountState {
             entries.by_inode_id.insert(inode.get_id(), (completion.clone(), token.clone()));
         }
         let attributes = build_provisional_attributes(inode.get_id(), request.permissions);
+        self.kernel_permissions.record_entry(&attributes);
         send_created(
             reply,
             fuser::Generation(0),

@@ -58,7 +58,11 @@ impl Filesystem for FileSystem {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         if let Some(inode_id) = self.state.inode_aliases.parse_name(name) {
             let generation = self.state.generations.publish_generation(inode_id);
-            let send = move |reply, attributes| send_entry(reply, generation, attributes);
+            let state = self.state.clone();
+            let send = move |reply, attributes| {
+                state.kernel_permissions.record_alias(INodeNo(inode_id.0));
+                send_entry(reply, generation, attributes);
+            };
             return self.run(request, reply, async move |state| state.lookup_alias(inode_id), send);
         }
         let caller = request.into();
@@ -70,6 +74,7 @@ impl Filesystem for FileSystem {
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
         self.state.kernel_inodes.forget_lookups(inode, lookup_count);
+        self.state.kernel_permissions.forget_lookups(inode, lookup_count);
         self.state.files.forget_kernel_size(InodeId(inode.0));
     }
 
@@ -89,7 +94,11 @@ impl Filesystem for FileSystem {
             }
             Ok(attributes)
         };
-        self.run(request, reply, operation, send_attributes);
+        let state = self.state.clone();
+        self.run(request, reply, operation, move |reply, result| {
+            state.kernel_permissions.record_attributes(&result.attributes, false);
+            send_attributes(reply, result);
+        });
     }
 
     fn setattr(
@@ -101,7 +110,8 @@ impl Filesystem for FileSystem {
         should_clear_set_id_bits: bool,
         reply: ReplyAttr,
     ) {
-        let caller @ Caller { thread_id, user_id } = request.into();
+        let caller @ Caller { thread_id, user_id, .. } = self.state.kernel_permissions.build_caller(request, inode);
+        let sets_permissions = changes.mode.is_some() || changes.uid.is_some() || changes.gid.is_some();
         let operation = async move |state: Arc<MountState>| {
             let should_clear_set_id_bits = should_clear_set_id_bits
                 || crate::attributes::is_empty_owner_change(&state.client, InodeId(inode.0), &changes, user_id).await;
@@ -109,7 +119,10 @@ impl Filesystem for FileSystem {
         };
         let state = self.state.clone();
         self.run(request, reply, operation, move |reply, attributes| {
-            state.send_forced_reply(thread_id, attributes, |attributes| send_attributes(reply, attributes));
+            state.clone().send_forced_reply(thread_id, attributes, move |result| {
+                state.kernel_permissions.record_attributes(&result.attributes, sets_permissions);
+                send_attributes(reply, result);
+            });
         });
     }
 
@@ -217,8 +230,8 @@ impl Filesystem for FileSystem {
         if inode.0 == PROBE_INODE_ID.0 {
             return reply.opened(PROBE_HANDLE, FopenFlags::FOPEN_DIRECT_IO);
         }
-        let (inode_id, caller @ Caller { thread_id, .. }, open_flags) =
-            (InodeId(inode.0), request.into(), self.choose_open_flags(request, flags));
+        let caller @ Caller { thread_id, .. } = self.state.kernel_permissions.build_caller(request, inode);
+        let (inode_id, open_flags) = (InodeId(inode.0), self.choose_open_flags(request, flags));
         let generation = self.state.generations.find_generation(inode_id);
         let operation = async move |state: Arc<MountState>| {
             state.repeated_calls.take_failure(thread_id);
@@ -405,7 +418,8 @@ impl Filesystem for FileSystem {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        let (caller, name, value) = (Caller::from(request), extended_attributes::check_name(name), value.to_vec());
+        let caller = self.state.kernel_permissions.build_caller(request, inode);
+        let (name, value) = (extended_attributes::check_name(name), value.to_vec());
         let operation = async move |state: Arc<MountState>| {
             let name = extended_attributes::check_access(&state.client, caller, inode, name?, WRITE_ACCESS).await?;
             extended_attributes::set_value(&state.client, InodeId(inode.0), &name, value, flags)
@@ -418,7 +432,8 @@ impl Filesystem for FileSystem {
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, buffer_bytes: u32, reply: ReplyXattr) {
         let (inode_id, thread_id) = (InodeId(inode.0), request.pid());
         let is_notice = crate::write_rollback::is_truncation_notice(name, buffer_bytes);
-        let (caller, name) = (Caller::from(request), extended_attributes::check_name(name));
+        let caller = self.state.kernel_permissions.build_caller(request, inode);
+        let name = extended_attributes::check_name(name);
         let operation = async move |state: Arc<MountState>| {
             if is_notice {
                 state.clone().prepare_truncation(inode_id, thread_id).await;
@@ -440,7 +455,8 @@ impl Filesystem for FileSystem {
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (caller, name) = (Caller::from(request), extended_attributes::check_name(name));
+        let caller = self.state.kernel_permissions.build_caller(request, inode);
+        let name = extended_attributes::check_name(name);
         let operation = async move |state: Arc<MountState>| {
             // This is the request of a call barrier, or another one under the same exclusive lock.
             if let Some(inode) = state.files.find_inode(InodeId(inode.0)) {

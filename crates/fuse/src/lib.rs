@@ -30,6 +30,7 @@ mod io_uring;
 mod kernel_calls;
 mod kernel_generations;
 mod kernel_inodes;
+mod kernel_permissions;
 mod kernel_settings;
 mod kernel_size;
 mod link_counts;

@@ -135,7 +135,7 @@ impl MountState {
 
     /// Returns the attributes of `directory_id` if `caller` checks it on the way to a create, and prepares its lookups.
     pub async fn prepare_create(&self, directory_id: InodeId, caller: Caller) -> Option<KernelAttributes> {
-        let Caller { thread_id, user_id } = caller;
+        let Caller { thread_id, user_id, .. } = caller;
         let is_file =
             self.files.find_inode(directory_id).is_some() || self.deferred_creates.contains_inode(directory_id);
         if is_file || self.attribute_cache.has_looked_up_file(directory_id, thread_id) {

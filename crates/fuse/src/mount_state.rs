@@ -22,6 +22,7 @@ use crate::file_table::FileTable;
 use crate::io_uring::IoUringSupport;
 use crate::kernel_generations::KernelGenerations;
 use crate::kernel_inodes::{KernelInodes, convert_deleted_directory};
+use crate::kernel_permissions::KernelPermissions;
 use crate::link_counts::Removals;
 use crate::name_prediction::NamePredictor;
 use crate::open_file::OpenFile;
@@ -40,6 +41,7 @@ pub struct MountState {
     pub client: Client,
     pub files: FileTable,
     pub kernel_inodes: KernelInodes,
+    pub kernel_permissions: KernelPermissions,
     pub inspector: CallInspector,
     pub io_uring: IoUringSupport,
     pub write_counters: WriteCounters,
@@ -74,6 +76,7 @@ impl MountState {
             client,
             files: FileTable::default(),
             kernel_inodes: KernelInodes::default(),
+            kernel_permissions: KernelPermissions::default(),
             inspector: CallInspector::new(fuse_thread_count),
             io_uring: IoUringSupport::default(),
             write_counters: WriteCounters::default(),

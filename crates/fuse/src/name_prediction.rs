@@ -69,7 +69,7 @@ mod tests {
     #[test]
     fn only_an_unknown_name_directly_after_a_create_of_the_same_caller_in_the_same_directory_is_predicted() {
         let (predictor, now) = (NamePredictor::default(), Instant::now());
-        let (caller, parent_id) = (Caller { thread_id: 7, user_id: Some(1000) }, InodeId(2));
+        let (caller, parent_id) = (Caller { thread_id: 7, user_id: Some(1000), checked_permissions: None }, InodeId(2));
         predictor.record_create(caller, parent_id, b"first", now);
         predictor.record_kernel_entry(parent_id, b"known");
         assert!(predictor.may_predict(caller, parent_id, b"second", now));

@@ -106,6 +106,7 @@ impl FileSystem {
             |_| operation,
             move |reply, result| {
                 state.kernel_inodes.record_entry(entry, result.attributes);
+                state.kernel_permissions.record_entry(&result.attributes);
                 let generation = state.generations.publish_generation(InodeId(result.attributes.ino.0));
                 if is_lookup {
                     send_entry(reply, generation, result)
@@ -153,7 +154,9 @@ impl FileSystem {
             let handle = file.get_handle();
             let generation = state.generations.publish_generation(attributes.inode_id);
             let send = move |attributes| send_created(reply, generation, handle, reply_flags, attributes);
-            state.send_forced_reply(thread_id, state.record_creation(&attributes, thread_id), send);
+            let result = state.record_creation(&attributes, thread_id);
+            state.kernel_permissions.record_entry(&result.attributes);
+            state.send_forced_reply(thread_id, result, send);
         });
     }
 

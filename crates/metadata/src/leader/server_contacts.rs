@@ -83,7 +83,11 @@ impl Leader {
                 .record_check(up_servers.map(|(id, _)| *id), capacity.borrow_and_update().has_changed());
             unloaded_check_count =
                 if has_storage_source && map.servers.is_empty() { unloaded_check_count + 1 } else { 0 };
-            if unloaded_check_count > MAX_SILENT_CHECK_COUNT && self.is_transfer_due() {
+            // A map service that answers also supplies the map, which is empty until the first `server add`.
+            if unloaded_check_count > MAX_SILENT_CHECK_COUNT
+                && self.server_contacts.is_map_service_silent()
+                && self.is_transfer_due()
+            {
                 self.transfer_leadership().await;
             }
         }
