@@ -17,7 +17,7 @@ found at the target as deleted, although that has only moved.
   `StaleInode` if that directory has moved, and the kernel repeats the call.
 
 **What remains.** FUSE does not say why it looks a name up, so both checks need the caller's system call. They do not cover
-io_uring, or a caller that the mount cannot inspect. The kernel repeats a call once, so two such races in one call give `ESTALE`.
+io_uring, or a caller that the mount cannot inspect.
 
 **Tests.** The regression cases `rename_succeeds_twice` and `rename_hides_other_directory`.
 

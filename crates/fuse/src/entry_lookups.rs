@@ -28,6 +28,8 @@ struct Lookups {
     /// The same for the entry before it.
     previous: Option<(EntryName, Option<(InodeId, FileType)>)>,
     refusal_count: u8,
+    /// The source and the target of the call that the kernel repeats after a refusal.
+    refused_entries: Option<(EntryName, EntryName)>,
 }
 
 /// The last two entries that each thread has looked up in its running `rename` or `rmdir`.
@@ -46,21 +48,46 @@ impl EntryLookups {
         if threads.len() >= MIN_PRUNED_THREAD_COUNT && threads.len().is_power_of_two() {
             threads.retain(|_, lookups| lookups.time.elapsed() < IDLE_TIMEOUT);
         }
-        let (previous, refusal_count) = match threads.remove(&thread_id) {
-            Some(lookups) if lookups.system_call != system_call => (None, 0),
+        let mut lookups = threads.remove(&thread_id).filter(|lookups| lookups.system_call == system_call);
+        let refused_entries = lookups.as_mut().and_then(|lookups| lookups.refused_entries.take());
+        let (previous, refusal_count) = match lookups {
             Some(lookups) if lookups.last.0 == entry => (lookups.previous, lookups.refusal_count),
             lookups => (lookups.map(|lookups| lookups.last), 0),
         };
         let is_same_inode = |(_, other): &&(EntryName, _)| target.is_some() && *other == target;
         let source = previous.as_ref().filter(is_same_inode).filter(|_| refusal_count < MAX_REFUSAL_COUNT);
         let source = source.map(|(source, _)| source.clone());
-        let lookups = Lookups { system_call, time: Instant::now(), last: (entry, target), previous, refusal_count };
+        let lookups = Lookups {
+            system_call,
+            time: Instant::now(),
+            last: (entry, target),
+            previous,
+            refusal_count,
+            refused_entries,
+        };
         threads.insert(thread_id, lookups);
         source
     }
 
-    fn record_refusal(&self, thread_id: u32) {
-        self.0.lock().entry(thread_id).and_modify(|lookups| lookups.refusal_count += 1);
+    /// Returns the error for the last lookup, whose inode has left `source`. `source_path` is the call's first argument.
+    ///
+    /// The two lookups can belong to two calls with equal arguments, so the last one can be that of a source, which must
+    /// not get `ENOENT`. It is the target if the kernel's repetition looks both entries up in the same order. `ENOENT` then
+    /// makes the kernel send the request.
+    fn record_refusal(&self, thread_id: u32, source: EntryName, source_path: &[u8]) -> Errno {
+        let mut threads = self.0.lock();
+        let Some(lookups) = threads.get_mut(&thread_id) else { return Errno::ESTALE };
+        let has_source_name =
+            source_path.rsplit(|byte| *byte == b'/').find(|name| !name.is_empty()) == Some(&source.name);
+        // The kernel does not receive the inode, so the next lookup must not be compared with it.
+        lookups.last.1 = None;
+        let entries = Some((source, lookups.last.0.clone()));
+        if lookups.refusal_count == 0 && lookups.refused_entries == entries && has_source_name {
+            return Errno::ENOENT;
+        }
+        lookups.refusal_count += 1;
+        lookups.refused_entries = entries;
+        Errno::ESTALE
     }
 
     /// Ends the lookups of `thread_id`, and returns the directory that the last one has found at `entry`.
@@ -71,9 +98,15 @@ impl EntryLookups {
     }
 }
 
+/// Returns whether two successive lookups have found two names of one file, rather than a file that was renamed in between.
+fn are_hard_links(first: &Attributes, second: &Attributes) -> bool {
+    (first.inode_id, first.change_time) == (second.inode_id, second.change_time)
+        && first.file_type != FileType::Directory
+        && first.link_count > 1
+}
+
 impl MountState {
-    /// Records the result of a lookup. It fails with `ESTALE`, which makes the kernel repeat the call, if the target of a
-    /// `rename` is its source, and the source's name is gone.
+    /// Records the result of a lookup. It fails if the target of a `rename` is its source, and the source's name is gone.
     pub async fn check_entry_lookup(
         &self,
         thread_id: u32,
@@ -90,12 +123,13 @@ impl MountState {
         let source = self.entry_lookups.record_lookup((thread_id, system_call), entry, target);
         let Some(source) = source.filter(|_| system_call.is_rename()) else { return Ok(()) };
         match self.client.lookup(source.parent_id, &source.name).await {
-            Ok(current) if Some((current.inode_id, current.file_type)) == target => return Ok(()),
+            Ok(current) if attributes.is_some_and(|found| are_hard_links(found, &current)) => return Ok(()),
             Err(error) if !matches!(error.get_errno(), libc::ENOENT | libc::ESTALE) => {
                 return Err(convert_error(error));
             }
-            _ => self.entry_lookups.record_refusal(thread_id),
+            _ => {}
         }
-        Err(Errno::ESTALE)
+        let source_path = self.inspector.read_path(thread_id, system_call).map(|call| call.path).unwrap_or_default();
+        Err(self.entry_lookups.record_refusal(thread_id, source, &source_path))
     }
 }

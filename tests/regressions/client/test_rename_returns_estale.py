@@ -14,9 +14,9 @@ from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 
 
-def rename_repeatedly(index):
+def rename_repeatedly(index, names):
     mount_index = 0 if IS_CONTROL else index // 2
-    source, target = [get_mount_path(mount_index, name) for name in ["free", "held"][:: 1 if index % 2 else -1]]
+    source, target = [get_mount_path(mount_index, name) for name in names[:: 1 if index % 2 else -1]]
     results, deadline = collections.Counter(), time.monotonic() + 15
     while time.monotonic() < deadline:
         try:
@@ -27,11 +27,16 @@ def rename_repeatedly(index):
     return results
 
 
-@pytest.mark.xfail(reason="known issue")
-def test_rename_returns_estale():
+@pytest.mark.parametrize("names", [["free", "held"], ["pending/job", "running/job"]])
+def test_rename_returns_estale(names):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
-    os.mknod(get_mount_path(0, "free"))
+    for name in names:
+        get_mount_path(0, name).parent.mkdir(exist_ok=True)
+    os.mknod(get_mount_path(0, names[0]))
     with ThreadPoolExecutor(4) as executor:
-        results = sum(executor.map(rename_repeatedly, range(4)), collections.Counter())
+        thread_results = list(executor.map(rename_repeatedly, range(4), [names] * 4))
+    results = sum(thread_results, collections.Counter())
     print(results)
     assert set(results) <= {"ok", "ENOENT"}, results
+    is_held = get_mount_path(0, names[1]).exists()
+    assert sum(counts["ok"] * (1 if index % 2 else -1) for index, counts in enumerate(thread_results)) == is_held

@@ -1,0 +1,16 @@
+# `rename` succeeded without effect when the file was renamed back
+
+**Found by** a count of the successful calls, added to the regression case `rename_returns_estale`.
+
+**Symptom.** Two mounts renamed one file between two names. The successes in the two directions differed by more than one, so
+two processes that use the name as a lock could both hold it.
+
+**Cause.** When the lookups of the source and the target find one inode, [the mount](concurrent-renames.md) looks the source up
+again. If the file had returned by then, it took the names for hard links, and the kernel returned success without a request.
+
+**Fix.** The names count as hard links only if the inode is no directory, has several links, and has kept its `st_ctime`.
+Comparing only the time failed in 6 of 8 runs: both lookups could return the time of the later rename.
+
+**What remains.** For that reason, a file with several links can still meet the race, if it is renamed twice within one call.
+
+**Test.** `rename_returns_estale`.
