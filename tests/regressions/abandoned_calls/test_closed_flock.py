@@ -10,6 +10,7 @@ import os
 import signal
 import time
 
+import pytest
 from harness.cluster import find_leader_of_complete_service, get_mount_point, get_pid, start_cluster, start_nodes
 from harness.environment import IS_CONTROL
 
@@ -28,7 +29,7 @@ def open_locked(path, flags, operation):
     return descriptor
 
 
-def run_job(path, job_index, barrier):
+def run_job(path, job_index, barrier, reader_index):
     """Exits with 3 if it cannot lock its own file after it has closed it."""
     descriptor = open_locked(path, os.O_CREAT | os.O_RDWR, fcntl.LOCK_EX)
     os.write(descriptor, b"forecast")
@@ -39,19 +40,23 @@ def run_job(path, job_index, barrier):
     os.close(descriptor)
     try:
         # No other descriptor of the file exists.
-        os.close(open_locked(path, os.O_RDONLY, fcntl.LOCK_SH))
+        os.close(
+            open_locked(path.replace(get_mount_point(0), get_mount_point(reader_index)), os.O_RDONLY, fcntl.LOCK_SH)
+        )
     except BlockingIOError:
         os._exit(3)
 
 
-def test_closed_flock():
-    start_cluster("--servers", 6, "--mounts", 1)
+@pytest.mark.parametrize("reader_index", [0, pytest.param(1, marks=pytest.mark.xfail(reason="known issue"))])
+def test_closed_flock(reader_index):
+    start_cluster("--servers", 6, "--mounts", reader_index + 1)
     failure_count = 0
     for round_index in range(ROUND_COUNT):
         leader_name, barrier = find_leader_of_complete_service("metadata"), multiprocessing.Barrier(JOB_COUNT + 1)
         paths = [f"{get_mount_point(0)}/forecast-{round_index}-{index}" for index in range(JOB_COUNT)]
         jobs = [
-            multiprocessing.Process(target=run_job, args=(path, index, barrier)) for index, path in enumerate(paths)
+            multiprocessing.Process(target=run_job, args=(path, index, barrier, reader_index))
+            for index, path in enumerate(paths)
         ]
         for job in jobs:
             job.start()
