@@ -27,6 +27,3 @@ enforce it. The base is committed before the map's change, which makes a repeate
 
 A restore needs the map service, and this release on its leader and on every metadata member. Those members cannot return to
 an earlier release afterwards, because their logs have new kinds of changes.
-
-The restore does not wait for leases. A mount that can reach neither service serves its cached data for up to 20 s after its
-last renewal, also if the restore has finished by then. It cannot write.

@@ -9,3 +9,7 @@ ID, because its holes there must give `EIO`.
 
 `tests/regressions/restore/test_restore_revives_deleted_data.py` shows it. The cost is one more update for each empty file
 of a restore, which I did not measure.
+
+The case failed again, in `verify`, once the server had to [return before the restore](restore-misses-deletion.md). The survey
+then found its bytes, so the files kept their IDs, and the trim at the first open skipped each group whose primary had nothing.
+A partly deleted file now gets a new ID if it is empty, and otherwise moves to the quarantine directory.

@@ -163,6 +163,7 @@ impl AdminClient {
         }
         self.check_surveyed_groups(&survey).await?;
         self.check_restore_releases().await?;
+        self.check_holders().await?;
         let (mut reader, mut restored_count) = (PartReader::open(path, NAMESPACE_MAGIC, cluster_id)?, 0);
         reader.read_section()?;
         let mut is_unfinished = false;
@@ -175,6 +176,11 @@ impl AdminClient {
             restored_count += 1;
             show_progress(restored_count, part_count);
         }
+        self.read_restore_report().await
+    }
+
+    /// Returns the report of the last restore.
+    pub async fn read_restore_report(&self) -> Result<MissingDataReport> {
         Ok(MissingDataReport::from_pages(&self.read_report_pages().await?))
     }
 

@@ -15,6 +15,7 @@ mod leader_links;
 mod member_states;
 mod members;
 mod missing_data;
+mod partial_deletions;
 mod restore_report;
 mod status;
 mod suggestions;

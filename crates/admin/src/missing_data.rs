@@ -32,6 +32,8 @@ struct StoredData {
     file_groups: FileGroups,
     /// The groups in which the file's deletion has reached only some of the members and holders.
     partial_file_groups: FileGroups,
+    /// The files in whose extents the copies of some group differ, at any offset.
+    partly_deleted_ids: BTreeSet<DataId>,
     data_end_offsets: BTreeMap<DataId, u64>,
     /// The ranges of the tombstones that were written after the backup.
     discarded_ranges: BTreeMap<DataId, Vec<(GroupIndex, Range<u64>)>>,
@@ -62,10 +64,12 @@ impl AdminClient {
         let get_version = |group| Some(backup.log_ends.get(&group).copied().unwrap_or_default());
         let add_group = |group, copies: &[GroupSurvey]| data.add_group(group, copies);
         data.lost_groups = self.survey_groups(get_version, || async { Ok(()) }, add_group).await?;
+        let mut locations = self.find_partial_deletions(&data.lost_groups).await?;
+        data.partly_deleted_ids = locations.iter().map(|(data_id, _)| *data_id).collect();
         if is_safeguard_enabled(Safeguard::RestoreFragmentCheck) {
-            let locations = self.find_deleted_fragments(&data.lost_groups).await?;
-            locations.into_iter().for_each(|(data_id, group)| data.partial_file_groups.insert(data_id, group));
+            locations.extend(self.find_deleted_fragments(&data.lost_groups).await?);
         }
+        locations.into_iter().for_each(|(data_id, group)| data.partial_file_groups.insert(data_id, group));
         // The listing ends before the first change, so that all names of a file get the same adjustment.
         let (mut adjustments, mut next_cursor) = (Vec::new(), Some(FileCursor::default()));
         while let Some(cursor) = next_cursor {
@@ -119,12 +123,16 @@ impl StoredData {
         let discarded_offsets =
             discarded_ranges.iter().filter_map(|(group, range)| self.find_first_offset(layout, *group, range));
         let missing_offset = discarded_offsets.chain(self.find_deleted_offset(backup_groups, layout, size)).min();
+        let is_partly_deleted = self.partly_deleted_ids.contains(&layout.data_id);
         match missing_offset.filter(|offset| *offset < size) {
+            Some(0) if data_end_offset == 0 => Some(FileAdjustment::Omit),
             None if self.is_unwritten(layout, size) => Some(FileAdjustment::RenewDataId),
+            None if is_partly_deleted && size == 0 => Some(FileAdjustment::RenewDataId),
+            // A truncation skips a group if one copy lacks the file, so the other copies' excess bytes would remain.
+            _ if is_partly_deleted => Some(FileAdjustment::Quarantine),
             // The servers' end offset of shared writes can also exceed the size if the data there was discarded.
             None => (data_end_offset > size || missing_offset.is_some()).then_some(FileAdjustment::LimitSize(size)),
             Some(offset) if data_end_offset > offset => Some(FileAdjustment::Quarantine),
-            Some(0) => Some(FileAdjustment::Omit),
             Some(offset) => Some(FileAdjustment::LimitSize(offset)),
         }
     }

@@ -32,7 +32,7 @@ pub struct UpgradeStatus {
 
 impl AdminClient {
     /// Returns the highest feature version that the node supports, if it answers.
-    async fn fetch_node_version(&self, address: &str) -> Option<FeatureVersion> {
+    pub(crate) async fn fetch_node_version(&self, address: &str) -> Option<FeatureVersion> {
         let channel = self.endpoint.new_isolated().get_channel(address, 0);
         tokio::time::timeout(CONNECT_TIMEOUT, channel.negotiate_version()).await.ok()
     }

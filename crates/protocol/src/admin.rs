@@ -224,7 +224,9 @@ impl DiagnosisKind {
     /// Returns the best health that a cluster with this diagnosis can have.
     pub fn get_health(self) -> Health {
         match self {
-            Self::DataUnreadable | Self::WritesBlocked | Self::MetadataUnavailable => Health::Unavailable,
+            Self::DataUnreadable | Self::WritesBlocked | Self::MetadataUnavailable | Self::RestoreAwaited => {
+                Health::Unavailable
+            }
             Self::CopiesMissing | Self::DomainShared | Self::CorruptExtents | Self::MemberDown => Health::Degraded,
             Self::FragmentsMissing | Self::CodedDataUnconfirmed => Health::Degraded,
             Self::MemberFull => Health::Degraded,
@@ -239,7 +241,6 @@ impl DiagnosisKind {
             | Self::MigrationPaused
             | Self::MigrationStalled
             | Self::ServerStandby
-            | Self::RestoreAwaited
             | Self::ClientSilent => Health::Ok,
         }
     }

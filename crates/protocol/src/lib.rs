@@ -20,6 +20,7 @@
 pub mod admin;
 pub mod coding;
 pub mod credentials;
+pub mod extent_survey;
 pub mod map;
 pub mod map_offer;
 pub mod metadata;

@@ -10,7 +10,7 @@ use epochfs_runtime::record_coverage;
 use epochfs_store::NewExtent;
 use epochfs_transport::ServiceClient;
 use epochfs_types::DataId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep};
 
@@ -29,6 +29,8 @@ const MAX_QUERIED_DATA_IDS: usize = 65_536;
 /// The files that this server has deleted most recently. Copies from a server that has not done so yet are dropped.
 #[derive(Default)]
 struct RecentDeletions {
+    /// The [`crate::map_follower::View::restore_count`] of the namespace that has deleted them.
+    restore_count: u64,
     data_ids: FxHashSet<DataId>,
     insertion_order: VecDeque<DataId>,
 }
@@ -64,13 +66,27 @@ impl Deleter {
         })
     }
 
+    fn get_restore_count(&self) -> u64 {
+        self.node.follower.get_view().restore_count
+    }
+
+    /// Forgets the deletions before the last restore, whose namespace can use their data IDs again.
+    fn lock_recent_deletions(&self) -> MutexGuard<'_, RecentDeletions> {
+        let restore_count = self.get_restore_count();
+        let mut recent_deletions = self.recent_deletions.lock();
+        if recent_deletions.restore_count < restore_count {
+            *recent_deletions = RecentDeletions { restore_count, ..RecentDeletions::default() };
+        }
+        recent_deletions
+    }
+
     pub fn is_recently_deleted(&self, data_id: DataId) -> bool {
-        self.recent_deletions.lock().contains(data_id)
+        self.lock_recent_deletions().contains(data_id)
     }
 
     /// Removes the extents of recently deleted files. Call it under the lock of the group that stores the rest.
     pub fn remove_deleted_extents(&self, mut extents: Vec<NewExtent>) -> Vec<NewExtent> {
-        let recent_deletions = self.recent_deletions.lock();
+        let recent_deletions = self.lock_recent_deletions();
         extents.retain(|new| !recent_deletions.contains(new.extent.data_id));
         extents
     }
@@ -104,7 +120,7 @@ impl Deleter {
                 self.reconcile_stored_files().await?;
                 reconciliation_time = Instant::now() + RECONCILIATION_INTERVAL;
             }
-            let request = GetDeletions { cursor: record.deletion_cursor };
+            let (request, restore_count) = (GetDeletions { cursor: record.deletion_cursor }, self.get_restore_count());
             let deletions = self.metadata_service.call_leader(&request, 2 * CALL_TIMEOUT).await?;
             if deletions.has_skipped_entries {
                 record_coverage("deletion: log entries skipped");
@@ -112,8 +128,9 @@ impl Deleter {
                 *self.recent_deletions.lock() = RecentDeletions::default();
                 reconciliation_time = Instant::now();
             }
-            self.delete_files(deletions.deleted).await?;
-            if record.deletion_cursor.replace(deletions.next_cursor) != Some(deletions.next_cursor) {
+            if self.delete_files(deletions.deleted, restore_count).await?
+                && record.deletion_cursor.replace(deletions.next_cursor) != Some(deletions.next_cursor)
+            {
                 record.save(&self.node.groups.store).await?;
             }
         }
@@ -132,19 +149,35 @@ impl Deleter {
     pub async fn reconcile_files(&self, data_ids: BTreeSet<DataId>) -> Result<(), Error> {
         for data_ids in Vec::from_iter(data_ids).chunks(MAX_QUERIED_DATA_IDS) {
             let request = FindDeletedData { data_ids: data_ids.to_vec() };
-            self.delete_files(self.metadata_service.call_leader(&request, 2 * CALL_TIMEOUT).await?).await?;
+            loop {
+                let restore_count = self.get_restore_count();
+                let deleted = self.metadata_service.call_leader(&request, 2 * CALL_TIMEOUT).await?;
+                if self.delete_files(deleted, restore_count).await? {
+                    break;
+                }
+            }
         }
         Ok(())
     }
 
-    async fn delete_files(&self, DeletedData { data_ids, minimum_epoch }: DeletedData) -> Result<(), Error> {
+    /// Returns `false` without a change if a restore has followed the request, which was sent at `restore_count`.
+    async fn delete_files(
+        &self,
+        DeletedData { data_ids, minimum_epoch }: DeletedData,
+        restore_count: u64,
+    ) -> Result<bool, Error> {
         if !data_ids.is_empty() {
             self.node.follower.wait_for_view(|view| view.epoch >= minimum_epoch).await;
-            self.recent_deletions.lock().insert_all(&data_ids);
+            match self.lock_recent_deletions() {
+                mut recent_deletions if recent_deletions.restore_count == restore_count => {
+                    recent_deletions.insert_all(&data_ids)
+                }
+                _ => return Ok(false),
+            }
             self.end_offsets.shared_files.remove_files(&data_ids);
             self.node.groups.store.delete_data(data_ids).await?;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Removes the deduplication entries that idle groups still hold, and the state of ended sessions.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use epochfs_map::{ClusterMap, CodingSettings, Group, MapDelta, MigrationSettings, RoutingDelta};
 use epochfs_protocol::map::WatchMap;
+use epochfs_protocol::metadata::RESTORE_ID_MARGIN;
 use epochfs_protocol::peer::GetMapDelta;
 use epochfs_runtime::{get_random_u64, record_coverage};
 use epochfs_types::{Epoch, FeatureVersion, GroupIndex, Revision, ServerId, SessionId};
@@ -35,6 +36,8 @@ pub struct View {
     pub migration: MigrationSettings,
     pub coding: CodingSettings,
     pub feature_version: FeatureVersion,
+    /// Changes with each restore of the namespace. Only this process can compare two values.
+    pub restore_count: u64,
     ended_sessions: Arc<RangeSet<u64>>,
 }
 
@@ -246,6 +249,10 @@ impl MapUpdater {
             self.node.peers.update_peers(&map.servers, &self.node.endpoint, &self.replicator.admission.write_window);
         }
         if map.ended_sessions_revision > previous_revision {
+            let get_first_unended_id = |sessions: &RangeSet<u64>| sessions.get(&0).map_or(0, |range| range.end);
+            let ended_count =
+                get_first_unended_id(&map.ended_sessions).abs_diff(get_first_unended_id(&view.ended_sessions));
+            view.restore_count += u64::from(ended_count >= RESTORE_ID_MARGIN);
             view.ended_sessions = Arc::new(map.ended_sessions.clone());
         }
         let mut effects = RowEffects::default();

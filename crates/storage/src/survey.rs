@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 
+use epochfs_protocol::extent_survey::SurveyExtents;
+use epochfs_protocol::peer::ExtentList;
 use epochfs_protocol::storage::{FileSurvey, GroupSurvey, Refusal, SurveyGroups};
-use epochfs_types::{DataId, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, Version};
+use epochfs_types::{DataId, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, Version, VersionRange};
 
 use crate::node::Node;
+use crate::transfer::ExtentFilter;
+use crate::transfer_source::list_lowest_extents;
 
 impl Node {
     pub async fn handle_survey_groups(self: Arc<Self>, request: SurveyGroups) -> Result<Vec<GroupSurvey>, Refusal> {
@@ -18,6 +22,14 @@ impl Node {
         }
         self.check_fence(&request.fence).map_err(|refusal| self.attach_delta(&request.fence, refusal))?;
         Ok(surveys)
+    }
+
+    pub async fn handle_survey_extents(self: Arc<Self>, request: SurveyExtents) -> Result<ExtentList, Refusal> {
+        let SurveyExtents { fence, group, after_version } = request;
+        self.check_group_indexes(&[group])?;
+        self.admit_request(&fence).await?;
+        let versions = vec![VersionRange { after: after_version, until: Version::MAX }];
+        Ok(list_lowest_extents(&self.groups.lock(group), versions, &ExtentFilter::All))
     }
 
     fn survey_group(&self, group: GroupIndex, after_version: Option<Version>) -> GroupSurvey {

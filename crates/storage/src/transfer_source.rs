@@ -11,7 +11,7 @@ use epochfs_protocol::peer::{
 use epochfs_runtime::attach_permit;
 use epochfs_store::{FragmentError, StoredExtent};
 use epochfs_transport::{Request, Responder};
-use epochfs_types::{Extent, ExtentKind, MAX_EXTENT_BYTES, compute_checksums, split_into_blocks};
+use epochfs_types::{Extent, ExtentKind, MAX_EXTENT_BYTES, VersionRange, compute_checksums, split_into_blocks};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -19,9 +19,35 @@ use crate::group::LockedGroup;
 use crate::node::{HOLD_TIMEOUT, Node};
 use crate::pacer::DiskPermit;
 use crate::repair::Repairer;
+use crate::transfer::ExtentFilter;
 
 /// Number of extents after which a list is cut off.
 pub const MAX_LISTED_EXTENTS: usize = 4096;
+
+/// Lists the lowest extents of `versions` that `filter` selects.
+pub fn list_lowest_extents(locked: &LockedGroup, versions: Vec<VersionRange>, filter: &ExtentFilter) -> ExtentList {
+    let mut list = ExtentList::default();
+    for mut range in locked.intersect_coverage(versions).iter() {
+        let limit = MAX_LISTED_EXTENTS - list.extents.len();
+        let stored = match filter {
+            ExtentFilter::Coded => locked.extents.list_coded_extents(range, limit),
+            ExtentFilter::FileRange(data_id, offsets) => {
+                locked.extents.list_extents(range, Some((*data_id, offsets.clone())), limit)
+            }
+            ExtentFilter::All => locked.extents.list_extents(range, None, limit),
+        };
+        list.extents.extend(stored.iter().map(StoredExtent::get_extent));
+        if let Some(last) = list.extents.last().filter(|_| stored.len() >= limit) {
+            range.until = last.version;
+            list.stored_bytes = Some(locked.extents.get_stored_bytes());
+        }
+        list.versions.push(range);
+        if list.stored_bytes.is_some() {
+            break;
+        }
+    }
+    list
+}
 
 /// Serves the lists and fetches of other servers.
 pub struct TransferSource {
@@ -42,25 +68,12 @@ impl TransferSource {
 
     pub async fn handle_list_extents(self: Arc<Self>, request: ListExtents) -> Result<ExtentList, PeerRefusal> {
         self.node.admit_group_request(&request.fence).await?;
-        let locked = self.lock_source(&request.fence)?;
-        let mut list = ExtentList::default();
-        for mut range in locked.intersect_coverage(request.versions).iter() {
-            let limit = MAX_LISTED_EXTENTS - list.extents.len();
-            let stored = match request.is_coded_only {
-                true => locked.extents.list_coded_extents(range, limit),
-                false => locked.extents.list_extents(range, request.file_range.clone(), limit),
-            };
-            list.extents.extend(stored.iter().map(StoredExtent::get_extent));
-            if let Some(last) = list.extents.last().filter(|_| stored.len() >= limit) {
-                range.until = last.version;
-                list.stored_bytes = Some(locked.extents.get_stored_bytes());
-            }
-            list.versions.push(range);
-            if list.stored_bytes.is_some() {
-                break;
-            }
-        }
-        Ok(list)
+        let filter = match request.file_range {
+            _ if request.is_coded_only => ExtentFilter::Coded,
+            Some((data_id, range)) => ExtentFilter::FileRange(data_id, range),
+            None => ExtentFilter::All,
+        };
+        Ok(list_lowest_extents(&self.lock_source(&request.fence)?, request.versions, &filter))
     }
 
     /// Locks a group that is in the configuration that `fence` names, sealed or not.

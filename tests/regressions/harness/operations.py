@@ -38,6 +38,16 @@ def restore_namespace(backup_path):
     mount_all()
 
 
+def restore_beside_down_server(backup_path, server_name):
+    """Restores the namespace, and starts the server. If the restore is refused because of it, it is repeated."""
+    result = show_epochfs("restore", "namespace", backup_path)
+    start_nodes([server_name])
+    if result.returncode != 0:
+        assert server_name in result.stderr, f"the refusal does not name {server_name}"
+        run_epochfs("migration", "wait")
+        show_epochfs("restore", "namespace", backup_path).check_returncode()
+
+
 def replace_member(service, name, index):
     """Follows "Replace a member of a service" in docs/operations.md, and updates [cluster] in every file."""
     new_name, address = f"new-{service}-{index}", f"127.0.0.1:{(7100 if service == 'map' else 7200) + index}"

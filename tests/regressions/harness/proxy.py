@@ -17,7 +17,9 @@ PROXY_PORT, SO_ORIGINAL_DST, CHUNK_BYTES = 7300, 80, 16 * KIB
 async def forward_bytes(reader, writer, get_delay):
     try:
         while data := await reader.read(CHUNK_BYTES):
-            await asyncio.sleep(get_delay())
+            while (delay := get_delay()) is None:
+                await asyncio.sleep(0.01)
+            await asyncio.sleep(delay)
             writer.write(data)
     finally:
         writer.close()
@@ -41,7 +43,10 @@ async def serve_proxy(listener, get_delay):
 
 
 def mount_behind_proxy(node_names, get_delay):
-    """Returns the mount point. Each chunk from `node_names` is delayed by `get_delay(connection_index)` seconds."""
+    """Returns the mount point. Each chunk from `node_names` is delayed by `get_delay(connection_index)` seconds.
+
+    While that returns None, the chunk is held.
+    """
     listener = socket.create_server(("127.0.0.1", PROXY_PORT))
     start_process(lambda: asyncio.run(serve_proxy(listener, get_delay)))
     ports = ", ".join(get_node(name)["address"].split(":")[1] for name in node_names)

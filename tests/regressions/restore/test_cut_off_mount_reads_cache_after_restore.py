@@ -5,7 +5,6 @@ With CONTROL=1 the mount keeps its links.
 
 import signal
 
-import pytest
 from harness.cluster import get_mount_path, list_names, run_epochfs, show_epochfs, start_nodes, stop_nodes
 from harness.environment import IS_CONTROL, STATE_DIRECTORY, SetupError, log_message
 from harness.files import write_file
@@ -14,7 +13,6 @@ from harness.operations import reset_service
 from harness.processes import Worker
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_cut_off_mount_reads_cache_after_restore():
     start_filtered_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     write_file(get_mount_path(0, "file"), b"old")

@@ -1,13 +1,11 @@
 """The health is `ok` while no client can use the namespace. With CONTROL=1, the namespace is restored first."""
 
-import pytest
 from harness.cluster import get_health, get_mount_path, run_epochfs, show_epochfs, start_cluster, unmount_all
 from harness.environment import IS_CONTROL, STATE_DIRECTORY
 from harness.files import write_file
 from harness.operations import reset_service
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_health_of_unusable_namespace():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     write_file(get_mount_path(0, "saved"), b"saved")

@@ -11,6 +11,7 @@ import time
 import pytest
 from harness.cluster import (
     empty_directories,
+    get_json,
     get_mount_point,
     get_status,
     list_names,
@@ -21,12 +22,11 @@ from harness.cluster import (
     start_nodes,
     stop_nodes,
     unmount_all,
-    wait_for_health,
 )
 from harness.environment import IS_CONTROL, KIB, MIB, STATE_DIRECTORY, log_message
 from harness.files import read_file, write_file
 from harness.operations import reset_service
-from harness.processes import call_with_timeout
+from harness.processes import call_with_timeout, wait_until
 
 
 def get_stored_bytes():
@@ -54,7 +54,11 @@ def test_namespace_restore_before_map_deletes_data():
 
     result = None if IS_CONTROL else show_epochfs("restore", "namespace", f"{backup_directory}/namespace")
     show_epochfs("restore", "map", f"{backup_directory}/map").check_returncode()
-    wait_for_health()
+    wait_until(
+        lambda: all(row["kind"] == "restore_awaited" for row in get_json("status")["diagnoses"]),
+        90,
+        "the end of all diagnoses except that of the namespace",
+    )
     if result is None or result.returncode != 0:
         show_epochfs("restore", "namespace", f"{backup_directory}/namespace").check_returncode()
 

@@ -5,14 +5,12 @@ With CONTROL=1, the members are emptied before the second restore.
 
 import os
 
-import pytest
 from harness.cluster import get_mount_path, run_epochfs, show_epochfs, start_cluster
 from harness.environment import IS_CONTROL, STATE_DIRECTORY
 from harness.files import write_file
 from harness.operations import restore_namespace
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_repeated_restore_reports_success():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     backup_path = STATE_DIRECTORY / "backup"

@@ -5,14 +5,12 @@ import random
 import signal
 import time
 
-import pytest
 from harness.cluster import (
     get_json,
     get_mount_path,
     list_names,
     mount_all,
     run_epochfs,
-    show_epochfs,
     start_cluster,
     start_nodes,
     stop_nodes,
@@ -21,13 +19,12 @@ from harness.cluster import (
 )
 from harness.environment import IS_CONTROL, KIB, STATE_DIRECTORY, log_message
 from harness.files import read_file, write_file
-from harness.operations import reset_service
+from harness.operations import reset_service, restore_beside_down_server
 from harness.processes import call_with_timeout
 
 DATA = random.Random(1).randbytes(100 * KIB)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_restore_misses_deletion_on_down_server():
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 16)
     write_file(path := get_mount_path(0, "file"), DATA)
@@ -44,8 +41,7 @@ def test_restore_misses_deletion_on_down_server():
     reset_service("metadata")
     start_nodes(others)
     time.sleep(3)
-    show_epochfs("restore", "namespace", STATE_DIRECTORY / "backup").check_returncode()
-    start_nodes([primary])
+    restore_beside_down_server(STATE_DIRECTORY / "backup", primary)
     wait_for_health()
     run_epochfs("migration", "wait")
     mount_all()

@@ -23,7 +23,7 @@ from harness.cluster import (
 )
 from harness.environment import IS_CONTROL, KIB, MIB, STATE_DIRECTORY, log_message
 from harness.files import read_file, write_file
-from harness.operations import reset_service
+from harness.operations import reset_service, restore_beside_down_server
 
 
 def test_restore_revives_deleted_data():
@@ -46,9 +46,10 @@ def test_restore_revives_deleted_data():
         time.sleep(5)
     unmount_all()
     reset_service("metadata")
-    show_epochfs("restore", "namespace", backup_path).check_returncode()
-    if not IS_CONTROL:
-        start_nodes(["storage-0"])
+    if IS_CONTROL:
+        show_epochfs("restore", "namespace", backup_path).check_returncode()
+    else:
+        restore_beside_down_server(backup_path, "storage-0")
     time.sleep(3)
     run_epochfs("migration", "wait")
     run_epochfs("restore", "release-data")

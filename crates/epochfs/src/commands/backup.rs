@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use epochfs_admin::{MissingDataReport, Service};
 use epochfs_protocol::admin::RestoreMap;
-use epochfs_protocol::metadata::{GetStatistics, ReleaseUnreferencedData};
+use epochfs_protocol::metadata::{GetStatistics, MetadataError, REPEATED_RESTORE_MESSAGE, ReleaseUnreferencedData};
 use serde_json::json;
 
 use crate::arguments::GlobalArguments;
-use crate::output::format_bytes;
+use crate::output::{format_bytes, print_message};
 use crate::progress::Progress;
 
 #[derive(clap::Subcommand)]
@@ -70,10 +70,17 @@ impl RestoreCommand {
                 let progress = Progress::new("restoring");
                 let show_progress =
                     move |count, total| progress.update(count, total, format!("{count} of {total} parts"));
-                let report = client
-                    .restore_namespace(&file, show_progress)
-                    .await
-                    .with_context(|| format!("cannot restore {}", file.display()))?;
+                let result = client.restore_namespace(&file, show_progress).await;
+                // The run that finished the restore may have been interrupted before it printed the report.
+                if let Some(MetadataError::Invalid(message)) =
+                    result.as_ref().err().and_then(|error| error.downcast_ref())
+                    && message == REPEATED_RESTORE_MESSAGE
+                {
+                    format_report(&client.read_restore_report().await?)
+                        .iter()
+                        .for_each(|line| print_message(format_args!("{line}")));
+                }
+                let report = result.with_context(|| format!("cannot restore {}", file.display()))?;
                 let inode_count = client.call_metadata(&GetStatistics).await?.inode_count;
                 let result = json!({ "inode_count": inode_count, "missing_data": report });
                 global.print_result(&result, |_| format_restore_result(global, inode_count, &report))
@@ -106,9 +113,14 @@ impl RestoreCommand {
 }
 
 fn format_restore_result(global: &GlobalArguments, inode_count: u64, report: &MissingDataReport) -> String {
-    let mut lines = vec![global.get_config_option().complete_commands(&format!(
+    let summary = global.get_config_option().complete_commands(&format!(
         "The namespace has {inode_count} inodes. The contents of newer files stay on the servers until `epochfs restore release-data`."
-    ))];
+    ));
+    [vec![summary], format_report(report)].concat().join("\n")
+}
+
+fn format_report(report: &MissingDataReport) -> Vec<String> {
+    let mut lines = Vec::new();
     let omitted = report.omitted_paths.iter().map(|path| path.escape_debug().to_string());
     let shortened = report.shortened_sizes.iter().map(|(path, size)| format!("{} ({size} bytes)", path.escape_debug()));
     let moved = report.quarantine_paths.iter().map(|(path, target)| format!("{} -> {target}", path.escape_debug()));
@@ -123,5 +135,5 @@ fn format_restore_result(global: &GlobalArguments, inode_count: u64, report: &Mi
         lines.extend((!items.is_empty()).then(|| heading.to_owned()));
         lines.extend(items.iter().map(|item| format!("  {item}")));
     }
-    lines.join("\n")
+    lines
 }

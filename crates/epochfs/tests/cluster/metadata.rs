@@ -83,7 +83,9 @@ fn backup_restores_a_lost_namespace_and_keeps_newer_data() {
     STORAGE_NAMES.iter().for_each(|name| cluster.kill_node(name));
     assert_contains(&cluster.run_refused(&["restore", "namespace", backup]), "deleted files cannot be identified");
     cluster.run_local("start", &STORAGE_NAMES);
-    wait_until("all servers are up", || cluster.run_json(&["status"])["health"] == "ok");
+    wait_until("only the restore is missing", || {
+        cluster.get_status()["diagnoses"].as_array().unwrap().iter().all(|row| row["kind"] == "restore_awaited")
+    });
     let missing_data = json!({
         "omitted_paths": ["/deleted-link", "/run/deleted", "/run/emptied"],
         "shortened_sizes": { "/run/shrunk": 2 },

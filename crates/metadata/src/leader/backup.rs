@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    AdjustRestoredFiles, BackupPart, FileAdjustment, MAX_BACKUP_PART_BYTES, MAX_NAME_BYTES, MAX_PAGE_ENTRY_COUNT,
-    MetadataError, Name, ReadBackup, RestoreBackup, WriteRestoreReport,
+    AdjustRestoredFiles, BackupPart, FileAdjustment, MAX_BACKUP_PART_BYTES, MAX_LEASE_TIME, MAX_NAME_BYTES,
+    MAX_PAGE_ENTRY_COUNT, MetadataError, Name, ReadBackup, RestoreBackup, WriteRestoreReport,
 };
-use epochfs_protocol::namespace::{FenceNamespace, GetNamespaceRecord};
+use epochfs_protocol::namespace::{FenceNamespace, GetNamespaceRecord, NamespaceIdentity};
 use epochfs_runtime::{get_random_u64, run_blocking};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -19,6 +19,12 @@ use crate::state::{BackupReader, Change, NameHash, Part, StateResult};
 
 /// An open backup keeps the database from reusing pages, so an abandoned one must end.
 const BACKUP_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Time within which a running leader of the previous namespace reads the fence, and stops renewing leases.
+const REPLACEMENT_DETECTION_TIME: Duration = Duration::from_secs(2);
+
+/// The identity of the last restore that this leader has fenced, and the time at which it first did so.
+pub type LastRestoreFence = Mutex<Option<(NamespaceIdentity, Instant)>>;
 
 #[derive(Default)]
 pub struct OpenBackup {
@@ -85,6 +91,7 @@ impl Leader {
         }
         match Part::decode(&bytes)? {
             part if part.is_first() => self.start_restore(part).await?,
+            part if part.is_last() => self.finish_restore(part).await?,
             part => drop(self.propose(Change::RestorePart(Box::new(part)), bytes.len()).await?),
         }
         self.query_state(|state| Ok(state.is_restoring())).await
@@ -93,7 +100,7 @@ impl Leader {
     pub async fn restore_empty_namespace(&self) -> RequestResult<()> {
         let [first_part, last_part] = Part::create_empty_backup(NameHash::new(get_random_u64()));
         self.start_restore(first_part).await?;
-        self.propose_small(Change::RestorePart(Box::new(last_part))).await.map(drop)
+        self.finish_restore(last_part).await
     }
 
     /// Applies the first part, and has the storage servers refuse every earlier session. It can be repeated.
@@ -108,21 +115,38 @@ impl Leader {
         if self.get_identity().is_unused {
             self.adopt_feature_version(&record).await?;
         }
+        self.query_state(|state| state.check_repeated_restore(&part)).await?;
         let last_ended_session_id = record.last_ended_session_id;
         self.propose_small(Change::StartRestore { part: Box::new(part), last_ended_session_id }).await?;
-        // No session opens during a restore, so every repetition has the same identity.
-        if let Some(identity) = self.read_state(|state| Ok(state.is_restoring().then(|| state.get_identity())))? {
-            let record = self.request_record(&FenceNamespace(identity)).await?;
-            if !record.has_servers {
-                return Err(MetadataError::Pending.into());
-            }
-            if record.excludes(&identity) {
-                let message = "a later restore has replaced this one; empty the metadata members, and restore again";
-                return Err(MetadataError::Invalid(message.to_owned()).into());
-            }
-            self.propose_small(Change::RaiseEvictionEpoch(record.epoch)).await?;
+        self.fence_predecessor().await.map(drop)
+    }
+
+    /// Applies the last part, once no client of the previous namespace can use its cache. It can be repeated.
+    async fn finish_restore(&self, part: Part) -> RequestResult<()> {
+        if let Some(fence_time) = self.fence_predecessor().await? {
+            tokio::time::sleep_until(fence_time + REPLACEMENT_DETECTION_TIME + MAX_LEASE_TIME).await;
         }
-        Ok(())
+        self.propose_small(Change::RestorePart(Box::new(part))).await.map(drop)
+    }
+
+    /// Ends the earlier sessions. Returns the time at which this leader first did so, or `None` outside of a restore.
+    async fn fence_predecessor(&self) -> RequestResult<Option<Instant>> {
+        // No session opens during a restore, so every repetition has the same identity.
+        let Some(identity) = self.read_state(|state| Ok(state.is_restoring().then(|| state.get_identity())))? else {
+            return Ok(None);
+        };
+        let record = self.request_record(&FenceNamespace(identity)).await?;
+        if !record.has_servers {
+            return Err(MetadataError::Pending.into());
+        }
+        if record.excludes(&identity) {
+            let message = "a later restore has replaced this one; empty the metadata members, and restore again";
+            return Err(MetadataError::Invalid(message.to_owned()).into());
+        }
+        self.propose_small(Change::RaiseEvictionEpoch(record.epoch)).await?;
+        let mut last_fence = self.last_restore_fence.lock();
+        last_fence.take_if(|(fenced_identity, _)| *fenced_identity != identity);
+        Ok(Some(last_fence.get_or_insert((identity, Instant::now())).1))
     }
 
     pub async fn write_restore_report(

@@ -2,7 +2,7 @@
 //!
 //! A backup has the inodes that have a name, and the directory entries. It has no sessions, handles or locks.
 
-use epochfs_protocol::metadata::{InodeId, MetadataError, Name};
+use epochfs_protocol::metadata::{InodeId, MetadataError, Name, REPEATED_RESTORE_MESSAGE, RESTORE_ID_MARGIN};
 use epochfs_raft::StateError;
 use epochfs_types::{FeatureVersion, Generation, SessionId};
 use serde::{Deserialize, Serialize};
@@ -16,10 +16,6 @@ use crate::rows::{Key, Rows};
 
 /// The first byte of each part.
 const BACKUP_FORMAT_VERSION: u8 = 1;
-
-/// The IDs that a restore skips. It exceeds what a lost namespace can have issued after its backup or its last ended
-/// session, including the margins of the restores of earlier releases, which the map does not record.
-const RESTORE_ID_MARGIN: u64 = 1 << 44;
 
 const MAX_PART_ROW_COUNT: usize = 2048;
 
@@ -185,6 +181,15 @@ impl State {
 
     pub fn has_finished_restore(&self) -> bool {
         self.header.restore.is_some() && !self.is_restoring()
+    }
+
+    /// Returns an error if `part` would count as a repetition, although a client may have changed the namespace.
+    pub fn check_repeated_restore(&self, part: &Part) -> StateResult<()> {
+        let Header { restore, last_session_id, protected_id_end, .. } = self.header;
+        let is_repeated = self.has_finished_restore() && restore.is_some_and(|last| last.backup_id == part.backup_id);
+        // The counters have the values of `restore_first_part`.
+        let is_unchanged = protected_id_end == last_session_id + 1;
+        super::require(!is_repeated || is_unchanged, MetadataError::Invalid(REPEATED_RESTORE_MESSAGE.to_owned()))
     }
 
     /// Returns the name of the quarantine directory. It has the backup's random ID, so the backup cannot contain it.

@@ -123,10 +123,18 @@ pub struct BackupPart {
 /// Upper limit of the bytes of a [`BackupPart`].
 pub const MAX_BACKUP_PART_BYTES: usize = 1 << 20;
 
+/// The IDs that a restore skips. It exceeds what a lost namespace can have issued after its backup or its last ended
+/// session, including the margins of the restores of earlier releases, which the map does not record.
+pub const RESTORE_ID_MARGIN: u64 = 1 << 44;
+
+/// The reason for which the first [`RestoreBackup`] of the last restore cannot be repeated.
+pub const REPEATED_RESTORE_MESSAGE: &str = "this restore has already finished, and the namespace has been used since. \
+    To restore again, stop all metadata members, empty their directories and start them";
+
 /// Restores one part of a backup. The parts are sent in order; repeating one, or all, has no effect.
 ///
 /// The first part needs an empty namespace, and ends every session, also those of the lost namespace. No session opens
-/// until after the last part. The reply says whether the restore is unfinished.
+/// until after the last part, which waits until their leases have run out. The reply says whether the restore is unfinished.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RestoreBackup {
     /// The `bytes` of a [`BackupPart`].
