@@ -537,6 +537,8 @@ impl Filesystem for FileSystem {
 
     fn lseek(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
         let operation = async move |file: Arc<OpenFile>| {
+            // The kernel holds the inode lock exclusively.
+            file.get_inode().retained_writes.flush_all_tails().await;
             let result = match whence {
                 Whence::Data => file.get_file().seek_data(offset).await,
                 Whence::Hole => file.get_file().seek_hole(offset).await,

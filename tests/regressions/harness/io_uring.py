@@ -7,10 +7,14 @@ import struct
 
 import pytest
 
-# Kernels differ in how io_uring issues and repeats the operations on a FUSE file.
-xfail_on_untested_kernel = pytest.mark.xfail(
-    os.uname().release != "7.3.0-fc-v793", reason="the case has not been verified on this kernel"
-)
+
+def xfail_unless_kernel(*builds):
+    """Kernels differ in how they issue and repeat the operations on a FUSE file. `builds` have passed the case."""
+    is_verified = os.uname().release in [f"7.3.0-fc-{build}" for build in builds]
+    return pytest.mark.xfail(not is_verified, reason="the case has not been verified on this kernel")
+
+
+xfail_on_untested_kernel = xfail_unless_kernel("v793", "v892")
 
 
 class Ring:
