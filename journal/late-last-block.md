@@ -20,7 +20,7 @@ that may continue the block then fails with `EINTR`, which gives its call a shor
 | Write at once, and refuse every request that may continue the block | 591 of 1,000 sequential writes of 4 KiB failed |
 | A short count for each such request | Any request of 256 bytes can have a successor, so nearly every write would be short |
 | Write the block's first part again with the second | Readers see half a block, and a wrong guess restores old data |
-| Lock also for synchronous writes | Their save waits for other mounts' page reads, which would wait for the lock |
+| Lock also for synchronous writes | Their save waits for other mounts' page reads, which would wait for the lock. [Adopted later](synchronous-write-is-refused.md) |
 
 **Tests.** `tests/regressions/io_uring/test_late_last_block.py`, `io_uring_write_does_not_repeat_the_bytes_of_the_previous_call` in
 its original form, the `callers` tests, and the unit test of `range_locks.rs`.

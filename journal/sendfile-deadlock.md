@@ -10,8 +10,9 @@ All calls on the file stalled for multiples of 10 s, the lifetime of a range loc
 order, but the next filling also waited for the mount's running reads and writes. By the code, the cycle is: mount A holds block 1
 and waits for block 2; mount B holds block 2 and waits for its own reader; that reader waits for block 1.
 
-**Fix.** A filling takes no range lock. It excludes reads only under the exclusive lease. That undoes the earlier fix for a file
-that is open on another mount: a read can again see the first part of a block while the copy runs. Releasing each lock before the
-next is taken, as [other writes do](late-last-block.md), may restore it, and was not tried.
+**First fix.** A filling takes no range lock. It excludes reads only under the exclusive lease. That undoes the earlier fix for a file
+that is open on another mount: a read can again see the first part of a block while the copy runs.
 
-**Tests.** In `tests/regressions/client`: `sendfile_deadlock`, `sendfile_deadlock_of_disjoint_ranges`, and the expected failure `read_during_sendfile_of_other_mount`.
+**Fix.** A filling completes its locked block and releases that lock before it takes the next, as [other writes do](late-last-block.md).
+
+**Tests.** In `tests/regressions/client`: `sendfile_deadlock`, `sendfile_deadlock_of_disjoint_ranges`, and `read_during_sendfile_of_other_mount`.

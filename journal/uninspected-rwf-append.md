@@ -19,9 +19,7 @@ to the file and no `RWF_APPEND`, so ordinary io_uring programs see no error.
 | Query the size before each such write | Two mounts can get the same size |
 | Append when the submission queue shows the flag | The entry can be an earlier one, and a plain write would move |
 
-**Still open.** Such an append fills a hole at the kernel's size, if another mount's unsaved write has left one. The first one
-on a descriptor is a plain write if a save raises the kernel's size between the kernel's choice of the offset and the request, or
-if it directly follows a plain write of that descriptor inside a block, which it then seems to continue.
+[A later fix](rwf-append-at-stale-size.md) covers the appends that this one missed.
 
 **Tests.** `rwf_append` and `rwf_append_from_other_pid_namespace` in `tests/regressions/io_uring`.
 

@@ -172,6 +172,19 @@ impl File {
         self.acquire_handle().await?.watch_data().await
     }
 
+    /// Makes the [`crate::ExternalCache`] get the end of each other client's write before that write returns, until this
+    /// client's last close of the file. It needs feature version 3.
+    ///
+    /// This call and those writes wait for the other clients that have the file open, for at most 10 s.
+    pub async fn watch_size(&self) -> Result<(), Error> {
+        self.acquire_handle().await?.watch_size().await
+    }
+
+    /// Returns whether [`Self::watch_size`] is in effect.
+    pub fn is_watching_size(&self) -> bool {
+        self.inode.is_watching_size()
+    }
+
     /// Waits until the session cannot have been evicted, and returns [`crate::Client::get_lease_deadline`].
     pub async fn wait_for_valid_session(&self) -> Result<Duration, Error> {
         self.session_handle.session.wait_valid().await?;
@@ -266,6 +279,8 @@ impl File {
     }
 
     /// Like [`Self::write`], but it omits the bytes beyond the end of the file, also beside a truncation.
+    ///
+    /// It is for the pages of an external cache, and waits for no [`Self::lock_stored_range`].
     pub async fn write_within_size(&self, offset: u64, data: Bytes) -> Result<(), Error> {
         self.check_writable().await?;
         self.run_change(async move |inode| inode.write_within_size(offset, &[data]).await).await

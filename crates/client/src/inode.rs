@@ -16,6 +16,7 @@ mod resize;
 mod seek;
 mod size;
 mod size_bounds;
+mod size_watch;
 mod sync;
 mod write;
 mod write_fence;

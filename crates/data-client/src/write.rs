@@ -47,6 +47,8 @@ pub struct WriteTarget {
     pub confirmed_epoch: Option<Epoch>,
     /// Makes a shared write fail with [`DataError::Occupied`] as [`Write::preserved_size`] describes.
     pub preserved_size: Option<u64>,
+    /// See [`Write::ignores_range_locks`].
+    pub ignores_range_locks: bool,
 }
 
 /// The progress of a write.
@@ -327,7 +329,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
         let client = &self.shared.client;
         let PendingWrite {
             request_id,
-            target: WriteTarget { layout, generation, shared_write_time, preserved_size, .. },
+            target: WriteTarget { layout, generation, shared_write_time, preserved_size, ignores_range_locks, .. },
             offset,
             ..
         } = self.write;
@@ -356,6 +358,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
                 offset,
                 content: content.clone(),
                 preserved_size,
+                ignores_range_locks,
             })
         };
         let (mut stage, mut call) = client.send_on_lane((server_id, LaneKind::Write), payload, build_request).await?;

@@ -13,6 +13,7 @@ use epochfs_client::metadata::{EntryName, InodeId, LockKind, NewNode, READ_ACCES
 use fuser::*;
 
 use crate::access_checks::get_access_bits;
+use crate::append_offsets::InodeLockGuard;
 use crate::attributes::{build_node, build_permissions};
 use crate::caller::Caller;
 use crate::create::CreateRequest;
@@ -28,6 +29,9 @@ use crate::request_limit::RequestLimit;
 use crate::split_read::ReadRequest;
 use crate::write_request::WriteRequest;
 use crate::{convert_error, directory, extended_attributes, kernel_settings, locks};
+
+/// With `FOPEN_PARALLEL_DIRECT_WRITES`, `mmap` would wait for a write while it keeps the mount from reading its arguments.
+const REPLY_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 
 pub struct FileSystem {
     state: Arc<MountState>,
@@ -113,6 +117,7 @@ impl Filesystem for FileSystem {
         let caller @ Caller { thread_id, user_id, .. } = self.state.kernel_permissions.build_caller(request, inode);
         let sets_permissions = changes.mode.is_some() || changes.uid.is_some() || changes.gid.is_some();
         let operation = async move |state: Arc<MountState>| {
+            let _lock_guard = state.files.find_inode(InodeId(inode.0)).map(InodeLockGuard::new);
             let should_clear_set_id_bits = should_clear_set_id_bits
                 || crate::attributes::is_empty_owner_change(&state.client, InodeId(inode.0), &changes, user_id).await;
             state.set_attributes(InodeId(inode.0), handle, changes, should_clear_set_id_bits, caller).await
@@ -231,13 +236,14 @@ impl Filesystem for FileSystem {
             return reply.opened(PROBE_HANDLE, FopenFlags::FOPEN_DIRECT_IO);
         }
         let caller @ Caller { thread_id, .. } = self.state.kernel_permissions.build_caller(request, inode);
-        let (inode_id, open_flags) = (InodeId(inode.0), self.choose_open_flags(request, flags));
+        let (inode_id, open_flags) = (InodeId(inode.0), REPLY_FLAGS);
         let generation = self.state.generations.find_generation(inode_id);
         let operation = async move |state: Arc<MountState>| {
             state.repeated_calls.take_failure(thread_id);
             let _pin = state.repeated_calls.take_pin(thread_id, inode_id);
-            let file = state.open_file(inode_id, flags, should_clear_set_id_bits).await?;
+            let mut file = state.open_file(inode_id, flags, should_clear_set_id_bits).await?;
             caller.check_mode(file.file.get_known_permissions(), get_access_bits(flags)).map_err(convert_error)?;
+            state.watch_size_for_caller(&mut file, thread_id).await?;
             // The kernel's inode belongs to an ended session. The kernel repeats the lookup, which replaces it.
             if generation.is_none() || state.generations.find_generation(inode_id) != generation {
                 return Err(Errno::ESTALE);
@@ -271,7 +277,7 @@ impl Filesystem for FileSystem {
             name: name.as_bytes().to_vec(),
             permissions: build_permissions(mode, owner),
             flags,
-            reply_flags: self.choose_open_flags(request, flags),
+            reply_flags: REPLY_FLAGS,
             thread_id: request.pid(),
             is_repetition: self.state.repeated_calls.take_failure(request.pid()),
         };
@@ -377,6 +383,7 @@ impl Filesystem for FileSystem {
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let operation = async |file: Arc<OpenFile>| {
+            let _lock_guard = InodeLockGuard::new(file.get_inode().clone());
             file.get_inode().retained_writes.flush_all_tails().await;
             file.sync().await
         };
@@ -462,6 +469,7 @@ impl Filesystem for FileSystem {
             if let Some(inode) = state.files.find_inode(InodeId(inode.0)) {
                 inode.retained_writes.end_calls(|_, _| true);
                 inode.kernel_size.record_exclusive_lock();
+                inode.forget_former_sizes();
             }
             let name = extended_attributes::check_access(&state.client, caller, inode, name?, WRITE_ACCESS).await?;
             state.client.remove_xattr(InodeId(inode.0), &name).await.map_err(convert_error)
@@ -538,6 +546,7 @@ impl Filesystem for FileSystem {
     fn lseek(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
         let operation = async move |file: Arc<OpenFile>| {
             // The kernel holds the inode lock exclusively.
+            let _lock_guard = InodeLockGuard::new(file.get_inode().clone());
             file.get_inode().retained_writes.flush_all_tails().await;
             let result = match whence {
                 Whence::Data => file.get_file().seek_data(offset).await,

@@ -50,6 +50,7 @@ impl FileTable {
         }
         handles.insert(handle);
         inode.kernel_size.record_applied_growth(kernel_size);
+        inode.record_open(&file);
         let open_file = Arc::new(OpenFile::new(handle, file, inode.clone(), is_writable));
         entries.files.insert(handle, open_file.clone());
         open_file

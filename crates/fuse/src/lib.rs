@@ -7,6 +7,7 @@
 //! - This is the only crate that depends on `fuser`.
 
 mod access_checks;
+mod append_offsets;
 mod attribute_cache;
 mod attribute_change;
 mod attributes;

@@ -46,7 +46,7 @@ impl OpenFile {
             split_reads: SplitReads::default(),
             split_writes: SplitWrites::default(),
             io_uring_operations: IoUringOperations::default(),
-            has_parallel_writes: AtomicBool::new(true),
+            has_parallel_writes: AtomicBool::new(false),
             deferred_error: Mutex::default(),
         }
     }

@@ -8,13 +8,13 @@ use fuser::FileHandle;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use crate::append_offsets::AppendOffsets;
 use crate::call_barrier::CallBarrier;
 use crate::kernel_size::KernelSize;
 use crate::page_guard::GuardSlot;
 use crate::page_writes::PageOrder;
 use crate::remote_saves::PageReads;
 use crate::retained_writes::RetainedWrites;
-use crate::write_request::LastPossibleAppend;
 use crate::write_rollback::TruncationNotices;
 
 #[derive(Default)]
@@ -35,7 +35,7 @@ pub struct OpenInode {
     /// Held during the flush of an owner, and the release of a descriptor, that is in `range_lock_owners`.
     pub range_release_mutex: tokio::sync::Mutex<()>,
     pub retained_writes: RetainedWrites,
-    pub last_possible_append: LastPossibleAppend,
+    pub append_offsets: AppendOffsets,
     pub call_barrier: CallBarrier,
     pub truncation_notices: TruncationNotices,
 }

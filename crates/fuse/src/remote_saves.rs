@@ -125,6 +125,7 @@ impl MountState {
         // A size that is being sent can predate a truncation.
         kernel_size.wait_for_raises().await;
         self.lower_size_unless_changing(&open_file).await;
+        self.wait_for_started_appends(&open_file).await;
     }
 
     /// The kernel drops pages in ascending order and waits at each locked one. After a stall, this function therefore

@@ -204,6 +204,10 @@ impl RetainedWrites {
         self.save_token.clone()
     }
 
+    pub fn has_range_lock(&self, handle: FileHandle) -> bool {
+        !self.list_ids(|entry| entry.tail.next.handle == handle && entry.tail.range_lock.is_some()).is_empty()
+    }
+
     /// Makes a request at `position` fail, until its call is known to have ended.
     pub fn refuse_position(&self, position: WritePosition) {
         self.state.lock().refused_positions.push(position);

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use epochfs_runtime::{Buffer, run_blocking};
 use fuser::{Errno, OpenFlags, WriteFlags};
 
-pub use self::possible_append::LastPossibleAppend;
+use crate::append_offsets::InodeLockGuard;
 use crate::caller::{SystemCall, is_thread_alive};
 use crate::data_call::{DataCall, Direction};
 use crate::io_uring::DirectRequest;
@@ -44,6 +44,8 @@ struct CallRequest {
     /// Whether an earlier request may belong to the same call.
     may_continue_call: bool,
     previous_block: Option<PartialBlock>,
+    /// Whether the kernel can have had the request's offset as its size when the call started.
+    is_at_kernel_size: bool,
 }
 
 /// The work that remains of a request after its data was copied out of the FUSE thread's buffer.
@@ -86,6 +88,8 @@ impl WriteRequest {
             limit,
         };
         let call_context = (!write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)).then(|| (state.clone(), file.clone()));
+        let is_at_kernel_size = file.get_inode().is_possible_append_offset(offset);
+        let lock_guard = call_context.is_some().then(|| InodeLockGuard::new(file.get_inode().clone()));
         let work = if call_context.is_none() {
             RemainingWork::WritePages(file, Bytes::copy_from_slice(data))
         } else {
@@ -102,6 +106,7 @@ impl WriteRequest {
                 limit,
                 may_continue_call: false,
                 previous_block: None,
+                is_at_kernel_size,
             }
             .copy_data(data)
         };
@@ -121,6 +126,7 @@ impl WriteRequest {
             Ok((end_offset? - offset) as u32)
         };
         async move {
+            let _lock_guard = lock_guard;
             match call_context {
                 Some((state, file)) => request.run_guarded(&state, &file, write, |count| (*count).into()).await,
                 None => write.await,
@@ -223,11 +229,7 @@ impl CallRequest {
             RestOfCall::Unknown(role) => {
                 let prefix = self.get_block_prefix();
                 let last_block = role.ends_call.then(|| self.copy_last_block(&prefix, &data)).flatten();
-                // A save would wait for other mounts' page reads, which can wait for the block.
-                let is_filling = role.ends_call
-                    && (last_block.is_some() || !prefix.is_empty())
-                    && !is_append
-                    && !self.is_synchronous();
+                let is_filling = role.ends_call && (last_block.is_some() || !prefix.is_empty()) && !is_append;
                 let write = async {
                     match is_filling {
                         true => self.write_filling(prefix, data, last_block.as_ref()).await,
@@ -240,6 +242,7 @@ impl CallRequest {
                     self.prepare_repetition().await;
                 }
                 let end_offset = result?;
+                self.prepare_continuation().await;
                 self.finish_write(end_offset, is_append).await?;
                 if let Some(block) = last_block {
                     self.record_progress(end_offset, Progress::Spliced(block));
@@ -305,7 +308,9 @@ impl CallRequest {
             self.state.clear_set_id_bits_of_file(&self.file).await?;
         }
         if self.is_synchronous() {
-            let _token = self.file.get_inode().retained_writes.suspend_timeouts();
+            // The save of a shared file waits for other mounts, whose saves can wait for a page behind the tail.
+            let writes = &self.file.get_inode().retained_writes;
+            let _token = (!writes.has_range_lock(self.file.get_handle())).then(|| writes.suspend_timeouts());
             self.file.sync().await?;
         }
         Ok(())

@@ -144,6 +144,9 @@ pub struct Write {
     /// If it equals `offset`, the write starts an append, and the holes below that end count as data.
     #[serde(with = "epochfs_types::since_v3")]
     pub preserved_size: Option<u64>,
+    /// Whether the write waits for no [`LockRange`]. The lock's holder can be waiting for the pages of a mapping.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub ignores_range_locks: bool,
 }
 
 /// Time from the grant of a [`LockRange`] until the server ends it.

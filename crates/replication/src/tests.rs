@@ -101,6 +101,7 @@ impl TestGroup {
             shared_write_time: Some(Timestamp(request_id as i64)),
             offset: request_id * 100,
             preserved_size: None,
+            ignores_range_locks: false,
             content: WriteContent::Data(PayloadRanges::from_contiguous(request_id * 100, &[1; 100])),
         }
     }

@@ -167,6 +167,7 @@ fn create_write(fence: Fence, offset: u64, request_id: RequestId) -> (Write, Byt
         generation: Generation(0),
         shared_write_time: None,
         preserved_size: None,
+        ignores_range_locks: false,
         offset,
         content: WriteContent::Data(PayloadRanges::from_contiguous(offset, &payload)),
     };

@@ -96,7 +96,8 @@ impl Writer {
         if !content.verify_payload() {
             return Err(Refusal::ChecksumMismatch);
         }
-        let _access = match get_written_range(write).filter(|_| write.shared_write_time.is_some()) {
+        let waits_for_locks = write.shared_write_time.is_some() && !write.ignores_range_locks;
+        let _access = match get_written_range(write).filter(|_| waits_for_locks) {
             Some(range) => {
                 let key = (write.layout.data_id, group);
                 Some(self.range_locks.queue.begin_access(key, write.fence.session_id, range).await)

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 
 use super::Inode;
 use super::extension::Predecessors;
+use super::write::WriteOptions;
 use crate::call_token::{begin_change, prevent_withdrawal};
 use crate::write_pattern::WritePattern;
 use crate::{Error, get_total_length};
@@ -87,9 +88,10 @@ impl Inode {
     ) -> Result<AppendOutcome, Error> {
         // An append is written whole.
         let _change_guards = if pieces.len() > 1 { Some((begin_change()?, prevent_withdrawal())) } else { None };
+        let options = WriteOptions { preserved_size: Some(size), ..Default::default() };
         loop {
             let result =
-                self.write_shared((contents, size), &mut pieces, size, chunks, Some(predecessors), Some(size)).await;
+                self.write_shared((contents, size), &mut pieces, size, chunks, Some(predecessors), options).await;
             let is_unwritten = pieces.first().is_some_and(|piece| piece.start == size);
             return Ok(match result {
                 Err(Error::Data(DataError::Occupied(Occupation { shared_end_offset, .. }))) if is_unwritten => {
@@ -136,8 +138,9 @@ impl Inode {
             return self.write_buffered(offset, chunks, previous_end_offset).await.map(|()| end_offset);
         }
         self.publish_shared_writes().await;
+        let options = WriteOptions { preserved_size: Some(u64::MAX), ..Default::default() };
         for piece in pieces {
-            match self.write_unbuffered(vec![piece.clone()], offset, chunks, predecessors, Some(u64::MAX)).await {
+            match self.write_unbuffered(vec![piece.clone()], offset, chunks, predecessors, options).await {
                 Err(Error::Data(DataError::Occupied(_))) => return Ok(piece.start),
                 result => result?,
             }

@@ -16,18 +16,24 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 const WRITE_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Inode {
-    /// Returns the end of the file before a write, unless the write is buffered.
+    /// Returns the end of the file before a write, unless `buffer_shared_writes` is set.
     pub fn get_end_before_write(&self) -> Option<Growth> {
         let (state, resources) = (self.state.lock(), &self.session.resources);
-        (state.lease == Lease::Uncached && !resources.options.buffer_shared_writes).then(|| Growth {
+        (!resources.options.buffer_shared_writes).then(|| Growth {
             contents: state.size.bounds.contents,
             epoch: resources.storage.get_epoch(),
             end_offset: state.size.bounds.get_latest_size(),
         })
     }
 
-    /// Announces a write up to `end_offset`, if that exceeds `old_end`. Only the first write of a series waits for it.
+    /// Announces a write up to `end_offset`, if that exceeds `old_end`. Only the first write of a series waits for it,
+    /// unless another client watches the size.
     pub async fn announce_growth(self: &Arc<Self>, old_end: Option<Growth>, end_offset: u64) {
+        if let Some(old_end) = old_end
+            && self.announce_to_size_watchers(Growth { end_offset, ..old_end }).await
+        {
+            return;
+        }
         let is_exceeded = |old_end: &Growth| end_offset > old_end.end_offset && self.session.has_invalidations();
         // The write may have waited for a lease, and then been buffered.
         let Some(old_end) = old_end.filter(is_exceeded).filter(|_| self.get_lease() == Lease::Uncached) else { return };

@@ -6,6 +6,7 @@ use epochfs_types::FeatureVersion;
 
 use super::Inode;
 use super::size::ChangeCursor;
+use super::size_watch::SizeWatch;
 use crate::Error;
 
 #[derive(Default)]
@@ -20,6 +21,7 @@ pub(super) struct InvalidationState {
     /// The growth that waits for the next announcement.
     pub growth: Option<Growth>,
     pub is_announcing_growth: bool,
+    pub size_watch: SizeWatch,
 }
 
 impl Inode {
@@ -82,8 +84,9 @@ impl Inode {
         }
     }
 
-    async fn send_watch(&self) -> Result<StableSize, Error> {
-        self.session.call_metadata(&WatchFile { session_id: self.session.id, inode_id: self.id }).await
+    pub(super) async fn send_watch(&self) -> Result<StableSize, Error> {
+        let watches_size = self.is_watching_size();
+        self.session.call_metadata(&WatchFile { session_id: self.session.id, inode_id: self.id, watches_size }).await
     }
 
     /// Applies another client's changes, after which the file has at least `size`.
@@ -110,7 +113,7 @@ impl Inode {
     /// Replaces a notification that a former leader may have failed to deliver.
     pub async fn repeat_invalidation(&self) -> Result<(), Error> {
         self.invalidate_external_cache(self.send_watch().await?, None).await;
-        Ok(())
+        if self.is_watching_size() { self.activate_size_watch().await } else { Ok(()) }
     }
 
     /// Returns the end of this client's changes, without those that can be lost within the same contents.

@@ -60,7 +60,15 @@ impl State {
         let writable_count = self.handles.values().filter(|handle| handle.is_writable).count();
         let is_last_writer = writable_count == 1 && self.handles[&handle_id].is_writable;
         let is_redundant = !is_last_writer && self.compute_lease(Some(handle_id)) == self.lease;
-        is_redundant && self.handles.remove(&handle_id).is_some()
+        is_redundant && self.remove_handle(handle_id).is_some()
+    }
+
+    fn remove_handle(&mut self, handle_id: RequestId) -> Option<Handle> {
+        let handle = self.handles.remove(&handle_id);
+        if self.handles.is_empty() {
+            self.invalidation.size_watch = Default::default();
+        }
+        handle
     }
 }
 
@@ -84,6 +92,7 @@ impl Inode {
         let handle =
             Handle { lease: opened.lease, granted_by: opened.handle_id, is_writable, initial_error_count, mutex };
         inode.state.lock().handles.insert(opened.handle_id, handle);
+        inode.state.lock().invalidation.size_watch.is_watched_elsewhere |= opened.is_size_watched;
         inode.apply_grant().await;
         Ok((inode, opened))
     }
@@ -140,6 +149,9 @@ impl Inode {
         self.state.lock().set_handle_lease(handle_id, Lease::Uncached, granted_by);
         self.switch_lease().await;
         drop(recall_guard);
+        if lease == Lease::Exclusive && self.is_watching_size() {
+            self.send_watch().await?;
+        }
         let (outcome, request_id) = self.save_and_commit(build_return).await?;
         let Outcome::Lease(lease) = outcome else { return Err(Error::from_unexpected_reply(outcome)) };
         self.state.lock().set_handle_lease(handle_id, lease, request_id);
@@ -188,7 +200,7 @@ impl Inode {
             return if is_writable { self.trim_lost_writes().await.and(sync_result) } else { Ok(()) };
         }
         let _lease_guard = self.lease_lock.write().await;
-        self.state.lock().handles.remove(&handle_id);
+        self.state.lock().remove_handle(handle_id);
         self.switch_lease().await;
         self.release_locks_if_closed().await;
         self.save_and_commit(build_close).await?;

@@ -90,8 +90,9 @@ impl Inode {
         let (contents, size) = self.resolve_size().await?;
         let _change_guard = begin_change()?;
         clip_pieces(pieces, size);
-        let start_piece =
-            |piece: &Range<u64>| self.write_through(contents, WriteData::Zeros(piece.clone()), None, None, None);
+        let start_piece = |piece: &Range<u64>| {
+            self.write_through(contents, WriteData::Zeros(piece.clone()), None, None, Default::default())
+        };
         let results = join_all(Vec::from_iter(pieces.iter().map(start_piece))).await;
         remove_written_pieces(pieces, results)
     }

@@ -33,6 +33,13 @@ enum WriteOutcome {
     SizeUnchanged,
 }
 
+/// The fields of a [`WriteTarget`] that depend on the call.
+#[derive(Clone, Copy, Default)]
+pub(super) struct WriteOptions {
+    pub preserved_size: Option<u64>,
+    pub ignores_range_locks: bool,
+}
+
 fn get_write_range(offset: u64, chunks: &[Bytes]) -> Result<Range<u64>, Error> {
     let end = offset.checked_add(get_total_length(chunks)).filter(|end| *end <= MAX_FILE_SIZE_BYTES);
     Ok(offset..end.ok_or(MetadataError::FileTooLarge)?)
@@ -54,6 +61,7 @@ fn build_target(Contents { layout, generation }: Contents, state: &State, time: 
         shared_write_time,
         confirmed_epoch: None,
         preserved_size: None,
+        ignores_range_locks: false,
     }
 }
 
@@ -97,7 +105,7 @@ impl Inode {
                 Lease::Range if !self.state.lock().claims.contains_range(&range) => drop(lease_guard),
                 Lease::Uncached | Lease::Read if !self.session.resources.options.buffer_shared_writes => {
                     let pieces = self.split_into_pieces(offset, chunks)?;
-                    return self.write_unbuffered(pieces, offset, chunks, predecessors, None).await;
+                    return self.write_unbuffered(pieces, offset, chunks, predecessors, WriteOptions::default()).await;
                 }
                 _ => return self.write_buffered(offset, chunks, previous_end_offset).await,
             }
@@ -128,12 +136,11 @@ impl Inode {
         offset: u64,
         chunks: &[Bytes],
         predecessors: Option<Predecessors>,
-        preserved_size: Option<u64>,
+        options: WriteOptions,
     ) -> Result<(), Error> {
         loop {
-            let result = self
-                .write_shared(self.get_known_size(), &mut pieces, offset, chunks, predecessors, preserved_size)
-                .await;
+            let result =
+                self.write_shared(self.get_known_size(), &mut pieces, offset, chunks, predecessors, options).await;
             if let (Err(Error::Data(DataError::WriteLost)), Some(predecessors)) = (&result, predecessors) {
                 // Like `check_hole`, it repeats the error of the lost write.
                 self.check_errors(predecessors.known_error_count)?;
@@ -160,7 +167,8 @@ impl Inode {
                 return self.write_buffered(offset, &chunks, offset).await;
             }
             clip_pieces(&mut pieces, size);
-            let result = self.write_shared((contents, size), &mut pieces, offset, chunks, None, None).await;
+            let options = WriteOptions { ignores_range_locks: true, ..Default::default() };
+            let result = self.write_shared((contents, size), &mut pieces, offset, chunks, None, options).await;
             if !self.prepare_retry(&result).await? {
                 return result;
             }
@@ -310,8 +318,8 @@ impl Inode {
     /// Writes `pieces` without a lease, and removes those that succeed, so that a retry does not apply them twice.
     ///
     /// `known_size` is a lower bound of the size of `contents`. `chunks` starts at `offset`. With `predecessors`, the
-    /// pieces beyond that size do not survive the loss of the bytes before them. `preserved_size` is that of
-    /// [`WriteTarget`]. After an error, the piece that has failed is the first.
+    /// pieces beyond that size do not survive the loss of the bytes before them. After an error, the piece that has failed
+    /// is the first.
     pub(super) async fn write_shared(
         self: &Arc<Self>,
         (contents, known_size): (Contents, u64),
@@ -319,7 +327,7 @@ impl Inode {
         offset: u64,
         chunks: &[Bytes],
         predecessors: Option<Predecessors>,
-        preserved_size: Option<u64>,
+        options: WriteOptions,
     ) -> Result<(), Error> {
         while let Some((first_piece, later_pieces)) = pieces.split_first() {
             let predecessors = predecessors.filter(|_| first_piece.end > known_size);
@@ -336,7 +344,7 @@ impl Inode {
                 change_guards.push(change_guard);
                 let data =
                     WriteData::Chunks { ranges: vec![piece.clone()], chunks: slice_chunks(offset, chunks, piece) };
-                acknowledgements.push(self.write_through(contents, data, Some(permit), predecessors, preserved_size));
+                acknowledgements.push(self.write_through(contents, data, Some(permit), predecessors, options));
             }
             remove_written_pieces(pieces, join_all(acknowledgements).await)?;
             drop(change_guards);
@@ -354,7 +362,7 @@ impl Inode {
         data: WriteData,
         mut permit: Option<OwnedSemaphorePermit>,
         predecessors: Option<Predecessors>,
-        preserved_size: Option<u64>,
+        options: WriteOptions,
     ) -> impl Future<Output = Result<(), Error>> + use<> {
         let range = data.get_span();
         let written_bytes = if matches!(data, WriteData::Chunks { .. }) { range.end - range.start } else { 0 };
@@ -365,7 +373,13 @@ impl Inode {
         let time = state.size.record_change(0, time);
         let (epoch, durability) = (self.session.resources.storage.get_epoch(), get_durability(state.lease));
         let confirmed_epoch = predecessors.map(|predecessors| predecessors.get_confirmed_epoch(&state, epoch));
-        let target = WriteTarget { confirmed_epoch, preserved_size, ..build_target(contents, &state, time) };
+        let WriteOptions { preserved_size, ignores_range_locks } = options;
+        let target = WriteTarget {
+            confirmed_epoch,
+            preserved_size,
+            ignores_range_locks,
+            ..build_target(contents, &state, time)
+        };
         let write_index = state.buffer.begin_write(epoch, None);
         self.session.writer.start_write(target, data, move |event| {
             let result = match event {

@@ -177,13 +177,14 @@ impl Session {
                 }
                 self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
             }
-            Notification::Invalidate { inode_id, handle_id, size, growth, query_id } => {
+            Notification::Invalidate { inode_id, handle_id, size, growth, query_id, is_size_watched } => {
                 let has_external_cache = self.resources.external_cache.get().is_some();
-                if has_external_cache {
+                if has_external_cache || is_size_watched {
                     self.wait_for_request(handle_id).await;
                 }
                 let mut written_size = None;
                 if let Some(inode) = self.find_inode(inode_id) {
+                    inode.record_size_watchers(is_size_watched);
                     inode.invalidate_external_cache(size, growth).await;
                     written_size = Some(inode.get_written_size());
                 }

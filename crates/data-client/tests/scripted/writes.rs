@@ -20,6 +20,7 @@ pub fn create_target(is_shared: bool) -> WriteTarget {
         minimum_generation: Generation(0),
         shared_write_time: is_shared.then(Default::default),
         preserved_size: None,
+        ignores_range_locks: false,
         confirmed_epoch: None,
     }
 }

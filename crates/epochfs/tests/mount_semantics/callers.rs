@@ -144,7 +144,7 @@ impl WrappedMounts {
                 assert!(count % BLOCK_BYTES == 0, "count {count} in {name}");
                 match write_call(file, &data[count..], count as u64) {
                     result if may_look_like_append && result == -i64::from(libc::EINTR) => {}
-                    result => count += usize::try_from(result).unwrap(),
+                    result => count += usize::try_from(result).unwrap_or_else(|_| panic!("result {result} in {name}")),
                 }
                 if count == length {
                     break;
@@ -239,8 +239,6 @@ impl WrappedMounts {
         let [writer, other_writer] =
             [(0, libc::O_DSYNC), (1, 0)].map(|(index, flags)| self.open_file(index, "vectors", flags));
         other_writer.write_all_at(&[0; BLOCK_BYTES], 0).unwrap();
-        // At the kernel's outdated size, the first write could be an append.
-        writer.metadata().unwrap();
         for write_call in [PWRITEV, IO_URING_WRITEV].repeat(4) {
             let count = std::thread::scope(|scope| {
                 let writing_thread = scope.spawn(|| write_call(&writer, &[1; BLOCK_BYTES], 0));

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use epochfs_client::Error;
-use epochfs_client::metadata::{EntryName, InodeId, Lock, LockMode, NewNode, Permissions};
-use fuser::{
-    Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, ReplyCreate, ReplyEmpty, ReplyEntry, Request,
-};
+use epochfs_client::metadata::{Attributes, EntryName, InodeId, Lock, LockMode, NewNode, Permissions};
+use fuser::{Errno, FileHandle, INodeNo, ReplyCreate, ReplyEmpty, ReplyEntry, Request};
 
 use super::FileSystem;
+use crate::append_offsets::InodeLockGuard;
 use crate::create::CreateRequest;
 use crate::dispatcher::{Reply, send_ok};
 use crate::mount_state::MountState;
@@ -76,6 +75,7 @@ impl FileSystem {
     ) {
         let (state, is_root) = (self.state.clone(), request.uid() == Some(0));
         let operation = async move |file: Arc<OpenFile>| {
+            let _lock_guard = InodeLockGuard::new(file.get_inode().clone());
             file.get_inode().retained_writes.flush_all_tails().await;
             if !is_root {
                 state.clear_set_id_bits_of_file(&file).await?;
@@ -147,7 +147,12 @@ impl FileSystem {
                 .call_client(request, reply, call, |reply, inode| state.start_deferred_create(create, inode, reply));
         }
         let CreateRequest { flags, reply_flags, thread_id, .. } = create;
-        let operation = async move |state: Arc<MountState>| state.create_file(create).await;
+        let operation = async move |state: Arc<MountState>| {
+            let (mut file, attributes) = state.create_file(create).await?;
+            state.watch_size_for_caller(&mut file, thread_id).await?;
+            let size = file.kernel_size;
+            Ok((file, Attributes { size, ..attributes }))
+        };
         self.run(request, reply, operation, move |reply, (file, attributes)| {
             let file = state.register_file(file, reply_flags);
             file.record_open_flags(flags);
@@ -158,17 +163,6 @@ impl FileSystem {
             state.kernel_permissions.record_entry(&result.attributes);
             state.send_forced_reply(thread_id, result, send);
         });
-    }
-
-    /// Parallel writes let the ranks of one node wait for their round trips to a shared file at the same time. They are
-    /// off where calls probably cannot be inspected, because each write then shows that the earlier calls have ended.
-    pub(super) fn choose_open_flags(&self, request: &Request, flags: OpenFlags) -> FopenFlags {
-        let is_parallel = flags.acc_mode() != OpenAccMode::O_RDONLY
-            && flags.0 & libc::O_DIRECT == 0
-            && self.state.inspector.can_inspect(request.pid());
-        let mut open_flags = FopenFlags::FOPEN_DIRECT_IO;
-        open_flags.set(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES, is_parallel);
-        open_flags
     }
 
     pub(super) fn set_lock(

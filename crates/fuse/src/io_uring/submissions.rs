@@ -35,11 +35,12 @@ pub fn has_entry_without_offset(request: DirectRequest, inode_id: InodeId) -> bo
         .any(|entry| !entry.has_offset && !entry.is_append && entry.descriptor.is_none_or(has_request_offset))
 }
 
-/// Returns whether the queues of `thread_id` have a write to `inode_id`, and none with `RWF_APPEND` to any file.
-pub fn has_only_plain_writes(thread_id: u32, inode_id: InodeId) -> bool {
-    let entries = list_submissions(thread_id, Direction::Write);
+/// Returns whether the queues of `thread_id` have a write to `inode_id` with `RWF_APPEND`, or `None` if they have no
+/// write to it.
+pub fn find_append_flag(thread_id: u32, inode_id: InodeId) -> Option<bool> {
     let is_inode = |descriptor| find_descriptor(thread_id, descriptor, inode_id).is_some();
-    !entries.iter().any(|entry| entry.is_append) && entries.iter().any(|entry| entry.descriptor.is_none_or(is_inode))
+    let entries = list_submissions(thread_id, Direction::Write).into_iter();
+    entries.filter(|entry| entry.descriptor.is_none_or(is_inode)).map(|entry| entry.is_append).max()
 }
 
 /// It reads the caller's memory, and can block.

@@ -19,8 +19,8 @@ use crate::retained_writes::{Tail, TailGuard};
 impl CallRequest {
     /// Returns the end offset of the bytes that the reply counts.
     ///
-    /// `tail` describes the block in which the request ends, if it may have a successor. `previous` is the locked block
-    /// that it continues.
+    /// `data` ends with the request. `tail` describes the block in which it ends, if it may have a successor. `previous`
+    /// is the locked block that it continues.
     pub(super) async fn write_with_range_lock(
         &self,
         data: Bytes,
@@ -29,7 +29,7 @@ impl CallRequest {
         may_append: bool,
     ) -> Result<u64, Errno> {
         let (writes, file) = (&self.file.get_inode().retained_writes, self.file.get_file());
-        let (request_offset, end_offset) = (self.position.offset, self.end_offset);
+        let (request_offset, end_offset) = (self.end_offset - data.len() as u64, self.end_offset);
         let write_range = async |start: u64, end: u64| {
             let part = data.slice((start - request_offset) as usize..(end - request_offset) as usize);
             self.write_part(start, vec![part], may_append).await
@@ -70,7 +70,11 @@ impl CallRequest {
 
     fn retain_locked_tail(&self, guard: Option<TailGuard>, tail: Tail, lock: Arc<RangeLock>) {
         let guard = guard.unwrap_or_else(|| TailGuard::new(self.file.clone(), self.state.page_cache.clone()));
+        let tail_id = guard.get_id();
         self.file.get_inode().retained_writes.retain_tail(guard, Tail { range_lock: Some(lock), ..tail });
-        self.state.start_call_barrier(&self.file);
+        match self.read_call_index() {
+            Some(call_index) => drop(epochfs_runtime::spawn(self.clone().end_tail_after_call(tail_id, call_index))),
+            None => self.state.start_call_barrier(&self.file),
+        }
     }
 }

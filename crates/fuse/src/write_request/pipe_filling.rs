@@ -2,9 +2,7 @@
 //!
 //! It releases the inode lock between them, so no call barrier shows the end of the call. Each filling is therefore
 //! written at once, and the next one of the same call writes the first part of its block again. Under an exclusive
-//! lease, reads wait for that block meanwhile, unless another write on this mount intervenes.
-//!
-//! A filling takes no range lock, because the next one would hold it while it waits. See `journal/sendfile-deadlock.md`.
+//! lease or a range lock, reads wait for that block meanwhile, unless another write on this mount intervenes.
 
 use std::time::Duration;
 
@@ -53,26 +51,33 @@ impl CallRequest {
         let (offset, end_offset, thread_id) = (self.position.offset, self.end_offset, self.position.thread_id);
         let position = WritePosition { handle: self.file.get_handle(), thread_id, offset, is_append: false };
         // The prefix completes the block also if its exclusion has ended.
-        let previous_tail = writes.take_tail(position).ok().flatten();
+        let mut previous_tail = writes.take_tail(position).ok().flatten();
         self.end_other_calls(false);
         let write_offset = offset - prefix.len() as u64;
         let start_offset = if previous_tail.is_some() { offset } else { write_offset };
         let last_block = last_block.filter(|_| data.len() as u64 > (PIPE_PAGE_COUNT - 1) * self.limit.page_size_bytes);
         let lease_hold = last_block.and_then(|_| file.hold_exclusive_lease());
+        // Like the tail of any call, it ends with another write on this mount.
+        let tail = last_block.map(|_| Tail {
+            start_offset: end_offset - end_offset % BLOCK_SIZE_BYTES,
+            next: WritePosition { offset: end_offset, ..position },
+            chunks: Vec::new(),
+            has_exclusive_lock: true,
+            follows_full_request: false,
+            lease_hold: lease_hold.clone(),
+            range_lock: None,
+        });
+        let previous_lock = previous_tail.as_mut().and_then(|(_, tail)| tail.range_lock.take());
+        if let Some(lock) = previous_lock.filter(|lock| lock.is_valid()) {
+            let previous = previous_tail.map(|(guard, _)| (guard, lock));
+            return self.write_with_range_lock(data, previous, tail, false).await;
+        }
+        if previous_tail.is_none() && tail.is_some() && lease_hold.is_none() && file.has_range_locks() {
+            return self.write_with_range_lock([prefix, data].concat().into(), None, tail, false).await;
+        }
         let _permit = writes.begin_write(start_offset..end_offset, lease_hold.is_some()).await;
         self.file.write_or_append(write_offset, vec![prefix, data], false).await?;
-        if let Some(block) = last_block.filter(|_| lease_hold.is_some()) {
-            let next = WritePosition { offset: end_offset, ..position };
-            // Like the tail of a call with the exclusive inode lock, it ends with any other write on this mount.
-            let tail = Tail {
-                start_offset: end_offset - end_offset % BLOCK_SIZE_BYTES,
-                next,
-                chunks: Vec::new(),
-                has_exclusive_lock: true,
-                follows_full_request: false,
-                lease_hold,
-                range_lock: None,
-            };
+        if let Some((block, tail)) = last_block.zip(tail).filter(|_| lease_hold.is_some()) {
             let guard = TailGuard::new(self.file.clone(), self.state.page_cache.clone());
             let tail_id = guard.get_id();
             writes.retain_tail(guard, tail);
@@ -81,7 +86,7 @@ impl CallRequest {
         Ok(end_offset)
     }
 
-    async fn end_tail_after_call(self, tail_id: u64, call_index: u64) {
+    pub(super) async fn end_tail_after_call(self, tail_id: u64, call_index: u64) {
         let writes = &self.file.get_inode().retained_writes;
         for _ in 0..MAX_CALL_CHECK_COUNT {
             tokio::time::sleep(CALL_CHECK_INTERVAL).await;
@@ -97,7 +102,7 @@ impl CallRequest {
     }
 
     /// Returns the number of the thread's finished write calls. Consecutive calls can have equal arguments.
-    fn read_call_index(&self) -> Option<u64> {
+    pub(super) fn read_call_index(&self) -> Option<u64> {
         self.position.system_call.filter(|call| call.refills_pipe())?;
         let thread_id = self.position.thread_id as i32;
         Some(Process::new(thread_id).ok()?.task_from_tid(thread_id).ok()?.io().ok()?.syscw)

@@ -1,39 +1,63 @@
 //! Keeps an `RWF_APPEND` that the mount cannot see from replacing other mounts' data.
 //!
-//! FUSE passes such a call on as a plain write at the kernel's size, which can lack those mounts' writes. A request at
-//! that offset therefore replaces no data. Its call can be repeated once the kernel has the current size.
+//! FUSE passes such a call on as a plain write at the kernel's size. The mount watches the file's size, so that includes
+//! their returned writes. A request at that offset replaces no data of their running ones, and its call can be repeated.
 
 use bytes::Bytes;
 use epochfs_client::get_total_length;
 use epochfs_runtime::run_blocking;
 use fuser::Errno;
-use parking_lot::Mutex;
 
 use super::CallRequest;
 use crate::caller::SystemCall;
 use crate::convert_error;
-use crate::io_uring::submissions::has_only_plain_writes;
+use crate::io_uring::submissions::find_append_flag;
 use crate::split_read::split_off_chunks;
-
-/// The file's end after an inode's last uninspected write, if that may have been an append.
-#[derive(Default)]
-pub struct LastPossibleAppend(Mutex<Option<u64>>);
 
 impl CallRequest {
     /// Returns whether the kernel may have taken the request's offset from its size of a shared file.
     ///
-    /// If it `continues_block`, it is an append only if its predecessor was one. A refusal would leave half a block.
-    pub(super) fn may_be_hidden_append(&self, continues_block: bool) -> bool {
-        let (file, inode, offset) = (self.file.get_file(), self.file.get_inode(), self.position.offset);
-        let (lower_bound, upper_bound) = (inode.kernel_size.get_lower_bound(), inode.kernel_size.get_upper_bound());
-        let last_end_offset = inode.last_possible_append.0.lock().take();
-        // Another mount's save can raise the size after the kernel has chosen the offset.
-        let is_former_size = last_end_offset.is_some_and(|end| (end.min(lower_bound)..upper_bound).contains(&offset));
-        (offset == lower_bound || offset == upper_bound || is_former_size)
-            && (!continues_block || last_end_offset.is_some())
-            && !file.is_cacheable()
-            && file.has_conditional_writes()
+    /// It fails with `EINTR` if the caller has submitted an append, and the file ends beyond that offset.
+    pub(super) async fn may_be_hidden_append(&self) -> Result<bool, Errno> {
+        if !self.is_at_kernel_size || !self.can_hide_append() {
+            return Ok(false);
+        }
+        let (file, append_flag) = (self.file.get_file(), self.find_io_uring_append_flag().await);
+        if append_flag == Some(false) {
+            return Ok(false);
+        }
+        if !file.is_watching_size() {
+            let open_file = self.file.clone();
+            epochfs_runtime::spawn(async move { open_file.get_file().watch_size().await });
+            // No barrier has ruled out the former sizes, so they would include those of all saves since the open.
+            if append_flag.is_none() && self.position.offset < self.file.get_inode().kernel_size.get_lower_bound() {
+                return Ok(false);
+            }
+        }
+        if append_flag == Some(true) && file.get_size().await.map_err(convert_error)? > self.position.offset {
+            return Err(Errno::EINTR);
+        }
+        Ok(true)
+    }
+
+    fn can_hide_append(&self) -> bool {
+        !self.file.get_file().is_cacheable()
+            && self.file.get_file().has_conditional_writes()
             && !self.position.system_call.is_some_and(SystemCall::is_splice)
+    }
+
+    /// Gives the kernel the current size, if this request ends at the kernel's size inside a locked block.
+    ///
+    /// The next request could be an append there. Other mounts' data in the rest of the block would make it fail.
+    pub(super) async fn prepare_continuation(&self) {
+        let inode = self.file.get_inode();
+        if !self.is_at_kernel_size
+            && self.end_offset >= inode.kernel_size.get_lower_bound()
+            && self.file.get_file().is_watching_size()
+            && inode.retained_writes.has_range_lock(self.file.get_handle())
+        {
+            self.state.refresh_kernel_size(&self.file).await.ok();
+        }
     }
 
     /// Writes `chunks` of this request at `offset`, and returns the end offset of the request's written bytes.
@@ -45,18 +69,11 @@ impl CallRequest {
         if may_append && offset < end_offset {
             self.file.check_lost_tails()?;
             written_end_offset = file.write_into_hole(offset, chunks.clone()).await.map_err(convert_error)?;
-            let is_complete = written_end_offset == end_offset;
-            *self.file.get_inode().last_possible_append.0.lock() = is_complete.then_some(end_offset);
-            if is_complete {
+            if written_end_offset == end_offset {
                 return Ok(end_offset);
             }
-            if !self.is_plain_io_uring_write().await
-                && let size = file.get_size().await.map_err(convert_error)?
-                // Stored bytes beyond the size are remnants of lost writes.
-                && size > written_end_offset
-            {
-                // The repetition of an append has at least this offset, and that of a plain write a lower one.
-                *self.file.get_inode().last_possible_append.0.lock() = Some(size);
+            // Stored bytes beyond the size are remnants of lost writes.
+            if file.get_size().await.map_err(convert_error)? > written_end_offset {
                 return Some(written_end_offset).filter(|end| *end > self.position.offset).ok_or(Errno::EINTR);
             }
         }
@@ -64,10 +81,10 @@ impl CallRequest {
         self.file.write_or_append(written_end_offset, chunks, false).await.map(|()| end_offset)
     }
 
-    async fn is_plain_io_uring_write(&self) -> bool {
+    async fn find_io_uring_append_flag(&self) -> Option<bool> {
         let (thread_id, inode_id) = (self.position.thread_id, self.file.get_file().get_inode());
-        self.position.system_call.is_some_and(|call| call.number == libc::SYS_io_uring_enter)
-            && run_blocking(move || has_only_plain_writes(thread_id, inode_id)).await
+        self.position.system_call.filter(|call| call.number == libc::SYS_io_uring_enter)?;
+        run_blocking(move || find_append_flag(thread_id, inode_id)).await
     }
 
     /// Gives the kernel the size that a refused request has found. No page range may be locked.

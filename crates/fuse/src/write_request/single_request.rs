@@ -18,6 +18,8 @@ const MAX_RETAINED_APPEND_BYTES: u64 = 2 * MAX_ATOMIC_APPEND_BYTES;
 enum TailAction {
     Write,
     Retain,
+    /// Without a lease, a lock on the storage servers makes other calls wait for the block.
+    WriteAndLock,
     /// A synchronous write must be saved before each reply. Under a lease, other calls can wait for the block instead.
     WriteAndExclude,
     /// The reply is a short count, which ends the call at the block boundary.
@@ -64,10 +66,16 @@ impl CallRequest {
         let lease_hold = lease_hold.or_else(|| file.hold_exclusive_lease());
         let start_offset =
             previous_start_offset.max(if is_append { 0 } else { end_offset - end_offset % BLOCK_SIZE_BYTES });
+        let is_unleased_write = !is_append && lease_hold.is_none() && write_offset == offset;
         let action = if role.ends_call || start_offset == end_offset {
             TailAction::Write
         } else {
-            self.choose_tail_action(start_offset, is_append, lease_hold.is_some())
+            self.choose_tail_action(
+                start_offset,
+                is_append,
+                lease_hold.is_some(),
+                is_unleased_write && file.has_range_locks(),
+            )
         };
 
         let next = WritePosition { offset: end_offset, ..position };
@@ -80,9 +88,8 @@ impl CallRequest {
             lease_hold,
             range_lock: None,
         };
-        let is_unleased_write = !is_append && tail.lease_hold.is_none() && write_offset == offset;
-        let may_append = is_unleased_write && self.may_be_hidden_append(range_lock.is_some());
-        let needs_lock = action == TailAction::Retain && file.has_range_locks();
+        let may_append = is_unleased_write && self.may_be_hidden_append().await?;
+        let needs_lock = action == TailAction::WriteAndLock;
         if is_unleased_write && (needs_lock || (range_lock.is_some() && action == TailAction::Write)) {
             return self
                 .write_with_range_lock(data, guard.zip(range_lock), needs_lock.then_some(tail), may_append)
@@ -128,13 +135,16 @@ impl CallRequest {
         Ok(if action == TailAction::Omit { start_offset } else { end_offset })
     }
 
-    fn choose_tail_action(&self, tail_offset: u64, is_append: bool, has_lease: bool) -> TailAction {
+    fn choose_tail_action(&self, tail_offset: u64, is_append: bool, has_lease: bool, can_lock: bool) -> TailAction {
         match (is_append, self.is_synchronous()) {
             (true, false) if self.is_full() && self.end_offset - tail_offset < MAX_RETAINED_APPEND_BYTES => {
                 TailAction::Retain
             }
+            (false, false) if can_lock => TailAction::WriteAndLock,
             (false, false) => TailAction::Retain,
             (false, true) if has_lease => TailAction::WriteAndExclude,
+            // The save holds the range lock. It would wait for a parallel write, which can wait for another mount's lock.
+            (false, true) if can_lock && !self.file.has_parallel_writes() => TailAction::WriteAndLock,
             (false, true) if self.is_full() && tail_offset > self.position.offset => TailAction::Omit,
             (false, true) => TailAction::WriteAndEnd,
             (true, _) => TailAction::Write,

@@ -28,6 +28,7 @@ struct FileCaches {
     /// The highest `written_size` of any confirmation.
     written_size: Option<StableSize>,
     growth: Option<Growth>,
+    size_watchers: BTreeSet<SessionId>,
     save_count: u64,
     /// The index of each waiting save, by its `save_id`. With a new index, each attempt could wait for new notifications.
     save_indexes: FxHashMap<u64, u64>,
@@ -43,8 +44,10 @@ struct SessionCache {
     has_external_cache: bool,
     is_watching: bool,
     notified_size: Option<StableSize>,
-    /// Whether the session has a read-only handle, and has not been told the latest growth.
+    /// Whether the session has a read-only handle or watches the size, and has not been told the latest growth.
     lacks_growth: bool,
+    /// The `is_size_watched` of the last notification.
+    is_size_watched: bool,
     /// The query ID and the save index of the notification that was sent.
     unconfirmed: Option<(u64, u64)>,
     /// The save index of the notification that follows it.
@@ -60,23 +63,31 @@ impl SessionCache {
             is_watching: true,
             notified_size,
             lacks_growth,
+            is_size_watched: false,
             unconfirmed,
             due_save_index,
         }
     }
 
     /// Returns whether the cache can be outdated even after the notifications that were sent.
-    fn needs_notification(&self, saved: SavedSize) -> bool {
+    fn needs_notification(&self, saved: SavedSize, is_size_watched: bool) -> bool {
         let has_size = self.notified_size == Some(saved.committed.merge(self.notified_size)) && !saved.may_shrink;
-        self.has_external_cache && (self.is_watching || self.lacks_growth || !has_size)
+        self.is_size_watched != is_size_watched
+            || (self.has_external_cache && (self.is_watching || self.lacks_growth || !has_size))
     }
 }
 
 impl FileCaches {
+    /// Returns whether a session other than `session_id` watches the size.
+    fn is_size_watched(&self, session_id: SessionId) -> bool {
+        self.size_watchers.iter().any(|watcher_id| *watcher_id != session_id)
+    }
+
     /// Returns the notification that the save `save_index` needs, if `session_id` can get it now.
     fn notify_session(&mut self, session_id: SessionId, save_index: u64, saved: SavedSize) -> Option<Event> {
+        let is_size_watched = self.is_size_watched(session_id);
         let cache = self.sessions.get_mut(&session_id)?;
-        if cache.due_save_index.is_some() || !cache.needs_notification(saved) {
+        if cache.due_save_index.is_some() || !cache.needs_notification(saved, is_size_watched) {
             return None;
         }
         self.unfinished.insert((save_index, session_id));
@@ -85,11 +96,14 @@ impl FileCaches {
             return None;
         }
         let (query_id, size) = (get_random_u64(), saved.committed.merge(self.written_size));
-        (cache.is_watching, cache.lacks_growth) = (false, false);
+        (cache.is_watching, cache.lacks_growth, cache.is_size_watched) = (false, false, is_size_watched);
         cache.notified_size = Some(size);
         cache.unconfirmed = Some((query_id, save_index));
         let (inode_id, handle_id, growth) = (saved.inode_id, cache.handle_id, self.growth);
-        Some(Event::Notify(session_id, Notification::Invalidate { inode_id, handle_id, size, growth, query_id }))
+        Some(Event::Notify(
+            session_id,
+            Notification::Invalidate { inode_id, handle_id, size, growth, query_id, is_size_watched },
+        ))
     }
 
     /// Returns the session's next notification, if one is due.
@@ -119,11 +133,17 @@ impl FileCaches {
 }
 
 impl Invalidations {
+    /// Returns whether a session other than `session_id` watches the size of `inode_id`.
+    pub fn is_size_watched(&self, inode_id: InodeId, session_id: SessionId) -> bool {
+        self.0.lock().get(&inode_id).is_some_and(|file| file.is_size_watched(session_id))
+    }
+
     /// Forgets a session that has closed its last handle of the file.
     pub fn remove_session(&self, inode_id: InodeId, session_id: SessionId) {
         let mut files = self.0.lock();
         let Some(file) = files.get_mut(&inode_id) else { return };
         let Some(cache) = file.sessions.remove(&session_id) else { return };
+        file.size_watchers.remove(&session_id);
         for save_index in cache.unconfirmed.map(|(_, index)| index).into_iter().chain(cache.due_save_index) {
             file.unfinished.remove(&(save_index, session_id));
         }
@@ -154,8 +174,8 @@ impl Leader {
             let has_grown = growth.is_some_and(|growth| file.record_growth(growth));
             let events = Vec::from_iter(holders.filter_map(|(holder_id, handle_id, is_reader)| {
                 let cache = file.sessions.entry(holder_id).or_insert_with(|| SessionCache::new(handle_id));
-                cache.lacks_growth |= is_reader && has_grown;
-                cache.needs_notification(saved).then(|| file.notify_session(holder_id, save_index, saved))?
+                cache.lacks_growth |= has_grown && (is_reader || file.size_watchers.contains(&holder_id));
+                file.notify_session(holder_id, save_index, saved)
             }));
             file.publish_progress();
             Ok(Some((events, save_index, file.oldest_notifications.subscribe())))
@@ -188,9 +208,17 @@ impl Leader {
         Ok(())
     }
 
-    pub async fn watch_file(&self, WatchFile { session_id, inode_id }: WatchFile) -> RequestResult<StableSize> {
+    pub async fn watch_file(&self, request: WatchFile) -> RequestResult<StableSize> {
+        let WatchFile { session_id, inode_id, watches_size } = request;
         self.query_state(|state| {
             let mut files = self.notifier.invalidations.0.lock();
+            if watches_size
+                && let Some((_, handle_id, _)) = state.iter_holders(inode_id).find(|(id, ..)| *id == session_id)
+            {
+                let file = files.entry(inode_id).or_default();
+                file.sessions.entry(session_id).or_insert_with(|| SessionCache::new(handle_id));
+                file.size_watchers.insert(session_id);
+            }
             if let Some(cache) = files.get_mut(&inode_id).and_then(|file| file.sessions.get_mut(&session_id)) {
                 cache.is_watching = true;
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    Attributes, DirectoryPage, GetAttributes, LeaderTime, LockStatus, Lookup, MetadataError, Mutate, Operation,
+    Attributes, DirectoryPage, GetAttributes, LeaderTime, LockStatus, Lookup, MetadataError, Mutate, Opened, Operation,
     Outcome, PromptAttributes, ReadDirectory, ResolvePath, ResolvedPath, Statistics, WaitForLock,
 };
 use epochfs_runtime::get_boot_time;
@@ -139,7 +139,10 @@ impl Leader {
         match outcome {
             Outcome::Opened(opened) => {
                 let topics = [Topic::File(opened.attributes.inode_id), Topic::Session(session_id)];
-                self.wait_for_state(&topics, |state| state.complete_open(session_id, opened)).await.map(Outcome::Opened)
+                let opened = self.wait_for_state(&topics, |state| state.complete_open(session_id, opened)).await?;
+                let is_size_watched =
+                    self.notifier.invalidations.is_size_watched(opened.attributes.inode_id, session_id);
+                Ok(Outcome::Opened(Opened { is_size_watched, ..opened }))
             }
             Outcome::Attributes(attributes) => {
                 match self.get_current_attributes(attributes.inode_id, Some(session_id)).await {

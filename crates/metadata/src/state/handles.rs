@@ -225,6 +225,7 @@ impl State {
             attributes: self.build_attributes(inode_id, inode),
             is_created: false,
             needs_truncation: false,
+            is_size_watched: false,
             minimum_epoch: self.header.minimum_epoch,
         }
     }

@@ -59,10 +59,10 @@ pub struct AnnounceChanges {
     pub session_id: SessionId,
     /// The file.
     pub inode_id: InodeId,
-    /// If it is new, the sessions that have a read-only handle are notified too.
+    /// If it is new, the sessions that have a read-only handle or watch the size are notified too.
     pub growth: Option<Growth>,
     /// A random number that all attempts for one save share. With it, the result after [`INVALIDATION_TIMEOUT`] is
-    /// [`super::MetadataError::Pending`]. Without it, as for unsaved growth and from older clients, it is success.
+    /// [`super::MetadataError::Pending`]. Without it, as for unwatched growth and from older clients, it is success.
     #[serde(with = "epochfs_types::since_v3")]
     pub save_id: Option<u64>,
 }
@@ -74,6 +74,11 @@ pub struct WatchFile {
     pub session_id: SessionId,
     /// The file.
     pub inode_id: InodeId,
+    /// Whether the caller *watches the size* until it has closed the file. It is then notified of all growth, and the
+    /// other sessions announce each write that extends the file before it returns. They learn that from their opens, and
+    /// from the next announcement.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub watches_size: bool,
 }
 
 /// Answers [`super::Notification::Invalidate`].

@@ -268,6 +268,9 @@ pub struct Opened {
     pub needs_truncation: bool,
     /// The client reaches this epoch before its next read or write.
     pub minimum_epoch: Epoch,
+    /// Whether another session has set [`super::WatchFile::watches_size`]. The leader adds it to its reply.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub is_size_watched: bool,
 }
 
 /// What a client may cache. The order is from weakest to strongest.

@@ -161,6 +161,9 @@ pub enum Notification {
         growth: Option<Growth>,
         /// Identifies the notification.
         query_id: u64,
+        /// Whether another session has set [`super::WatchFile::watches_size`].
+        #[serde(with = "epochfs_types::since_v3")]
+        is_size_watched: bool,
     },
     /// The client must stop using its read lease on a directory, and then send [`super::ConfirmRecalls`].
     RecallDirectory {

@@ -148,6 +148,7 @@ impl ScriptedWrite {
                 generation: Generation(0),
                 shared_write_time: None,
                 preserved_size: None,
+                ignores_range_locks: false,
                 offset: self.marker.offset,
                 content: WriteContent::Coded(Arc::new(self.descriptor.clone())),
             };

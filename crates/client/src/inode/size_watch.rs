@@ -1,0 +1,97 @@
+//! Gives an external cache the end of each other client's write before that write returns.
+//!
+//! A kernel takes the offset of an append from its own size. See `journal/rwf-append-at-stale-size.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochfs_protocol::metadata::{AnnounceChanges, Growth, Lease};
+use epochfs_runtime::{get_random_u64, spawn};
+
+use super::Inode;
+use crate::Error;
+
+/// The other clients' caches can be waiting for the caller, so a call waits for at most this long.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// It is reset at the client's last close of the file.
+#[derive(Default)]
+pub(super) struct SizeWatch {
+    /// Whether this client watches the size. Under the exclusive lease, it tells the service only at the recall.
+    pub is_requested: bool,
+    /// Whether all other clients know that, or will at their opens.
+    is_active: bool,
+    /// Whether another client watches the size.
+    pub is_watched_elsewhere: bool,
+    /// The highest growth that those clients have confirmed.
+    confirmed_growth: Option<Growth>,
+}
+
+impl Inode {
+    pub fn is_watching_size(&self) -> bool {
+        self.state.lock().invalidation.size_watch.is_requested
+    }
+
+    pub fn record_size_watchers(&self, is_watched_elsewhere: bool) {
+        self.state.lock().invalidation.size_watch.is_watched_elsewhere = is_watched_elsewhere;
+    }
+
+    pub async fn watch_size(self: &Arc<Self>) -> Result<(), Error> {
+        if !self.has_conditional_writes() {
+            return Ok(());
+        }
+        {
+            let state = &mut *self.state.lock();
+            let watch = &mut state.invalidation.size_watch;
+            watch.is_requested = true;
+            watch.is_active |= state.lease == Lease::Exclusive;
+            if watch.is_active {
+                return Ok(());
+            }
+        }
+        let inode = self.clone();
+        let activation = spawn(async move { inode.activate_size_watch().await });
+        tokio::time::timeout(CONFIRMATION_TIMEOUT, activation).await.ok().and_then(Result::ok).unwrap_or(Ok(()))
+    }
+
+    /// Makes the other clients announce their writes, and then gives the external cache the size of the earlier ones.
+    pub(super) async fn activate_size_watch(&self) -> Result<(), Error> {
+        self.send_watch().await?;
+        self.announce_save().await?;
+        let size = self.refresh_attributes().await?.size;
+        if let Some(cache) = self.session.resources.external_cache.get() {
+            cache.invalidate_file(self.id, size).await;
+        }
+        let watch = &mut self.state.lock().invalidation.size_watch;
+        watch.is_active = watch.is_requested;
+        Ok(())
+    }
+
+    /// Waits until the clients that watch the size have `growth`. It returns false if there are none.
+    pub(super) async fn announce_to_size_watchers(self: &Arc<Self>, growth: Growth) -> bool {
+        let growth = {
+            let state = self.state.lock();
+            let (watch, bounds) = (&state.invalidation.size_watch, &state.size.bounds);
+            if !watch.is_watched_elsewhere || state.lease == Lease::Exclusive {
+                return false;
+            }
+            if watch.confirmed_growth == Some(growth.merge(watch.confirmed_growth)) {
+                return true;
+            }
+            // One announcement then covers all writes within the saved size.
+            let stable_size = if bounds.contents == growth.contents { bounds.get_stable_size() } else { 0 };
+            Growth { end_offset: growth.end_offset.max(stable_size), ..growth }
+        };
+        let (inode, save_id) = (self.clone(), Some(get_random_u64()));
+        let request = AnnounceChanges { session_id: self.session.id, inode_id: self.id, growth: Some(growth), save_id };
+        let announcement = spawn(async move {
+            // The next save reports the error.
+            if inode.session.call_metadata(&request).await.is_ok() {
+                let watch = &mut inode.state.lock().invalidation.size_watch;
+                watch.confirmed_growth = Some(growth.merge(watch.confirmed_growth));
+            }
+        });
+        tokio::time::timeout(CONFIRMATION_TIMEOUT, announcement).await.ok();
+        true
+    }
+}

@@ -1,0 +1,100 @@
+//! The offsets at which an `RWF_APPEND` that the mount cannot see can arrive. See `journal/rwf-append-at-stale-size.md`.
+//!
+//! The kernel takes the offset from its size, under the exclusive inode lock. A size that has risen since therefore
+//! remains possible until a request under that lock arrives.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use epochfs_client::File;
+use fuser::Errno;
+use tokio::sync::Notify;
+
+use crate::convert_error;
+use crate::mount_state::{MountState, NewFile};
+use crate::open_file::OpenFile;
+use crate::open_inode::OpenInode;
+
+/// The barrier needs the root directory's lock, whose holder may wait for it. The former sizes then remain possible.
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct AppendOffsets {
+    /// The lower bound of the kernel's size at the end of the last [`InodeLockGuard`].
+    min_offset: AtomicU64,
+    /// Whether an open has found the size watched.
+    is_watched: AtomicBool,
+    guard_count: AtomicUsize,
+    guard_created: Notify,
+}
+
+/// Exists while the mount handles a request for which the kernel holds the inode lock, shared or exclusively.
+///
+/// It must be dropped before the reply.
+pub struct InodeLockGuard(Arc<OpenInode>);
+
+impl InodeLockGuard {
+    pub fn new(inode: Arc<OpenInode>) -> Self {
+        inode.append_offsets.guard_count.fetch_add(1, Ordering::SeqCst);
+        inode.append_offsets.guard_created.notify_waiters();
+        Self(inode)
+    }
+}
+
+impl Drop for InodeLockGuard {
+    fn drop(&mut self) {
+        self.0.append_offsets.guard_count.fetch_sub(1, Ordering::SeqCst);
+        self.0.forget_former_sizes();
+    }
+}
+
+impl OpenInode {
+    /// Call it when the write request at `offset` arrives.
+    pub fn is_possible_append_offset(&self, offset: u64) -> bool {
+        let min_offset = self.append_offsets.min_offset.load(Ordering::SeqCst).min(self.kernel_size.get_lower_bound());
+        (min_offset..=self.kernel_size.get_upper_bound()).contains(&offset)
+    }
+
+    /// Forgets the sizes from before the first open by a caller that cannot be inspected.
+    pub fn record_open(&self, file: &File) {
+        if !self.append_offsets.is_watched.fetch_or(file.is_watching_size(), Ordering::SeqCst) {
+            self.forget_former_sizes();
+        }
+    }
+
+    /// Records that no append has chosen its offset without having sent its request.
+    pub fn forget_former_sizes(&self) {
+        self.append_offsets.min_offset.store(self.kernel_size.get_lower_bound(), Ordering::SeqCst);
+    }
+}
+
+impl MountState {
+    /// Keeps the kernel's size of a writable file current from now on, if `thread_id` cannot be inspected.
+    pub async fn watch_size_for_caller(&self, new_file: &mut NewFile, thread_id: u32) -> Result<(), Errno> {
+        let NewFile { file, is_writable, kernel_size } = new_file;
+        if *is_writable && !self.inspector.can_inspect(thread_id) {
+            file.watch_size().await.map_err(convert_error)?;
+            *kernel_size = file.get_known_size();
+            let inode = self.files.find_inode(file.get_inode()).unwrap_or_default();
+            self.raise_kernel_size(file, &inode.kernel_size, *kernel_size).await;
+        }
+        Ok(())
+    }
+
+    /// Waits until a new write at one of the kernel's former sizes is known to be no append.
+    pub async fn wait_for_started_appends(&self, file: &OpenFile) {
+        let (inode, offsets) = (file.get_inode(), &file.get_inode().append_offsets);
+        let guard_creation = offsets.guard_created.notified();
+        if file.get_file().is_watching_size()
+            && offsets.guard_count.load(Ordering::SeqCst) == 0
+            && offsets.min_offset.load(Ordering::SeqCst) != inode.kernel_size.get_lower_bound()
+        {
+            tokio::select! {
+                () = self.run_call_barrier(file.get_file().get_inode(), inode.clone()) => {}
+                () = guard_creation => {}
+                () = tokio::time::sleep(BARRIER_TIMEOUT) => {}
+            }
+        }
+    }
+}
