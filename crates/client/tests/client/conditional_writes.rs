@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_client::File;
+use epochfs_client::{ClientOptions, File, OpenOptions};
 
 use crate::cluster::{STRIPE_BYTES, generate_data, read_all, run_with_cluster, wait_until};
 use crate::sharing::open_on_new_clients;
@@ -81,5 +81,22 @@ fn write_into_a_hole_ends_before_the_stripe_in_which_it_would_replace_data() {
         assert_eq!(write_bytes(STRIPE_BYTES, 100).await, Ok(STRIPE_BYTES + 100));
         assert_eq!(write_bytes(STRIPE_BYTES + 104, 100).await, Ok(STRIPE_BYTES + 104));
         assert_eq!(read_all(first).await[STRIPE_BYTES as usize - 10..], [&[7; 110][..], b"first"].concat());
+    });
+}
+
+#[test]
+fn append_keeps_a_write_of_its_client_that_waits_for_the_write_buffer() {
+    run_with_cluster(async |cluster| {
+        let options = ClientOptions { write_buffer_bytes: 1 << 20, ..cluster.options.clone() };
+        let client = cluster.connect_with_options(options).await;
+        let other_file = client.open_path("/other", OpenOptions::CREATE).await.unwrap();
+        let (other_data, data) = (generate_data(1, 2 << 20), generate_data(2, 60_000));
+        for index in 0..20 {
+            let file = client.open_path(&format!("/file-{index}"), OpenOptions::CREATE).await.unwrap();
+            other_file.write(0, other_data.clone()).await.unwrap();
+            let ((), offset) = tokio::try_join!(file.write(0, data.clone()), file.append("append".into())).unwrap();
+            let expected = if offset == 0 { data.to_vec() } else { [&data[..], b"append"].concat() };
+            assert!(read_all(&file).await == expected, "the append at offset {offset} has replaced the write");
+        }
     });
 }
