@@ -90,13 +90,13 @@ fn append_keeps_a_write_of_its_client_that_waits_for_the_write_buffer() {
         let options = ClientOptions { write_buffer_bytes: 1 << 20, ..cluster.options.clone() };
         let client = cluster.connect_with_options(options).await;
         let other_file = client.open_path("/other", OpenOptions::CREATE).await.unwrap();
-        let (other_data, data) = (generate_data(1, 2 << 20), generate_data(2, 60_000));
+        let data = generate_data(1, 2 << 20);
         for index in 0..20 {
             let file = client.open_path(&format!("/file-{index}"), OpenOptions::CREATE).await.unwrap();
-            other_file.write(0, other_data.clone()).await.unwrap();
-            let ((), offset) = tokio::try_join!(file.write(0, data.clone()), file.append("append".into())).unwrap();
-            let expected = if offset == 0 { data.to_vec() } else { [&data[..], b"append"].concat() };
-            assert!(read_all(&file).await == expected, "the append at offset {offset} has replaced the write");
+            let (other_write, write) = (other_file.write(0, data.clone()), file.write(0, data.clone()));
+            let ((), (), offset) = tokio::try_join!(other_write, write, file.append("append".into())).unwrap();
+            // An append that precedes a block of the write is replaced by it.
+            assert!(read_all(&file).await.starts_with(&data), "the append at offset {offset} has replaced the write");
         }
     });
 }
