@@ -44,8 +44,8 @@ use crate::Error;
 use crate::session::Session;
 use crate::write_budget::FlushTimer;
 
-/// Lock order: a handle's mutex, `recall_lock`, `append_mutex`, `lease_lock`, `commit_mutex`, `state`, and last the
-/// read cache.
+/// Lock order: a handle's mutex, `recall_lock`, `append_mutex`, `lease_lock`, `buffering_lock`, `commit_mutex`,
+/// `state`, and last the read cache.
 pub(crate) struct Inode {
     pub id: InodeId,
     session: Arc<Session>,
@@ -56,6 +56,8 @@ pub(crate) struct Inode {
     /// Makes concurrent syncs share one commit.
     commit_mutex: tokio::sync::Mutex<()>,
     append_mutex: tokio::sync::Mutex<()>,
+    /// A buffered write holds it shared, or exclusively if its offset depends on the size.
+    buffering_lock: RwLock<()>,
     /// The lowest index of a write that has not finished.
     unfinished_write_index: watch::Sender<u64>,
     locks: LockState,
@@ -104,6 +106,7 @@ impl Inode {
             recall_lock: Arc::default(),
             commit_mutex: Default::default(),
             append_mutex: Default::default(),
+            buffering_lock: RwLock::default(),
             unfinished_write_index: watch::Sender::default(),
             locks: LockState::default(),
             was_last_read_coded: Arc::default(),

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::Inode;
 use super::extension::Predecessors;
 use super::write::WriteOptions;
-use crate::call_token::{begin_change, prevent_withdrawal};
+use crate::call_token::{begin_change, prevent_withdrawal, run_until_withdrawn};
 use crate::write_pattern::WritePattern;
 use crate::{Error, get_total_length};
 
@@ -55,6 +55,8 @@ impl Inode {
                 ),
             };
             if self.get_lease() == Lease::Exclusive {
+                let _buffering_guard = run_until_withdrawn(self.buffering_lock.write()).await?;
+                let size = self.get_known_size().1;
                 return self.write_buffered(size, chunks, size).await.map(|()| Some(size));
             }
             let pieces = self.split_into_pieces(size, chunks)?;
@@ -127,6 +129,7 @@ impl Inode {
     ) -> Result<u64, Error> {
         let end_offset = offset + get_total_length(chunks);
         let _lease_guard = self.lock_lease_shared().await?;
+        let buffering_guard = run_until_withdrawn(self.buffering_lock.write()).await?;
         if self.get_lease() == Lease::Exclusive && offset < self.resolve_size().await?.1 {
             return Ok(offset);
         }
@@ -137,6 +140,7 @@ impl Inode {
         if self.get_lease() == Lease::Exclusive {
             return self.write_buffered(offset, chunks, previous_end_offset).await.map(|()| end_offset);
         }
+        drop(buffering_guard);
         self.publish_shared_writes().await;
         let options = WriteOptions { preserved_size: Some(u64::MAX), ..Default::default() };
         for piece in pieces {

@@ -107,7 +107,10 @@ impl Inode {
                     let pieces = self.split_into_pieces(offset, chunks)?;
                     return self.write_unbuffered(pieces, offset, chunks, predecessors, WriteOptions::default()).await;
                 }
-                _ => return self.write_buffered(offset, chunks, previous_end_offset).await,
+                _ => {
+                    let _buffering_guard = run_until_withdrawn(self.buffering_lock.read()).await?;
+                    return self.write_buffered(offset, chunks, previous_end_offset).await;
+                }
             }
             let is_claim_worthwhile = pattern.lock().record_claim();
             if !is_claim_worthwhile || !self.claim_ranges(prediction, range.end).await? {
