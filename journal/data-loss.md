@@ -31,7 +31,3 @@ None but the last was built.
 - A hole in a lost group gives `EIO` for every file that existed at the time, also if the file has only grown into that
   group later. Telling the two apart needs each file's size at the loss: a tombstone per file and group, or a second size
   in every inode and read.
-- A writer that answers the service before it has processed a reply that the lost servers had sent reports too low an
-  end offset. That needs a client that is paused from the loss until the operator's command. No seed has shown it.
-  After a pause of more than 2 s the query needs a new poll, a whole round trip after the reply is readable, so signals cannot
-  force the race. A fix would have the client discard its unprocessed replies from lost servers before it answers. It is not built.

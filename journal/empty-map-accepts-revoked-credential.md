@@ -11,7 +11,12 @@
 
 **Test:** `tests/regressions/restore/test_empty_map_accepts_revoked_credential.py`.
 
-**Cost:** `credential revoke` needs a storage server that runs or has registered.
+**Second fix:** With all storage servers stopped, a revoked administrator could remove members, which outlasted the restore.
+The service now refuses that while its map has no server.
 
-**What remains:** Until the first offer arrives, the emptied service cannot know a revocation. A revoked administrator
-can then change its members, and a revoked storage server can register or offer a map.
+**Cost:** `credential revoke` needs a storage server that runs or has registered. A new cluster must start one before it
+changes the members of the map service.
+
+**What remains:** Until the first offer arrives, a revoked administrator can query and configure the empty map, and a revoked
+storage server can register or offer a map. No complete fix exists: without a node that has the revocations, the service
+cannot be told from that of a new cluster, which must accept these requests. An expected failure in the same file shows it.

@@ -148,6 +148,9 @@ impl AdminClient {
         }
         let has_damage =
             !damage.is_empty() || !coded_damage.is_empty() || rows.iter().any(|row| row.data_loss.is_some());
+        if has_damage && let Some(refusal) = self.fetch_namespace_refusal().await? {
+            bail!("the damaged files cannot be listed: {refusal}");
+        }
         let (mut files, mut next_cursor) = (Vec::new(), has_damage.then(FileCursor::default));
         while let Some(cursor) = next_cursor {
             let page = self.call_service(Service::Metadata, &ListFiles { cursor }).await??;

@@ -17,7 +17,7 @@ use epochfs_protocol::storage::{Refusal, Write, WriteContent, WriteStage};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_transport::Payload;
 use epochfs_types::{DataId, Descriptor, Epoch, Generation, GroupIndex, RequestId, SessionId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{oneshot, watch};
 
 use self::coded::{CodedWrite, CodingError};
@@ -79,6 +79,8 @@ struct Shared {
     min_coded_bytes: u64,
     order: Mutex<WriteOrder<oneshot::Sender<()>>>,
     is_evicted: watch::Sender<bool>,
+    /// Counts the calls of [`Writer::discard_pending_acknowledgements`]. It is read-locked during an acknowledgement.
+    discard_count: RwLock<u64>,
 }
 
 impl Writer {
@@ -87,8 +89,18 @@ impl Writer {
     /// It codes the writes of at least `min_coded_bytes` that are not shared, if the map allows that.
     pub async fn new(client: StorageClient, session_id: SessionId, min_coded_bytes: u64) -> Self {
         let group_count = client.get_routing(Epoch(0)).await.routes.len() as u32;
-        let (order, is_evicted) = Default::default();
-        Self { shared: Arc::new(Shared { client, session_id, group_count, min_coded_bytes, order, is_evicted }) }
+        let (order, is_evicted, discard_count) = Default::default();
+        Self {
+            shared: Arc::new(Shared {
+                client,
+                session_id,
+                group_count,
+                min_coded_bytes,
+                order,
+                is_evicted,
+                discard_count,
+            }),
+        }
     }
 
     /// Starts a write that is not empty, and reports its progress to `observer`. The caller bounds the unsaved bytes.
@@ -138,6 +150,11 @@ impl Writer {
     /// Returns the highest end offset of the writes to `data_id` that a server can still apply, or 0.
     pub fn get_unsettled_end_offset(&self, data_id: DataId) -> u64 {
         self.shared.order.lock().get_unsettled_end_offset(data_id)
+    }
+
+    /// After this call, only an attempt that starts later causes a [`WriteEvent::Acknowledged`]. The others are repeated.
+    pub fn discard_pending_acknowledgements(&self) {
+        *self.shared.discard_count.write() += 1;
     }
 
     /// Fails all unsaved and future writes with [`DataError::Evicted`].
@@ -361,9 +378,13 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
                 ignores_range_locks,
             })
         };
+        let discard_count = *shared.discard_count.read();
         let (mut stage, mut call) = client.send_on_lane((server_id, LaneKind::Write), payload, build_request).await?;
         drop(window);
-        self.record_acknowledgement();
+        match shared.discard_count.read() {
+            current_count if *current_count == discard_count => self.record_acknowledgement(),
+            _ => return Err(Failure::Refused(Refusal::Unavailable)),
+        }
         while stage != WriteStage::Saved {
             stage = client.receive_reply(&mut call, REPLY_TIMEOUT).await?.response;
         }

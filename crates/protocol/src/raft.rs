@@ -123,4 +123,9 @@ pub enum MemberChangeError {
          the new node, or run `epochfs member remove`"
     )]
     AlreadyMember { address: String },
+    #[error(
+        "the map has no storage server, so it may lack the revocation of the caller. Run `epochfs restore map`, or in a \
+         new cluster start a storage server, and retry"
+    )]
+    NoServers,
 }

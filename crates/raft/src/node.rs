@@ -104,7 +104,7 @@ impl<S: StateMachine> RaftNode<S> {
         };
         let (member, store) = executor.spawn_owned(start).await?;
         member.add_peer_handlers(router);
-        member.add_administration_handlers(router);
+        member.add_administration_handlers(router, state.clone());
         let served_member = member.clone();
         router.add_service_handlers(&member.endpoint, move || served_member.get_not_leader());
         let member_executor = executor.clone();

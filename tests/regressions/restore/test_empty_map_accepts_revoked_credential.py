@@ -3,6 +3,7 @@
 import os
 import time
 
+import pytest
 from harness.cluster import (
     empty_directories,
     list_names,
@@ -15,19 +16,32 @@ from harness.cluster import (
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY
 
 
-def test_empty_map_accepts_revoked_credential():
+def assert_revoked_command_fails(*arguments, stops_servers):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
-    backup_path, names = f"{STATE_DIRECTORY}/backup", list_names("map")
+    names = list_names("map")
     os.chdir(CLUSTER_DIRECTORY)
     run_epochfs("credential", "issue", "alice", "--role", "administrator")
     option = ["--config", f"{CLUSTER_DIRECTORY}/alice.toml"]
-    run_epochfs("backup", "map", backup_path, *option)
+    run_epochfs("backup", "map", STATE_DIRECTORY / "backup", *option)
     run_epochfs("credential", "revoke", "alice")
     time.sleep(2)
-    stop_nodes(names)
+    stop_nodes(names + (list_names("storage") if stops_servers else []))
     if not IS_CONTROL:
         empty_directories(names)
     start_nodes(names)
-    assert show_epochfs("restore", "map", backup_path, *option, timeout=20).returncode != 0, (
-        "`restore map` succeeds with a revoked credential"
+    assert show_epochfs(*arguments, *option, timeout=20).returncode != 0, (
+        f"{arguments} succeeds with a revoked credential"
     )
+
+
+def test_empty_map_accepts_revoked_credential():
+    assert_revoked_command_fails("restore", "map", STATE_DIRECTORY / "backup", stops_servers=False)
+
+
+def test_revoked_administrator_removes_member():
+    assert_revoked_command_fails("member", "remove", "map", "map-4", stops_servers=True)
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_revoked_administrator_queries_empty_map():
+    assert_revoked_command_fails("coding", "show", stops_servers=True)

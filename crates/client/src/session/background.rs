@@ -154,7 +154,11 @@ impl Session {
                 let Some(inode) = self.find_inode(inode_id) else { return Ok(()) };
                 inode.return_lease(handle_id, granted_by).await
             }
-            Notification::QuerySize { inode_id, query_id } => {
+            Notification::QuerySize { inode_id, query_id }
+            | Notification::QuerySizeAfterLoss { inode_id, query_id } => {
+                if matches!(notification, Notification::QuerySizeAfterLoss { .. }) {
+                    self.writer.discard_pending_acknowledgements();
+                }
                 let uncommitted = self.find_inode(inode_id).and_then(|inode| inode.get_uncommitted());
                 self.call_metadata(&ReportSize { query_id, uncommitted }).await
             }

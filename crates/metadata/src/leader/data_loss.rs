@@ -2,7 +2,7 @@
 
 use epochfs_map::ExistingFiles;
 use epochfs_protocol::metadata::{InodeId, Notification};
-use epochfs_types::SessionId;
+use epochfs_types::{FeatureVersion, SessionId};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::sizes::summarize_commit;
@@ -13,7 +13,10 @@ const MAX_CONCURRENT_QUERY_COUNT: usize = 1024;
 
 impl Leader {
     pub async fn prepare_data_loss(&self) -> RequestResult<ExistingFiles> {
-        let writers = self.query_state(|state| Ok(state.list_shared_writers())).await?;
+        // Another namespace does not know the IDs of the files that have lost data.
+        self.confirm_leadership().await?;
+        self.check_namespace().await?;
+        let writers = self.read_state(|state| Ok(state.list_shared_writers()))?;
         let commits = stream::iter(writers).map(|(inode_id, session_id)| self.commit_end_offset(inode_id, session_id));
         commits.buffer_unordered(MAX_CONCURRENT_QUERY_COUNT).try_collect::<()>().await?;
         self.propose_small(Change::RetireDataIds).await?;
@@ -22,7 +25,10 @@ impl Leader {
 
     /// Keeps the file from shrinking, which would let an append replace a write whose later sync succeeds.
     async fn commit_end_offset(&self, inode_id: InodeId, session_id: SessionId) -> RequestResult<()> {
-        let build_query = |query_id| Notification::QuerySize { inode_id, query_id };
+        let build_query = |query_id| match self.get_feature_version() >= FeatureVersion::V3 {
+            true => Notification::QuerySizeAfterLoss { inode_id, query_id },
+            false => Notification::QuerySize { inode_id, query_id },
+        };
         let report = self.request_report(session_id, build_query, self.wait_for_session_end(session_id)).await?;
         if let Some(commit) = report.flatten() {
             let end_offset = EndOffset { contents: commit.contents, writes: summarize_commit(commit) };

@@ -207,6 +207,8 @@ impl State {
             let base = header.last_id.max(header.last_session_id).max(last_ended_session_id.0);
             let base = base.saturating_add(RESTORE_ID_MARGIN).min(u64::MAX - 1);
             (header.last_id, header.last_session_id, header.protected_id_end) = (base, base, base + 1);
+            // The earlier entries may name restored files, and no server may mistake its old cursor for one of this log.
+            header.deletion_positions = base..base;
             for (key, ()) in self.rows.scan(RowKind::RestoreReport.get_keys_from(0, 0), usize::MAX)? {
                 self.rows.remove(key);
             }

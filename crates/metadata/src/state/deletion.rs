@@ -78,7 +78,12 @@ impl State {
         let positions = &self.header.deletion_positions;
         let cursor = cursor.unwrap_or(positions.end);
         let is_in_log = (positions.start..=positions.end).contains(&cursor);
-        let start = if is_in_log { cursor } else { positions.end };
+        let start = match is_in_log {
+            true => cursor,
+            // `find_deleted_data` does not report restored files.
+            false if self.header.restore.is_some() => positions.start,
+            false => positions.end,
+        };
         let entries =
             self.rows.scan::<Option<DataId>>(RowKind::Deletion.get_keys_from(start, 0), MAX_REPLY_DELETION_COUNT)?;
         let next_cursor = start + entries.len() as u64;

@@ -177,6 +177,14 @@ pub enum Notification {
         /// The directory.
         inode_id: InodeId,
     },
+    /// Like `QuerySize`. The client must first give up the attempts of its writes that are not acknowledged, because a
+    /// lost server may have acknowledged one whose end offset the report omits.
+    QuerySizeAfterLoss {
+        /// The file.
+        inode_id: InodeId,
+        /// Identifies the query.
+        query_id: u64,
+    },
 }
 
 /// Answers a [`Notification`] that has a `query_id`. It changes no stored state.
