@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use epochfs_types::{BLOCK_SIZE_BYTES, MAX_GROUP_COUNT};
 use serde::de::IntoDeserializer;
@@ -207,7 +207,7 @@ impl Config {
 
     /// Parses and validates the contents of a file.
     pub fn parse(text: &str) -> Result<Self> {
-        let config: Self = toml::from_str(text)?;
+        let config: Self = toml::from_str(text).map_err(|error| convert_parse_error(error, text))?;
         config.validate()?;
         Ok(config)
     }
@@ -266,6 +266,17 @@ pub fn check_name(name: &str) -> Result<()> {
          with a letter or a digit"
     );
     Ok(())
+}
+
+/// Replaces the quoted line of `text` with its number, because that line can hold the private key.
+fn convert_parse_error(mut error: toml::de::Error, text: &str) -> anyhow::Error {
+    let offset = error.span().map_or(0, |span| span.start);
+    let line_number = text.bytes().take(offset).filter(|byte| *byte == b'\n').count() + 1;
+    error.set_input(None);
+    match error.to_string() {
+        message if message.contains("PRIVATE KEY") => anyhow!("line {line_number}: unexpected private key"),
+        message => anyhow!("line {line_number}: {}", message.trim_end().replace('\n', " ")),
+    }
 }
 
 fn deserialize_ignoring_case<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<T, D::Error> {

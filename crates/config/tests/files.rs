@@ -67,3 +67,20 @@ fn values_are_read_as_people_type_them() {
         config.create_endpoint().unwrap();
     }
 }
+
+#[test]
+fn parse_error_omits_the_private_key() {
+    let (config, text) = write_node_file(NodeRole::Storage, |_| {});
+    let identity = config.credentials.identity;
+    let key_line = identity.lines().skip_while(|line| !line.contains("BEGIN PRIVATE KEY")).nth(1).unwrap();
+    let prefix = text.split("[credentials]").next().unwrap();
+    for invalid_text in [
+        text.replace(key_line, &format!("{key_line}\\q")),
+        format!("{prefix}[credentials]\nidentty = {identity:?}"),
+        format!("{prefix}[credentials]\nidentity = {identity:?} x"),
+        format!("credentials = {identity:?}\n{prefix}"),
+    ] {
+        let message = format!("{:?}", Config::parse(&invalid_text).unwrap_err());
+        assert!(!message.contains(key_line) && message.contains("line "), "{message}");
+    }
+}
