@@ -23,4 +23,4 @@ Tests: `test_full_pool_journal_deadlock`, and `first_directory` in the store's t
 ## Cost
 
 Not measured. In a nearly full store, compaction moves about as many bytes as the index has. A small first disk limits the
-number of extents. A server whose journal has left the first directory cannot return to an earlier release.
+number of extents. A server cannot return to an earlier release [while its journal is elsewhere](journal-overflow-blocks-downgrade.md).

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochfs_runtime::{Disk, record_coverage};
 use epochfs_types::FeatureVersion;
@@ -12,7 +13,7 @@ use epochfs_types::FeatureVersion;
 use crate::StoreError;
 use crate::error::{FilePath, list_files, remove_file, sync_directory};
 use crate::frame::{FrameFile, FrameReader};
-use crate::label::raise_format_version;
+use crate::label::{lower_format_versions, raise_format_version};
 use crate::log::{is_same_file_system, measure_space};
 use crate::record::{JournalRecord, decode_value, encode_value};
 
@@ -82,6 +83,8 @@ pub(crate) struct Journal {
     append_error: Option<StoreError>,
     /// Position of the last record, which is synced.
     pub last_position: u64,
+    /// Whether a file is outside the first directory. A snapshot is due until that has ended.
+    pub has_overflow: Arc<AtomicBool>,
 }
 
 impl Journal {
@@ -125,6 +128,7 @@ impl Journal {
                         file_bytes,
                         append_error: None,
                         last_position,
+                        has_overflow: Arc::new(files.iter().any(|(_, directory_index)| *directory_index != 0).into()),
                     },
                     replayed_bytes,
                 ));
@@ -186,12 +190,22 @@ impl Journal {
         Ok(JournalStart { number: self.number, position: self.last_position })
     }
 
+    /// Lets earlier releases open the store again, if all journal files are in the first directory.
+    pub fn finish_overflow(&mut self) -> Result<(), StoreError> {
+        if list_journal_files(&self.disks)?.iter().all(|(_, directory_index)| *directory_index == 0) {
+            lower_format_versions(&self.disks)?;
+            self.has_overflow.store(false, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
     /// Starts the next file. After an error, the current one is still the last.
     fn continue_in_directory(&mut self, directory_index: usize, journal_bytes: u64) -> Result<(), StoreError> {
         let (disk, number) = (&self.disks[directory_index], self.number + 1);
         if directory_index != 0 {
             record_coverage("store_journal_overflow");
             tracing::warn!(directory = disk.get_name(), "the journal continues outside the first data directory");
+            self.has_overflow.store(true, Ordering::Relaxed);
             raise_format_version(&self.disks, directory_index, self.store_id, OVERFLOW_FORMAT_VERSION)?;
         }
         if self.append_error.is_some() {

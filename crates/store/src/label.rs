@@ -7,7 +7,7 @@ use epochfs_types::FeatureVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
-use crate::error::{FilePath, list_files};
+use crate::error::{FilePath, list_files, sync_directory};
 use crate::frame::{FrameFile, FrameReader};
 use crate::record::{decode_value, encode_value};
 
@@ -57,6 +57,20 @@ pub(crate) fn raise_format_version(
         return Ok(());
     }
     write_label(disks, directory_index, store_id, format_version)
+}
+
+/// Gives the labels that the journal has raised the format version of the first one. Calls must not overlap with
+/// [`raise_format_version`].
+pub(crate) fn lower_format_versions(disks: &[Arc<dyn Disk>]) -> Result<(), StoreError> {
+    let Some(Label { format_version, store_id, .. }) = read_label(&disks[0])? else { return Ok(()) };
+    for (directory_index, disk) in disks.iter().enumerate().skip(1) {
+        if read_label(disk)?.is_some_and(|label| label.format_version > format_version) {
+            // The removal of the journal files must be durable first.
+            sync_directory(&**disk)?;
+            write_label(disks, directory_index, store_id, format_version)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the store ID if `disks` are exactly one store's directories, in the original order.

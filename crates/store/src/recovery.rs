@@ -83,7 +83,7 @@ fn replay_journal<M: GroupMetadata>(
 ) -> Result<ReplayedStore<M>, StoreError> {
     let disk = replay.files.disks[0].clone();
     let mut selector = PayloadSelector::load(&replay.files.disks, store_id)?;
-    let (journal, replayed_bytes) = Journal::replay(&replay.files.disks, store_id, start, |position, record| {
+    let (mut journal, replayed_bytes) = Journal::replay(&replay.files.disks, store_id, start, |position, record| {
         selector.add_record(position, &record);
         replay.apply_journal_record(position, record)
     })?;
@@ -100,6 +100,9 @@ fn replay_journal<M: GroupMetadata>(
     create_segment_files(&replay.files, lengths.keys().copied().filter(|id| !file_lengths.contains_key(id)))?;
     let segments = replay.list_segments(lengths)?;
     journal::remove_older_files(&replay.files.disks, start.number)?;
+    if let Err(error) = journal.finish_overflow() {
+        tracing::warn!(%error, "cannot lower a label's format version; the next start tries again");
+    }
 
     let geometry = compute_geometry(&replay.files.disks, options, segments.iter().map(|(_, length)| length).sum())?;
     let allocator = Allocator::new(geometry, &replay.files, &segments);

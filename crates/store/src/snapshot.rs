@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use epochfs_runtime::{Disk, record_coverage, run_blocking};
@@ -122,6 +122,7 @@ pub(crate) async fn load_snapshot<M: GroupMetadata>(
 pub(crate) async fn take_snapshots<M: GroupMetadata>(
     shared: Arc<Shared<M>>,
     journal: Arc<Mutex<Journal>>,
+    has_overflow: Arc<AtomicBool>,
 ) -> Result<Infallible, StoreError> {
     let (log, trigger) = (&shared.log, &shared.snapshot_trigger);
     loop {
@@ -136,10 +137,11 @@ pub(crate) async fn take_snapshots<M: GroupMetadata>(
         let obsolete_count = snapshot_payload_count / if deficit_bytes > 0 { 32 } else { 2 };
         let is_obsolete =
             snapshot_bytes > log.geometry.journal_bytes && payload_count + obsolete_count < snapshot_payload_count;
-        if !is_obsolete && replay_cost < (snapshot_bytes / JOURNAL_DIVISOR).max(log.geometry.journal_bytes) {
+        let is_journal_short = replay_cost < (snapshot_bytes / JOURNAL_DIVISOR).max(log.geometry.journal_bytes);
+        if !is_obsolete && is_journal_short && !has_overflow.load(Ordering::Relaxed) {
             continue;
         }
-        match take_snapshot(&shared, journal.clone()).await {
+        match take_snapshot(&shared, journal.clone(), &has_overflow).await {
             Err(error) if error.is_out_of_space() => {
                 tracing::warn!(%error, "postponing a snapshot");
                 let disk = log.files.disks[0].clone();
@@ -161,9 +163,11 @@ pub(crate) async fn take_snapshots<M: GroupMetadata>(
 async fn take_snapshot<M: GroupMetadata>(
     shared: &Arc<Shared<M>>,
     journal: Arc<Mutex<Journal>>,
+    has_overflow: &AtomicBool,
 ) -> Result<u64, StoreError> {
     let journal_bytes = shared.log.geometry.journal_bytes;
-    let start = run_blocking(move || journal.lock().start_next_file(journal_bytes)).await?;
+    let writer_journal = journal.clone();
+    let start = run_blocking(move || writer_journal.lock().start_next_file(journal_bytes)).await?;
     let writer_shared = shared.clone();
     let file = run_blocking(move || write_snapshot(&writer_shared, start)).await?;
     // The snapshot includes commits whose payloads may not be synced yet.
@@ -172,6 +176,9 @@ async fn take_snapshot<M: GroupMetadata>(
     let (snapshot_bytes, files) = (file.get_offset(), shared.log.files.clone());
     run_blocking(move || file.publish_as(SNAPSHOT_NAME)).await?;
     run_blocking(move || remove_older_files(&files.disks, start.number)).await?;
+    if has_overflow.load(Ordering::Relaxed) {
+        run_blocking(move || journal.lock().finish_overflow()).await?;
+    }
     record_coverage("store_snapshot");
     Ok(snapshot_bytes)
 }

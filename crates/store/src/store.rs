@@ -68,6 +68,7 @@ impl<M: GroupMetadata> Store<M> {
         }
         let RecoveredStore { shared, journal } = recover_store(disks, options).await?;
         let (shared, journal) = (Arc::new(shared), Arc::new(Mutex::new(journal)));
+        let has_overflow = journal.lock().has_overflow.clone();
         let (log, trigger) = (&shared.log, shared.snapshot_trigger.clone());
         let payload_position = watch::Sender::new(log.get_synced_position());
         let mut tasks = vec![
@@ -75,7 +76,7 @@ impl<M: GroupMetadata> Store<M> {
             spawn_stage(log, pipeline::write_journal(log.clone(), journal.clone(), trigger, payload_position)),
             spawn_stage(log, pipeline::free_segments(shared.clone())),
             spawn_stage(log, pipeline::trim_pool(log.clone())),
-            spawn_stage(log, take_snapshots(shared.clone(), journal.clone())),
+            spawn_stage(log, take_snapshots(shared.clone(), journal.clone(), has_overflow)),
             spawn_stage(log, compact_segments(shared.clone())),
             spawn_stage(log, shared.watermarks.clone().write_periodically()),
         ];

@@ -99,6 +99,22 @@ async fn create_blocked_store(end_id: u64) -> Vec<MemoryDisk> {
 }
 
 #[test]
+fn labels_regain_their_format_version_after_a_journal_overflow() {
+    run_simulation(0, async {
+        const END_ID: u64 = 400;
+        let disks = create_blocked_store(END_ID).await;
+        let read_labels = || Vec::from_iter(disks.iter().map(|disk| read_file(disk, "label")));
+        let initial_labels = read_labels();
+        let store = open_store(&disks, &StoreOptions::default()).await.unwrap();
+        store.put_server_record(vec![2]).await.unwrap();
+        assert!(read_labels() != initial_labels, "an earlier release would ignore a part of the journal");
+        check_deletion(&store, END_ID, 16 * KIB).await;
+        assert!(disks[1..].iter().all(|disk| list_files(disk, "journal-").is_empty()));
+        assert!(read_labels() == initial_labels, "an earlier release still refuses the store");
+    });
+}
+
+#[test]
 fn store_with_a_full_first_directory_starts_and_frees_space() {
     for seed in 0..8 {
         let coverage = run_simulation(seed, async move {
