@@ -68,7 +68,7 @@ fn wait_for_continuation_command(cluster: &TestCluster) -> Vec<String> {
     let mut command = None;
     wait_until("the status names the missing member", || {
         let status = cluster.run_command(&["status"]);
-        let is_command = |text: &&str| text.starts_with("epochfs server continue-without storage-2");
+        let is_command = |text: &&str| *text == "epochfs server continue-without storage-2";
         command = status.split('`').find(is_command).map(str::to_owned);
         command.is_some()
     });
@@ -142,9 +142,11 @@ fn crash_with_incomplete_members(cluster: &TestCluster) -> Option<[Vec<u8>; 2]> 
     let old_data = overwrite_file(cluster, MIB);
     verify_copies(cluster);
     cluster.run_command(&["migration", "pause"]);
-    cluster.run_command(&["server", "add", "storage-3", "storage-4"]);
-    cluster.run_command(&["server", "drain", "storage-0", "storage-1"]);
+    // A separate addition could replace `storage-2` in a group.
+    cluster.run_command(&["server", "add", "storage-3", "storage-4", "--drain", "storage-0", "storage-1"]);
     wait_for_proposals(cluster);
+    // A save in every group makes the new members sync its configuration, which their copies must have.
+    fs::write(cluster.get_mount_point(0).join("other"), generate_random_bytes(16 * MIB)).unwrap();
     let status = cluster.get_status();
     let backups = ["storage-3", "storage-4"].map(|name| Backup::create(cluster, name, ""));
     // The second overwrite tells every member that the first is durable, so that `storage-2` reclaims `old_data`.
