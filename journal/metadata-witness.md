@@ -26,10 +26,9 @@ also enters the map, about six times a second, and the storage servers save it. 
 
 Distrusting all shutdown records would also have fixed the first case, but a clean stop would then need all five members.
 
-## What remains
+## What remained
 
-The witness lacks the changes of the first 50 ms of a lag, and those made while the map service does not answer within 1 s.
-With one lagging member it can be 200 ms behind, which matters only if two members are then missing.
+The witness [lacked some changes](unwitnessed-changes.md).
 
 ## Cost
 

@@ -20,7 +20,7 @@ use crate::types::LogId;
 
 /// A voter lags if it has not acknowledged an entry this long after its commit.
 const LAG_TIMEOUT: Duration = Duration::from_millis(25);
-/// The service continues without a witness that does not answer within this time.
+/// A periodic report that the witness does not answer within this time is replaced by a current one.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Durable storage outside the service. Both calls wait until it answers.
@@ -36,10 +36,27 @@ pub trait Witness: Debug + Send + Sync {
 
 #[derive(Default)]
 pub(crate) struct WitnessState {
-    /// Whether a commit is recorded before it is reported, because no voter beyond a majority keeps up.
+    /// Whether a commit is recorded without a delay, because a voter lags.
     is_synchronous: AtomicBool,
     /// The lowest answer since this member's start. A later position does not depend on what it has forgotten.
     lowest_position: Mutex<Option<Option<LogPosition>>>,
+}
+
+/// The voters, and those of them that are known to have a committed entry.
+struct HolderCounts {
+    voter_count: usize,
+    holder_count: usize,
+}
+
+impl HolderCounts {
+    fn has_lag(&self) -> bool {
+        self.holder_count < self.voter_count
+    }
+
+    /// Returns whether a voter lags, and none beyond a majority keeps up.
+    fn is_exposed(&self) -> bool {
+        self.has_lag() && self.holder_count <= self.voter_count / 2 + 1
+    }
 }
 
 fn convert_log_id(log_id: LogId) -> LogPosition {
@@ -58,17 +75,45 @@ impl Member {
         lowest_position.map(|position| survey.get_longest_voter_log().map(convert_log_id) < position)
     }
 
-    /// Records the commit of `log_id` if a single missing member and two old disks could hide it.
+    /// Returns when all voters have `log_id` or the witness has recorded it, so that old disks cannot hide its commit.
     pub async fn record_exposed_commit(&self, log_id: LogId) {
-        if self.witness_state.is_synchronous.load(Ordering::SeqCst) && !self.record_with_witness(log_id, false).await {
-            self.witness_state.is_synchronous.store(false, Ordering::SeqCst);
+        if self.options.witness.is_none() {
+            return;
+        }
+        let wait_for_voters = async {
+            let mut metrics = self.raft.metrics();
+            while self.count_holders(Some(log_id)).has_lag() {
+                metrics.changed().await.ok()?;
+            }
+            Some(())
+        };
+        let wait_for_witness = async {
+            if !self.witness_state.is_synchronous.load(Ordering::SeqCst) {
+                sleep(LAG_TIMEOUT).await;
+            }
+            self.record_with_witness(log_id, false).await;
+        };
+        tokio::select! {
+            biased;
+            Some(()) = wait_for_voters => {}
+            () = wait_for_witness => {}
         }
     }
 
-    async fn record_with_witness(&self, log_id: LogId, is_published: bool) -> bool {
-        let Some(witness) = &self.options.witness else { return false };
-        record_coverage("raft: position recorded with the witness");
-        timeout(RECORD_TIMEOUT, witness.record_position(convert_log_id(log_id), is_published)).await.is_ok()
+    fn count_holders(&self, log_id: Option<LogId>) -> HolderCounts {
+        self.read_metrics(|metrics| {
+            let get_log_id = |voter| *metrics.replication.as_ref()?.get(&voter)?;
+            let voters = || metrics.membership_config.voter_ids();
+            let holder_count = voters().filter(|&voter| get_log_id(voter) >= log_id).count();
+            HolderCounts { voter_count: voters().count(), holder_count }
+        })
+    }
+
+    async fn record_with_witness(&self, log_id: LogId, is_published: bool) {
+        if let Some(witness) = &self.options.witness {
+            record_coverage("raft: position recorded with the witness");
+            witness.record_position(convert_log_id(log_id), is_published).await;
+        }
     }
 
     /// As the leader, records the position of the log whenever a voter lags.
@@ -77,24 +122,18 @@ impl Member {
             return std::future::pending().await;
         }
         let (mut leadership, mut metrics) = (self.leadership.subscribe(), self.raft.metrics());
-        let (mut recorded_id, mut is_witness_silent) = (None, false);
+        let mut recorded_id = None;
         loop {
             drop(leadership.wait_for(Option::is_some).await);
             let checked_id = self.read_metrics(|metrics| metrics.last_applied);
             sleep(LAG_TIMEOUT).await;
-            let (voter_count, current_count, applied_id) = self.read_metrics(|metrics| {
-                let get_log_id = |voter| *metrics.replication.as_ref()?.get(&voter)?;
-                let voters = || metrics.membership_config.voter_ids();
-                let current_voters = voters().filter(|&voter| voter == metrics.id || get_log_id(voter) >= checked_id);
-                (voters().count(), current_voters.count(), metrics.last_applied)
-            });
-            let has_lag = current_count < voter_count;
-            let is_exposed = has_lag && current_count <= voter_count / 2 + 1;
-            self.witness_state.is_synchronous.store(is_exposed && !is_witness_silent, Ordering::SeqCst);
+            let (counts, applied_id) =
+                (self.count_holders(checked_id), self.read_metrics(|metrics| metrics.last_applied));
+            self.witness_state.is_synchronous.store(counts.has_lag(), Ordering::SeqCst);
             match applied_id {
-                Some(log_id) if has_lag && applied_id != recorded_id => {
-                    is_witness_silent = !self.record_with_witness(log_id, is_exposed).await;
-                    recorded_id = applied_id.filter(|_| !is_witness_silent);
+                Some(log_id) if counts.has_lag() && applied_id != recorded_id => {
+                    let result = timeout(RECORD_TIMEOUT, self.record_with_witness(log_id, counts.is_exposed())).await;
+                    recorded_id = applied_id.filter(|_| result.is_ok());
                     sleep(self.options.heartbeat_interval).await;
                 }
                 _ => {

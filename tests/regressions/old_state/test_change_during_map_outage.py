@@ -1,0 +1,59 @@
+"""A change is saved while the map service is down, and two of the metadata members that have it return on old disks.
+
+The other members that have it are missing, and the operator continues without them. CONTROL=1 keeps the current disks.
+"""
+
+import os
+import signal
+
+import pytest
+from harness.cluster import (
+    find_leader,
+    get_mount_path,
+    list_names,
+    mount_all,
+    run_epochfs,
+    serve_node,
+    show_epochfs,
+    signal_nodes,
+    start_cluster,
+    start_nodes,
+    stop_nodes,
+)
+from harness.disks import copy_directory, detach_mount, restore_directory
+from harness.environment import IS_CONTROL, log_message
+from harness.processes import call_with_timeout, wait_until
+
+
+def is_continuation_offered(names):
+    result = run_epochfs("status", "--request-timeout", "3s", check=False)
+    return f"continue-without metadata {' '.join(names)}`" in result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("holder_count", [3, 4])
+def test_change_during_map_outage(holder_count):
+    start_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
+    names, map_names, path = list_names("metadata"), list_names("map"), get_mount_path(0, "directory")
+    os.mkdir(get_mount_path(0, "first"))
+    stop_nodes(map_names, signal.SIGTERM)
+    for name in names[:2]:
+        copy_directory(name)
+    stop_nodes(names[holder_count:])
+    is_saved = call_with_timeout(lambda: os.mkdir(path), 10) is None
+    log_message("is_saved:", is_saved)
+    signal_nodes(signal.SIGSTOP, names)
+    stop_nodes([*names, "mount-0"])
+    detach_mount(path.parent)
+    for name in [] if IS_CONTROL else names[:2]:
+        restore_directory(name)
+
+    start_nodes(map_names)
+    missing_names = names[2:holder_count]
+    for name in names[:2] + names[holder_count:]:
+        serve_node("metadata", name)
+    wait_until(lambda: is_continuation_offered(missing_names), 90, "the advice to continue")
+    if show_epochfs("member", "continue-without", "metadata", *missing_names).returncode:
+        start_nodes(missing_names)
+    find_leader("metadata")
+    mount_all()
+    assert path.exists() or not is_saved, "a directory whose mkdir has returned is missing"
