@@ -17,6 +17,4 @@ every cluster is installed.
 
 **Cost:** A new service of one or two members starts 4 s later.
 
-**What remains:** A founder that is cut off from all other members when it starts empty still creates a service. Nothing
-on its machine distinguishes that from a first start. The storage servers refuse such a map service, and the map refuses
-such a namespace.
+**What remained:** [a founder that is cut off](cut-off-founder.md).

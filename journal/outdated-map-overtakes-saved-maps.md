@@ -14,5 +14,4 @@ stale ones cannot raise it. Maps are compared by that epoch first.
 
 **Cost:** None.
 
-**What remains:** Three stale servers can activate groups in the outdated history. A server that was paused, and so does
-not register, is still compared by its revision.
+**What remained:** [three stale servers](three-outdated-servers.md).

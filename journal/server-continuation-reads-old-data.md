@@ -23,3 +23,6 @@ have changed.
 **What remains:** A block-level snapshot that is newer than the server's last report to the map service has the same
 bytes as a disk that lost power at that moment, and no running node has seen anything later. No rule can tell them
 apart, so the command would have to refuse every power loss with a missing server.
+`test_server_continuation_from_snapshots.py` shows it. A witness would need each save's log positions on three servers,
+which no message to either service carries. A former member's diverged copy, which can turn such older data into zeros,
+arises only from this case or from `--accept-stale-data`.

@@ -148,7 +148,8 @@ impl MemberStates {
         let names: BTreeSet<_> = silent_members.map(|(_, name)| name.clone()).collect();
         let remedy = match names.is_empty() {
             true if self.iter_members().next().is_none() => {
-                "The members that answer are empty. Start all of them; after a loss, run `epochfs restore map FILE`."
+                "The members that answer are empty. Start all of them, and three storage servers; after a loss, run \
+                 `epochfs restore map FILE`."
                     .to_owned()
             }
             true => "Check the members' logs, and the network between them.".to_owned(),

@@ -28,6 +28,9 @@ impl Service {
             command.operation,
             Operation::Restore(_) | Operation::ChangeCredentials(CredentialOperation::Revoke(_))
         );
+        if !survives_restore {
+            self.wait_for_confirmation().await?;
+        }
         if self.node.watch_leadership().borrow().is_none() || (self.is_state_lost() && !survives_restore) {
             return Err(self.node.get_not_leader());
         }

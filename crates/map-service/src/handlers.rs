@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_map::{MapDelta, MigrationSettings, RoutingDelta};
+use epochfs_map::{ClusterMap, MapDelta, MigrationSettings, RoutingDelta};
 use epochfs_protocol::admin::{
     AdminRefusal, ChangeReport, ChangeServers, CheckStop, ContinuationReport, ContinueWithoutServers, CorruptData,
     DamagedGroup, DiscardLostData, GetHistory, GetMap, GetStatus, History, ListCorruptData, ListDamagedGroups,
@@ -78,10 +78,14 @@ impl Service {
         if let Err(reason) = validate_labels(&request) {
             return Ok(Err(RegistrationRefusal::Invalid(reason)));
         }
+        self.founding_witnesses.lock().record_attempt(&request, Instant::now());
         let is_state_lost = self.access_observations(|observations| {
             let map = &self.get_view().state.map;
             let position =
                 MapPosition { activation_epoch: request.saved_activation_epoch, revision: request.saved_revision };
+            if !*self.is_map_confirmed.borrow() {
+                observations.registering_names.insert(request.name.clone());
+            }
             observations.offers.record_position(map, request.store_id, position, Instant::now())
         })?;
         // The refusal makes the server offer its saved map. A new store has none, and retries.
@@ -117,7 +121,13 @@ impl Service {
     async fn get_routing(self: Arc<Self>, request: GetRouting) -> Arc<RoutingDelta> {
         self.metrics.client_map_requests.inc();
         let max_wait = request.get_max_wait();
-        let view = self.wait_for_view(max_wait, |view| view.state.map.epoch > request.known_epoch).await;
+        let has_servers = |view: &View| !view.state.map.servers.is_empty();
+        let view =
+            self.wait_for_view(max_wait, |view| has_servers(view) && view.state.map.epoch > request.known_epoch).await;
+        if !has_servers(&view) {
+            // A client keeps its first `group_count`, and a restore can change that of this map.
+            return Arc::new(ClusterMap::default().compute_routing_delta(Epoch(0)));
+        }
         view.get_routing_delta(request.known_epoch)
     }
 
@@ -179,6 +189,7 @@ impl Service {
     }
 
     async fn get_revision(self: Arc<Self>, _: GetRevision) -> LeaderResponse<Revision> {
+        self.wait_for_confirmation().await?;
         self.node.confirm_leadership().await?;
         Ok(self.get_view().state.map.revision)
     }
@@ -204,6 +215,7 @@ impl Service {
     }
 
     async fn get_status(self: Arc<Self>, _: GetStatus) -> LeaderResponse<Status> {
+        _ = self.wait_for_confirmation().await;
         self.node.confirm_leadership().await?;
         let service = self.clone();
         let status = run_blocking(move || service.create_status()).await?;
@@ -226,8 +238,9 @@ impl Service {
             client_request_count: self.metrics.client_map_requests.get(),
         })?;
         let mut status = status::create_status(&state, &live_figures);
-        if self.is_state_lost() {
-            status.diagnoses = vec![status::diagnose_lost_state(&state)];
+        let lost_state = self.is_state_lost().then(|| status::diagnose_lost_state(&state));
+        if let Some(diagnosis) = lost_state.or(self.diagnose_awaited_witnesses()?) {
+            status.diagnoses = vec![diagnosis];
             status.health = rank_diagnoses(&mut status.diagnoses);
         }
         Ok(status)
@@ -248,8 +261,8 @@ impl Service {
         self: Arc<Self>,
         request: ChangeServers,
     ) -> LeaderResponse<Result<ChangeReport, AdminRefusal>> {
-        if self.is_state_lost() {
-            return Ok(Err(AdminRefusal(LOST_STATE_REFUSAL.to_owned())));
+        if let Err(refusal) = self.check_awaited_witnesses(&[]).await? {
+            return Ok(Err(refusal));
         }
         let declares_loss = request
             .changes
@@ -299,7 +312,16 @@ impl Service {
         self: Arc<Self>,
         request: ContinueWithoutServers,
     ) -> LeaderResponse<Result<ContinuationReport, AdminRefusal>> {
+        let has_waited = match self.skip_witnesses(&request.names).await? {
+            Ok(has_waited) => has_waited,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
         match self.commit_operation(Operation::ContinueWithoutServers(request)).await? {
+            Outcome::Continued(Ok(mut report)) if has_waited => {
+                let group_count = self.get_view().state.map.groups.len() as u32;
+                report.continued_group_count = group_count - report.waiting_group_count - report.old_disk_group_count;
+                Ok(Ok(report))
+            }
             Outcome::Continued(result) => Ok(result),
             outcome => unreachable!("continuing without servers has the outcome {outcome:?}"),
         }

@@ -37,6 +37,8 @@ pub struct Observations {
     /// The servers that are asked to send their coded reports again.
     pub awaited_primaries: BTreeSet<ServerId>,
     pub offers: MapOffers,
+    /// The servers that have asked to register while the map was not confirmed.
+    pub registering_names: BTreeSet<String>,
 }
 
 impl Observations {
@@ -73,6 +75,7 @@ impl Service {
         tracing::info!(epoch = %self.get_view().state.map.epoch, "this member leads the map service");
         *self.observations.lock() = Some(Observations::new(self.get_view().state.map.revision));
         loop {
+            self.wait_for_witnesses().await?;
             let Err(not_leader) = self.monitor_cluster().await;
             if !self.is_state_lost() {
                 return Err(not_leader);

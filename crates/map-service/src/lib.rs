@@ -32,5 +32,6 @@ mod state;
 mod status;
 mod text;
 mod traffic;
+mod witnesses;
 
 pub use service::{Error, Options, run};

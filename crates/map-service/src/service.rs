@@ -9,7 +9,7 @@ use epochfs_runtime::{get_wall_time, spawn_owned};
 use epochfs_transport::{Endpoint, NodeResources, Router, ServerOptions};
 use epochfs_types::{FeatureVersion, MAX_GROUP_COUNT};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 
 use crate::committer::{MAX_QUEUED_COMMANDS, QueuedCommand};
 use crate::leader::Observations;
@@ -17,6 +17,7 @@ use crate::metrics::Metrics;
 use crate::progress::{MAX_QUEUED_REPORTS, QueuedProgress};
 use crate::replica::{Replica, View};
 use crate::state::{Command, Operation, ServerReport};
+use crate::witnesses::FoundingWitnesses;
 
 /// Settings of one member of the map service.
 #[derive(Clone, Debug)]
@@ -54,6 +55,9 @@ pub struct Service {
     pub endpoint: Endpoint,
     /// `Some` while this member is the leader of a formatted cluster.
     pub observations: Mutex<Option<Observations>>,
+    /// Whether storage servers or another leader have shown, since this member's start, that no newer map exists.
+    pub is_map_confirmed: watch::Sender<bool>,
+    pub founding_witnesses: Mutex<FoundingWitnesses>,
     /// Makes the leader evaluate its observations before the next tick.
     pub failure_suspected: Notify,
     /// Makes the leader look for finished drains before the next heartbeat interval.
@@ -108,6 +112,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     }
     let [disk] = <[_; 1]>::try_from(disks).map_err(|disks| Error::DirectoryCount(disks.len()))?;
     let mut router = Router::default();
+    let founding_witnesses = Mutex::new(FoundingWitnesses::new(options.raft.is_founding_permitted.clone()));
     let node = RaftNode::start(options.raft, Arc::new(Replica::default()), disk, &endpoint, &mut router).await?;
     node.register_metrics(&mut registry.lock());
 
@@ -117,6 +122,8 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         node,
         endpoint: endpoint.clone(),
         observations: Mutex::default(),
+        is_map_confirmed: watch::Sender::new(false),
+        founding_witnesses,
         failure_suspected: Notify::new(),
         coded_reports_received: Notify::new(),
         command_queue,
@@ -133,6 +140,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         biased;
         error = service.node.run_until_failed() => Err(error.into()),
         never = service.follow_feature_version() => match never {},
+        never = service.adopt_confirmation() => match never {},
         never = service.lead_when_elected(&format) => match never {},
     }
 }

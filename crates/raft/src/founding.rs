@@ -1,6 +1,7 @@
 //! Creates a service from empty members, unless another one has a member at their addresses.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
 use epochfs_protocol::raft::CreateService;
 use tokio::time::{Instant, sleep};
@@ -22,11 +23,15 @@ impl Member {
     /// Creates the service if this is the first of the initial members, once all of them run and are empty.
     ///
     /// A service that has ever committed an entry has a majority that is not empty. After a change of its members,
-    /// the initial ones need not include any of that majority, so they first listen for it.
+    /// the initial ones need not include any of that majority, so they first listen for it. They may be cut off from
+    /// it, and therefore also need [`crate::Options::is_founding_permitted`].
     pub async fn create_service(&self) {
         let (addresses, start_time) = (&self.options.initial_members, Instant::now());
         if addresses.iter().min() != Some(&self.options.address) {
             return;
+        }
+        if self.describe().is_empty() && !self.options.is_founding_permitted.load(Ordering::SeqCst) {
+            tracing::info!("waiting for an existing service, a restore, or three storage servers of a new cluster");
         }
         while self.describe().is_empty() {
             let descriptions = self.describe_members(addresses).await;
@@ -35,6 +40,7 @@ impl Member {
             }
             let quiet_time = self.contacts.lock().description_time.unwrap_or(start_time).max(start_time).elapsed();
             if quiet_time >= self.options.founding_delay
+                && self.options.is_founding_permitted.load(Ordering::SeqCst)
                 && self.initialize_members(addresses, descriptions).await.is_ok()
             {
                 return;

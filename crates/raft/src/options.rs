@@ -1,6 +1,7 @@
 //! Settings of one member.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use epochfs_runtime::Executor;
@@ -19,6 +20,8 @@ pub struct Options {
     pub initial_members: Vec<String>,
     /// Time without a request from another node after which the first of `initial_members` may create the service.
     pub founding_delay: Duration,
+    /// The service is not created while this is false. Its owner sets it when other nodes show that the cluster is new.
+    pub is_founding_permitted: Arc<AtomicBool>,
     /// Interval of the leader's heartbeats. An election starts after 9 to 12 intervals without one.
     pub heartbeat_interval: Duration,
     /// Number of log entries after which the state is synced, and number of older entries that the log then keeps.
@@ -44,6 +47,7 @@ impl Default for Options {
             address: String::new(),
             initial_members: Vec::new(),
             founding_delay: Duration::ZERO,
+            is_founding_permitted: Arc::new(true.into()),
             heartbeat_interval: Duration::from_millis(150),
             snapshot_entry_count: 5000,
             cache_size_bytes: 512 << 20,

@@ -7,9 +7,10 @@ import os
 import shutil
 import time
 
-from harness.cluster import get_status, run_epochfs, serve_node, show_epochfs, stop_nodes
+from harness.cluster import get_status, read_log, run_epochfs, serve_node, show_epochfs, stop_nodes
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY, log_message
-from harness.processes import run_shell, wait_until
+from harness.links import FIRST_GROUP_ID, apply_rules, get_group_prefix, restore_links
+from harness.processes import poll_until, run_shell, wait_until
 
 
 def mount_cluster(index):
@@ -89,3 +90,32 @@ def test_first_member_creates_empty_service():
         log_message(f"mount-{index} ({'new' if index else 'running'}): cmp has exit status {status} {output}")
         failures += [f"mount-{index}: {output.split(': ')[-1] or 'timeout'}"] if status else []
     assert not (failures), f"the saved file is unreadable after the loss of one of five members: {failures}; {health}"
+
+
+def test_cut_off_first_member_rejoins():
+    """The first members and a storage server share a machine, which starts with empty disks and without a network."""
+    create_cluster(3 if IS_CONTROL else 1)
+    assert mount_cluster(0).returncode == 0
+    names = ["map-0", "metadata-0", "storage-0"]
+    stop_nodes(names)
+    addresses = "{ 127.0.1.1, 127.0.2.1 }"
+    apply_rules(f"""table ip faults {{
+        chain output {{
+            type filter hook output priority 0;
+            tcp flags & (syn | ack) == syn meta skgid {FIRST_GROUP_ID} ip daddr != {addresses} drop;
+            tcp flags & (syn | ack) == syn meta skgid != {FIRST_GROUP_ID} ip daddr {addresses} drop;
+        }}
+    }}""")
+    for name in names:
+        shutil.rmtree(f"{STATE_DIRECTORY}/data/{name}")
+        os.unlink(f"{CLUSTER_DIRECTORY}/logs/{name}.log")
+        serve_node(name.split("-")[0], name, prefix=get_group_prefix(0))
+    poll_until(lambda: all("leadership changed" in read_log(name) for name in names[:2]), 12)
+    restore_links()
+
+    def count_reachable_voters():
+        members = get_status("--request-timeout", "5s").get("members", [])
+        return sum(member["is_reachable"] and member["role"] != "learner" for member in members)
+
+    wait_until(lambda: count_reachable_voters() == 10, 90, "two services of five members")
+    assert mount_cluster(1).returncode == 0

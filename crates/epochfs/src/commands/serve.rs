@@ -183,6 +183,7 @@ fn create_raft_options(
         address: node.address.to_string(),
         // Three or more initial members cannot all lose their disks within the failure model.
         founding_delay: if member_addresses.len() < 3 { FOUNDING_DELAY } else { Duration::ZERO },
+        is_founding_permitted: Arc::new((member_addresses.len() >= 3).into()),
         initial_members: if node.join_existing { Vec::new() } else { member_addresses },
         shutdown_request,
         ..Default::default()

@@ -46,7 +46,7 @@ pub use credentials::CredentialOperation;
 pub use namespace::NamespaceOperation;
 use redundancy::CopyHistory;
 pub use registration::validate_labels;
-pub use restore::Restoration;
+pub use restore::{Restoration, list_missing_witnesses};
 pub use space::{FULL_DIVISOR, PoolSpace, ServerSpace, is_full};
 pub use update::StateUpdate;
 

@@ -56,28 +56,17 @@ impl Restoration {
     }
 
     /// Checks that no data can depend on a newer map, given the servers that have shown that they have none.
-    ///
-    /// A write needs three members, so two silent servers have stored none by themselves. They may have done so with
-    /// servers that were added later, if the others had failed. At most two fail at once, so three must have answered.
     pub fn check_witnesses(&self, has_answered: impl Fn(ServerId, &Server) -> bool) -> Result<(), AdminRefusal> {
-        let configurations = self.map.groups.iter().flat_map(|group| &group.configuration);
-        let member_ids =
-            BTreeSet::from_iter(configurations.flat_map(|active| active.members).map(|member| member.server_id));
-        // A server that is down and in no group counts like one that has yet to be added.
-        let servers = self.map.servers.iter().filter(|(server_id, server)| {
-            server.is_in_service() && (server.down_since.is_none() || member_ids.contains(server_id))
-        });
-        let (witnesses, silent_servers): (Vec<_>, Vec<_>) =
-            servers.partition(|(id, server)| has_answered(**id, server));
-        if silent_servers.is_empty() || (silent_servers.len() < REPLICA_COUNT && witnesses.len() >= REPLICA_COUNT) {
+        let silent_names = list_missing_witnesses(&self.map, 0, has_answered);
+        if silent_names.is_empty() {
             return Ok(());
         }
         Err(AdminRefusal(format!(
             "{} servers do not answer ({}), or have old disks, and may have data under a newer map than revision {}. \
              Start all but two storage servers, and at least three, with their current disks. If their disks are gone, \
              run `epochfs restore map` with --accept-stale-data.",
-            silent_servers.len(),
-            join_names(&Vec::from_iter(silent_servers.iter().map(|(_, server)| &server.name))),
+            silent_names.len(),
+            join_names(&silent_names),
             self.map.revision
         )))
     }
@@ -87,6 +76,30 @@ impl Restoration {
         let is_old_disk = self.server_records[&server_id].is_old_disk(&offer.registration);
         offer.is_registered || (offer.installed_epoch <= self.map.epoch && !is_old_disk)
     }
+}
+
+/// Returns the names of the silent servers if data can depend on a newer map than `map`, which only they have.
+///
+/// A write needs three members, so two silent servers have stored none by themselves. They may have done so with
+/// servers that were added later, if the others had failed. At most two fail at once, so three must have answered.
+/// `spare_count` servers that follow the map without being in service count toward those.
+pub fn list_missing_witnesses(
+    map: &ClusterMap,
+    spare_count: usize,
+    has_answered: impl Fn(ServerId, &Server) -> bool,
+) -> Vec<String> {
+    let configurations = map.groups.iter().flat_map(|group| &group.configuration);
+    let member_ids =
+        BTreeSet::from_iter(configurations.flat_map(|active| active.members).map(|member| member.server_id));
+    // A server that is down and in no group counts like one that has yet to be added.
+    let servers = map.servers.iter().filter(|(server_id, server)| {
+        server.is_in_service() && (server.down_since.is_none() || member_ids.contains(server_id))
+    });
+    let (witnesses, silent_servers): (Vec<_>, Vec<_>) = servers.partition(|(id, server)| has_answered(**id, server));
+    if silent_servers.len() < REPLICA_COUNT && witnesses.len() + spare_count >= REPLICA_COUNT {
+        return Vec::new();
+    }
+    silent_servers.into_iter().map(|(_, server)| server.name.clone()).collect()
 }
 
 impl MapState {

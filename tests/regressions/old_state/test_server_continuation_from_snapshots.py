@@ -1,0 +1,60 @@
+"""`server continue-without` accepts two block-level snapshots that are newer than the servers' last reports.
+
+The map service is stopped meanwhile, so that no report follows the snapshots. With CONTROL=1, the disks are current.
+"""
+
+import signal
+import subprocess
+
+import pytest
+from harness.cluster import (
+    get_mount_path,
+    list_names,
+    run_epochfs,
+    serve_node,
+    signal_nodes,
+    start_cluster,
+    start_nodes,
+    stop_nodes,
+    wait_for_health,
+)
+from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, KIB
+from harness.files import read_file, write_file
+from harness.processes import call_with_timeout, poll_until
+
+
+def run_in_data_directory(command):
+    subprocess.run(command, shell=True, check=True, cwd=CLUSTER_DIRECTORY / "data")
+
+
+def continue_without_server(name):
+    """Returns whether the file is readable after the command."""
+    run_epochfs("server", "continue-without", name, check=False)
+    return isinstance(call_with_timeout(lambda: read_file(get_mount_path(1, "file")), 3), bytes)
+
+
+@pytest.mark.xfail(reason="such a snapshot has the same bytes as a disk that has lost power")
+def test_server_continuation_from_snapshots():
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
+    names, new_data = list_names("storage"), b"b" * 64 * KIB
+    stop_nodes(names, signal.SIGTERM)
+    for name in names[:2]:
+        run_in_data_directory(f"mkfs.ext4 -q -d {name} {name}.image 1G && mount -o loop {name}.image {name}")
+    start_nodes(names)
+    wait_for_health()
+    write_file(get_mount_path(0, "file"), b"a" * 64 * KIB)
+    stop_nodes(list_names("map"), signal.SIGTERM)
+    for name in names[:2]:
+        run_in_data_directory(f"fsfreeze -f {name} && cp {name}.image {name}.snapshot; fsfreeze -u {name}")
+    write_file(get_mount_path(0, "file"), new_data)
+    signal_nodes(signal.SIGSTOP, names)
+    stop_nodes(names)
+    for name in [] if IS_CONTROL else names[:2]:
+        run_in_data_directory(f"umount {name} && mount -o loop {name}.snapshot {name}")
+    start_nodes(list_names("map"))
+    for name in names[:2]:
+        serve_node("storage", name)
+    poll_until(lambda: continue_without_server(names[2]), 40)
+    result = call_with_timeout(lambda: read_file(get_mount_path(1, "file")), 10)
+    is_outdated = isinstance(result, bytes) and result != new_data
+    assert not is_outdated, f"saved data reads as {result[:8]} without an error"
