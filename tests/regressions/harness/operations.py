@@ -9,6 +9,7 @@ import time
 from harness.cluster import (
     empty_directories,
     get_json,
+    get_status,
     list_names,
     mount_all,
     run_epochfs,
@@ -95,7 +96,7 @@ def wait_for_command(*arguments, timeout=60):
 
 
 def start_other_cluster(storage_address):
-    """Starts a second cluster, whose only storage server has `storage_address`."""
+    """Starts a second cluster, whose first storage server has `storage_address`."""
     directory = STATE_DIRECTORY / "other"
     services = ["--map", "other-map=127.0.0.1:7100", "--metadata", "other-metadata=127.0.0.1:7200"]
     run_epochfs(
@@ -103,7 +104,7 @@ def start_other_cluster(storage_address):
         directory,
         *services,
         "--storage",
-        f"other-storage={storage_address}",
+        f"other-storage={storage_address},other-storage-1=127.0.0.1:7301,other-storage-2=127.0.0.1:7302",
         "--data-directory",
         directory / "data",
         "--groups",
@@ -111,11 +112,13 @@ def start_other_cluster(storage_address):
     )
     processes = [
         subprocess.Popen(
-            [BINARY, "serve", role, "--config", directory / f"other-{role}.toml"], stderr=subprocess.DEVNULL
+            [BINARY, "serve", name.split("-")[0], "--config", directory / f"other-{name}.toml"],
+            stderr=subprocess.DEVNULL,
         )
-        for role in ("map", "metadata", "storage")
+        for name in ("map", "metadata", "storage", "storage-1", "storage-2")
     ]
-    time.sleep(4)
+    options = ["--config", directory / "admin.toml"]
+    wait_until(lambda: len(get_status(*options).get("servers", [])) == 3, 60, "the servers of the other cluster")
     assert all(process.poll() is None for process in processes), "a node of the other cluster has exited"
 
 
