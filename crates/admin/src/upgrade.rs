@@ -64,7 +64,8 @@ impl AdminClient {
 
     /// Connects to every node to learn its version, and asks the metadata service for those of the clients.
     pub async fn get_upgrade_status(&self) -> Result<UpgradeStatus> {
-        let map = self.get_map().await?;
+        // An emptied map lists no servers, and has the latest version whatever they run.
+        let map = self.get_configured_map().await?;
         let mut nodes = Vec::from_iter(
             map.servers.into_values().map(|server| (server.name, server.address, server.down_since.is_none())),
         );
