@@ -16,8 +16,8 @@ found at the target as deleted, although that has only moved.
 - From feature version 3, the request names the directory that the kernel will take for deleted. The service refuses it with
   `StaleInode` if that directory has moved, and the kernel repeats the call.
 
-**What remains.** FUSE does not say why it looks a name up, so both checks need the caller's system call. They do not cover
-io_uring, or a caller that the mount cannot inspect.
+**What remains.** FUSE does not say why it looks a name up, so both checks need the caller's system call. io_uring and other
+callers that the mount cannot inspect have [weaker ones](uninspected-renames.md).
 
 **Tests.** The regression cases `rename_succeeds_twice` and `rename_hides_other_directory`.
 

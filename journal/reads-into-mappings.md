@@ -17,6 +17,10 @@ needed. Delaying them during reads leaves a race, because the pages are pinned b
 If the buffer is a shared mapping of its own file, the mount therefore also stores the bytes with `process_vm_writev`,
 and reads them back. They are then in dirty pages, which an invalidation writes.
 
+An io_uring read lost 39 of 346 records in the same way. The mount now takes its buffer from the caller's submission queues, if all
+entries that cover the request agree on the address. A finished entry looks like a running one, so it would mislead the mount if the
+running entry had been overwritten, and both read the same bytes of the same file.
+
 ## Cost
 
 While a file that is open for writing has cached pages, each read request on that mount reads `/proc/TID/maps` on another
@@ -25,3 +29,5 @@ thread. I did not measure that.
 ## What remains
 
 The bytes can still be lost if the mount cannot inspect the call, or if it is an `O_DIRECT` read of another file system.
+That read sends the mount no request, and no interface shows which pages are pinned. Keeping unchanged pages would avoid it, but needs
+the saved ranges in each invalidation, or a comparison of every cached page. Neither was built.

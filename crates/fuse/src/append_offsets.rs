@@ -29,7 +29,7 @@ pub struct AppendOffsets {
     guard_created: Notify,
 }
 
-/// Exists while the mount handles a request for which the kernel holds the inode lock, shared or exclusively.
+/// Exists while the mount handles a request for which the kernel holds the inode lock.
 ///
 /// It must be dropped before the reply.
 pub struct InodeLockGuard(Arc<OpenInode>);

@@ -47,7 +47,9 @@ impl MountState {
                 false => client.remove_entry_as(user, parent_id, entry.1, false).await,
             }
         };
-        self.replace_entries(&[entry], removed_id, caller.run_as_user(false, remove)).await
+        self.replace_entries(&[entry], removed_id, caller.run_as_user(false, remove)).await?;
+        self.entry_lookups.uninspected.lock().record_removal(&(parent_id, name));
+        Ok(())
     }
 
     /// Like [`Self::change_entries`], for a change that fails if the directory `replaced_id` has moved.
@@ -74,6 +76,8 @@ impl MountState {
             self.entry_lookups.take_directory(caller.thread_id, target).filter(|_| mode == RenameMode::Replace);
         let rename = |user| self.client.replace_as(user, source, target, mode, replaced_id);
         self.replace_entries(&[source, target], replaced_id, caller.run_as_user(parent_id != new_parent_id, rename))
-            .await
+            .await?;
+        self.entry_lookups.uninspected.lock().record_rename(&(parent_id, name), (new_parent_id, new_name));
+        Ok(())
     }
 }

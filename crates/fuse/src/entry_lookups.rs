@@ -3,6 +3,8 @@
 //! The kernel looks up the source and then the target. If both are one inode, it takes them for hard links and returns
 //! success without a request. After the request, it marks the directory that it has found at the target as deleted.
 
+mod uninspected;
+
 use std::time::{Duration, Instant};
 
 use epochfs_client::metadata::{Attributes, EntryName, FileType, InodeId};
@@ -10,6 +12,7 @@ use fuser::Errno;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use self::uninspected::{EntryKey, Lookup, UninspectedLookups};
 use crate::caller::SystemCall;
 use crate::convert_error;
 use crate::mount_state::MountState;
@@ -32,9 +35,12 @@ struct Lookups {
     refused_entries: Option<(EntryName, EntryName)>,
 }
 
-/// The last two entries that each thread has looked up in its running `rename` or `rmdir`.
 #[derive(Default)]
-pub struct EntryLookups(Mutex<FxHashMap<u32, Lookups>>);
+pub struct EntryLookups {
+    /// The last two entries that each thread has looked up in its running `rename` or `rmdir`.
+    threads: Mutex<FxHashMap<u32, Lookups>>,
+    pub uninspected: Mutex<UninspectedLookups>,
+}
 
 impl EntryLookups {
     /// Records a lookup, and returns the entry before it if that referred to the same inode.
@@ -44,7 +50,7 @@ impl EntryLookups {
         entry: EntryName,
         target: Option<(InodeId, FileType)>,
     ) -> Option<EntryName> {
-        let mut threads = self.0.lock();
+        let mut threads = self.threads.lock();
         if threads.len() >= MIN_PRUNED_THREAD_COUNT && threads.len().is_power_of_two() {
             threads.retain(|_, lookups| lookups.time.elapsed() < IDLE_TIMEOUT);
         }
@@ -75,7 +81,7 @@ impl EntryLookups {
     /// not get `ENOENT`. It is the target if the kernel's repetition looks both entries up in the same order. `ENOENT` then
     /// makes the kernel send the request.
     fn record_refusal(&self, thread_id: u32, source: EntryName, source_path: &[u8]) -> Errno {
-        let mut threads = self.0.lock();
+        let mut threads = self.threads.lock();
         let Some(lookups) = threads.get_mut(&thread_id) else { return Errno::ESTALE };
         let has_source_name =
             source_path.rsplit(|byte| *byte == b'/').find(|name| !name.is_empty()) == Some(&source.name);
@@ -92,7 +98,9 @@ impl EntryLookups {
 
     /// Ends the lookups of `thread_id`, and returns the directory that the last one has found at `entry`.
     pub fn take_directory(&self, thread_id: u32, (parent_id, name): (InodeId, &[u8])) -> Option<InodeId> {
-        let (entry, target) = self.0.lock().remove(&thread_id)?.last;
+        let Some(Lookups { last: (entry, target), .. }) = self.threads.lock().remove(&thread_id) else {
+            return self.uninspected.lock().find_directory(&(parent_id, name.to_vec()));
+        };
         let (inode_id, file_type) = target.filter(|_| entry.parent_id == parent_id && entry.name == name)?;
         (file_type == FileType::Directory).then_some(inode_id)
     }
@@ -114,10 +122,14 @@ impl MountState {
         attributes: Option<&Attributes>,
     ) -> Result<(), Errno> {
         let Some(system_call) =
-            self.inspector.find_system_call(thread_id).filter(|call| call.is_rename() || call.is_directory_removal())
+            self.inspector.find_system_call(thread_id).filter(|call| call.number != libc::SYS_io_uring_enter)
         else {
-            return Ok(());
+            return self.check_uninspected_lookup(thread_id, (parent_id, name.to_vec()), attributes).await;
         };
+        self.entry_lookups.uninspected.lock().forget_entry(&(parent_id, name.to_vec()));
+        if !system_call.is_rename() && !system_call.is_directory_removal() {
+            return Ok(());
+        }
         let (entry, target) =
             (EntryName { parent_id, name: name.to_vec() }, attributes.map(|found| (found.inode_id, found.file_type)));
         let source = self.entry_lookups.record_lookup((thread_id, system_call), entry, target);
@@ -131,5 +143,30 @@ impl MountState {
         }
         let source_path = self.inspector.read_path(thread_id, system_call).map(|call| call.path).unwrap_or_default();
         Err(self.entry_lookups.record_refusal(thread_id, source, &source_path))
+    }
+
+    /// Fails with `ESTALE` if the lookup may be that of such a target. Any other call succeeds in the kernel's repetition.
+    async fn check_uninspected_lookup(
+        &self,
+        thread_id: u32,
+        entry: EntryKey,
+        attributes: Option<&Attributes>,
+    ) -> Result<(), Errno> {
+        let lookups = &self.entry_lookups.uninspected;
+        let Some(found) = attributes else {
+            lookups.lock().forget_entry(&entry);
+            return Ok(());
+        };
+        let lookup =
+            Lookup { entry, thread_id, is_directory: found.file_type == FileType::Directory, time: Instant::now() };
+        let source = lookups.lock().find_source(found.inode_id, &lookup);
+        if let Some((parent_id, name)) = source
+            && !self.client.lookup(parent_id, &name).await.is_ok_and(|current| are_hard_links(found, &current))
+        {
+            lookups.lock().record_refusal(&lookup);
+            return Err(Errno::ESTALE);
+        }
+        lookups.lock().record_lookup(found.inode_id, lookup);
+        Ok(())
     }
 }

@@ -78,7 +78,9 @@ impl Filesystem for FileSystem {
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
         self.state.kernel_inodes.forget_lookups(inode, lookup_count);
-        self.state.kernel_permissions.forget_lookups(inode, lookup_count);
+        if self.state.kernel_permissions.forget_lookups(inode, lookup_count) {
+            self.state.entry_lookups.uninspected.lock().forget_inode(InodeId(inode.0));
+        }
         self.state.files.forget_kernel_size(InodeId(inode.0));
     }
 
@@ -236,7 +238,7 @@ impl Filesystem for FileSystem {
             return reply.opened(PROBE_HANDLE, FopenFlags::FOPEN_DIRECT_IO);
         }
         let caller @ Caller { thread_id, .. } = self.state.kernel_permissions.build_caller(request, inode);
-        let (inode_id, open_flags) = (InodeId(inode.0), REPLY_FLAGS);
+        let inode_id = InodeId(inode.0);
         let generation = self.state.generations.find_generation(inode_id);
         let operation = async move |state: Arc<MountState>| {
             state.repeated_calls.take_failure(thread_id);
@@ -251,7 +253,7 @@ impl Filesystem for FileSystem {
             Ok((file, state))
         };
         self.run(request, reply, operation, move |reply, (file, state)| {
-            let (file, mut open_flags) = (state.register_file(file, open_flags), open_flags);
+            let (file, mut open_flags) = (state.register_file(file), REPLY_FLAGS);
             file.record_open_flags(flags);
             // Another descriptor has kept these pages current, and a read into a mapping may have pinned them.
             open_flags.set(FopenFlags::FOPEN_KEEP_CACHE, file.get_inode().kernel_size.has_cached_pages());
@@ -467,7 +469,7 @@ impl Filesystem for FileSystem {
         let operation = async move |state: Arc<MountState>| {
             // This is the request of a call barrier, or another one under the same exclusive lock.
             if let Some(inode) = state.files.find_inode(InodeId(inode.0)) {
-                inode.retained_writes.end_calls(|_, _| true);
+                inode.retained_writes.end_calls(|_| true);
                 inode.kernel_size.record_exclusive_lock();
                 inode.forget_former_sizes();
             }

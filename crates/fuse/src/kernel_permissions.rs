@@ -51,13 +51,16 @@ impl KernelPermissions {
         }
     }
 
-    pub fn forget_lookups(&self, inode: INodeNo, lookup_count: u64) {
+    /// Returns whether the kernel has dropped its copy of `inode`.
+    pub fn forget_lookups(&self, inode: INodeNo, lookup_count: u64) -> bool {
         if let Entry::Occupied(mut entry) = self.0.lock().entry(inode) {
             entry.get_mut().lookup_count = entry.get().lookup_count.saturating_sub(lookup_count);
             if entry.get().lookup_count == 0 {
                 entry.remove();
+                return true;
             }
         }
+        false
     }
 
     /// Returns the sender of `request`, with the permissions of `inode` that the kernel has checked for it.

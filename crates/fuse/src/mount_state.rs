@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use epochfs_client::metadata::{Attributes, FileType, InodeId, MetadataError};
 use epochfs_client::{Client, Error, OpenOptions};
-use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, SetAttr};
+use fuser::{Errno, FileHandle, INodeNo, OpenAccMode, OpenFlags, SetAttr};
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::attribute_cache::{AttributeCache, get_kernel_lifetime};
@@ -278,11 +278,9 @@ impl MountState {
         Ok(NewFile { file, is_writable: options.write, kernel_size })
     }
 
-    pub fn register_file(&self, new_file: NewFile, reply_flags: FopenFlags) -> Arc<OpenFile> {
+    pub fn register_file(&self, new_file: NewFile) -> Arc<OpenFile> {
         let handle = self.files.allocate_handle();
-        let file = self.files.insert_file(handle, new_file.file, new_file.is_writable, new_file.kernel_size);
-        file.record_reply_flags(reply_flags);
-        file
+        self.files.insert_file(handle, new_file.file, new_file.is_writable, new_file.kernel_size)
     }
 
     /// Records the `attributes` of a file that `thread_id` has created, and prepares them for the kernel.

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochfs_client::metadata::LockKind;
 use epochfs_client::{Error, File};
-use fuser::{Errno, FileHandle, FopenFlags, LockOwner, OpenFlags};
+use fuser::{Errno, FileHandle, LockOwner, OpenFlags};
 use parking_lot::Mutex;
 
 use crate::convert_error;
@@ -25,8 +25,6 @@ pub struct OpenFile {
     pub split_reads: SplitReads,
     pub split_writes: SplitWrites,
     pub io_uring_operations: IoUringOperations,
-    /// Whether the kernel may run write calls on it under a shared inode lock.
-    has_parallel_writes: AtomicBool,
     /// The number of the inode's tails that were lost before the open.
     initial_loss_count: u64,
     /// The error of a `syncfs`. The next `fsync` or `close` returns it too.
@@ -46,21 +44,12 @@ impl OpenFile {
             split_reads: SplitReads::default(),
             split_writes: SplitWrites::default(),
             io_uring_operations: IoUringOperations::default(),
-            has_parallel_writes: AtomicBool::new(false),
             deferred_error: Mutex::default(),
         }
     }
 
     pub fn get_handle(&self) -> FileHandle {
         self.handle
-    }
-
-    pub fn has_parallel_writes(&self) -> bool {
-        self.has_parallel_writes.load(Ordering::Relaxed)
-    }
-
-    pub fn record_reply_flags(&self, flags: FopenFlags) {
-        self.has_parallel_writes.store(flags.contains(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES), Ordering::Relaxed);
     }
 
     /// Fails if the tail of a write call was lost since the open.

@@ -62,8 +62,6 @@ pub struct Tail {
     pub next: WritePosition,
     /// The unwritten bytes, which end at `next.offset`. Those of a synchronous or locked write are already written.
     pub chunks: Vec<Bytes>,
-    /// Whether the call holds the kernel's inode lock exclusively.
-    pub has_exclusive_lock: bool,
     pub follows_full_request: bool,
     pub lease_hold: Option<LeaseHold>,
     /// Keeps other mounts out of a block that is already written.
@@ -224,26 +222,24 @@ impl RetainedWrites {
         Ok(candidates.find_map(|entry| Some((entry.guard.take()?, entry.tail.clone()))))
     }
 
-    /// Starts to write the tails of the calls that have ended. The second argument of `has_ended` is
-    /// [`Tail::has_exclusive_lock`].
-    pub fn end_calls(&self, has_ended: impl Fn(WritePosition, bool) -> bool) {
+    /// Starts to write the tails of the calls that have ended.
+    pub fn end_calls(&self, has_ended: impl Fn(WritePosition) -> bool) {
         let mut state = self.state.lock();
-        state.refused_positions.retain(|position| !has_ended(*position, false));
-        for entry in state.entries.iter_mut().filter(|entry| has_ended(entry.tail.next, entry.tail.has_exclusive_lock))
-        {
+        state.refused_positions.retain(|position| !has_ended(*position));
+        for entry in state.entries.iter_mut().filter(|entry| has_ended(entry.tail.next)) {
             entry.start_flush();
         }
     }
 
     /// Writes all tails. The kernel must hold the inode lock exclusively, so that no write call is running.
     pub async fn flush_all_tails(&self) {
-        self.end_calls(|_, _| true);
+        self.end_calls(|_| true);
         self.wait_for_all_tails().await;
     }
 
     /// Writes the tails of a descriptor that the kernel has released.
     pub async fn flush_tails_of_handle(&self, handle: FileHandle) {
-        self.end_calls(|position, _| position.handle == handle);
+        self.end_calls(|position| position.handle == handle);
         self.wait_for_removal(&self.list_ids(|entry| entry.tail.next.handle == handle)).await;
     }
 
@@ -346,7 +342,7 @@ impl OpenFile {
     pub async fn read_with_retained_bytes(&self, offset: u64, length: u64) -> Result<Vec<Bytes>, Errno> {
         let (writes, end_offset) = (&self.get_inode().retained_writes, offset + length);
         // An append has no offset before it is written.
-        writes.end_calls(|position, _| position.is_append && end_offset > self.get_file().get_known_size());
+        writes.end_calls(|position| position.is_append && end_offset > self.get_file().get_known_size());
         writes.wait_for_removal(&writes.list_ids(|entry| entry.is_flushing)).await;
         let is_relevant = |tail: &&Tail| !tail.next.is_append && tail.next.offset > offset;
         let tails =

@@ -252,7 +252,7 @@ impl CallRequest {
                 return Ok(end_offset);
             }
         };
-        self.end_other_calls(is_append);
+        self.end_other_calls();
         self.write_chunk((self.position.offset, data), is_append).await?;
         while let Some(mut rest) = chunks.take_if(|chunks| !chunks.is_finished()) {
             let chunk;
@@ -266,16 +266,9 @@ impl CallRequest {
         Ok(self.end_offset)
     }
 
-    /// Starts to write the tails of the calls that cannot be running beside this one.
-    ///
-    /// Returns whether this call is known to hold the kernel's inode lock exclusively.
-    fn end_other_calls(&self, is_append: bool) -> bool {
-        let (inode, thread_id) = (self.file.get_inode(), self.position.thread_id);
-        let is_exclusive = is_append || !self.file.has_parallel_writes();
-        inode.retained_writes.end_calls(|other, is_other_exclusive| {
-            is_exclusive || is_other_exclusive || (thread_id != 0 && other.thread_id == thread_id)
-        });
-        is_exclusive
+    /// Starts to write the tails of the other calls. This one holds the kernel's inode lock exclusively.
+    fn end_other_calls(&self) {
+        self.file.get_inode().retained_writes.end_calls(|_| true);
     }
 
     async fn write_chunk(&self, (offset, data): (u64, Bytes), is_append: bool) -> Result<(), Errno> {

@@ -12,6 +12,8 @@ import time
 import pytest
 from harness.cluster import get_mount_point, start_cluster
 from harness.environment import IS_CONTROL
+from harness.io_uring import xfail_unless_kernel
+from harness.operations import mount_outside_pid_namespace
 
 MAX_ROUND_COUNT = 1000
 
@@ -27,8 +29,17 @@ def publish_directory(directory, barrier):
 @pytest.mark.slow
 def test_rename_hides_other_directory():
     start_cluster("--servers", "6", "--mounts", "2")
-    first_mount, second_mount = get_mount_point(0), get_mount_point(1)
-    for index in range(MAX_ROUND_COUNT):
+    check_renames(get_mount_point(0), get_mount_point(1), MAX_ROUND_COUNT)
+
+
+@xfail_unless_kernel("v892")
+def test_uninspected_rename_hides_other_directory():
+    start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
+    check_renames(mount_outside_pid_namespace(), get_mount_point(0), 200)
+
+
+def check_renames(first_mount, second_mount, round_count):
+    for index in range(round_count):
         local, remote = f"{first_mount}/{index}", f"{first_mount if IS_CONTROL else second_mount}/{index}"
         os.makedirs(f"{local}/current")
         os.mkdir(f"{local}/staging")

@@ -11,6 +11,8 @@ import time
 
 from harness.cluster import get_mount_point, start_cluster
 from harness.environment import IS_CONTROL
+from harness.io_uring import xfail_unless_kernel
+from harness.operations import mount_outside_pid_namespace
 
 FILE_COUNT = 500
 
@@ -30,7 +32,33 @@ def claim_jobs(directory, barrier, results):
 
 def test_rename_succeeds_twice():
     start_cluster("--servers", "6", "--mounts", "3")
-    mount_points = [get_mount_point(0 if IS_CONTROL else index) for index in range(3)]
+    check_claims([get_mount_point(0 if IS_CONTROL else index) for index in range(3)])
+
+
+@xfail_unless_kernel("v892")
+def test_uninspected_rename_succeeds_twice():
+    start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
+    check_claims([mount_outside_pid_namespace(f"container-{index}") for index in range(3)])
+
+
+@xfail_unless_kernel("v892")
+def test_uninspected_lookups_of_moved_names_succeed():
+    """Each of them can be the second lookup of a rename, and the kernel repeats a refused call only once."""
+    start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
+    local, remote = mount_outside_pid_namespace(), get_mount_point(0)
+    os.makedirs(f"{remote}/0/0/0")
+    for old, new in zip(range(20), range(1, 21)):
+        inode_id = os.stat(f"{local}/{old}/{old}/{old}").st_ino
+        for parent in [remote, f"{remote}/{new}", f"{remote}/{new}/{new}"]:
+            os.rename(f"{parent}/{old}", f"{parent}/{new}")
+        assert os.stat(f"{local}/{new}/{new}/{new}").st_ino == inode_id
+        open(f"{remote}/temporary", "x").close()
+        inode_id = os.stat(f"{local}/temporary").st_ino
+        os.rename(f"{remote}/temporary", f"{remote}/current")
+        assert os.stat(f"{local}/current").st_ino == inode_id
+
+
+def check_claims(mount_points):
     os.mkdir(f"{mount_points[0]}/pending")
     os.mkdir(f"{mount_points[0]}/running")
     for index in range(FILE_COUNT):

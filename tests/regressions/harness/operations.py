@@ -122,12 +122,12 @@ def start_other_cluster(storage_address):
     assert all(process.poll() is None for process in processes), "a node of the other cluster has exited"
 
 
-def mount_outside_pid_namespace():
+def mount_outside_pid_namespace(name="extra-mount"):
     """Starts a mount that cannot inspect this process, like one in a container. Returns its mount point."""
-    os.mkdir(mount_point := f"{CLUSTER_DIRECTORY}/extra-mount")
+    os.mkdir(mount_point := f"{CLUSTER_DIRECTORY}/{name}")
     prefix = [] if IS_CONTROL else ["unshare", "--pid", "--fork"]
     spawn_node(
-        "extra-mount",
+        name,
         "--config",
         CLUSTER_DIRECTORY / "client.toml",
         "mount",

@@ -7,10 +7,9 @@ it passes explicit offsets. The same steps run on a local file system first.
 import ctypes
 import os
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL
-from harness.io_uring import Ring, xfail_on_untested_kernel
+from harness.io_uring import Ring, xfail_on_untested_kernel, xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 
 RECORDS = [b"record %d\n" % index for index in range(10)]
@@ -50,7 +49,7 @@ def test_offset_does_not_advance():
     assert all(results), f"writes are kept: {results[0]}; reads are correct: {results[1]}; Linux {os.uname().release}"
 
 
-@pytest.mark.xfail(reason="known issue")
+@xfail_unless_kernel("v892")
 def test_offset_of_untraceable_caller_does_not_advance():
     start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
     results = check_records(f"{mount_outside_pid_namespace()}/file")

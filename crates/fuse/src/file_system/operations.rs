@@ -154,7 +154,7 @@ impl FileSystem {
             Ok((file, Attributes { size, ..attributes }))
         };
         self.run(request, reply, operation, move |reply, (file, attributes)| {
-            let file = state.register_file(file, reply_flags);
+            let file = state.register_file(file);
             file.record_open_flags(flags);
             let handle = file.get_handle();
             let generation = state.generations.publish_generation(attributes.inode_id);

@@ -1,5 +1,7 @@
 //! Searches a caller's io_uring submission queues, whose entries stay in its memory until it reuses them.
 
+use std::ops::Range;
+
 use bytes::Buf;
 use epochfs_client::metadata::InodeId;
 use io_uring::opcode::{Read, ReadFixed, Readv, ReadvFixed, Write, WriteFixed, Writev, WritevFixed};
@@ -21,7 +23,10 @@ const ENTRY_BYTES: usize = 64;
 struct Submission {
     /// `None` for a registered file, which can be any file.
     descriptor: Option<i32>,
-    has_offset: bool,
+    /// `None` for the descriptor's offset.
+    offset: Option<u64>,
+    /// The address and the length of a single buffer that the entry names itself.
+    buffer: Option<(u64, u64)>,
     is_append: bool,
 }
 
@@ -32,7 +37,7 @@ pub fn has_entry_without_offset(request: DirectRequest, inode_id: InodeId) -> bo
     };
     list_submissions(request.thread_id, request.direction)
         .iter()
-        .any(|entry| !entry.has_offset && !entry.is_append && entry.descriptor.is_none_or(has_request_offset))
+        .any(|entry| entry.offset.is_none() && !entry.is_append && entry.descriptor.is_none_or(has_request_offset))
 }
 
 /// Returns whether the queues of `thread_id` have a write to `inode_id` with `RWF_APPEND`, or `None` if they have no
@@ -41,6 +46,24 @@ pub fn find_append_flag(thread_id: u32, inode_id: InodeId) -> Option<bool> {
     let is_inode = |descriptor| find_descriptor(thread_id, descriptor, inode_id).is_some();
     let entries = list_submissions(thread_id, Direction::Write).into_iter();
     entries.filter(|entry| entry.descriptor.is_none_or(is_inode)).map(|entry| entry.is_append).max()
+}
+
+/// Returns the address to which `thread_id` reads `range` of `inode_id`, if all entries that can cause that agree on it.
+pub fn find_read_address(thread_id: u32, inode_id: InodeId, range: Range<u64>) -> Option<u64> {
+    let find_address = |entry: Submission| {
+        let descriptor_offset = match entry.descriptor {
+            Some(descriptor) => Some(find_descriptor(thread_id, descriptor, inode_id)?.offset),
+            None => None,
+        };
+        let Some((start_offset, (address, length))) = entry.offset.or(descriptor_offset).zip(entry.buffer) else {
+            return Some(None);
+        };
+        let index = range.start.checked_sub(start_offset).filter(|_| range.end - start_offset <= length)?;
+        // A registered file can be another one.
+        Some(address.checked_add(index).filter(|_| entry.descriptor.is_some()))
+    };
+    let mut addresses = list_submissions(thread_id, Direction::Read).into_iter().filter_map(find_address);
+    addresses.next()?.filter(|address| addresses.all(|other| other == Some(*address)))
 }
 
 /// It reads the caller's memory, and can block.
@@ -65,10 +88,13 @@ fn parse_entry(entry: &[u8; ENTRY_BYTES], direction: Direction) -> Option<Submis
         Direction::Read => [Read::CODE, ReadFixed::CODE, Readv::CODE, ReadvFixed::CODE],
         Direction::Write => [Write::CODE, WriteFixed::CODE, Writev::CODE, WritevFixed::CODE],
     };
-    let is_registered = Flags::from_bits_retain(entry[1]).contains(Flags::FIXED_FILE);
+    let flags = Flags::from_bits_retain(entry[1]);
+    let is_registered = flags.contains(Flags::FIXED_FILE);
+    let has_buffer = opcodes[..2].contains(&entry[0]) && !flags.contains(Flags::BUFFER_SELECT);
     opcodes.contains(&entry[0]).then(|| Submission {
         descriptor: (!is_registered).then(|| (&entry[4..]).get_i32_ne()),
-        has_offset: (&entry[8..]).get_u64_ne() != u64::MAX,
+        offset: Some((&entry[8..]).get_u64_ne()).filter(|offset| *offset != u64::MAX),
+        buffer: has_buffer.then(|| ((&entry[16..]).get_u64_ne(), (&entry[24..]).get_u32_ne().into())),
         is_append: (&entry[28..]).get_i32_ne() & libc::RWF_APPEND != 0,
     })
 }

@@ -16,6 +16,7 @@ use nix::unistd::Pid;
 use super::ReadRequest;
 use crate::caller::read_memory;
 use crate::data_call::{DataCall, Direction};
+use crate::io_uring::submissions::find_read_address;
 use crate::kernel_calls::run_kernel_call;
 use crate::mount_state::MountState;
 
@@ -44,9 +45,15 @@ impl ReadRequest {
         let mappings = list_writable_mappings(&String::from_utf8_lossy(&maps), state.path_descriptors.get_device()?);
         mappings.first()?;
         let system_call = state.inspector.find_system_call(self.thread_id)?;
-        let call = DataCall::decode(self.thread_id, system_call, Direction::Read, self.offset, false)?;
         let (data, mut index) = (chunks.concat(), 0);
-        for buffer in call.list_buffers(call.find_index(inode_id, self.offset)?, data.len()) {
+        let buffers = if system_call.number == libc::SYS_io_uring_enter {
+            let address = find_read_address(self.thread_id, inode_id, self.offset..self.offset + self.length)?;
+            vec![RemoteIoVec { base: address as usize, len: data.len() }]
+        } else {
+            let call = DataCall::decode(self.thread_id, system_call, Direction::Read, self.offset, false)?;
+            call.list_buffers(call.find_index(inode_id, self.offset)?, data.len())
+        };
+        for buffer in buffers {
             let buffer = buffer.base..buffer.base.saturating_add(buffer.len.min(data.len() - index));
             for mapping in &mappings {
                 let end_address = buffer.end.min(mapping.end);

@@ -52,7 +52,7 @@ impl CallRequest {
         let position = WritePosition { handle: self.file.get_handle(), thread_id, offset, is_append: false };
         // The prefix completes the block also if its exclusion has ended.
         let mut previous_tail = writes.take_tail(position).ok().flatten();
-        self.end_other_calls(false);
+        self.end_other_calls();
         let write_offset = offset - prefix.len() as u64;
         let start_offset = if previous_tail.is_some() { offset } else { write_offset };
         let last_block = last_block.filter(|_| data.len() as u64 > (PIPE_PAGE_COUNT - 1) * self.limit.page_size_bytes);
@@ -62,7 +62,6 @@ impl CallRequest {
             start_offset: end_offset - end_offset % BLOCK_SIZE_BYTES,
             next: WritePosition { offset: end_offset, ..position },
             chunks: Vec::new(),
-            has_exclusive_lock: true,
             follows_full_request: false,
             lease_hold: lease_hold.clone(),
             range_lock: None,

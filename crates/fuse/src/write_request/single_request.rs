@@ -46,7 +46,8 @@ impl CallRequest {
         let (guard, previous_tail) = if role.starts_call { None } else { writes.take_tail(position)? }.unzip();
         // The tail can belong to a call that has returned.
         let _change_guard = guard.is_some().then(epochfs_client::prevent_withdrawal);
-        let (has_exclusive_lock, prefix_length) = (self.end_other_calls(is_append), prefix.len() as u64);
+        self.end_other_calls();
+        let prefix_length = prefix.len() as u64;
         let is_locked = |tail: &Tail| tail.range_lock.as_ref().is_some_and(|lock| lock.is_valid());
         if previous_tail.as_ref().is_some_and(|tail| tail.chunks.is_empty() && !file.is_cacheable() && !is_locked(tail))
         {
@@ -56,7 +57,6 @@ impl CallRequest {
             start_offset: offset - prefix_length,
             next: position,
             chunks: vec![prefix],
-            has_exclusive_lock,
             follows_full_request: self.is_full(),
             lease_hold: None,
             range_lock: None,
@@ -83,7 +83,6 @@ impl CallRequest {
             start_offset,
             next,
             chunks: Vec::new(),
-            has_exclusive_lock,
             follows_full_request: self.is_full(),
             lease_hold,
             range_lock: None,
@@ -140,11 +139,9 @@ impl CallRequest {
             (true, false) if self.is_full() && self.end_offset - tail_offset < MAX_RETAINED_APPEND_BYTES => {
                 TailAction::Retain
             }
-            (false, false) if can_lock => TailAction::WriteAndLock,
+            (false, _) if can_lock => TailAction::WriteAndLock,
             (false, false) => TailAction::Retain,
             (false, true) if has_lease => TailAction::WriteAndExclude,
-            // The save holds the range lock. It would wait for a parallel write, which can wait for another mount's lock.
-            (false, true) if can_lock && !self.file.has_parallel_writes() => TailAction::WriteAndLock,
             (false, true) if self.is_full() && tail_offset > self.position.offset => TailAction::Omit,
             (false, true) => TailAction::WriteAndEnd,
             (true, _) => TailAction::Write,

@@ -1,0 +1,85 @@
+//! The lookups of callers that the mount cannot inspect, any of which can prepare a `rename` or an `rmdir`.
+//!
+//! This module does no I/O and reads no clock. See `journal/uninspected-renames.md`.
+
+use std::time::{Duration, Instant};
+
+use epochfs_client::metadata::{InodeId, Name};
+use rustc_hash::FxHashMap;
+
+/// For how long the lookup of a target is expected after that of a source.
+const TARGET_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A directory and a name in it.
+pub type EntryKey = (InodeId, Name);
+
+#[derive(Clone)]
+pub struct Lookup {
+    pub entry: EntryKey,
+    pub thread_id: u32,
+    pub is_directory: bool,
+    pub time: Instant,
+}
+
+/// The last lookup of each of the kernel's inodes.
+#[derive(Default)]
+pub struct UninspectedLookups {
+    by_inode_id: FxHashMap<InodeId, Lookup>,
+    /// Those of their entries that the kernel may still have.
+    cached_entries: FxHashMap<EntryKey, InodeId>,
+    /// The kernel repeats a call only once, so the lookups before the last refusal cause no other.
+    refusal_time: Option<Instant>,
+}
+
+impl UninspectedLookups {
+    /// Returns the other entry at which the thread of `lookup` has just found `inode_id`.
+    pub fn find_source(&self, inode_id: InodeId, lookup: &Lookup) -> Option<EntryKey> {
+        let source = self.by_inode_id.get(&inode_id)?;
+        let is_recent = lookup.time < source.time + TARGET_TIMEOUT && Some(source.time) > self.refusal_time;
+        (is_recent && source.thread_id == lookup.thread_id && source.entry != lookup.entry)
+            .then(|| source.entry.clone())
+    }
+
+    /// After the refusal of a cached entry, the kernel repeats only the lookup, which must be refused too.
+    pub fn record_refusal(&mut self, lookup: &Lookup) {
+        if self.cached_entries.remove(&lookup.entry).is_none() {
+            self.refusal_time = self.refusal_time.max(Some(lookup.time));
+        }
+    }
+
+    pub fn record_lookup(&mut self, inode_id: InodeId, lookup: Lookup) {
+        self.forget_inode(inode_id);
+        self.cached_entries.insert(lookup.entry.clone(), inode_id);
+        self.by_inode_id.insert(inode_id, lookup);
+    }
+
+    /// Returns the directory that the last lookup has found at `entry`.
+    pub fn find_directory(&self, entry: &EntryKey) -> Option<InodeId> {
+        self.cached_entries.get(entry).copied().filter(|inode_id| self.by_inode_id[inode_id].is_directory)
+    }
+
+    pub fn forget_entry(&mut self, entry: &EntryKey) {
+        self.cached_entries.remove(entry);
+    }
+
+    pub fn forget_inode(&mut self, inode_id: InodeId) {
+        if let Some(Lookup { entry, .. }) = self.by_inode_id.remove(&inode_id)
+            && self.cached_entries.get(&entry) == Some(&inode_id)
+        {
+            self.forget_entry(&entry);
+        }
+    }
+
+    /// Records that this mount has removed or replaced `entry`, and returns its inode and its last lookup.
+    pub fn record_removal(&mut self, entry: &EntryKey) -> Option<(InodeId, Lookup)> {
+        self.by_inode_id.remove_entry(&self.cached_entries.remove(entry)?)
+    }
+
+    /// Records that this mount has renamed `source` to `target`.
+    pub fn record_rename(&mut self, source: &EntryKey, target: EntryKey) {
+        self.record_removal(&target);
+        if let Some((inode_id, lookup)) = self.record_removal(source) {
+            self.record_lookup(inode_id, Lookup { entry: target, ..lookup });
+        }
+    }
+}
