@@ -57,6 +57,7 @@ def read_mapping(path, barrier):
 
 
 @pytest.mark.slow
+@pytest.mark.skipif(os.stat("/dev/fuse").st_mode & 0o006 != 0o006, reason="only root may open /dev/fuse")
 def test_unprivileged_mount_sigbus():
     start_cluster("--servers", 6, "--mounts", 2)
     user_mount, barrier = start_user_mount(), multiprocessing.Barrier(2, timeout=60)
