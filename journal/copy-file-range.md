@@ -10,7 +10,7 @@ Independent model testers found three bugs in the mount's own implementation of 
 
 ## Fix
 
-The mount answers `ENOSYS`. The kernel then copies through a pipe, as for `sendfile`: it checks for signals between
+The mount answers `EOPNOTSUPP`, after it has [dropped the source's pages](copy-misses-unsaved-write.md). The kernel then copies through a pipe, as for `sendfile`: it checks for signals between
 fillings, and each write request has the descriptor's flags. The mount could not have prevented the truncation of the pages.
 
 `ftruncate` and `fallocate` had ignored `O_SYNC` too, and now save a new size.

@@ -152,6 +152,11 @@ pub fn prevent_withdrawal() -> ChangeGuard {
     ChangeGuard { token, prevents_withdrawal: true }
 }
 
+/// Returns whether the current call is withdrawn, so that its caller may not get its result.
+pub fn is_call_withdrawn() -> bool {
+    find_current_token().is_some_and(|token| token.0.state.lock().is_withdrawn)
+}
+
 /// Records the `CLOCK_BOOTTIME` until which the current call's request can take effect.
 pub(crate) fn set_deadline(deadline: Duration) {
     if let Some(token) = find_current_token() {

@@ -400,8 +400,13 @@ impl File {
 
     /// Extends the file with a hole if it ends before `offset + length`. It reserves no space.
     pub async fn allocate(&self, offset: u64, length: u64) -> Result<(), Error> {
-        self.resize(check_range(offset, length)?.end, true).await?;
+        self.allocate_unannounced(offset, length).await?;
         self.announce_changes().await
+    }
+
+    /// Like [`Self::set_size_unannounced`], for [`Self::allocate`].
+    pub async fn allocate_unannounced(&self, offset: u64, length: u64) -> Result<(), Error> {
+        self.resize(check_range(offset, length)?.end, true).await
     }
 
     /// Makes a range read as zeros and frees its space. The size stays the same.

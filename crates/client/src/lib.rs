@@ -45,7 +45,7 @@ mod unsent_writes;
 mod write_budget;
 mod write_pattern;
 
-pub use call_token::{CallToken, ChangeGuard, prevent_withdrawal};
+pub use call_token::{CallToken, ChangeGuard, is_call_withdrawn, prevent_withdrawal};
 pub use client::Client;
 pub use epochfs_data_client::{DataError, RangeLock, Statistics, StorageClient};
 pub use epochfs_protocol::metadata;

@@ -206,6 +206,14 @@ impl CallInspector {
         matches!(self.read_state(thread_id), ThreadState::Blocked(call) if call.number == call_number)
     }
 
+    /// Returns whether `thread_id` is seen in a call that splices, or `None` if it is not blocked.
+    pub fn is_splicing(&self, thread_id: u32) -> Option<bool> {
+        match self.read_state(thread_id) {
+            ThreadState::Running => None,
+            state => Some(matches!(state, ThreadState::Blocked(call) if call.is_splice())),
+        }
+    }
+
     fn read_state(&self, thread_id: u32) -> ThreadState {
         let cached_file = self.files_by_thread_id.lock().get(&thread_id).cloned();
         // The cached descriptor fails once its thread has exited, and a new thread can have the same ID.

@@ -34,7 +34,7 @@ macro_rules! implement_reply {
     };
 }
 
-implement_reply!(ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry);
+implement_reply!(ReplyAttr, ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry);
 implement_reply!(ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr);
 
 pub struct Dispatcher {

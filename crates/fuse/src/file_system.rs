@@ -103,7 +103,14 @@ impl Filesystem for FileSystem {
         let state = self.state.clone();
         self.run(request, reply, operation, move |reply, result| {
             state.kernel_permissions.record_attributes(&result.attributes, false);
-            send_attributes(reply, result);
+            let Some(Ok(file)) = handle.map(|handle| state.files.get_file(handle)) else {
+                return send_attributes(reply, result);
+            };
+            // After an eviction, the kernel's size can be that of the fence.
+            file.get_inode().kernel_size.seek_replies.send_reply(thread_id, || match file.get_file().is_active() {
+                true => send_attributes(reply, result),
+                false => reply.error(Errno::EIO),
+            });
         });
     }
 
@@ -559,21 +566,26 @@ impl Filesystem for FileSystem {
         self.run_on_file(request, reply, handle, operation, ReplyLseek::offset);
     }
 
-    /// `ENOSYS` makes the kernel copy with reads and writes. After a successful reply, it would discard the target's
+    /// `EOPNOTSUPP` makes the kernel copy with reads and writes. After a successful reply, it would discard the target's
     /// pages, including the stores to their other bytes. See `journal/copy-file-range.md`.
     fn copy_file_range(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
+        source_handle: FileHandle,
+        source_offset: u64,
+        target: INodeNo,
         _: FileHandle,
         _: u64,
-        _: INodeNo,
-        _: FileHandle,
-        _: u64,
-        _: u64,
+        length: u64,
         _: CopyFileRangeFlags,
         reply: ReplyCopyFileRange,
     ) {
-        reply.error(Errno::ENOSYS);
+        let (state, range) = (self.state.clone(), source_offset..source_offset + length);
+        let operation = async move |source: Arc<OpenFile>| {
+            state.prepare_copy(&source, range, InodeId(target.0)).await;
+            Ok(())
+        };
+        self.run_on_file(request, reply, source_handle, operation, |reply, ()| reply.error(Errno::EOPNOTSUPP));
     }
 }

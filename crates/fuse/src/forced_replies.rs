@@ -6,21 +6,14 @@
 //! kernel was given, and the mount raises the size again only after the reply has been applied.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use epochfs_client::metadata::InodeId;
-use epochfs_runtime::run_blocking;
 use parking_lot::Mutex;
 
-use crate::kernel_size::BLOCKED_CHECK_INTERVAL;
 use crate::mount_state::MountState;
 use crate::replies::KernelAttributes;
-
-/// Time after which a caller is assumed to have run, if `/proc` shows its state, and if it does not.
-const MAX_WAKE_TIME: Duration = Duration::from_secs(10);
-const UNOBSERVED_WAKE_TIME: Duration = Duration::from_millis(100);
-/// A thread whose CPU time has grown by this many clock ticks has run for at least one whole tick.
-const MIN_TICK_COUNT: u64 = 2;
+use crate::thread_progress::{MAX_WAKE_TIME, wait_until_woken};
 
 /// The caller and the time of each reply for one inode that the kernel may not have applied.
 #[derive(Default)]
@@ -28,9 +21,18 @@ pub struct ForcedReplies(Mutex<Vec<(u32, Instant)>>);
 
 impl ForcedReplies {
     pub async fn wait_until_applied(&self) {
+        self.wait_for_callers(true).await;
+    }
+
+    /// Like [`Self::wait_until_applied`], but it also waits while a caller drops the pages that its reply has outdated.
+    pub async fn wait_until_returned(&self) {
+        self.wait_for_callers(false).await;
+    }
+
+    async fn wait_for_callers(&self, accepts_page_wait: bool) {
         let replies = self.0.lock().clone();
         for reply @ (thread_id, reply_time) in replies {
-            wait_until_woken(thread_id, reply_time).await;
+            wait_until_woken(thread_id, reply_time, || accepts_page_wait).await;
             self.0.lock().retain(|other_reply| *other_reply != reply);
         }
     }
@@ -67,31 +69,4 @@ impl MountState {
             kernel_size.forced_replies.send_reply(thread_id, || send(reply));
         });
     }
-}
-
-/// Waits until `thread_id`, which a reply has made runnable at `reply_time`, has run.
-async fn wait_until_woken(thread_id: u32, reply_time: Instant) {
-    let mut initial_tick_count = None;
-    while reply_time.elapsed() < MAX_WAKE_TIME {
-        let has_run = match run_blocking(move || read_scheduling_state(thread_id)).await {
-            Some((is_runnable, tick_count)) => {
-                !is_runnable || tick_count >= *initial_tick_count.get_or_insert(tick_count) + MIN_TICK_COUNT
-            }
-            None => reply_time.elapsed() >= UNOBSERVED_WAKE_TIME,
-        };
-        if has_run {
-            return;
-        }
-        tokio::time::sleep(BLOCKED_CHECK_INTERVAL).await;
-    }
-}
-
-/// Returns whether `thread_id` is runnable, and its CPU time in clock ticks. It needs no permission to trace the thread.
-fn read_scheduling_state(thread_id: u32) -> Option<(bool, u64)> {
-    let text = std::fs::read(format!("/proc/{thread_id}/task/{thread_id}/stat")).ok()?;
-    let text = String::from_utf8_lossy(&text);
-    let fields = Vec::from_iter(text.rsplit_once(')')?.1.split_whitespace());
-    let parse_field = |index: usize| fields.get(index)?.parse::<u64>().ok();
-    let (user_tick_count, system_tick_count) = (parse_field(11)?, parse_field(12)?);
-    Some((fields[0] == "R", user_tick_count + system_tick_count))
 }

@@ -58,7 +58,10 @@ impl MountState {
         let _fence_guard = generation.fence_mutex.lock().await;
         if self.files.has_only_evicted_files(inode_id) {
             // No notification reaches the old inode once the kernel has replaced it.
-            self.page_cache.invalidate_inodes(vec![inode_id]).await;
+            let inode = self.files.find_inode(inode_id).unwrap_or_default();
+            let invalidation = self.page_cache.invalidate_inodes(vec![inode_id]);
+            inode.kernel_size.padding.remove_padding(FENCE_SIZE_BYTES, &inode.page_reads, invalidation).await;
+            inode.kernel_size.seek_replies.wait_until_returned().await;
             self.notify_size(inode_id, FENCE_SIZE_BYTES).await;
             self.files.detach_files(inode_id);
             let _generations_guard = self.generations.0.write();

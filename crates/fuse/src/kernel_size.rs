@@ -14,6 +14,7 @@ use bytes::Bytes;
 use epochfs_client::metadata::{Attributes, InodeId};
 use epochfs_client::{File, get_total_length};
 use fuser::Errno;
+use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
 use crate::convert_error;
@@ -21,6 +22,7 @@ use crate::forced_replies::ForcedReplies;
 use crate::kernel_calls::start_kernel_call;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
+use crate::page_padding::PagePadding;
 
 pub const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -43,6 +45,11 @@ pub struct KernelSize {
     /// waits for a page.
     pub raise_lock: tokio::sync::RwLock<()>,
     pub forced_replies: ForcedReplies,
+    /// The replies to `SEEK_END`, which returns the size that the kernel has when its caller runs again.
+    pub seek_replies: ForcedReplies,
+    pub padding: PagePadding,
+    /// The thread and the system call number of the last truncation.
+    pub last_truncation: Mutex<Option<(u32, i64)>>,
 }
 
 impl KernelSize {
@@ -76,7 +83,11 @@ impl KernelSize {
     }
 
     pub fn has_cached_pages(&self) -> bool {
-        self.page_read_end_offset.load(Ordering::SeqCst) > 0
+        self.get_page_read_end_offset() > 0
+    }
+
+    pub fn get_page_read_end_offset(&self) -> u64 {
+        self.page_read_end_offset.load(Ordering::SeqCst)
     }
 
     /// Waits for the running calls of [`MountState::send_size`], whose sizes may predate a truncation.
@@ -126,7 +137,9 @@ impl MountState {
             return;
         }
         if has_grown && kernel_size.has_cached_pages() {
-            self.page_cache.invalidate_inodes(vec![file.get_inode()]).await;
+            let inode = self.files.find_inode(file.get_inode()).unwrap_or_default();
+            let invalidation = self.page_cache.invalidate_inodes(vec![file.get_inode()]);
+            kernel_size.padding.remove_padding(size, &inode.page_reads, invalidation).await;
         }
         // A caller that returned earlier could occupy one more thread with each call.
         if let Some(notification) = self.send_size(file, kernel_size, size).await {
@@ -173,7 +186,8 @@ impl MountState {
         let kernel_size = &file.get_inode().kernel_size;
         if kernel_size.has_cached_pages() {
             let start_offset = range.start.min(kernel_size.get_lower_bound());
-            self.drop_pages_around_reads(file, start_offset..range.end).await;
+            let invalidation = self.drop_pages_around_reads(file, start_offset..range.end);
+            kernel_size.padding.remove_padding(range.end, &file.get_inode().page_reads, invalidation).await;
         }
     }
 
@@ -182,6 +196,15 @@ impl MountState {
         let size = file.get_file().get_size().await.map_err(convert_error)?;
         self.raise_kernel_size(file.get_file(), &file.get_inode().kernel_size, size).await;
         Ok(())
+    }
+
+    /// Makes the kernel's pages in `range` of `source` include all writes that have returned, before it copies them.
+    pub async fn prepare_copy(&self, source: &OpenFile, range: Range<u64>, target_id: InodeId) {
+        if source.get_file().may_have_remote_changes() && source.get_inode().kernel_size.has_cached_pages() {
+            // The kernel adopts no size of the target during the request.
+            let _size_change = self.size_changes.begin_change(target_id);
+            self.drop_pages_around_reads(source, range).await;
+        }
     }
 
     /// Makes the kernel's size of `inode_id` at least `size`, if the file is open.
@@ -218,24 +241,31 @@ impl MountState {
         thread_id: u32,
     ) -> Result<Vec<Bytes>, Errno> {
         let (file, kernel_size) = (open_file.get_file(), &open_file.get_inode().kernel_size);
-        let (end_offset, was_cacheable) = (offset + length, file.is_cacheable());
+        let end_offset = offset + length;
         kernel_size.page_read_end_offset.fetch_max(end_offset, Ordering::SeqCst);
         open_file.get_inode().guard_slot.get_or_init(|| {
             self.files.record_first_page_read(file.get_inode());
             self.guard_table.insert_inode(file.get_inode())
         });
+        self.size_changes.wait_until_readable(file.get_inode()).await;
+        let was_cacheable = file.is_cacheable();
         file.watch_data().await.map_err(convert_error)?;
         if end_offset >= kernel_size.get_lower_bound() {
             let size = file.get_size().await.map_err(convert_error)?;
-            let is_last_page = kernel_size.page_read_end_offset.load(Ordering::SeqCst) == end_offset;
+            let is_last_page = kernel_size.get_page_read_end_offset() == end_offset;
             // After a truncation, the page that ends with zeros can lie before this read.
-            if is_last_page && (offset..size).contains(&kernel_size.get_lower_bound()) {
+            if is_last_page
+                && (offset..size).contains(&kernel_size.get_lower_bound())
+                && !kernel_size.padding.has_other_readers(thread_id)
+            {
                 self.send_size(file, kernel_size, size).await;
             }
         }
         let chunks = self.read_within_kernel_size(open_file, offset, length, thread_id).await?;
         if get_total_length(&chunks) < length {
-            kernel_size.record_reply(file.get_known_size().min(offset + get_total_length(&chunks)));
+            let data_end_offset = offset + get_total_length(&chunks);
+            kernel_size.record_reply(file.get_known_size().min(data_end_offset));
+            self.record_short_page_read(open_file.get_inode(), data_end_offset, thread_id).await;
         }
         // Without a lease of the session, a save can have returned without an invalidation.
         self.guard_table.extend_deadline(file.wait_for_valid_session().await.map_err(convert_error)?);

@@ -5,7 +5,7 @@
 //! A reply with a lower count therefore waits until the running removals are applied, after which the kernel ignores it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use epochfs_client::metadata::Attributes;
 use parking_lot::Mutex;
@@ -13,6 +13,29 @@ use tokio::sync::watch;
 
 use crate::forced_replies::ForcedReplies;
 use crate::mount_state::MountState;
+
+/// An upper bound of the link count from which a running removal can have started, and the last time of a reply with it.
+#[derive(Default)]
+pub struct LinkCountBound(Mutex<Option<(u32, Instant)>>);
+
+impl LinkCountBound {
+    /// A lower `link_count` is ignored, because its query can predate a `link`.
+    pub fn record_reply(&self, link_count: u32) {
+        let mut bound = self.0.lock();
+        *bound = (*bound).max(Some((link_count, Instant::now())));
+    }
+
+    fn exceeds_count(&self, link_count: u32) -> bool {
+        self.0.lock().is_some_and(|(bound, _)| bound > link_count)
+    }
+
+    /// Records that the kernel has applied the removals that a query from `query_time` has seen.
+    fn record_removals(&self, link_count: u32, query_time: Instant) {
+        if let Some((bound, _)) = self.0.lock().as_mut().filter(|(_, reply_time)| *reply_time < query_time) {
+            *bound = link_count.min(*bound);
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Removals {
@@ -44,14 +67,33 @@ impl Removals {
 
 impl MountState {
     /// Call it before a reply with `attributes` whose request does not hold the kernel's lock of that inode.
-    pub async fn order_link_count(&self, attributes: &Attributes) {
+    pub async fn order_link_count(&self, attributes: &Attributes, query_time: Instant) {
         let Some(inode) = self.files.find_inode(attributes.inode_id) else { return };
-        if attributes.link_count < inode.link_count.load(Ordering::SeqCst) {
+        if inode.link_count.exceeds_count(attributes.link_count) {
             let completions = self.removals.completions.lock().clone();
             for mut completion in completions {
                 completion.changed().await.ok();
             }
             self.removals.replies.wait_until_applied().await;
+            inode.link_count.record_removals(attributes.link_count, query_time);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn reply_to_a_query_from_before_a_link_does_not_lower_the_bound() {
+        let (bound, query_time) = (LinkCountBound::default(), Instant::now());
+        bound.record_reply(2);
+        bound.record_removals(1, query_time);
+        bound.record_reply(1);
+        assert!(bound.exceeds_count(1));
+        bound.record_removals(1, Instant::now() + Duration::from_nanos(1));
+        assert!(!bound.exceeds_count(1));
     }
 }

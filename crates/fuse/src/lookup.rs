@@ -20,6 +20,7 @@ impl MountState {
         name: &[u8],
         caller: Caller,
     ) -> Result<KernelAttributes, Errno> {
+        let query_time = Instant::now();
         // Reading the caller's path costs more than a lookup under a lease.
         let leased_entry = self.find_leased_entry(parent_id, name, caller.thread_id);
         let call = leased_entry.is_none().then(|| self.inspector.find_path_call(caller.thread_id)).flatten();
@@ -36,7 +37,7 @@ impl MountState {
         if attributes.file_type == FileType::Directory && call.is_some_and(|call| call.system_call.is_rename()) {
             self.drop_former_entry(attributes.inode_id, parent_id).await;
         }
-        self.order_link_count(&attributes).await;
+        self.order_link_count(&attributes, query_time).await;
         self.lower_size_of_cached_file(attributes.inode_id).await;
         self.raise_size_of_cached_file(&attributes).await;
         self.predictor.record_kernel_entry(parent_id, name);

@@ -2,8 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use epochfs_client::metadata::{Attributes, FileType, InodeId, MetadataError};
 use epochfs_client::{Client, Error, OpenOptions};
@@ -164,12 +163,13 @@ impl MountState {
         }
         // A tail can be written and removed while the query runs.
         let min_size = self.files.find_inode(inode_id).map_or(0, |inode| inode.retained_writes.get_end_offset());
+        let query_time = Instant::now();
         let attributes = match self.client.get_attributes(inode_id).await {
             Ok(attributes) => Attributes { size: attributes.size.max(min_size), ..attributes },
             Err(error) => return self.change_deleted_inode(inode_id, &SetAttr::default(), error),
         };
         if !self.reducing_threads.contains_thread(thread_id) {
-            self.order_link_count(&attributes).await;
+            self.order_link_count(&attributes, query_time).await;
             self.lower_size_of_cached_file(inode_id).await;
             self.raise_size_of_open_file(inode_id, attributes.size).await;
         } else if let Some(inode) = self.files.find_inode(inode_id) {
@@ -203,7 +203,7 @@ impl MountState {
             attributes.size = attributes.size.max(inode.retained_writes.get_end_offset());
             inode.record_set_id_bits(remove_set_id_bits(attributes.mode) != attributes.mode);
             inode.kernel_size.record_reply(attributes.size);
-            inode.link_count.store(attributes.link_count, Ordering::SeqCst);
+            inode.link_count.record_reply(attributes.link_count);
         }
         let (attributes, lifetime) = (convert_attributes(attributes), get_kernel_lifetime(attributes));
         self.kernel_inodes.record_attributes(attributes);
@@ -218,13 +218,41 @@ impl MountState {
         should_clear_set_id_bits: bool,
         caller: Caller,
     ) -> Result<KernelAttributes, Errno> {
-        let size_change = request.size.map(|_| self.size_changes.begin_change(inode_id));
+        let result = self.apply_attribute_request(inode_id, handle, request, should_clear_set_id_bits, caller).await;
+        // The kernel gets an error, although the truncation may have taken effect.
+        if request.size.is_some()
+            && (result.is_err() || epochfs_client::is_call_withdrawn())
+            && let Some(file) = self.files.find_active_file(inode_id)
+        {
+            let state = self.clone();
+            epochfs_runtime::spawn(async move { state.apply_remote_save(file).await });
+        }
+        result
+    }
+
+    async fn apply_attribute_request(
+        self: &Arc<Self>,
+        inode_id: InodeId,
+        handle: Option<FileHandle>,
+        request: SetAttr,
+        should_clear_set_id_bits: bool,
+        caller: Caller,
+    ) -> Result<KernelAttributes, Errno> {
+        let has_cached_pages =
+            || self.files.find_inode(inode_id).is_some_and(|inode| inode.kernel_size.has_cached_pages());
+        let size_change = request.size.map(|_| self.size_changes.begin_truncation(inode_id, has_cached_pages));
         let (inode, file) =
             (self.files.find_inode(inode_id), handle.and_then(|handle| self.files.get_file(handle).ok()));
         if let Some(inode) = &inode {
+            if size_change.is_some() {
+                let call = self.inspector.find_system_call(caller.thread_id);
+                *inode.kernel_size.last_truncation.lock() = call.map(|call| (caller.thread_id, call.number));
+            }
             inode.retained_writes.flush_all_tails().await;
         }
-        let changes = self.filter_write_rollback(inode_id, file.as_ref(), request, caller.thread_id).await?;
+        let changes = self
+            .filter_write_rollback(inode_id, file.as_ref(), request, caller.thread_id, size_change.as_ref())
+            .await?;
         let change = async {
             if should_clear_set_id_bits && self.files.find_file(inode_id, |file| !file.may_have_set_id_bits()).is_none()
             {
@@ -232,13 +260,17 @@ impl MountState {
             }
             change_attributes(&self.client, caller, inode_id, file, changes, size_change.as_ref()).await
         };
-        let attributes = match change.await {
+        let mut attributes = match change.await {
             Ok(attributes) => attributes,
             Err(error) => return self.change_deleted_inode(inode_id, &request, error),
         };
         // A truncation blocks the writing of pages, for which an invalidation would wait.
         if request.size.is_none() {
             self.raise_size_of_cached_file(&attributes).await;
+        } else if let Some(file) = self.files.find_active_file(inode_id) {
+            // Up to here, this mount has confirmed other mounts' truncations without lowering the kernel's size.
+            drop(size_change);
+            attributes.size = attributes.size.min(file.get_file().get_known_size());
         }
         if let Some(inode) = inode {
             // The kernel never ignores this reply.

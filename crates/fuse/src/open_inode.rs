@@ -1,7 +1,7 @@
 //! The state that all descriptors of one inode share on this mount.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use epochfs_client::File;
 use fuser::FileHandle;
@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::append_offsets::AppendOffsets;
 use crate::call_barrier::CallBarrier;
 use crate::kernel_size::KernelSize;
+use crate::link_counts::LinkCountBound;
 use crate::page_guard::GuardSlot;
 use crate::page_writes::PageOrder;
 use crate::remote_saves::PageReads;
@@ -26,8 +27,7 @@ pub struct OpenInode {
     pub kernel_size: KernelSize,
     /// Set before the first page is cached.
     pub guard_slot: OnceLock<GuardSlot>,
-    /// That of the last reply.
-    pub link_count: AtomicU32,
+    pub link_count: LinkCountBound,
     pub page_order: PageOrder,
     pub page_reads: PageReads,
     /// The owners that may hold `fcntl` locks, each with the descriptor of its last request.

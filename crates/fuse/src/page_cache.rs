@@ -116,6 +116,11 @@ impl PageCache {
         let notifier = self.get_connection().0.clone();
         run_kernel_call(move || drop_pages(&notifier, inode_id, range)).await;
     }
+
+    /// Like [`Self::invalidate_range`], but it blocks the calling thread.
+    pub fn drop_range(&self, inode_id: InodeId, range: Range<u64>) {
+        drop_pages(&self.get_connection().0, inode_id, range);
+    }
 }
 
 /// An empty `range` extends to the end of the file.

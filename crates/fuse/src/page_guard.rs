@@ -154,13 +154,17 @@ fn drop_all_pages(device: &Arc<File>, table: &File) -> io::Result<()> {
         }
         stalled_count += notifications.len();
         for (inode_id, pages, _) in notifications.into_iter().filter(|(_, pages, _)| pages.end - pages.start > 1) {
-            let part_length = (pages.end - pages.start).div_ceil(PART_COUNT);
-            let starts = pages.clone().step_by(part_length as usize);
-            ranges.extend(starts.map(|start| (inode_id, start..pages.end.min(start + part_length))));
+            ranges.extend(split_page_range(pages).map(|part| (inode_id, part)));
         }
         ranges.truncate(MAX_STALLED_COUNT.saturating_sub(stalled_count));
     }
     Ok(())
+}
+
+/// Splits the page indexes `pages` of a stalled notification into at most `PART_COUNT` parts.
+pub fn split_page_range(pages: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let part_length = (pages.end - pages.start).div_ceil(PART_COUNT);
+    pages.clone().step_by(part_length as usize).map(move |start| start..pages.end.min(start + part_length))
 }
 
 /// Returns the `fuse_out_header` and `fuse_notify_inval_inode_out` that drop the pages in `range`.

@@ -4,10 +4,10 @@
 //! can be in the same state, so this mount's confirmation of that mount's save must not wait for these replies.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use epochfs_client::metadata::InodeId;
-use epochfs_client::{Error, File};
+use epochfs_client::{ChangeGuard, Error, File, prevent_withdrawal};
 use fuser::{Errno, FallocateFlags};
 use tokio::sync::{Notify, watch};
 
@@ -16,37 +16,76 @@ use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 
 #[derive(Default)]
-pub struct SizeChanges(watch::Sender<Vec<(InodeId, Arc<Notify>)>>);
+struct ChangeState {
+    interrupt: Notify,
+    /// The size of a truncation that has been applied, and waits for the other mounts.
+    announced_size: OnceLock<u64>,
+    /// Whether no page may be cached, because the kernel can get an error for a truncation that takes effect.
+    blocks_page_reads: bool,
+}
+
+#[derive(Default)]
+pub struct SizeChanges(watch::Sender<Vec<(InodeId, Arc<ChangeState>)>>);
 
 pub struct SizeChange<'a> {
     changes: &'a SizeChanges,
-    interrupt: Arc<Notify>,
+    state: Arc<ChangeState>,
+    _withdrawal_guard: Option<ChangeGuard>,
 }
 
 impl SizeChange<'_> {
-    /// Truncates `file`. It fails with `EINTR`, after the change, if its wait for the other mounts blocks the invalidation
-    /// of a dirty page. The announcement then continues.
+    /// Truncates `file`. After [`SizeChanges::interrupt_change`], it fails with `EINTR` although the change has been
+    /// applied. The announcement then continues.
     pub async fn truncate_file(&self, file: &File, size: u64) -> Result<(), Error> {
         file.set_size_unannounced(size).await?;
+        self.announce_size(file, size).await
+    }
+
+    /// Like [`Self::truncate_file`], but it never shrinks `file`.
+    pub async fn extend_file(&self, file: &File, size: u64) -> Result<(), Error> {
+        file.allocate_unannounced(0, size).await?;
+        self.announce_size(file, size).await
+    }
+
+    async fn announce_size(&self, file: &File, size: u64) -> Result<(), Error> {
+        self.state.announced_size.get_or_init(|| size);
         tokio::select! {
             biased;
             result = file.announce_changes() => result,
-            () = self.interrupt.notified() => Err(Error::Interrupted),
+            () = self.state.interrupt.notified() => Err(Error::Interrupted),
         }
     }
 }
 
 impl Drop for SizeChange<'_> {
     fn drop(&mut self) {
-        self.changes.0.send_modify(|changes| changes.retain(|(_, other)| !Arc::ptr_eq(other, &self.interrupt)));
+        self.changes.0.send_modify(|changes| changes.retain(|(_, other)| !Arc::ptr_eq(other, &self.state)));
     }
 }
 
 impl SizeChanges {
     pub fn begin_change(&self, inode_id: InodeId) -> SizeChange<'_> {
-        let interrupt = Arc::new(Notify::new());
-        self.0.send_modify(|changes| changes.push((inode_id, interrupt.clone())));
-        SizeChange { changes: self, interrupt }
+        let state = Arc::new(ChangeState::default());
+        self.0.send_modify(|changes| changes.push((inode_id, state.clone())));
+        SizeChange { changes: self, state, _withdrawal_guard: None }
+    }
+
+    /// The kernel drops the truncated pages only at a successful reply. The truncation of a killed caller therefore either
+    /// runs to its end, or no page is cached until then.
+    pub fn begin_truncation(&self, inode_id: InodeId, has_cached_pages: impl FnOnce() -> bool) -> SizeChange<'_> {
+        let mut state = Arc::default();
+        self.0.send_modify(|changes| {
+            state = Arc::new(ChangeState { blocks_page_reads: !has_cached_pages(), ..ChangeState::default() });
+            changes.push((inode_id, state.clone()));
+        });
+        SizeChange { changes: self, _withdrawal_guard: (!state.blocks_page_reads).then(prevent_withdrawal), state }
+    }
+
+    /// Call it before a page read, after recording that `inode_id` has cached pages.
+    pub async fn wait_until_readable(&self, inode_id: InodeId) {
+        let mut receiver = self.0.subscribe();
+        let is_blocking = |(id, state): &(InodeId, Arc<ChangeState>)| *id == inode_id && state.blocks_page_reads;
+        receiver.wait_for(|changes| !changes.iter().any(is_blocking)).await.map(drop).expect("self is the sender");
     }
 
     /// Waits until the presence of a change of `inode_id` equals `is_running`.
@@ -56,8 +95,15 @@ impl SizeChanges {
         result.map(drop).expect("self is the sender");
     }
 
+    /// Returns the size of the truncation of `inode_id` that waits for the other mounts.
+    pub fn find_announced_size(&self, inode_id: InodeId) -> Option<u64> {
+        let changes = self.0.borrow();
+        changes.iter().filter(|(id, _)| *id == inode_id).find_map(|(_, state)| state.announced_size.get().copied())
+    }
+
     pub fn interrupt_change(&self, inode_id: InodeId) {
-        self.0.borrow().iter().filter(|(id, _)| *id == inode_id).for_each(|(_, interrupt)| interrupt.notify_waiters());
+        let changes = self.0.borrow();
+        changes.iter().filter(|(id, _)| *id == inode_id).for_each(|(_, state)| state.interrupt.notify_waiters());
     }
 }
 

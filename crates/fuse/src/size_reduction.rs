@@ -21,8 +21,11 @@ use crate::kernel_size::BLOCKED_CHECK_INTERVAL;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::path_descriptors::query_attributes;
+use crate::thread_progress::is_waiting_for_page;
 
 const MAX_ATTEMPT_COUNT: usize = 1000;
+/// Number of consecutive attempts beside a blocked truncation after which that call is assumed to wait for the read.
+const MAX_BLOCKED_ATTEMPT_COUNT: usize = 10;
 /// The lookup of an alias needs the root directory's lock, whose holder can wait for the page read that started it.
 const ALIAS_OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longest wait of a request for a step that may need the request's own lock of a directory or a page.
@@ -64,7 +67,12 @@ impl MountState {
             if end_offset == offset + length || !open_file.get_inode().kernel_size.may_exceed(end_offset) {
                 return Ok(chunks);
             }
-            self.lower_kernel_size(open_file, thread_id).await?;
+            if !self.try_lower_kernel_size(open_file, thread_id, true).await? {
+                // The other mount's truncation has not returned, and may clear the rest of its last page at any time.
+                // After a failed read of several pages, the kernel reads the one that it needs.
+                let has_empty_page = offset + length - end_offset >= rustix::param::page_size() as u64;
+                return if has_empty_page { Err(Errno::EIO) } else { Ok(chunks) };
+            }
         }
         Err(Errno::EIO)
     }
@@ -103,8 +111,27 @@ impl MountState {
 
     /// Makes the kernel's size of `open_file` at most its known size.
     ///
-    /// `thread_id` is the caller of the request, or 0. A page read may wait for this function.
+    /// `thread_id` is the caller of the request, or 0.
     pub async fn lower_kernel_size(self: &Arc<Self>, open_file: &OpenFile, thread_id: u32) -> Result<(), Errno> {
+        self.try_lower_kernel_size(open_file, thread_id, false).await.map(drop)
+    }
+
+    /// Returns whether the last local truncation waits for a page. It has its reply then, and drops all pages. Until it
+    /// returns, the kernel adopts no size.
+    async fn is_truncation_blocked(self: &Arc<Self>, open_file: &OpenFile) -> bool {
+        let last_truncation = *open_file.get_inode().kernel_size.last_truncation.lock();
+        let (state, Some((thread_id, call_number))) = (self.clone(), last_truncation) else { return false };
+        is_waiting_for_page(thread_id).await
+            && run_kernel_call(move || state.inspector.is_blocked_in(thread_id, call_number)).await
+    }
+
+    /// Like [`Self::lower_kernel_size`]. If `is_page_read`, it returns false when a local truncation waits for that read.
+    async fn try_lower_kernel_size(
+        self: &Arc<Self>,
+        open_file: &OpenFile,
+        thread_id: u32,
+        is_page_read: bool,
+    ) -> Result<bool, Errno> {
         let (file, kernel_size) = (open_file.get_file(), &open_file.get_inode().kernel_size);
         let generation = self.generations.find_generation(file.get_inode()).filter(|_| file.is_active());
         let (state, inode_id, generation) = (self.clone(), file.get_inode(), generation.ok_or(Errno::EIO)?);
@@ -116,7 +143,7 @@ impl MountState {
         let open_inode = move || state.path_descriptors.open_inode(inode_id, generation, &state.inspector, thread_id);
         let inode = Arc::new(match run_kernel_call(open_inode).await {
             Some(inode) => inode,
-            None if !kernel_size.may_exceed(file.get_known_size()) => return Ok(()),
+            None if !kernel_size.may_exceed(file.get_known_size()) => return Ok(true),
             None => self.open_without_handle(inode_id, thread_id).await.ok_or_else(|| {
                 tracing::warn!(%inode_id, "cannot lower the kernel's size: the mount cannot search its mount point");
                 Errno::EIO
@@ -125,7 +152,7 @@ impl MountState {
         // The known size is read last, because both can grow.
         let is_lowered =
             || query_size(&inode, AtFlags::STATX_DONT_SYNC).is_some_and(|size| size <= file.get_known_size());
-        let mut attempt_count = 0;
+        let (mut attempt_count, mut blocked_attempt_count) = (0, 0);
         'attempts: while !is_lowered() {
             // The kernel ignores all replies during a change of the size.
             let is_idle = self.size_changes.wait_for_state(inode_id, false);
@@ -135,6 +162,13 @@ impl MountState {
             attempt_count += 1;
             if attempt_count == 1 {
                 self.drop_last_page(open_file).await;
+            } else if is_page_read && self.is_truncation_blocked(open_file).await {
+                blocked_attempt_count += 1;
+                if blocked_attempt_count == MAX_BLOCKED_ATTEMPT_COUNT {
+                    return Ok(false);
+                }
+            } else {
+                blocked_attempt_count = 0;
             }
             let (state, inode) = (self.clone(), inode.clone());
             let mut adoption = start_kernel_call(move || state.reducing_threads.adopt_current_size(&inode));
@@ -153,7 +187,7 @@ impl MountState {
             }
         }
         kernel_size.record_reduction(upper_bound, file.get_known_size());
-        Ok(())
+        Ok(true)
     }
 
     /// Opens `inode_id` through `thread_id`, or else by its alias, which needs the mount point and the root's lock.

@@ -19,6 +19,7 @@ use crate::caller::SystemCall;
 use crate::convert_error;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
+use crate::size_changes::SizeChange;
 
 /// Reading the kernel's size takes the root directory's lock, whose holder may be waiting for the truncation.
 const SIZE_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -76,11 +77,12 @@ impl MountState {
         file: Option<&Arc<OpenFile>>,
         mut request: SetAttr,
         thread_id: u32,
+        size_change: Option<&SizeChange<'_>>,
     ) -> Result<SetAttr, Errno> {
         // A change of the owner starts with the same query.
         let has_notice = (request.size.is_some() || request.uid.is_some() || request.gid.is_some())
             && self.files.find_inode(inode_id).is_some_and(|inode| inode.truncation_notices.take_notice());
-        let (Some(file), Some(size)) = (file, request.size) else { return Ok(request) };
+        let (Some(file), Some(size), Some(size_change)) = (file, request.size, size_change) else { return Ok(request) };
         let kernel_size = &file.get_inode().kernel_size;
         let may_be_former_size = size >= kernel_size.get_min_rollback_size();
         kernel_size.record_exclusive_lock();
@@ -93,7 +95,7 @@ impl MountState {
             return Err(Errno::EOPNOTSUPP);
         }
         if size >= file.get_file().get_size().await.map_err(convert_error)? {
-            file.get_file().allocate(0, size).await.map_err(convert_error)?;
+            size_change.extend_file(file.get_file(), size).await.map_err(convert_error)?;
             request.size = None;
             return Ok(request);
         }

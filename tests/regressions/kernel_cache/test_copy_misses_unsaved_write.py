@@ -2,7 +2,6 @@
 
 import os
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, KIB
 from harness.files import write_file
@@ -10,7 +9,6 @@ from harness.files import write_file
 FILE_BYTES, WRITE_COUNT = 64 * KIB, 200
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_copy_includes_a_returned_write_of_another_mount():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     write_file(get_mount_path(0, "source"), bytes(FILE_BYTES))

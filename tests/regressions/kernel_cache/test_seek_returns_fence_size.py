@@ -5,7 +5,6 @@ import multiprocessing
 import os
 import time
 
-import pytest
 from harness.cluster import get_mount_path, list_session_ids, run_epochfs, start_cluster
 from harness.environment import IS_CONTROL
 from harness.files import write_file
@@ -21,7 +20,6 @@ def repeat_seek(reported_size):
             reported_size.value = size
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_seek_to_the_end_beside_an_eviction_returns_no_other_size():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     write_file(get_mount_path(0, "file"), b"a" * FILE_BYTES)

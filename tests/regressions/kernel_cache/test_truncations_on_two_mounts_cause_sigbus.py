@@ -9,7 +9,6 @@ import os
 import random
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
 from harness.files import write_file
@@ -37,7 +36,6 @@ def repeat_load(mount_index):
         time.sleep(CALL_INTERVAL_SECONDS)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_mapping_reads_a_byte_below_every_size():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     write_file(get_mount_path(0, "file"), b"a" * FILE_BYTES)

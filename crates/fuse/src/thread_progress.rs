@@ -1,0 +1,67 @@
+//! Observation, through `/proc`, of a thread that runs kernel code for which no request is outstanding.
+
+use std::time::{Duration, Instant};
+
+use epochfs_runtime::run_blocking;
+
+use crate::kernel_size::BLOCKED_CHECK_INTERVAL;
+
+/// Time after which a caller is assumed to have run, if `/proc` shows its state, and if it does not.
+pub const MAX_WAKE_TIME: Duration = Duration::from_secs(10);
+const UNOBSERVED_WAKE_TIME: Duration = Duration::from_millis(100);
+/// A thread whose CPU time has grown by this many clock ticks has run for at least one whole tick.
+const MIN_TICK_COUNT: u64 = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SchedulingState {
+    Runnable,
+    /// It waits for the lock or the writeback of a page, or uninterruptibly in a function that `/proc` does not show.
+    WaitingForPage,
+    Sleeping,
+}
+
+/// Waits until `thread_id` has run since `start_time`, or sleeps.
+///
+/// A wait for a page counts as a sleep only if `accepts_page_wait` returns true.
+pub async fn wait_until_woken(thread_id: u32, start_time: Instant, accepts_page_wait: impl Fn() -> bool) {
+    let mut initial_tick_count = None;
+    let wait = async {
+        loop {
+            let has_run = match run_blocking(move || read_scheduling_state(thread_id)).await {
+                Some((SchedulingState::Sleeping, _)) => true,
+                Some((SchedulingState::WaitingForPage, _)) if accepts_page_wait() => true,
+                Some((_, tick_count)) => tick_count >= *initial_tick_count.get_or_insert(tick_count) + MIN_TICK_COUNT,
+                None => start_time.elapsed() >= UNOBSERVED_WAKE_TIME,
+            };
+            if has_run {
+                return;
+            }
+            tokio::time::sleep(BLOCKED_CHECK_INTERVAL).await;
+        }
+    };
+    tokio::time::timeout_at((start_time + MAX_WAKE_TIME).into(), wait).await.ok();
+}
+
+pub async fn is_waiting_for_page(thread_id: u32) -> bool {
+    matches!(run_blocking(move || read_scheduling_state(thread_id)).await, Some((SchedulingState::WaitingForPage, _)))
+}
+
+/// Returns the state of `thread_id`, and its CPU time in clock ticks. It needs no permission to trace the thread.
+fn read_scheduling_state(thread_id: u32) -> Option<(SchedulingState, u64)> {
+    let text = std::fs::read(format!("/proc/{thread_id}/task/{thread_id}/stat")).ok()?;
+    let text = String::from_utf8_lossy(&text);
+    let fields = Vec::from_iter(text.rsplit_once(')')?.1.split_whitespace());
+    let parse_field = |index: usize| fields.get(index)?.parse::<u64>().ok();
+    let (user_tick_count, system_tick_count) = (parse_field(11)?, parse_field(12)?);
+    let state = match fields[0] {
+        "R" => SchedulingState::Runnable,
+        "D" if may_wait_for_page(thread_id) => SchedulingState::WaitingForPage,
+        _ => SchedulingState::Sleeping,
+    };
+    Some((state, user_tick_count + system_tick_count))
+}
+
+fn may_wait_for_page(thread_id: u32) -> bool {
+    let is_page_wait = |name: String| name == "0" || name.contains("folio") || name.contains("page");
+    std::fs::read_to_string(format!("/proc/{thread_id}/wchan")).map_or(true, is_page_wait)
+}

@@ -1,0 +1,53 @@
+"""Two mounts that cannot inspect their callers each grow one file beside an unwritten mapped store.
+
+CONTROL=1 calls `msync` before `ftruncate`.
+"""
+
+import mmap
+import multiprocessing
+import os
+
+from harness.cluster import spawn_node, start_cluster
+from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, MIB
+from harness.files import write_file
+from harness.processes import poll_until, run_program, wait_until
+
+ROUND_COUNT, TIMEOUT_SECONDS = 40, 180
+
+
+def mount_in_container(name):
+    """Starts a mount with its own PID namespace and /proc, and returns its mount point."""
+    os.mkdir(mount_point := CLUSTER_DIRECTORY / name)
+    prefix = ["unshare", "--pid", "--fork", "--mount-proc", "--propagation", "unchanged"]
+    spawn_node(name, "--config", CLUSTER_DIRECTORY / "client.toml", "mount", "--foreground", mount_point, prefix=prefix)
+    wait_until(lambda: os.path.ismount(mount_point), 30, name)
+    return mount_point
+
+
+def store_and_grow(path, rank, barrier):
+    descriptor = os.open(path, os.O_RDWR)
+    mapping = mmap.mmap(descriptor, MIB)
+    for round_index in range(ROUND_COUNT):
+        barrier.wait()
+        mapping[rank * MIB // 2] = round_index
+        if IS_CONTROL:
+            mapping.flush()
+        barrier.wait()
+        os.ftruncate(descriptor, (2 + round_index) * MIB)
+
+
+def test_growth_beside_mapped_stores_returns():
+    start_cluster("--servers", 3, "--mounts", 0, "--groups", 8)
+    run_program("mount", "--make-shared", "/run")
+    paths = [mount_in_container(f"container-{rank}") / "file" for rank in range(2)]
+    write_file(paths[0], b"a" * MIB)
+    barrier = multiprocessing.Barrier(2)
+    processes = [
+        multiprocessing.Process(target=store_and_grow, args=(path, rank, barrier), daemon=True)
+        for rank, path in enumerate(paths)
+    ]
+    for process in processes:
+        process.start()
+    poll_until(lambda: not any(process.is_alive() for process in processes), TIMEOUT_SECONDS)
+    exit_codes = [process.exitcode for process in processes]
+    assert exit_codes == [0, 0], f"the ranks have the exit codes {exit_codes} after {TIMEOUT_SECONDS} s"
