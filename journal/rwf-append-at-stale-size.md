@@ -15,6 +15,8 @@
   lease the mount registers only at the recall, so an unshared file costs nothing.
 - Each size since the last request under the inode lock counts as the offset of an append. An invalidation waits for such a
   request, or for a call barrier, so a later plain write at a former size is not refused.
+- A request that continues a locked block below the file's size is exempt. Without that, a `callers` test got a count inside a block
+  in 2 of 3 runs. By the code, a delayed attribute reply had lowered the mount's bound of the kernel's size.
 - An io_uring caller that the mount may trace shows its flags in its submission queue. Its append queries the size first.
 
 | Rejected | Reason |
@@ -31,4 +33,5 @@ can be missed during a change of the epoch or the leader. An append can then fil
 **Test.** `tests/regressions/io_uring/test_rwf_append_at_stale_size.py`.
 
 **Cost.** While a size is watched, each extending write of another client waits for the metadata leader and the watching mounts,
-also under a range lease. If those are unavailable, it takes 10 s. Not measured.
+also under a range lease. If those are unavailable, it takes 10 s. Nine ranks on three such mounts wrote 900 strided records of 64 KiB
+to a new file in 3.7 to 4.6 s, and in 0.4 to 2.7 s before (five runs each, debug builds, a load average of about 200 on 32 cores).

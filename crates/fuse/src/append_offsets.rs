@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use epochfs_client::File;
 use fuser::Errno;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::convert_error;
@@ -23,10 +24,24 @@ const BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct AppendOffsets {
     /// The lower bound of the kernel's size at the end of the last [`InodeLockGuard`].
     min_offset: AtomicU64,
+    /// An offset that was below the kernel's size at the last write. A delayed reply can lower only the bound.
+    excluded_offset: Mutex<Option<u64>>,
     /// Whether an open has found the size watched.
     is_watched: AtomicBool,
     guard_count: AtomicUsize,
     guard_created: Notify,
+}
+
+impl AppendOffsets {
+    /// Records that the next write request is no append if it has `offset`, unless the file shrinks.
+    pub fn exclude_offset(&self, offset: u64) {
+        *self.excluded_offset.lock() = Some(offset);
+    }
+
+    /// Records that the last write call has ended.
+    pub fn end_exclusion(&self) {
+        *self.excluded_offset.lock() = None;
+    }
 }
 
 /// Exists while the mount handles a request for which the kernel holds the inode lock.
@@ -51,7 +66,10 @@ impl Drop for InodeLockGuard {
 
 impl OpenInode {
     /// Call it when the write request at `offset` arrives.
-    pub fn is_possible_append_offset(&self, offset: u64) -> bool {
+    pub fn is_possible_append_offset(&self, offset: u64, known_size: u64) -> bool {
+        if self.append_offsets.excluded_offset.lock().take() == Some(offset) && offset < known_size {
+            return false;
+        }
         let min_offset = self.append_offsets.min_offset.load(Ordering::SeqCst).min(self.kernel_size.get_lower_bound());
         (min_offset..=self.kernel_size.get_upper_bound()).contains(&offset)
     }

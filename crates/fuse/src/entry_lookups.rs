@@ -161,7 +161,7 @@ impl MountState {
             Lookup { entry, thread_id, is_directory: found.file_type == FileType::Directory, time: Instant::now() };
         let source = lookups.lock().find_source(found.inode_id, &lookup);
         if let Some((parent_id, name)) = source
-            && !self.client.lookup(parent_id, &name).await.is_ok_and(|current| are_hard_links(found, &current))
+            && !self.client.lookup(parent_id, &name).await.is_ok_and(|current| current.inode_id == found.inode_id)
         {
             lookups.lock().record_refusal(&lookup);
             return Err(Errno::ESTALE);

@@ -479,6 +479,7 @@ impl Filesystem for FileSystem {
                 inode.retained_writes.end_calls(|_| true);
                 inode.kernel_size.record_exclusive_lock();
                 inode.forget_former_sizes();
+                inode.append_offsets.end_exclusion();
             }
             let name = extended_attributes::check_access(&state.client, caller, inode, name?, WRITE_ACCESS).await?;
             state.client.remove_xattr(InodeId(inode.0), &name).await.map_err(convert_error)

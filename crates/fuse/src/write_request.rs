@@ -88,7 +88,7 @@ impl WriteRequest {
             limit,
         };
         let call_context = (!write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)).then(|| (state.clone(), file.clone()));
-        let is_at_kernel_size = file.get_inode().is_possible_append_offset(offset);
+        let is_at_kernel_size = file.get_inode().is_possible_append_offset(offset, file.get_file().get_known_size());
         let lock_guard = call_context.is_some().then(|| InodeLockGuard::new(file.get_inode().clone()));
         let work = if call_context.is_none() {
             RemainingWork::WritePages(file, Bytes::copy_from_slice(data))

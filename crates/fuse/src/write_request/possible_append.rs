@@ -46,17 +46,26 @@ impl CallRequest {
             && !self.position.system_call.is_some_and(SystemCall::is_splice)
     }
 
-    /// Gives the kernel the current size, if this request ends at the kernel's size inside a locked block.
+    /// Rules out that the next request is an append, if it continues a locked block whose rest is within the file.
     ///
-    /// The next request could be an append there. Other mounts' data in the rest of the block would make it fail.
+    /// The data there would make it fail, and leave half a block.
     pub(super) async fn prepare_continuation(&self) {
-        let inode = self.file.get_inode();
-        if !self.is_at_kernel_size
-            && self.end_offset >= inode.kernel_size.get_lower_bound()
-            && self.file.get_file().is_watching_size()
-            && inode.retained_writes.has_range_lock(self.file.get_handle())
+        let (file, inode) = (self.file.get_file(), self.file.get_inode());
+        if self.is_at_kernel_size
+            || !file.is_watching_size()
+            || !inode.retained_writes.has_range_lock(self.file.get_handle())
         {
-            self.state.refresh_kernel_size(&self.file).await.ok();
+            return;
+        }
+        let mut size = inode.kernel_size.get_lower_bound();
+        if size <= self.end_offset
+            && let Ok(current_size) = file.get_size().await
+        {
+            size = current_size;
+            self.state.raise_kernel_size(file, &inode.kernel_size, size).await;
+        }
+        if size > self.end_offset {
+            inode.append_offsets.exclude_offset(self.end_offset);
         }
     }
 
