@@ -84,39 +84,46 @@ impl Part {
 /// Produces the parts of one backup from rows that no longer change.
 pub struct BackupReader {
     pub backup_id: u64,
-    rows: Rows,
+    /// `None` after the last part, because a view keeps the database from reusing pages.
+    rows: Option<Rows>,
     /// The first key of each part from index 1 on, as far as known. Keeping them lets a request be repeated.
     start_keys: Vec<Key>,
 }
 
 impl BackupReader {
     pub fn new(backup_id: u64, rows: Rows) -> Self {
-        Self { backup_id, rows, start_keys: vec![RowKind::Inode.get_key(0, 0)] }
+        Self { backup_id, rows: Some(rows), start_keys: vec![RowKind::Inode.get_key(0, 0)] }
     }
 
     pub fn read_part(&mut self, index: u64) -> StateResult<Part> {
         let content = match index.checked_sub(1) {
             None => self.read_start()?,
+            Some(_) if self.rows.is_none() && index == self.start_keys.len() as u64 => Content::End,
             Some(position) if position < self.start_keys.len() as u64 => self.read_records(position as usize)?,
             Some(_) => return Err(MetadataError::Invalid(format!("part_index {index} is not the next one")).into()),
         };
+        self.rows.take_if(|_| matches!(content, Content::End));
         Ok(Part { backup_id: self.backup_id, index, content })
     }
 
+    fn get_rows(&self) -> Result<&Rows, MetadataError> {
+        self.rows.as_ref().ok_or_else(|| MetadataError::Invalid(format!("backup {} has ended", self.backup_id)))
+    }
+
     fn read_start(&self) -> StateResult<Content> {
-        let header: Header = self.rows.get(HEADER_KEY)?.unwrap_or_default();
+        let header: Header = self.get_rows()?.get(HEADER_KEY)?.unwrap_or_default();
         header.check_not_restoring()?;
         let Header { name_hash, last_id, .. } = header;
         Ok(Content::Start { name_hash, last_id })
     }
 
-    fn read_records(&mut self, position: usize) -> Result<Content, StateError> {
+    fn read_records(&mut self, position: usize) -> StateResult<Content> {
         let keys = self.start_keys[position]..=RowKind::Bucket.get_key(u64::MAX, u64::MAX);
         let (mut records, mut part_bytes, mut last_key) = (Vec::new(), 0, None);
-        for (key, ()) in self.rows.scan(keys, MAX_PART_ROW_COUNT)? {
+        for (key, ()) in self.get_rows()?.scan(keys, MAX_PART_ROW_COUNT)? {
             last_key = Some(key);
             if let Some(record) = self.read_record(key)? {
-                part_bytes += postcard::to_vec(&record)?.len();
+                part_bytes += postcard::to_vec(&record).map_err(StateError::from)?.len();
                 records.push(record);
             }
             if part_bytes >= TARGET_PART_BYTES {
@@ -129,17 +136,19 @@ impl BackupReader {
         Ok(Content::Records(records))
     }
 
-    fn read_record(&self, key: Key) -> Result<Option<Record>, StateError> {
+    fn read_record(&self, key: Key) -> StateResult<Option<Record>> {
         let inode_id = InodeId(key.1);
         if key.0 == RowKind::Bucket as u8 {
-            return Ok(self.rows.get(key)?.map(|entries| Record::Bucket {
+            return Ok(self.get_rows()?.get(key)?.map(|entries| Record::Bucket {
                 directory_id: inode_id,
                 hash: key.2,
                 entries,
             }));
         }
-        let Some(inode) = self.rows.get::<Inode>(key)?.filter(|inode| inode.link_count > 0) else { return Ok(None) };
-        let extended_attributes = load_extended_attributes(&self.rows, inode_id, &inode)?;
+        let Some(inode) = self.get_rows()?.get::<Inode>(key)?.filter(|inode| inode.link_count > 0) else {
+            return Ok(None);
+        };
+        let extended_attributes = load_extended_attributes(self.get_rows()?, inode_id, &inode)?;
         Ok(Some(Record::Inode { inode_id, inode, extended_attributes }))
     }
 }
