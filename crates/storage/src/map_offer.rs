@@ -55,7 +55,11 @@ async fn send_offers(map_service: &ServiceClient, create_offer: impl Fn(bool) ->
 pub async fn load_saved_map(disk: Arc<dyn Disk>) -> SavedMap {
     let result = run_blocking(move || read_map(&*disk)).await;
     let result = result.inspect_err(|error| tracing::warn!(%error, "cannot read the saved map"));
-    result.ok().filter(|saved| saved.map.is_in_use()).unwrap_or_default()
+    match result {
+        Ok(saved) if saved.map.is_in_use() => saved,
+        // An unreadable file cannot show that it is the original.
+        _ => SavedMap { is_copy: result.map_or(true, |saved| saved.is_copy), ..SavedMap::default() },
+    }
 }
 
 /// Offers `saved_map` after the service has refused `registration`. Returns whether the service has waited for a restore.
@@ -82,6 +86,23 @@ pub async fn offer_current_map(node: Arc<Node>, registration: RegisterServer) {
                 ..node.map_saver.read_map(|map| create_offer(&registration, map, includes_map))
             })
             .await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochfs_runtime::MemoryDisk;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn damaged_map_file_does_not_pass_as_the_original() {
+        for length in [8, 64] {
+            let disk = Arc::new(MemoryDisk::new("disk", 1 << 20));
+            assert!(!load_saved_map(disk.clone()).await.is_copy);
+            disk.open_file("map").unwrap().write_at(0, &mut [std::io::IoSlice::new(&vec![7; length])]).unwrap();
+            assert!(load_saved_map(disk).await.is_copy, "length is {length}");
         }
     }
 }
