@@ -10,7 +10,8 @@ use epochfs_runtime::{get_wall_time, record_coverage};
 use epochfs_store::StoreError;
 use epochfs_transport::{Request, Responder};
 use epochfs_types::{
-    Descriptor, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, MAX_RANGE_COUNT, MAX_WIDTH, MIN_WIDTH, PayloadRanges,
+    DataId, Descriptor, ExtentKind, GroupIndex, MAX_FILE_SIZE_BYTES, MAX_RANGE_COUNT, MAX_WIDTH, MIN_WIDTH,
+    PayloadRanges,
 };
 use tokio::time::Instant;
 
@@ -147,7 +148,13 @@ impl Writer {
             let assign = |session: &mut _| replica.assign_write(write, (session_id, session), &servers, has_space);
             self.node.sessions.update_session(session_id, assign)
         };
-        let assignment = assign_write(&locked, reservations.is_some())?;
+        let has_space = match write.content {
+            WriteContent::Zeros { length } => {
+                self.has_tombstone_space(&locked, write.layout.data_id, write.offset..write.offset + length)
+            }
+            _ => reservations.is_some(),
+        };
+        let assignment = assign_write(&locked, has_space)?;
         if write.preserved_size.is_some() && matches!(assignment, Assignment::New(_)) {
             let occupation = find_occupation(write, &locked, pulled_phase)?;
             let record = |session: &mut SessionState| session.record_occupation(write.request_id, occupation);
@@ -167,6 +174,16 @@ impl Writer {
             Err(StoreError::Full) => Err(assign_write(&locked, false).err().unwrap_or(Refusal::NoSpace)),
             Ok(None) | Err(_) => Err(Refusal::Unavailable),
         }
+    }
+
+    /// Returns whether a tombstone for `range` frees data, or leaves the journal room for the records of deletions.
+    fn has_tombstone_space(&self, locked: &LockedGroup, data_id: DataId, range: Range<u64>) -> bool {
+        self.node.groups.store.has_index_space()
+            || locked
+                .extents
+                .resolve_range(data_id, range)
+                .iter()
+                .any(|(_, stored)| stored.get_extent().kind.has_data())
     }
 
     /// Returns the group of `write`, and what it stores.
@@ -242,7 +259,8 @@ impl Writer {
                     async move { writer.replicator.finish_replication(replication, || ()).await },
                 ))
             });
-            for task in tasks.collect::<Result<Vec<_>, Refusal>>()? {
+            // A group without space must not keep the later ones from freeing it.
+            for task in tasks.collect::<Vec<Result<_, Refusal>>>().into_iter().collect::<Result<Vec<_>, _>>()? {
                 task.await.map_err(|_| Refusal::Unavailable)??;
             }
             Ok(())
@@ -254,6 +272,11 @@ impl Writer {
         let mut locked = self.node.groups.lock(group);
         self.node.check_fence(&truncate.fence)?;
         let assignment = locked.assign_truncate(truncate)?;
+        if matches!(assignment, Assignment::New(_))
+            && !self.has_tombstone_space(&locked, truncate.data_id, truncate.size..MAX_FILE_SIZE_BYTES)
+        {
+            return Err(Refusal::Unavailable);
+        }
         let replication =
             self.replicator.start_replication(group, &mut locked, assignment, Default::default(), [None, None]);
         replication.ok().flatten().ok_or(Refusal::Unavailable)

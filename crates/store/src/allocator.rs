@@ -353,6 +353,11 @@ impl Allocator {
         self.refused_size.total_bytes > 0
     }
 
+    /// Returns whether the index may grow. The rest of the reserve is for the records of deletions.
+    pub fn has_index_space(&self) -> bool {
+        self.get_file_system_bytes() >= self.geometry.compaction_reserve_bytes / 2
+    }
+
     pub fn has_space(&self, payload_bytes: u64, class: PayloadClass) -> bool {
         self.has_commit_space(CommitSize { total_bytes: payload_bytes, max_payload_bytes: payload_bytes }, class)
     }

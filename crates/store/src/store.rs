@@ -90,6 +90,11 @@ impl<M: GroupMetadata> Store<M> {
         Ok(Self { shared, journal, _tasks: tasks.into() })
     }
 
+    /// Returns whether there is room for tombstones that free no payload. Commits do not check this.
+    pub fn has_index_space(&self) -> bool {
+        self.shared.log.state.lock().allocator.has_index_space()
+    }
+
     /// Returns the random number that the store was formatted with.
     pub fn get_store_id(&self) -> u64 {
         self.shared.store_id

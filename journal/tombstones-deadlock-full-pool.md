@@ -1,0 +1,16 @@
+# Tombstones deadlocked the stores of a full pool
+
+**Found by:** an independent model tester.
+
+**Symptom:** Truncations and hole punches of sparse files filled the disks of a full pool to the last byte. No deletion could
+be logged, and a restart did not help.
+
+**Cause:** A record without a payload was never refused, although it enlarges the journal and the snapshot.
+
+**Fix:** Once half of the reserve for compaction is used, a primary orders only tombstones that cover data.
+
+**Test:** `tests/regressions/disks/test_tombstones_deadlock_full_pool.py`.
+
+**Cost:** In that state, such a hole punch gets `ENOSPC`, and such a truncation waits until files are deleted.
+
+**Limit:** Only the primary checks. From reading, a much fuller member that cannot be replaced still stores its tombstones.
