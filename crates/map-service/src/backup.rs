@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_map::ClusterMap;
+use epochfs_map::{ClusterMap, MapDelta};
 use epochfs_protocol::LeaderResponse;
 use epochfs_protocol::admin::{AdminRefusal, ReadMapBackup, RestoreMap};
 use epochfs_protocol::map::HEARTBEAT_INTERVAL;
@@ -75,8 +75,12 @@ impl Service {
         while self.is_state_lost() {
             if self.get_view().state.map.is_in_use() {
                 let (offers, state) = (self.wait_for_offers().await?, self.get_view().state.clone());
+                self.check_replacement(offers.newest_map.epoch).await?;
                 match self.prepare_restoration(&ClusterMap::default(), state, offers, None, false).await {
-                    Ok(restoration) => _ = self.commit_operation(Operation::Restore(restoration)).await?,
+                    Ok(restoration) => {
+                        self.check_replacement(restoration.map.epoch).await?;
+                        self.commit_operation(Operation::Restore(restoration)).await?;
+                    }
                     Err(refusal) => tracing::warn!(%refusal, "cannot take over the storage servers' map"),
                 }
             }
@@ -194,7 +198,11 @@ impl Service {
                 !offers.by_store_id.contains_key(&server.store_id) && !interim_addresses.contains(&server.address)
             });
             let queries = servers.map(async |(server_id, server)| {
-                Some((self.query_revision(*server_id, &server.address).await?, *server_id, server.address.clone()))
+                Some((
+                    self.query_empty_delta(*server_id, &server.address).await?.revision,
+                    *server_id,
+                    server.address.clone(),
+                ))
             });
             let answers = Vec::from_iter(join_all(queries).await.into_iter().flatten());
             let Some((revision, _, address)) = answers.iter().max().filter(|row| row.0 > known_revision) else {
@@ -212,10 +220,11 @@ impl Service {
         }
     }
 
-    async fn query_revision(&self, server_id: ServerId, address: &str) -> Option<Revision> {
+    /// Returns a delta that has only the revision, the epoch and the settings of the server's map.
+    pub async fn query_empty_delta(&self, server_id: ServerId, address: &str) -> Option<MapDelta> {
         let channel = self.endpoint.new_isolated().get_channel(address, 0);
         channel.call(&Ping { server_id }, QUERY_TIMEOUT).await.ok()?.ok()?;
-        Some(channel.call(&GetMapDelta { known_revision: Revision(u64::MAX) }, QUERY_TIMEOUT).await.ok()?.revision)
+        channel.call(&GetMapDelta { known_revision: Revision(u64::MAX) }, QUERY_TIMEOUT).await.ok()
     }
 }
 

@@ -75,7 +75,11 @@ impl Service {
         tracing::info!(epoch = %self.get_view().state.map.epoch, "this member leads the map service");
         *self.observations.lock() = Some(Observations::new(self.get_view().state.map.revision));
         loop {
-            self.wait_for_witnesses().await?;
+            tokio::select! {
+                biased;
+                result = self.wait_for_witnesses() => result?,
+                result = self.poll_server_epochs() => return result,
+            }
             let Err(not_leader) = self.monitor_cluster().await;
             if !self.is_state_lost() {
                 return Err(not_leader);

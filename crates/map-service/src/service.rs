@@ -45,6 +45,12 @@ pub enum Error {
     /// The member was not given exactly one directory.
     #[error("the map service has {0} directories. Configure exactly one")]
     DirectoryCount(usize),
+    /// The storage servers have the map of a restore that this service has not made.
+    #[error(
+        "the map was restored without this member's service. Empty its directory. If no other map service runs, empty \
+         those of all members, and run `epochfs restore map`"
+    )]
+    Replaced,
     /// The directory or the Raft member has failed.
     #[error(transparent)]
     Raft(#[from] RaftError),
@@ -58,6 +64,8 @@ pub struct Service {
     /// Whether storage servers or another leader have shown, since this member's start, that no newer map exists.
     pub is_map_confirmed: watch::Sender<bool>,
     pub founding_witnesses: Mutex<FoundingWitnesses>,
+    /// Stops the member with [`Error::Replaced`].
+    pub replacement_found: Notify,
     /// Makes the leader evaluate its observations before the next tick.
     pub failure_suspected: Notify,
     /// Makes the leader look for finished drains before the next heartbeat interval.
@@ -124,6 +132,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         observations: Mutex::default(),
         is_map_confirmed: watch::Sender::new(false),
         founding_witnesses,
+        replacement_found: Notify::new(),
         failure_suspected: Notify::new(),
         coded_reports_received: Notify::new(),
         command_queue,
@@ -139,8 +148,9 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     tokio::select! {
         biased;
         error = service.node.run_until_failed() => Err(error.into()),
+        () = service.replacement_found.notified() => Err(Error::Replaced),
         never = service.follow_feature_version() => match never {},
         never = service.adopt_confirmation() => match never {},
-        never = service.lead_when_elected(&format) => match never {},
+        never = Box::pin(service.lead_when_elected(&format)) => match never {},
     }
 }
