@@ -18,8 +18,7 @@ If the buffer is a shared mapping of its own file, the mount therefore also stor
 and reads them back. They are then in dirty pages, which an invalidation writes.
 
 An io_uring read lost 39 of 346 records in the same way. The mount now takes its buffer from the caller's submission queues, if all
-entries that cover the request agree on the address. A finished entry looks like a running one, so it would mislead the mount if the
-running entry had been overwritten, and both read the same bytes of the same file.
+[pending](stale-submission-overwrites-mapping.md) entries that cover the request agree on the address.
 
 ## Cost
 

@@ -232,6 +232,12 @@ impl CallInspector {
     }
 }
 
+/// Returns the ID of the calling thread in `/proc`, which can belong to an ancestor of the mount's PID namespace.
+pub fn get_procfs_thread_id() -> u32 {
+    let read_id = || std::fs::read_link("/proc/thread-self").ok()?.file_name()?.to_str()?.parse().ok();
+    read_id().unwrap_or_else(|| nix::unistd::gettid().as_raw() as u32)
+}
+
 pub fn is_thread_alive(thread_id: u32) -> bool {
     std::fs::exists(format!("/proc/{thread_id}")).unwrap_or(true)
 }

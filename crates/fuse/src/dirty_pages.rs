@@ -12,6 +12,7 @@ use epochfs_client::metadata::InodeId;
 use futures::future::join_all;
 use tokio::sync::Semaphore;
 
+use crate::caller::get_procfs_thread_id;
 use crate::kernel_calls::start_kernel_call;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
@@ -61,7 +62,7 @@ impl MountState {
         let (page_cache, thread_id) = (self.page_cache.clone(), Arc::new(OnceLock::new()));
         let shared_thread_id = thread_id.clone();
         let mut notification = start_kernel_call(move || {
-            shared_thread_id.get_or_init(|| nix::unistd::gettid().as_raw() as u32);
+            shared_thread_id.get_or_init(get_procfs_thread_id);
             page_cache.drop_range(inode_id, range);
             drop(permit);
         });

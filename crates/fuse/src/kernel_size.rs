@@ -17,6 +17,7 @@ use fuser::Errno;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
+use crate::caller::get_procfs_thread_id;
 use crate::convert_error;
 use crate::forced_replies::ForcedReplies;
 use crate::kernel_calls::start_kernel_call;
@@ -168,7 +169,7 @@ impl MountState {
         let (page_cache, thread_id) = (self.page_cache.clone(), Arc::new(OnceLock::new()));
         let shared_thread_id = thread_id.clone();
         let mut notification = start_kernel_call(move || {
-            shared_thread_id.get_or_init(|| nix::unistd::gettid().as_raw() as u32);
+            shared_thread_id.get_or_init(get_procfs_thread_id);
             page_cache.raise_size(inode_id, size);
         });
         while tokio::time::timeout(BLOCKED_CHECK_INTERVAL, &mut notification).await.is_err() {

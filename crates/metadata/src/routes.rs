@@ -222,7 +222,10 @@ impl Routes<'_> {
                 return reply.send(Ok(Err(error)));
             }
             let on_result = move |reply: Reply<M>, result| match result {
-                Ok(Applied::Complete(outcome)) => reply.send(Ok(Ok(outcome))),
+                Ok(Applied::Complete(outcome)) => {
+                    let outcome = reply.leader.add_size_watch(session_id, outcome);
+                    reply.send(Ok(Ok(outcome)))
+                }
                 Err(error) => reply.send(Ok(Err(error))),
                 Ok(applied) => reply
                     .spawn(move |leader| limit_wait(async move { leader.finish_mutation(session_id, applied).await })),

@@ -6,7 +6,7 @@ use bytes::Buf;
 use epochfs_client::metadata::InodeId;
 use io_uring::opcode::{Read, ReadFixed, Readv, ReadvFixed, Write, WriteFixed, Writev, WritevFixed};
 use io_uring::squeue::Flags;
-use procfs::process::{MMapPath, Process};
+use procfs::process::{MMapPath, MemoryMap, Process};
 use rustc_hash::FxHashSet;
 
 use super::DirectRequest;
@@ -17,6 +17,8 @@ use crate::descriptor_info::find_descriptor;
 /// `IORING_OFF_SQES`, the offset at which a ring's submission entries are mapped.
 const ENTRIES_MAPPING_OFFSET: u64 = 0x1000_0000;
 const ENTRY_BYTES: usize = 64;
+/// `IORING_MAX_ENTRIES`.
+const MAX_ENTRY_COUNT: u32 = 32_768;
 
 /// The properties of a read or write entry that its FUSE requests do not show.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -28,6 +30,8 @@ struct Submission {
     /// The address and the length of a single buffer that the entry names itself.
     buffer: Option<(u64, u64)>,
     is_append: bool,
+    /// Whether the kernel has yet to release the entry. A released one can belong to an operation that has long ended.
+    is_pending: bool,
 }
 
 /// Returns whether an entry with the offset -1 can have caused `request` for `inode_id`.
@@ -40,15 +44,16 @@ pub fn has_entry_without_offset(request: DirectRequest, inode_id: InodeId) -> bo
         .any(|entry| entry.offset.is_none() && !entry.is_append && entry.descriptor.is_none_or(has_request_offset))
 }
 
-/// Returns whether the queues of `thread_id` have a write to `inode_id` with `RWF_APPEND`, or `None` if they have no
-/// write to it.
+/// Returns whether the writes to `inode_id` in the queues of `thread_id` have `RWF_APPEND`, or `None` if there are none
+/// or they disagree.
 pub fn find_append_flag(thread_id: u32, inode_id: InodeId) -> Option<bool> {
     let is_inode = |descriptor| find_descriptor(thread_id, descriptor, inode_id).is_some();
     let entries = list_submissions(thread_id, Direction::Write).into_iter();
-    entries.filter(|entry| entry.descriptor.is_none_or(is_inode)).map(|entry| entry.is_append).max()
+    let mut flags = entries.filter(|entry| entry.descriptor.is_none_or(is_inode)).map(|entry| entry.is_append);
+    flags.next().filter(|flag| flags.all(|other| other == *flag))
 }
 
-/// Returns the address to which `thread_id` reads `range` of `inode_id`, if all entries that can cause that agree on it.
+/// Returns the address to which `thread_id` reads `range` of `inode_id`, if all pending entries for it agree on one.
 pub fn find_read_address(thread_id: u32, inode_id: InodeId, range: Range<u64>) -> Option<u64> {
     let find_address = |entry: Submission| {
         let descriptor_offset = match entry.descriptor {
@@ -62,28 +67,47 @@ pub fn find_read_address(thread_id: u32, inode_id: InodeId, range: Range<u64>) -
         // A registered file can be another one.
         Some(address.checked_add(index).filter(|_| entry.descriptor.is_some()))
     };
-    let mut addresses = list_submissions(thread_id, Direction::Read).into_iter().filter_map(find_address);
+    let mut addresses = list_submissions(thread_id, Direction::Read)
+        .into_iter()
+        .filter(|entry| entry.is_pending)
+        .filter_map(find_address);
     addresses.next()?.filter(|address| addresses.all(|other| other == Some(*address)))
 }
 
 /// It reads the caller's memory, and can block.
 fn list_submissions(thread_id: u32, direction: Direction) -> FxHashSet<Submission> {
     let mappings = Process::new(thread_id as i32).and_then(|process| process.maps());
+    let is_ring = |mapping: &MemoryMap| matches!(&mapping.pathname, MMapPath::Path(path) if path.as_os_str() == "anon_inode:[io_uring]");
+    let mappings = Vec::from_iter(mappings.into_iter().flatten().filter(is_ring));
     let mut submissions = FxHashSet::default();
-    for mapping in mappings.into_iter().flatten().filter(|mapping| mapping.offset == ENTRIES_MAPPING_OFFSET) {
-        if matches!(&mapping.pathname, MMapPath::Path(path) if path.as_os_str() == "anon_inode:[io_uring]") {
-            let (start_address, end_address) = mapping.address;
-            let mut entries = vec![0; (end_address - start_address) as usize];
-            if read_memory(thread_id, start_address, &mut entries).is_some() {
-                submissions.extend(entries.as_chunks().0.iter().filter_map(|entry| parse_entry(entry, direction)));
-            }
+    for mapping in mappings.iter().filter(|mapping| mapping.offset == ENTRIES_MAPPING_OFFSET) {
+        let (start_address, end_address) = mapping.address;
+        let header = mappings.iter().find(|header| header.offset == 0 && header.inode == mapping.inode);
+        let pending_indexes =
+            header.and_then(|header| read_pending_indexes(thread_id, header.address.0)).unwrap_or_default();
+        let mut entries = vec![0; (end_address - start_address) as usize];
+        if read_memory(thread_id, start_address, &mut entries).is_some() {
+            let parse_at_index = |(index, entry)| parse_entry(entry, direction, pending_indexes.contains(&index));
+            submissions.extend(entries.as_chunks().0.iter().enumerate().filter_map(parse_at_index));
         }
     }
     submissions
 }
 
+/// Returns the indexes between the head and the tail of the submission queue whose `struct io_rings` is at `address`.
+///
+/// The kernel advances the head only after it has issued a batch. Older kernels pad the fields, which gives `None`.
+fn read_pending_indexes(thread_id: u32, address: u64) -> Option<FxHashSet<usize>> {
+    let mut words = [[0; 4]; 7];
+    read_memory(thread_id, address, words.as_flattened_mut())?;
+    let [head, tail, _, _, mask, _, entry_count] = words.map(u32::from_ne_bytes);
+    let pending_count = tail.wrapping_sub(head);
+    (mask.checked_add(1) == Some(entry_count) && pending_count <= entry_count.min(MAX_ENTRY_COUNT))
+        .then(|| (0..pending_count).map(|index| (head.wrapping_add(index) & mask) as usize).collect())
+}
+
 /// `entry` has the layout of `struct io_uring_sqe`.
-fn parse_entry(entry: &[u8; ENTRY_BYTES], direction: Direction) -> Option<Submission> {
+fn parse_entry(entry: &[u8; ENTRY_BYTES], direction: Direction, is_pending: bool) -> Option<Submission> {
     let opcodes = match direction {
         Direction::Read => [Read::CODE, ReadFixed::CODE, Readv::CODE, ReadvFixed::CODE],
         Direction::Write => [Write::CODE, WriteFixed::CODE, Writev::CODE, WritevFixed::CODE],
@@ -96,5 +120,6 @@ fn parse_entry(entry: &[u8; ENTRY_BYTES], direction: Direction) -> Option<Submis
         offset: Some((&entry[8..]).get_u64_ne()).filter(|offset| *offset != u64::MAX),
         buffer: has_buffer.then(|| ((&entry[16..]).get_u64_ne(), (&entry[24..]).get_u32_ne().into())),
         is_append: (&entry[28..]).get_i32_ne() & libc::RWF_APPEND != 0,
+        is_pending,
     })
 }
