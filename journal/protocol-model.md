@@ -40,3 +40,4 @@ so no promise is broken, but the next lease holder can see it appear.
 - That search found a violation with all rules, in 1 of 171,447 walks: an isolated primary ordered an evicted session's
   write after a degraded read. The model had counted that read as one of the lease's next holder. The metadata service
   passes the lease on only after a repair that needs all members, so only a confirmed read counts now.
+  That was [wrong](evicted-write-after-degraded-read.md): a client that shares the file needs no lease.

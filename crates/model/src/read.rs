@@ -125,7 +125,10 @@ impl State {
         let is_replicated = version.configuration < number || version <= self.get_replicated_version(number);
         self.rules.enforce_rule(Rule::ReadReplication, is_replicated || read.is_degraded)?;
         let members = self.get_view(read.reader.server_index).configuration.members;
-        let is_final = members.contains(&read.reader) && version <= copy.durable_version;
+        let has_new_eviction =
+            self.get_view(read.reader.server_index).has_eviction && !self.find_activation(number).has_eviction;
+        let is_fenced = members[0] == read.reader || !has_new_eviction || !self.rules.contains(Rule::DegradedEviction);
+        let is_final = members.contains(&read.reader) && version <= copy.durable_version && is_fenced;
         self.read = None;
         if version < read.minimum_version {
             self.violation = Some(Violation::StaleRead);
@@ -133,9 +136,8 @@ impl State {
         // Any other degraded read stands for one of a file without unsaved writes.
         if !read.is_degraded || is_final || !self.rules.contains(Rule::DegradedSelection) {
             self.returned_versions.insert(version);
+            self.has_successor_read |= read.is_after_eviction;
         }
-        // The lease passes on only after a repair that needs all members, for which a confirmed read stands.
-        self.has_successor_read |= read.is_after_eviction && !read.is_degraded;
         Some(())
     }
 }

@@ -53,6 +53,8 @@ pub enum Rule {
     ReadReplication,
     /// A server that answers alone returns a file with unsaved writes only from durable records, and not after a restart.
     DegradedSelection,
+    /// After an eviction that follows the activation, only the primary returns such a file alone.
+    DegradedEviction,
     /// A client that reads without confirmation has at least the epoch of every save of the file.
     LeaseEpoch,
     /// An incomplete member pulls its gaps before it answers a read.

@@ -170,7 +170,7 @@ impl State {
     }
 
     /// Returns the row that activated a configuration.
-    fn find_activation(&self, number: u8) -> &Row {
+    pub fn find_activation(&self, number: u8) -> &Row {
         &self.rows[self.rows.partition_point(|row| row.configuration.number < number)]
     }
 

@@ -22,6 +22,7 @@ fn get_first_seed(rule: Rule) -> u64 {
         Rule::OldCopyDiscard => 9662,
         Rule::AcknowledgedWithoutPayload => 12_639,
         Rule::EpochCheck => 16_940,
+        Rule::DegradedEviction => 169_009,
         _ => 0,
     }
 }

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use epochfs_instrumentation::record_coverage;
 use epochfs_map::{Group, Member};
 use epochfs_protocol::peer::{StagedCopy, Tail};
-use epochfs_types::{Revision, ServerId, Version, VersionRange};
+use epochfs_types::{Epoch, Revision, ServerId, Version, VersionRange};
 
 use crate::{Replica, Update};
 
@@ -108,10 +108,12 @@ impl Replica {
     /// `version`, its highest one in a range, and that `version` has taken effect.
     ///
     /// A restart may have lost an acknowledged record, and the other members may lack one above the durable version.
-    pub fn is_degraded_selection_final(&self, version: Version) -> bool {
-        let membership = self.get_installed_configuration().zip(self.identity);
-        let has_restarted = membership.is_none_or(|(active, identity)| !active.members.contains(&identity));
-        !has_restarted && version <= self.history.durable_version
+    /// Another server that is the primary may not have `eviction_epoch`, and then still orders the evicted writes.
+    pub fn is_degraded_selection_final(&self, version: Version, eviction_epoch: Epoch) -> bool {
+        let Some((active, identity)) = self.get_installed_configuration().zip(self.identity) else { return false };
+        active.members.contains(&identity)
+            && version <= self.history.durable_version
+            && (active.members[0] == identity || eviction_epoch <= active.epoch)
     }
 
     /// Returns the versions of `tail` that this proposed member must fetch, or `None` if the proposal was replaced.

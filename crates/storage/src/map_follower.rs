@@ -38,6 +38,8 @@ pub struct View {
     pub feature_version: FeatureVersion,
     /// Changes with each restore of the namespace. Only this process can compare two values.
     pub restore_count: u64,
+    /// An upper bound on the epoch of the last eviction.
+    pub eviction_epoch: Epoch,
     ended_sessions: Arc<RangeSet<u64>>,
 }
 
@@ -254,6 +256,10 @@ impl MapUpdater {
                 get_first_unended_id(&map.ended_sessions).abs_diff(get_first_unended_id(&view.ended_sessions));
             view.restore_count += u64::from(ended_count >= RESTORE_ID_MARGIN);
             view.ended_sessions = Arc::new(map.ended_sessions.clone());
+            // An eviction starts an epoch, and a close does not.
+            if map.epoch > previous_epoch {
+                view.eviction_epoch = map.epoch;
+            }
         }
         let mut effects = RowEffects::default();
         for group in changed_groups {

@@ -296,8 +296,9 @@ impl Reader {
         record_coverage("read: degraded");
         self.confirmer.confirm_with_map_service().await?;
         let selection = self.select_extents(query)?;
+        let (version, eviction_epoch) = (selection.get_highest_version(), self.node.follower.get_view().eviction_epoch);
         if query.saved_generation.is_some()
-            || self.node.groups.lock(query.group).is_degraded_selection_final(selection.get_highest_version())
+            || self.node.groups.lock(query.group).is_degraded_selection_final(version, eviction_epoch)
         {
             return Ok(selection);
         }
