@@ -1,15 +1,13 @@
-# Failing simulator seeds about space
+# Failing seeds whose checks were wrong
 
-These seeds replay only at `75473a1`. The causes are read from their logs. None is fixed, and none has a directed scenario.
+These seeds of `random_faults` replay only at `75473a1`.
 
-| Seeds | Cause |
-|---|---|
-| `random_faults` 41991, 51231, 68590 | The only group moves to a small server that holds fragments, and fills it before the backfill ends. Converting the extents that it lacks needs more space there than their fragments free, so a write gets `ENOSPC` after 60 s. The check compares only the bytes copied so far with those that must fit, so the error is probably justified, though late |
-| `random_faults` 1225 | Full servers are each other's new members. Each keeps its former copies until another has finished copying, so the migration stalls while other servers have space, and writes fail after 60 s |
-| `checkpoint_that_fills_the_pool` 37 | Writes wait for conversions. They count as client load, which holds back the paced reads of those conversions |
+| Seeds | Cause | New check |
+|---|---|---|
+| 41991, 51231, 68590 | A group moves to a server that cannot hold it, so `ENOSPC` is right. The check counted only the bytes copied so far. With the missing ones, the servers needed 6.9, 7.8 and 12.3 MB, where 6.2, 4.2 and 6.3 MB must fit | It adds the listed bytes that the member lacks |
+| 88926 | A server restarts while its reads fail, cannot verify its newest payloads, and rightly reports itself as incomplete. The check took that for an early release | It excuses only a member whose reads have failed, once a start has found payloads missing |
 
-For seed 1225, a full member that is incomplete would have to be replaced like a full new one. That needs hysteresis, or
-groups move back and forth in a nearly full pool; it was not attempted.
+With the new checks applied to that commit, the seeds replay unchanged, and pass.
 
-For seed 37, `25fc721` was applied again. Both `checkpoint_that_fills_the_pool` and `unequal_servers` pass seeds 0 to 39 without
-it, so no test shows a gain. The `ENOSPC` for which it was reverted is unexplained, so it stays out.
+`failure_in_a_well_filled_pool` keeps 64 MiB per server. With 32 MiB, repair leaves 2.7 MB, and the workloads write most of
+that before the scenario's own write, also without coding.

@@ -39,8 +39,7 @@ spread evenly.
 
 A fixed reserve of 10% would keep a restarted server in a pool that is 91% full from ever catching up. Half of the currently
 available space shrinks with each copied byte, and ends at zero. The reserve is therefore half of the median server's
-highest available space since the copying began, up to 10%. A new map leader starts that maximum again, so each election
-during a blocked repair halves the reserve.
+highest available space since the copying began, up to 10%. A new map leader [continues from it](election-halves-write-reserve.md).
 
 ## Noise in the usable bytes
 

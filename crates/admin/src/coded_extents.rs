@@ -139,7 +139,12 @@ impl AdminClient {
             let mut states = Vec::new();
             for keys in keys.chunks(CheckFragments::MAX_KEY_COUNT) {
                 let build_request = |fence| CheckFragments { fence, keys: keys.to_vec(), should_read: false };
-                let Ok(reply) = self.call_with_current_epoch(map, server_id, build_request).await else { break };
+                let mut result = self.call_with_current_epoch(map, server_id, build_request).await;
+                // One broken connection must not make intact fragments count as unreachable.
+                if result.is_err() {
+                    result = self.call_with_current_epoch(map, server_id, build_request).await;
+                }
+                let Ok(reply) = result else { break };
                 states.extend(keys.iter().copied().zip(reply.response));
             }
             states

@@ -30,7 +30,7 @@ pub struct CodedReports {
 pub struct CodedSummary {
     /// [`MapState::holder_epoch`] of the state for which this summary is valid.
     pub holder_epoch: Option<Epoch>,
-    /// Groups without a current report.
+    /// Groups without a current report, or whose report leaves open whether an extent is damaged.
     pub unreported_groups: Vec<GroupIndex>,
     /// Whether a group has no report since the operator's last request for conversion.
     pub is_request_unreported: bool,
@@ -112,12 +112,20 @@ impl CodedReports {
             match report
                 .filter(|report| report.epoch >= holder_epoch || !is_safeguard_enabled(Safeguard::HealthReportEpoch))
             {
-                Some(report) => summary.add_conditions(report),
+                Some(report) => {
+                    summary.add_conditions(report);
+                    summary.unreported_groups.extend(has_unconfirmed_damage(report).then_some(group));
+                }
                 None => summary.unreported_groups.push(group),
             }
         }
         summary
     }
+}
+
+/// Returns whether an extent needs unreachable holders, and the primary has yet to find out whether it is damaged.
+fn has_unconfirmed_damage(report: &CodedGroupReport) -> bool {
+    !report.needed_holders.is_empty() && report.damaged_files.is_empty()
 }
 
 fn add_bytes(sum: &mut u64, bytes: u64) {

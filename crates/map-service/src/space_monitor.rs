@@ -11,6 +11,7 @@ use crate::state::{MapState, PoolSpace, ServerReport};
 /// releases copies quickly looks uneven until each server has reported again.
 const FULL_EVALUATION_COUNT: u32 = 3;
 const UNBALANCED_EVALUATION_COUNT: u32 = 4;
+const EXHAUSTED_EVALUATION_COUNT: u32 = 4;
 /// Repair leaves this much of each server for writes, which is about one checkpoint, or else half of what was available.
 const MAX_WRITE_RESERVE_PERMILLE: u64 = 100;
 
@@ -27,6 +28,8 @@ pub struct SpaceMonitor {
     /// The number of consecutive evaluations in which each server was replaceable, and in which any was unbalanced.
     full_counts: BTreeMap<ServerId, u32>,
     unbalanced_count: u32,
+    /// The number of consecutive evaluations in which no move of groups could give a full member space.
+    exhausted_count: u32,
     /// The maximum since the last time at which no server had data to copy. `None` before the first evaluation.
     peak_available_permille: Option<u64>,
 }
@@ -43,13 +46,18 @@ impl SpaceMonitor {
         let is_unbalanced = !space.list_unbalanced_servers().is_empty();
         self.unbalanced_count = if is_unbalanced { self.unbalanced_count % UNBALANCED_EVALUATION_COUNT + 1 } else { 0 };
 
-        let mut live_servers = space.servers.values().filter(|space| space.server.down_since.is_none());
-        let is_copying = live_servers.any(|space| space.statistics.backfill_remaining_bytes > 0);
-        let earlier_peak = self.peak_available_permille.filter(|_| is_copying).unwrap_or(0);
+        let live_servers = space.servers.values().filter(|space| space.server.down_since.is_none());
+        let is_copying = live_servers.clone().any(|space| space.statistics.backfill_remaining_bytes > 0);
+        // A new leader keeps the reserve of the previous one.
+        let reported_reserves = live_servers.map(|space| space.statistics.write_reserve_permille);
+        let earlier_peak = self.peak_available_permille.or_else(|| Some(reported_reserves.max()?.saturating_mul(2)));
+        let earlier_peak = earlier_peak.filter(|_| is_copying).unwrap_or(0);
         let peak_permille =
             *self.peak_available_permille.insert(space.get_median_available_permille().max(earlier_peak));
+        let can_move_groups = space.get_balanced_available_bytes().is_some();
+        self.exhausted_count = if can_move_groups { 0 } else { self.exhausted_count.saturating_add(1) };
         let policy = SpacePolicy {
-            is_shortage_temporary: space.get_balanced_available_bytes().is_some(),
+            is_shortage_temporary: self.exhausted_count < EXHAUSTED_EVALUATION_COUNT,
             is_migration_urgent: space.is_release_awaited(),
             write_reserve_permille: (peak_permille / 2).min(MAX_WRITE_RESERVE_PERMILLE),
         };

@@ -172,6 +172,9 @@ pub struct ServerStatistics {
     /// The server's part in coded writes.
     #[serde(with = "epochfs_types::since_v2")]
     pub coding: CodingStatistics,
+    /// The [`SpacePolicy::write_reserve_permille`] that the server applies. A new leader continues from it.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub write_reserve_permille: u64,
 }
 
 /// A storage server's gauges and counters of coded writes.

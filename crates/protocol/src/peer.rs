@@ -282,6 +282,21 @@ pub struct HoldSpace {
     pub hold_id: u64,
     /// Size of the write's payload.
     pub bytes: u64,
+    /// What needs the space.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub purpose: HoldPurpose,
+}
+
+/// What a [`HoldSpace`] is for, which decides the reserves that it may use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HoldPurpose {
+    /// A client's write.
+    #[default]
+    Write,
+    /// A conversion that leaves [`crate::map::SpacePolicy::write_reserve_permille`] for writes.
+    Conversion,
+    /// A conversion that a write waits for, or whose extent has no redundancy. It may use a part of the store's reserve.
+    UrgentConversion,
 }
 
 /// Why a write does not fit on a server.

@@ -58,7 +58,7 @@ struct ExtentState {
     /// Whether the extent was still live after a check of the gaps and of the file's existence.
     is_damage_confirmed: bool,
     failed_conversion_count: u32,
-    retry_time: Duration,
+    last_failure_time: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -208,6 +208,7 @@ impl Backfill {
             let remaining_bytes: u64 =
                 jobs.iter().map(|job| sum_payload_bytes(&job.extents) + job.unlisted_bytes).sum();
             self.node.metrics.backfill_remaining_bytes.set(remaining_bytes as i64);
+            self.space.record_missing_bytes(jobs.iter().flat_map(|job| &job.extents).map(Extent::get_data_bytes).sum());
             self.node.pacer.update_schedule(
                 Activity::Backfill,
                 !groups.is_empty() && !self.node.follower.get_view().migration.is_paused,

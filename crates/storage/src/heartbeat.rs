@@ -89,6 +89,7 @@ impl HeartbeatSender {
                     migrated_bytes: metrics.migration_converted_bytes.get(),
                 },
                 available_bytes,
+                write_reserve_permille: self.space.get_policy().write_reserve_permille,
                 backfill_remaining_bytes: metrics.backfill_remaining_bytes.get().max(0) as u64,
                 backfill_moved_bytes: metrics.backfill_moved_bytes.get(),
                 client_written_bytes: metrics.client_written_bytes.get(),

@@ -10,12 +10,12 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use epochfs_protocol::coding::{HasDescriptor, SpaceNeed};
 use epochfs_protocol::map::SpacePolicy;
-use epochfs_protocol::peer::{HoldResponse, HoldSpace, PeerRefusal, ReleaseSpace, Shortage};
+use epochfs_protocol::peer::{HoldPurpose, HoldResponse, HoldSpace, PeerRefusal, ReleaseSpace, Shortage};
 use epochfs_replication::CodedIndex;
 use epochfs_runtime::{Safeguard, get_random_u64, is_safeguard_enabled, record_coverage, record_measurement};
 use epochfs_store::Usage;
@@ -114,6 +114,22 @@ fn is_below_fragment_limit(usage: &Usage, available_bytes: u64, new_bytes: u64) 
         <= MAX_USED_TO_AVAILABLE_RATIO * available_bytes.saturating_sub(new_bytes)
 }
 
+/// Returns the limit on the sum of all holds, including a new one for `purpose`.
+fn compute_hold_limit(usage: &Usage, policy: SpacePolicy, purpose: HoldPurpose) -> u64 {
+    match purpose {
+        HoldPurpose::Conversion => {
+            let free_bytes = usage.attainable_bytes + usage.fragment_bytes;
+            let reserve_bytes = policy.get_write_reserve_bytes(usage.stored_bytes + free_bytes);
+            usage.available_bytes.min(free_bytes.saturating_sub(reserve_bytes))
+        }
+        // Fragments can occupy all available bytes, and only conversions release them.
+        HoldPurpose::UrgentConversion if usage.fragment_bytes > 0 && usage.payload_limit_bytes.is_none() => {
+            usage.available_bytes.max(usage.repair_bytes.saturating_sub(usage.overrun_bytes / 4))
+        }
+        HoldPurpose::Write | HoldPurpose::UrgentConversion => usage.available_bytes,
+    }
+}
+
 fn sum_bytes(holds: &BTreeMap<u64, (u64, Instant)>) -> u64 {
     holds.values().map(|(bytes, _)| bytes).sum()
 }
@@ -125,6 +141,8 @@ pub struct Space {
     /// From the last reply to a heartbeat.
     space_policy: Mutex<SpacePolicy>,
     shortage: ShortageTracker,
+    /// The stored bytes that the store would have after the listed backfill.
+    backfilled_bytes: AtomicU64,
 }
 
 impl Space {
@@ -134,6 +152,7 @@ impl Space {
             space_holds: Default::default(),
             space_policy: Default::default(),
             shortage: Default::default(),
+            backfilled_bytes: Default::default(),
         })
     }
 
@@ -143,6 +162,12 @@ impl Space {
 
     pub fn set_policy(&self, policy: SpacePolicy) {
         *self.space_policy.lock() = policy;
+    }
+
+    /// Records that the groups of this member lack `missing_bytes` of data now, including coded data.
+    pub fn record_missing_bytes(&self, missing_bytes: u64) {
+        let bytes = if missing_bytes > 0 { self.node.groups.store.get_usage().stored_bytes + missing_bytes } else { 0 };
+        self.backfilled_bytes.store(bytes, Ordering::Relaxed);
     }
 
     /// Returns whether a recent write still does not fit.
@@ -180,7 +205,8 @@ impl Space {
     pub async fn handle_hold_space(self: Arc<Self>, request: HoldSpace) -> Result<HoldResponse, PeerRefusal> {
         self.node.admit_peer_request(request.server_id, Epoch(0), []).await?;
         let (bytes, usage) = (request.bytes.min(MAX_EXTENT_BYTES), self.node.groups.store.get_usage());
-        let is_held = self.space_holds.try_add_hold(request.hold_id, bytes, usage.available_bytes);
+        let limit_bytes = compute_hold_limit(&usage, self.get_policy(), request.purpose);
+        let is_held = self.space_holds.try_add_hold(request.hold_id, bytes, limit_bytes);
         Ok(HoldResponse {
             shortage: (!is_held).then(|| self.handle_shortage(bytes)),
             credit_bytes: self.get_credit_bytes(),
@@ -208,14 +234,16 @@ impl Space {
             return Shortage::Temporary;
         }
         let Usage { stored_bytes, attainable_bytes, .. } = usage;
-        let cause =
-            format_args!("it has {bytes} bytes, and {attainable_bytes} are available beside {stored_bytes} stored");
+        let missing_bytes = self.backfilled_bytes.load(Ordering::Relaxed).saturating_sub(stored_bytes);
+        let cause = format_args!(
+            "it has {bytes} bytes; {attainable_bytes} are available, {stored_bytes} stored and {missing_bytes} missing"
+        );
         self.node.groups.failure_log.log_failure("accept a write", cause);
         if is_recent && self.space_policy.lock().is_shortage_temporary {
             record_coverage("write: waited for groups to leave a full server");
             return Shortage::Temporary;
         }
-        record_measurement("required bytes of a full server", stored_bytes + bytes);
+        record_measurement("required bytes of a full server", stored_bytes + missing_bytes + bytes);
         Shortage::Full
     }
 
@@ -241,7 +269,7 @@ impl Space {
         peers: &[Arc<Peer>; 2],
         bytes: u64,
     ) -> Result<[Option<Reservation>; 2], Shortage> {
-        let reservations = reserve_peer_space(peers, [true; 2], bytes).await?;
+        let reservations = reserve_peer_space(peers, [true; 2], bytes, HoldPurpose::Write).await?;
         if bytes <= self.get_available_bytes() { Ok(reservations) } else { Err(self.handle_shortage(bytes)) }
     }
 
@@ -255,12 +283,18 @@ pub async fn reserve_peer_space(
     peers: &[Arc<Peer>; 2],
     needs_space: [bool; 2],
     bytes: u64,
+    purpose: HoldPurpose,
 ) -> Result<[Option<Reservation>; 2], Shortage> {
     let mut reservations = [None, None];
     // Reserving in the order of the server IDs prevents two writes from waiting for each other.
     for index in if peers[0].server_id < peers[1].server_id { [0, 1] } else { [1, 0] } {
         if needs_space[index] {
-            reservations[index] = Some(peers[index].reserve_space(bytes).await?);
+            reservations[index] = Some(match purpose {
+                HoldPurpose::Write => peers[index].reserve_space(bytes).await?,
+                HoldPurpose::Conversion | HoldPurpose::UrgentConversion => {
+                    peers[index].hold_space(bytes, purpose).await?
+                }
+            });
         }
     }
     Ok(reservations)
@@ -348,17 +382,17 @@ impl Peer {
                     return Ok(Reservation { peer: self.clone(), source: SpaceSource::Credit { bytes } });
                 }
                 Decision::WaitForReply => credit_returned.await,
-                Decision::AskForHold => return self.hold_space(bytes).await,
+                Decision::AskForHold => return self.hold_space(bytes, HoldPurpose::Write).await,
             }
         }
     }
 
-    async fn hold_space(self: &Arc<Self>, bytes: u64) -> Result<Reservation, Shortage> {
+    async fn hold_space(self: &Arc<Self>, bytes: u64, purpose: HoldPurpose) -> Result<Reservation, Shortage> {
         record_coverage("write: space held");
         let (hold_id, mut backoff) = (get_random_u64(), create_backoff());
         // Created first, so that the hold is released also if this future is abandoned.
         let reservation = Reservation { peer: self.clone(), source: SpaceSource::Hold { hold_id } };
-        let request = HoldSpace { server_id: self.server_id, hold_id, bytes };
+        let request = HoldSpace { server_id: self.server_id, hold_id, bytes, purpose };
         loop {
             if let Some(Ok(response)) = self.call_watched(&request, CALL_TIMEOUT).await {
                 self.space.set_credit_bytes(response.credit_bytes);
@@ -372,6 +406,29 @@ impl Peer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_an_urgent_conversion_uses_the_reserves() {
+        use HoldPurpose::{Conversion, UrgentConversion, Write};
+        let policy = SpacePolicy { write_reserve_permille: 100, ..SpacePolicy::default() };
+        for (available_bytes, fragment_bytes, expected) in
+            [(130, 0, [130, 30, 130]), (60, 50, [60, 10, 70]), (0, 200, [0, 0, 10])]
+        {
+            let usage = Usage {
+                stored_bytes: 1000 - available_bytes - fragment_bytes,
+                fragment_bytes,
+                available_bytes,
+                attainable_bytes: available_bytes,
+                overrun_bytes: 40,
+                repair_bytes: available_bytes + 20,
+                ..Usage::default()
+            };
+            assert_eq!(
+                [Write, Conversion, UrgentConversion].map(|purpose| compute_hold_limit(&usage, policy, purpose)),
+                expected
+            );
+        }
+    }
 
     #[test]
     fn primary_keeps_at_most_its_credit_in_flight() {

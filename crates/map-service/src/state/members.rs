@@ -7,7 +7,7 @@ use epochfs_runtime::record_coverage;
 use epochfs_types::{REPLICA_COUNT, ServerId};
 use rustc_hash::FxHashMap;
 
-use super::{MapState, PoolSpace, is_full};
+use super::{FULL_DIVISOR, MapState, PoolSpace, is_full};
 
 /// A server that can be a member.
 struct UsableServer {
@@ -17,6 +17,10 @@ struct UsableServer {
     is_avoided: bool,
     is_draining: bool,
     is_full: bool,
+    /// Whether it is full, and keeps a former copy until another full server has finished its backfill.
+    is_release_blocked: bool,
+    /// The bytes that it can receive before it is full, beside its pending backfill.
+    spare_bytes: u64,
     /// Groups that target the server, plus those for which this pool has chosen it as a substitute.
     load: u64,
 }
@@ -27,6 +31,11 @@ impl UsableServer {
         self.is_full
             && group.configuration.as_ref().is_some_and(|active| active.find_member(self.member.server_id).is_none())
     }
+}
+
+fn iter_incomplete_members(group: &Group) -> impl Iterator<Item = ServerId> {
+    let members = group.configuration.iter().flat_map(|active| active.members.iter().zip(active.is_complete));
+    members.filter(|(_, is_complete)| !is_complete).map(|(member, _)| member.server_id)
 }
 
 /// Orders the substitutes for one member. Lower is better.
@@ -42,17 +51,20 @@ struct Drawbacks {
 pub(super) struct ServerPool {
     servers: Vec<UsableServer>,
     indexes: FxHashMap<ServerId, usize>,
+    /// See [`PoolSpace::group_bytes`].
+    group_bytes: u64,
 }
 
 impl ServerPool {
     pub fn new(state: &MapState) -> Self {
         let mut domain_indexes = BTreeMap::new();
-        let mut pool = Self { servers: Vec::new(), indexes: FxHashMap::default() };
-        let candidates = PoolSpace::new(state, &[]).list_candidates(&state.map.servers, |_| true);
+        let space = PoolSpace::new(state, &[]);
+        let mut pool = Self { servers: Vec::new(), indexes: FxHashMap::default(), group_bytes: space.group_bytes };
+        let candidates = space.list_candidates(&state.map.servers, |_| true);
         let weights = FxHashMap::from_iter(candidates.iter().map(|candidate| (candidate.server_id, candidate.weight)));
         for (server_id, server, record) in state.iter_servers() {
             if server.is_in_service() && record.liveness.is_usable() {
-                let domain_count = domain_indexes.len();
+                let (domain_count, statistics) = (domain_indexes.len(), &space.servers[&server_id].statistics);
                 pool.indexes.insert(server_id, pool.servers.len());
                 pool.servers.push(UsableServer {
                     member: Member { server_id, incarnation: server.incarnation },
@@ -61,6 +73,9 @@ impl ServerPool {
                     is_avoided: record.liveness.is_avoided(),
                     is_draining: server.state == ServerState::Draining,
                     is_full: is_full(server, &record.statistics),
+                    is_release_blocked: false,
+                    spare_bytes: (statistics.available_bytes.saturating_sub(statistics.backfill_remaining_bytes))
+                        .saturating_sub(server.capacity_bytes / FULL_DIVISOR),
                     load: 0,
                 });
             }
@@ -68,7 +83,49 @@ impl ServerPool {
         for server_id in state.group_records.iter().filter_map(|record| record.target).flatten() {
             pool.indexes.get(&server_id).inspect(|index| pool.servers[**index].load += 1);
         }
+        if pool.servers.iter().any(|server| server.is_full) {
+            state.map.groups.iter().for_each(|group| pool.mark_blocked_releases(group));
+        }
         pool
+    }
+
+    fn mark_blocked_releases(&mut self, group: &Group) {
+        let find_full_server = |id| self.indexes.get(&id).copied().filter(|index| self.servers[*index].is_full);
+        if iter_incomplete_members(group).any(|server_id| find_full_server(server_id).is_some()) {
+            let former_indexes = group.former_members.iter().filter_map(|former| find_full_server(former.server_id));
+            for index in Vec::from_iter(former_indexes) {
+                self.servers[index].is_release_blocked = true;
+            }
+        }
+    }
+
+    /// Replaces the incomplete members that wait for space which only another full server's backfill can free.
+    ///
+    /// Such servers can wait for each other. A replaced one gets the group back when it is no longer full.
+    fn replace_blocked_members(&mut self, group: &Group, chosen: &mut [usize; REPLICA_COUNT]) {
+        for server_id in iter_incomplete_members(group) {
+            let is_blocked = |index: &usize| {
+                self.servers[*index].member.server_id == server_id && self.servers[*index].is_release_blocked
+            };
+            let Some(position) = chosen.iter().position(is_blocked) else { continue };
+            let mut other_domains = Vec::from(chosen.map(|index| self.servers[index].domain_index));
+            other_domains.remove(position);
+            let substitutes = self.servers.iter_mut().enumerate().filter(|(_, server)| {
+                server.spare_bytes > self.group_bytes
+                    && !server.is_avoided
+                    && !server.is_draining
+                    && !other_domains.contains(&server.domain_index)
+            });
+            let proposed_members = group.proposal.as_ref().and_then(|proposal| proposal.members);
+            let is_proposed = |member| proposed_members.is_some_and(|members| members.contains(&member));
+            if let Some((index, server)) =
+                substitutes.max_by_key(|(_, server)| (is_proposed(server.member), server.spare_bytes))
+            {
+                record_coverage("map: a full incomplete member is replaced");
+                (chosen[position], server.load) = (index, server.load + 1);
+                server.spare_bytes -= self.group_bytes;
+            }
+        }
     }
 
     /// Returns `None` if fewer than three servers are usable.
@@ -90,6 +147,7 @@ impl ServerPool {
             }
         }
         let mut chosen = [chosen[0]?, chosen[1]?, chosen[2]?];
+        self.replace_blocked_members(group, &mut chosen);
         if let Some(configuration) = &group.configuration {
             self.keep_complete_member(configuration, &mut chosen);
         }

@@ -89,6 +89,13 @@ impl Assessment {
         self.count_fragments_from(FragmentHealth::Corrupt) > PARITY_COUNT
     }
 
+    /// Like [`Self::lacks_fragments`], but without the missing ones, which a deletion of the file can explain.
+    pub fn has_too_many_failures(&self) -> bool {
+        let has_failed =
+            |health: &&FragmentHealth| **health >= FragmentHealth::Corrupt && **health != FragmentHealth::Missing;
+        self.fragments.iter().filter(has_failed).count() > PARITY_COUNT
+    }
+
     /// Returns whether decoding can succeed. Corrupt fragments count, because their other blocks are readable.
     pub fn may_decode(&self) -> bool {
         self.count_fragments_from(FragmentHealth::Unreachable) <= PARITY_COUNT
@@ -193,10 +200,7 @@ impl Replica {
             state.is_damage_confirmed &= assessment.lacks_fragments();
             state.is_damage_confirmed
         });
-        let has_failed =
-            |health: &&FragmentHealth| **health >= FragmentHealth::Corrupt && **health != FragmentHealth::Missing;
-        let failed_count = assessment.fragments.iter().filter(has_failed).count();
-        is_confirmed || (failed_count > PARITY_COUNT && self.list_gaps_above(version).is_empty())
+        is_confirmed || (assessment.has_too_many_failures() && self.list_gaps_above(version).is_empty())
     }
 
     /// Records that the extent with `version` lacked fragments before its range was pulled and its file was looked up.

@@ -8,12 +8,14 @@ use epochfs_protocol::peer::{Record, RecordOrigin};
 use epochfs_types::{Extent, ExtentKind, MAX_RANGE_COUNT, Version};
 use rangemap::RangeSet;
 
-use super::CodedIndex;
+use super::{Assessment, CodedIndex};
 use crate::Replica;
 
 /// The delay after an extent's first failed conversion. It doubles with each failure.
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// The limit while a write waits for the conversion, or the health for the confirmation of damage.
+const MAX_AWAITED_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Replica {
     /// Orders a copy of those parts of `fetched_ranges` at which the live extent with `version` is still the newest.
@@ -49,8 +51,17 @@ impl Replica {
     /// Delays the next attempt to convert the extent with `version`, so that it cannot starve the others.
     pub fn record_failed_conversion(&mut self, version: Version, uptime: Duration) {
         let state = self.coded.extents.entry(version).or_default();
-        let delay = INITIAL_RETRY_DELAY * 2u32.saturating_pow(state.failed_conversion_count);
-        state.retry_time = uptime + delay.min(MAX_RETRY_DELAY);
+        state.last_failure_time = uptime;
         state.failed_conversion_count += 1;
+    }
+
+    /// Returns the uptime from which the conversion of `version` may start.
+    pub(super) fn get_retry_time(&self, version: Version, assessment: &Assessment) -> Duration {
+        let Some(state) = self.coded.extents.get(&version).filter(|state| state.failed_conversion_count > 0) else {
+            return Duration::ZERO;
+        };
+        let is_awaited = (assessment.blocks_write || assessment.lacks_fragments()) && !assessment.is_damaged;
+        let delay = INITIAL_RETRY_DELAY * 2u32.saturating_pow(state.failed_conversion_count - 1);
+        state.last_failure_time + delay.min(if is_awaited { MAX_AWAITED_RETRY_DELAY } else { MAX_RETRY_DELAY })
     }
 }

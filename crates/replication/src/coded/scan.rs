@@ -82,7 +82,7 @@ impl Replica {
                 scan.unconfirmed_holders.extend((*health == FragmentHealth::Unconfirmed).then_some(receipt.server_id));
             }
             scan.valid_duration = scan.valid_duration.min(assessment.valid_duration);
-            let retry_time = self.coded.extents.get(&version).map_or(Duration::ZERO, |state| state.retry_time);
+            let retry_time = self.get_retry_time(version, &assessment);
             if retry_time > conditions.uptime {
                 scan.valid_duration = scan.valid_duration.min(retry_time - conditions.uptime);
             } else if let Some(reason) = assessment.reason.filter(|_| assessment.may_decode() || !assessment.is_damaged)

@@ -279,6 +279,14 @@ fn failed_conversion_is_retried_after_a_bounded_delay() {
 }
 
 #[test]
+fn blocked_write_shortens_the_delay_after_failed_conversions() {
+    let mut primary = Primary::new().change_servers(&[2, 3], stop_server);
+    (0..100).for_each(|_| primary.replica.record_failed_conversion(VERSION, Duration::ZERO));
+    primary.replica.record_space_need(ServerId(2), Some(SpaceNeed::BlockedWrite), Duration::ZERO);
+    assert_eq!([0, 1].map(|seconds| primary.get_reason(seconds)), [None, Some(NoRedundancy)]);
+}
+
+#[test]
 fn scan_of_newer_versions_keeps_the_evidence_about_older_ones() {
     let mut primary = Primary::new();
     primary.replica.record_fragment_state(VERSION, 0, Incarnation(1), FragmentState::Corrupt);

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 
 use epochfs_map::MigrationSettings;
 use epochfs_protocol::coding::HasDescriptor;
-use epochfs_protocol::peer::FetchPurpose;
+use epochfs_protocol::peer::{FetchPurpose, HoldPurpose};
 use epochfs_replication::{Assessment, Assignment, CodedIndex, ConversionReason, DueConversion, Phase};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_types::{Descriptor, GroupIndex, MAX_EXTENT_BYTES, REPLICA_COUNT, Version};
@@ -117,7 +117,11 @@ impl Converter {
         }
         let (node, transfer_source, was_busy) = (&*self.node, &*self.transfer_source, AtomicBool::new(false));
         let source = HolderSource { node, transfer_source, version, descriptor, health, purpose, was_busy };
-        let decoded = source.fetch_ranges(ranges).await?;
+        let decoded = tokio::select! {
+            biased;
+            result = source.fetch_ranges(ranges) => result?,
+            () = self.wait_for_outdated_fetch(job, purpose) => return Err(Interruption::Cancelled),
+        };
         for ranges in decoded.split_into_records(MAX_RECORD_BYTES) {
             self.save_record(job, &decoded, &ranges).await?;
         }
@@ -147,7 +151,9 @@ impl Converter {
     async fn confirm_damage(&self, job: &Job) -> Result<(), Interruption> {
         self.pull_newer_extents(job).await?;
         let deletion_check = self.deleter.reconcile_files([job.descriptor.data_id].into());
-        if !matches!(timeout(HOLD_TIMEOUT, deletion_check).await, Ok(Ok(()))) {
+        if !self.assess_job(job)?.has_too_many_failures()
+            && !matches!(timeout(HOLD_TIMEOUT, deletion_check).await, Ok(Ok(())))
+        {
             return Err(Interruption::Failed);
         }
         self.node.groups.lock(job.group).confirm_damage(job.version);
@@ -191,6 +197,22 @@ impl Converter {
         }
     }
 
+    /// Returns when the extent cannot be decoded any more, or when a paced job is urgent or delays a more urgent one.
+    ///
+    /// A holder delays a paced fetch while it has writes, and those may be waiting for the space that conversions free.
+    async fn wait_for_outdated_fetch(&self, job: &Job, purpose: FetchPurpose) {
+        let may_yield =
+            || self.describe_work(job, 0).is_ok_and(|(fetch, settings)| !self.node.pacer.is_urgent(&fetch, &settings));
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if !self.assess_job(job).is_ok_and(|assessment| assessment.may_decode())
+                || (purpose == FetchPurpose::PacedBackfill && !may_yield())
+            {
+                return;
+            }
+        }
+    }
+
     async fn save_record(&self, job: &Job, decoded: &DecodedRanges, ranges: &[Range<u64>]) -> Result<(), Interruption> {
         let (fetch, disk_permit) = loop {
             let (fetch, settings) = self.describe_work(job, sum_lengths(ranges))?;
@@ -216,7 +238,11 @@ impl Converter {
             self.node.groups.lock(job.group).get_primary_configuration().cloned().ok_or(Interruption::Cancelled)?;
         let peers = self.node.peers.get_other_members(&active).ok_or(Interruption::Cancelled)?;
         let mut needs_space = [1, 2].map(|index| !active.is_complete[index] && job.version <= active.base_version);
-        if let Ok(reservations) = reserve_peer_space(&peers, needs_space, bytes).await {
+        let purpose = match self.assess_job(job)?.reason {
+            Some(ConversionReason::NoRedundancy | ConversionReason::BlockedWrite) => HoldPurpose::UrgentConversion,
+            _ => HoldPurpose::Conversion,
+        };
+        if let Ok(reservations) = reserve_peer_space(&peers, needs_space, bytes, purpose).await {
             return Ok(reservations);
         }
         // A full member may need this conversion to release its fragments, so it must not reserve `bytes` twice.
@@ -226,7 +252,7 @@ impl Converter {
                 *needs_space = false;
             }
         }
-        reserve_peer_space(&peers, needs_space, bytes).await.map_err(|_| {
+        reserve_peer_space(&peers, needs_space, bytes, purpose).await.map_err(|_| {
             record_coverage("conversion: no space on a new member");
             Interruption::Failed
         })

@@ -299,3 +299,24 @@ fn coded_data_takes_the_capacity_of_three_copies_and_moves_only_by_conversion() 
     assert!(coded.change_server(1, ServerChange::Drain).unwrap_err().0.contains("would store"));
     assert_eq!(coded.add_servers(6..7, 0..0).unwrap().move_bytes, 0);
 }
+
+#[test]
+fn status_waits_for_the_confirmation_of_damage() {
+    let mut cluster = Cluster::new_coded(10, 1);
+    let holder_indexes = &cluster.list_servers_without_groups()[..3];
+    cluster.report_holder(holder_indexes[0], CodingStatistics { fragment_bytes: MIB, ..Default::default() });
+    cluster.set_liveness(holder_indexes, Liveness::Down);
+    for (damaged_files, expected) in
+        [(vec![], (Health::Degraded, true)), (vec![DataId(1)], (Health::Unavailable, false))]
+    {
+        cluster.report_groups(CodedGroupReport {
+            degraded_bytes: MIB,
+            max_unusable_fragment_count: 3,
+            needed_holders: holder_indexes.iter().copied().map(ServerId).collect(),
+            damaged_files,
+            ..Default::default()
+        });
+        let status = cluster.get_status();
+        assert_eq!((status.health, crate::status::depends_on_missing_reports(&cluster.state, &status)), expected);
+    }
+}

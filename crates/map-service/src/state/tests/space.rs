@@ -168,3 +168,84 @@ fn count_corrections(is_space_registered: bool) -> u32 {
 fn first_plan_uses_the_space_that_servers_have_registered() {
     assert_eq!([false, true].map(count_corrections), [1, 0]);
 }
+
+/// Returns a cluster in which two full servers each copy a group that the other has left, and those servers.
+fn create_exchange_of_full_servers(other_stored_bytes: u64) -> (Cluster, [ServerId; 2]) {
+    let mut cluster = Cluster::new(8, 2);
+    let [first, second] = &mut cluster.state.group_records[..] else { unreachable!("group_count is 2") };
+    let [first_id, second_id] = [first, second].map(|record| &mut record.target.as_mut().unwrap()[2]);
+    std::mem::swap(first_id, second_id);
+    let full_ids = [*first_id, *second_id];
+    reconcile_groups(&mut cluster);
+    for index in 0..8 {
+        let is_full = full_ids.contains(&ServerId(index));
+        cluster.report_usage(index, if is_full { CAPACITY_BYTES } else { other_stored_bytes });
+    }
+    reconcile_groups(&mut cluster);
+    (cluster, full_ids)
+}
+
+/// Restarts a server, which reconciles all groups, and activates the proposals.
+fn reconcile_groups(cluster: &mut Cluster) {
+    cluster.start_server(0);
+    cluster.activate_proposals();
+}
+
+/// Lets all servers except `full_ids` finish their backfill, and requires that this releases every former copy.
+fn require_releases(cluster: &mut Cluster, full_ids: [ServerId; 2]) {
+    let mut completions = cluster.list_completions();
+    completions.retain(|completion| !full_ids.contains(&completion.member.server_id));
+    cluster.apply(Operation::ReportProgress { activations: Vec::new(), completions });
+    let groups = &cluster.state.map.groups;
+    assert!(groups.iter().all(|group| group.former_members.is_empty()), "the migration is deadlocked: {groups:?}");
+}
+
+#[test]
+fn full_servers_exchange_groups_through_servers_with_space() {
+    let (mut cluster, full_ids) = create_exchange_of_full_servers(100 * MIB);
+    require_releases(&mut cluster, full_ids);
+    full_ids.iter().for_each(|server_id| cluster.report_usage(server_id.0, 0));
+    reconcile_groups(&mut cluster);
+    cluster.finish_migration();
+    assert_eq!(cluster.get_status().groups.clean, 2);
+}
+
+/// Expected failure: see the known issues in the README.
+#[test]
+#[should_panic(expected = "the migration is deadlocked")]
+fn full_servers_exchange_groups_although_no_other_server_can_hold_one() {
+    let (mut cluster, full_ids) = create_exchange_of_full_servers(900 * MIB);
+    require_releases(&mut cluster, full_ids);
+}
+
+#[test]
+fn outdated_heartbeat_of_a_full_server_fails_no_write() {
+    let (mut cluster, mut monitor) = (Cluster::new(6, GROUP_COUNT), SpaceMonitor::default());
+    (0..6).for_each(|index| cluster.report_usage(index, 800 * MIB));
+    monitor.evaluate(&cluster.state, &[]);
+    // The map has released the former copies of server 0, and its last heartbeat still includes them.
+    cluster.report_usage(0, CAPACITY_BYTES);
+    let decisions = [(); 4].map(|()| monitor.evaluate(&cluster.state, &[]).policy.is_shortage_temporary);
+    assert_eq!(decisions, [true, true, true, false]);
+}
+
+#[test]
+fn election_during_a_repair_keeps_the_write_reserve() {
+    let mut cluster = Cluster::new(4, 8);
+    (0..4).for_each(|index| cluster.report_usage(index, 840 * MIB));
+    for _ in 0..3 {
+        let write_reserve_permille =
+            SpaceMonitor::default().evaluate(&cluster.state, &[]).policy.write_reserve_permille;
+        assert_eq!(write_reserve_permille, 80);
+        let statistics = ServerStatistics {
+            stored_bytes: 920 * MIB,
+            available_bytes: 80 * MIB,
+            backfill_remaining_bytes: MIB,
+            write_reserve_permille,
+            ..Default::default()
+        };
+        let reports =
+            [0, 1, 2, 3].map(|index| ServerReport { member: cluster.get_member(index), log_position: 1, statistics });
+        cluster.state.record_reports(&reports);
+    }
+}
