@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use epochfs_admin::AdminClient;
@@ -54,6 +54,8 @@ pub struct Cluster {
     pub groups_after_discard: Mutex<Vec<Group>>,
     /// Set before the first disk of a storage server is erased, rolled back or corrupted.
     pub has_lost_copies: AtomicBool,
+    /// The number of times that the disks of a storage server were or will be erased, rolled back or corrupted.
+    pub damage_count: AtomicUsize,
     /// Set when another program first fills the file system of a storage server.
     pub has_filled_file_system: AtomicBool,
     /// Locked while the map service is empty and awaits a restore, so that no check takes its state for the map.
@@ -81,6 +83,7 @@ impl Cluster {
             may_lose_data: AtomicBool::new(false),
             groups_after_discard: Mutex::default(),
             has_lost_copies: AtomicBool::new(false),
+            damage_count: AtomicUsize::new(0),
             has_filled_file_system: AtomicBool::new(false),
             map_restore_lock: RwLock::default(),
             nodes: Mutex::default(),
@@ -147,6 +150,12 @@ impl Cluster {
     /// Returns an index within a stripe that no marker has had.
     pub fn take_marker_index(&self) -> u64 {
         self.next_marker_index.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Records that the disks of `server_count` storage servers are about to lose data.
+    pub fn record_damage(&self, server_count: usize) {
+        self.has_lost_copies.fetch_or(server_count > 0, Ordering::Relaxed);
+        self.damage_count.fetch_add(server_count, Ordering::Relaxed);
     }
 
     /// Lets later calls of clients fail with `errno`.

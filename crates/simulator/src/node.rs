@@ -51,6 +51,8 @@ pub struct Node {
     pub machine: Arc<Machine>,
     /// Set while a disk returns errors.
     pub has_failing_disk: AtomicBool,
+    /// Set when the reads of a disk first fail.
+    pub has_had_read_errors: AtomicBool,
     /// Set when stored bytes were changed. If the program then exits, the operator erases its disks.
     pub has_corrupt_disk: AtomicBool,
     /// Set when a storage server has the capacity [`LARGE_CAPACITY_BYTES`].
@@ -87,6 +89,7 @@ impl Node {
             failure_domain: format!("rack-{}", cluster.settings.domain_count.map_or(index, |count| index % count)),
             machine: Machine::new(&cluster.world, &kind.get_name(index), disk_count),
             has_failing_disk: AtomicBool::new(false),
+            has_had_read_errors: AtomicBool::new(false),
             has_corrupt_disk: AtomicBool::new(false),
             is_enlarged: AtomicBool::new(index < cluster.settings.enlarged_server_count),
             opened_store: Mutex::default(),

@@ -33,7 +33,7 @@ pub async fn observe_maps(cluster: Arc<Cluster>) {
         check_succession(&previous_map, &map);
         if !cluster.has_lost_copies.load(Ordering::Relaxed) {
             for ((index, group), old_group) in map.iter_groups().zip(&previous_map.groups) {
-                check_release(index, old_group, group);
+                check_release(index, old_group, group, |member| may_lack_payloads(&cluster, &map, member));
             }
         }
         if map.epoch > previous_map.epoch {
@@ -59,10 +59,17 @@ fn get_configuration(group: &Group) -> Option<(Epoch, [Member; REPLICA_COUNT])> 
     group.configuration.as_ref().map(|configuration| (configuration.epoch, configuration.members))
 }
 
+/// Returns whether `member` may have restarted during read errors, and so have failed to verify its newest payloads.
+fn may_lack_payloads(cluster: &Cluster, map: &ClusterMap, member: Member) -> bool {
+    cluster.find_server(map, member.server_id).is_some_and(|node| node.has_had_read_errors.load(Ordering::Relaxed))
+        && cluster.world.get_coverage_count("store_payloads_missing") > 0
+}
+
 /// Promise 5: while no disk is lost, the map keeps every former member until three members are complete.
-fn check_release(index: GroupIndex, old_group: &Group, group: &Group) {
+fn check_release(index: GroupIndex, old_group: &Group, group: &Group, may_lack_payloads: impl Fn(Member) -> bool) {
     let Some(configuration) = &group.configuration else { return };
-    let is_complete = configuration.is_complete == [true; REPLICA_COUNT];
+    let mut members = configuration.members.into_iter().zip(configuration.is_complete);
+    let is_complete = members.all(|(member, is_complete)| is_complete || may_lack_payloads(member));
     // With another configuration, the members may have been complete between the two maps.
     let has_lost_former_member = get_configuration(old_group) == get_configuration(group)
         && old_group.former_members.iter().any(|former| !group.former_members.contains(former));

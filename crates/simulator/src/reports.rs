@@ -151,13 +151,14 @@ pub async fn remove_lost_servers(cluster: &Cluster, names: &[String], is_dry_run
     result.is_ok() && (is_dry_run || cluster.call_map_service(&ChangeServers { is_dry_run, ..request }).await.is_ok())
 }
 
-/// Promise 5: when the drain of `name` has finished, and no disk has been damaged, all data has three copies or all of
-/// its fragments elsewhere.
+/// Promise 5: when the drain of `name` has finished, all data has three copies or all of its fragments elsewhere, less
+/// one for each damaged server.
 pub async fn check_finished_drain(cluster: &Cluster, name: &str) {
     let ((), Some(survey)) = DiskSurvey::take_with(cluster, async {}).await else { return };
-    for marker in survey.markers.iter().filter(|_| !cluster.has_lost_copies.load(Ordering::Relaxed)) {
+    let min_copy_count = REPLICA_COUNT.saturating_sub(cluster.damage_count.load(Ordering::Relaxed));
+    for marker in &survey.markers {
         let is_other_server = |server_id: &&ServerId| survey.map.servers[server_id].name != name;
         let copy_count = marker.compute_redundancy(|server_ids| server_ids.iter().filter(is_other_server).count());
-        assert!(copy_count >= REPLICA_COUNT, "early end of a drain: {name} is drained, but the copies are {marker:?}");
+        assert!(copy_count >= min_copy_count, "early end of a drain: {name} is drained, but the copies are {marker:?}");
     }
 }

@@ -25,18 +25,21 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join, join_all};
 use tokio::time::sleep;
 
-use self::administration::{approved_stops_and_removals, forecast_of_a_change, make_groups_idle, unrepairable_block};
+use self::administration::{
+    approved_stops_and_removals, forecast_of_a_change, forecast_of_a_change as forecast_of_a_change_with_coding,
+    make_groups_idle, unrepairable_block, unrepairable_block as unrepairable_block_with_coding,
+};
 use self::coded::commits::{
     commit_after_a_holder_rollback, commit_of_released_fragments, inventory_at_a_replaced_primary,
     renewal_during_an_inventory,
 };
 use self::coded::conversions::{
     discard_of_a_superseding_write, drain_with_two_corrupt_fragments, overwrite_during_a_conversion,
-    power_loss_during_a_conversion, repair_by_an_empty_primary,
+    power_loss_during_a_conversion, repair_by_an_empty_primary, urgent_conversion_at_a_busy_holder,
 };
 use self::coded::health::{
     corrupt_fragment_and_a_new_primary, drain_of_a_holder, holder_with_an_old_disk, holders_in_one_domain,
-    three_holders_down, verification_of_a_corrupt_parity,
+    three_holders_down, three_holders_down_at_an_incomplete_primary, verification_of_a_corrupt_parity,
 };
 use self::coded::reads::{
     degraded_reads_during_a_conversion, every_pair_of_missing_fragments, overwrite_during_a_coded_read,
@@ -49,13 +52,15 @@ use self::coded::writes::{
 use self::directory_leases::{directory_leases_during_faults, paused_directory_lease_holders, quick_metadata_restarts};
 use self::fetches::{repair_of_a_corrupt_block, stalled_backfill_replies};
 use self::invalidations::{changes_of_a_file_without_a_handle, saves_beside_external_caches};
-use self::leases::{eviction_of_a_waiting_open, size_during_a_lease_handover};
+use self::leases::{evicted_write_at_an_isolated_primary, eviction_of_a_waiting_open, size_during_a_lease_handover};
 use self::links::{
     client_cut_off_from_the_metadata_leader, failed_server_link_during_crashes, leader_that_reaches_a_minority,
     metadata_leader_cut_off_from_the_map_leader, metadata_restart_during_a_map_outage,
     server_cut_off_from_the_metadata_service, servers_cut_off_from_the_map_leader,
 };
-use self::lost_data::discard_after_three_losses;
+use self::lost_data::{
+    discard_after_three_losses, discard_after_three_losses as discard_after_three_losses_with_coding,
+};
 use self::lost_writes::{append_after_an_unsaved_stripe, growth_during_power_losses, size_of_a_lost_write};
 use self::members::{full_member_disks, restart_with_two_old_members};
 use self::partitions::{
@@ -67,7 +72,8 @@ use self::restarts::{
     two_missing_after_a_clean_shutdown,
 };
 use self::stores::{
-    checkpoint_that_fills_the_pool, coded_data_that_fills_the_pool, corrupting_link, externally_filled_server,
+    checkpoint_that_fills_the_pool, coded_data_that_fills_the_pool, corrupting_link,
+    corrupting_link as corrupting_link_with_coding, externally_filled_server, failure_in_a_pool_full_of_fragments,
     failure_in_a_well_filled_pool, failure_in_a_well_filled_pool as failure_in_a_small_idle_pool, hung_disk,
     unequal_servers, use_fillable_pool, use_large_pool,
 };
@@ -140,6 +146,10 @@ define_scenarios! {
         use_large_pool(settings);
         settings.disable_coding();
     },
+    corrupting_link_with_coding: |settings| {
+        use_large_pool(settings);
+        settings.enable_coding();
+    },
     checkpoint_that_fills_the_pool: use_fillable_pool,
     unequal_servers: |settings| {
         use_fillable_pool(settings);
@@ -155,6 +165,11 @@ define_scenarios! {
         (settings.server_count, settings.migration.repair_delay) = (4, Some(Duration::ZERO));
         // The space that repair leaves must also hold what the workloads write.
         settings.store.capacity_bytes = Some(64 << 20);
+    },
+    failure_in_a_pool_full_of_fragments: |settings| {
+        coded::use_idle_pool(settings);
+        use_fillable_pool(settings);
+        settings.server_count = 4;
     },
     corrupt_tail_on_the_coordinator: |settings| {
         settings.disable_coding();
@@ -185,6 +200,11 @@ define_scenarios! {
         (settings.client_count, settings.session_timeout) = (3, Duration::from_secs(10));
         settings.store.capacity_bytes = Some(LARGE_CAPACITY_BYTES);
     },
+    evicted_write_at_an_isolated_primary: |settings| {
+        make_groups_idle(settings);
+        (settings.server_count, settings.group_count, settings.client_count) = (3, 1, 2);
+        (settings.buffer_shared_writes, settings.session_timeout) = (false, Duration::from_secs(10));
+    },
     saves_beside_external_caches: |settings| {
         (settings.client_count, settings.session_timeout) = (3, Duration::from_secs(60));
         settings.store.capacity_bytes = Some(LARGE_CAPACITY_BYTES);
@@ -205,19 +225,31 @@ define_scenarios! {
     discard_after_three_losses: |settings| {
         // Three losses also damage the coded data of other groups, which stays so until it is deleted.
         settings.disable_coding();
-        (settings.server_count, settings.group_count, settings.domain_count) = (6, 7, None);
-        (settings.stripe_size_bytes, settings.store.capacity_bytes) = (64 << 10, Some(LARGE_CAPACITY_BYTES));
+        lost_data::adjust_settings(settings);
+    },
+    discard_after_three_losses_with_coding: |settings| {
+        settings.enable_coding();
+        lost_data::adjust_settings(settings);
     },
     approved_stops_and_removals: make_groups_idle,
     unrepairable_block: |settings| {
         make_groups_idle(settings);
         settings.disable_coding();
     },
+    unrepairable_block_with_coding: |settings| {
+        make_groups_idle(settings);
+        settings.enable_coding();
+    },
     forecast_of_a_change: |settings| {
         make_groups_idle(settings);
         // A drain that also waits for reports would hide an early release of the former members.
         settings.disable_coding();
         (settings.group_count, settings.domain_count) = (14, None);
+    },
+    forecast_of_a_change_with_coding: |settings| {
+        make_groups_idle(settings);
+        settings.enable_coding();
+        settings.group_count = 14;
     },
     size_of_a_lost_write: |settings| {
         (settings.server_count, settings.client_count, settings.buffer_shared_writes) = (3, 2, false);
@@ -242,6 +274,7 @@ define_scenarios! {
     power_loss_during_a_conversion: coded::use_idle_pool,
     overwrite_during_a_conversion: coded::use_idle_pool,
     repair_by_an_empty_primary: coded::use_idle_pool,
+    urgent_conversion_at_a_busy_holder: coded::use_idle_pool,
     drain_with_two_corrupt_fragments: coded::use_idle_pool,
     discard_of_a_superseding_write: coded::use_idle_pool,
     holder_with_an_old_disk: coded::use_idle_pool,
@@ -249,6 +282,7 @@ define_scenarios! {
     verification_of_a_corrupt_parity: coded::use_idle_pool,
     drain_of_a_holder: coded::use_idle_pool,
     three_holders_down: coded::use_idle_pool,
+    three_holders_down_at_an_incomplete_primary: coded::use_idle_pool,
     holders_in_one_domain: coded::use_idle_pool,
     every_pair_of_missing_fragments: coded::use_idle_pool,
     degraded_reads_during_a_conversion: coded::use_idle_pool,

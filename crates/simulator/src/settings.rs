@@ -120,6 +120,11 @@ impl Settings {
         self.coding.is_enabled = Some(false);
     }
 
+    /// Turns coding on, and makes each server a failure domain, so that the width suffices.
+    pub fn enable_coding(&mut self) {
+        (self.coding.is_enabled, self.domain_count) = (Some(true), None);
+    }
+
     /// Returns whether the workloads or a fault can fill the pool.
     pub fn has_small_pool(&self) -> bool {
         self.store.capacity_bytes == Some(SMALL_CAPACITY_BYTES)

@@ -1,7 +1,6 @@
 //! The course of every simulation: start, load with faults, recovery, and the final checks.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_client::Client;
@@ -81,7 +80,7 @@ async fn read_after_two_losses(cluster: &Cluster, workloads: &Workloads) {
     sleep(DETECTION_TIME).await;
     let nodes = cluster.draw_domains::<2>();
     let _holds: Vec<_> = nodes.iter().map(Node::hold_restart).collect();
-    cluster.has_lost_copies.store(true, Ordering::Relaxed);
+    cluster.record_damage(nodes.len());
     nodes.iter().for_each(|node| node.machine.erase_disks());
     workloads.check_files().await;
 }

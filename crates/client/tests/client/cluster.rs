@@ -98,14 +98,16 @@ fn build_raft_options(address: &str) -> epochfs_raft::Options {
 impl Cluster {
     async fn start(capacity_bytes: u64, wrap_disk: WrapDisk) -> Self {
         let (authority, directory) = (Authority::generate(ClusterId(1)).unwrap(), TempDir::new().unwrap());
-        let mut cluster = Self { nodes: Vec::new(), options: ClientOptions::default(), authority, directory };
+        // The default exceeds `STRIPE_BYTES`, so no write would be coded.
+        let options = ClientOptions { min_coded_write_bytes: STRIPE_BYTES / 2, ..ClientOptions::default() };
+        let mut cluster = Self { nodes: Vec::new(), options, authority, directory };
         let (map_address, map_resources) = cluster.create_resources("map").await;
         let (metadata_address, mut metadata_resources) = cluster.create_resources("metadata").await;
         metadata_resources.disks = metadata_resources.disks.into_iter().map(wrap_disk).collect();
         let map_options = epochfs_map_service::Options {
             raft: build_raft_options(&map_address),
             group_count: GROUP_COUNT,
-            is_coding_enabled: false,
+            is_coding_enabled: true,
         };
         cluster.spawn_node(epochfs_map_service::run(map_options, map_resources));
         let metadata_options = epochfs_metadata::Options {

@@ -74,6 +74,20 @@ fn dry_run_predicts_the_moved_bytes_and_changes_nothing() {
 }
 
 #[test]
+fn dry_run_predicts_the_moved_bytes_of_a_coded_checkpoint() {
+    let cluster = TestCluster::start(4, 0);
+    Checkpoint::new(1, 256 * MIB).write(&cluster);
+    cluster.run_local("add-server", &["--standby"]);
+    wait_until("the servers have reported their usage", || crate::space::sum_stored_bytes(&cluster) == 3 * 256 * MIB);
+    let preview = cluster.run_json(&["server", "add", "storage-4", "--drain", "storage-0", "--dry-run"]);
+    cluster.run_command(&["server", "add", "storage-4", "--drain", "storage-0", "--wait"]);
+    wait_until(&format!("moved_bytes is close to the prediction {preview}"), || {
+        let moved_bytes = cluster.get_status()["migration"]["moved_bytes"].as_f64().unwrap();
+        (0.8..1.25).contains(&(preview["move_bytes"].as_f64().unwrap() / moved_bytes))
+    });
+}
+
+#[test]
 fn pause_and_drain_survive_a_restart_and_a_cancelled_wait_fails() {
     let cluster = TestCluster::start(5, 0);
     let checkpoint = Checkpoint::new(0, 128 * MIB).write(&cluster);

@@ -30,7 +30,7 @@ impl Injector {
         let is_covered = damaged_kinds.iter().filter(|other_kind| **other_kind == kind).count() < max_count;
         if is_covered {
             damaged_kinds.push(kind);
-            self.cluster.has_lost_copies.fetch_or(kind == NodeKind::Storage, Ordering::Relaxed);
+            self.cluster.record_damage(usize::from(kind == NodeKind::Storage));
         }
         is_covered
     }
@@ -65,6 +65,7 @@ impl Injector {
         tracing::info!("{name} on {disk:?}");
         world.record_coverage(name);
         disk.set_faults(faults);
+        node.has_had_read_errors.fetch_or(faults.fail_reads, Ordering::Relaxed);
         if faults == DiskFaults::default() {
             if node.kind == NodeKind::Storage {
                 self.cluster.has_filled_file_system.store(true, Ordering::Relaxed);

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_client::OpenOptions;
@@ -76,7 +75,7 @@ async fn destroy_approved_servers(cluster: &Cluster) {
     let names = Vec::from_iter(nodes.iter().map(|node| node.machine.name.to_string()));
     if !names.is_empty() && remove_lost_servers(cluster, &names, false).await {
         cluster.world.record_coverage("operator: approved servers destroyed");
-        cluster.has_lost_copies.store(true, Ordering::Relaxed);
+        cluster.record_damage(nodes.len());
         nodes.iter().for_each(|node| node.machine.erase_disks());
     }
 }

@@ -127,7 +127,7 @@ fn list_names(nodes: &[Arc<Node>]) -> Vec<String> {
 }
 
 /// Returns the members of the only group. The first is the primary.
-async fn list_members(cluster: &Cluster) -> [Arc<Node>; REPLICA_COUNT] {
+pub(super) async fn list_members(cluster: &Cluster) -> [Arc<Node>; REPLICA_COUNT] {
     let map = cluster.fetch_map().await;
     let members = map.groups[0].configuration.as_ref().expect("the cluster was clean").members;
     members.map(|member| cluster.find_server(&map, member.server_id).expect("no member was erased"))

@@ -1,4 +1,4 @@
-//! An `Exclusive` lease that is returned while an open with a `Range` lease and one for reading wait for it.
+//! A writer that returns its lease, or is evicted, while other clients open or read its file.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use epochfs_client::{File, OpenOptions};
 use futures::future::join;
 use tokio::time::sleep;
 
+use super::coded::list_members;
 use super::run_without_error;
 use crate::faults::Injector;
 use crate::node::{Node, NodeKind};
@@ -20,6 +21,10 @@ async fn open_file(node: &Node, options: OpenOptions) -> File {
 
 async fn write_data(node: &Node, file: File) -> File {
     run_without_error(node, |_| async move { file.write(0, "data".into()).await.map(|()| file) }).await
+}
+
+async fn read_data(node: &Node, file: File) -> (Vec<u8>, File) {
+    run_without_error(node, |_| async move { file.read(0, 4).await.map(|chunks| (chunks.concat(), file)) }).await
 }
 
 /// A client writes after it has returned its `Exclusive` lease, while a paused client's open waits.
@@ -68,4 +73,33 @@ pub(super) async fn eviction_of_a_waiting_open(injector: Arc<Injector>) {
     let ((), _, file) = futures::join!(write_and_close, open_for_writing, open_for_reading);
     let data = run_without_error(&reader, |_| async move { file.read(0, 100).await }).await;
     assert_eq!(data.concat(), b"data", "an eviction has cut the saved write to {PATH}");
+}
+
+/// Only a primary that is cut off has an evicted client's write. The write must not appear after a read without it.
+pub(super) async fn evicted_write_at_an_isolated_primary(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    let [writer, reader] = cluster.world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let [primary, other_members @ ..] = list_members(cluster).await;
+    let file = open_file(&writer, OpenOptions::CREATE).await;
+    let file = run_without_error(&writer, |_| async move {
+        file.write(0, "initial".into()).await?;
+        file.sync().await.map(|()| file)
+    })
+    .await;
+    let (_, reader_file) = read_data(&reader, open_file(&reader, OpenOptions::READ).await).await;
+    sleep(4 * STEP_TIME).await;
+    let (isolated_nodes, eviction_time) = ([primary, writer.clone()], 3 * cluster.settings.session_timeout);
+    let isolate = injector.isolate_nodes(&isolated_nodes, &NodeKind::ALL, async {
+        sleep(eviction_time + 4 * STEP_TIME).await;
+        // The primary coordinates, because only it has not restarted.
+        injector.power_off_nodes(&other_members, STEP_TIME).await;
+    });
+    let write = writer.run_client(|_| async move { file.write(0, "data".into()).await });
+    let read = async {
+        sleep(eviction_time).await;
+        assert!(cluster.world.get_coverage_count("metadata_writer_evicted") > 0, "no writer was evicted");
+        read_data(&reader, reader_file).await
+    };
+    let ((), _, (first_data, reader_file)) = futures::join!(isolate, write, read);
+    assert_eq!(read_data(&reader, reader_file).await.0, first_data, "an evicted write has followed a read of {PATH}");
 }

@@ -14,6 +14,7 @@ use super::{FAULT_PERIOD, WARM_UP_TIME, run_without_error};
 use crate::cluster::Cluster;
 use crate::faults::{Fault, Injector};
 use crate::node::{Node, NodeKind};
+use crate::settings::{LARGE_CAPACITY_BYTES, Settings};
 use crate::workloads::read_bytes;
 
 /// Enough for each kind of file to be in the lost group in most seeds.
@@ -28,6 +29,11 @@ struct SharedFile {
     /// Its client does not learn of the truncation, if there is one.
     idle_writer: (Arc<Node>, File),
     other_writer: (Arc<Node>, File),
+}
+
+pub(super) fn adjust_settings(settings: &mut Settings) {
+    (settings.server_count, settings.group_count, settings.domain_count) = (6, 7, None);
+    (settings.stripe_size_bytes, settings.store.capacity_bytes) = (64 << 10, Some(LARGE_CAPACITY_BYTES));
 }
 
 fn generate_data(length: u64, seed: u64) -> Vec<u8> {
@@ -130,7 +136,7 @@ async fn lose_three_servers(injector: &Injector) {
     let members = map.groups[0].configuration.as_ref().expect("the cluster is clean").members;
     let server_ids = members.map(|member| member.server_id);
     cluster.permit_error(libc::EIO);
-    cluster.has_lost_copies.store(true, Ordering::Relaxed);
+    cluster.record_damage(server_ids.len());
     cluster.may_lose_data.store(true, Ordering::Relaxed);
     let nodes =
         server_ids.map(|server_id| cluster.find_node(&map.servers[&server_id].name).expect("it was not erased"));

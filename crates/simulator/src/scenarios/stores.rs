@@ -36,8 +36,6 @@ pub(super) fn use_fillable_pool(settings: &mut Settings) {
     use_large_pool(settings);
     (settings.group_count, settings.store.capacity_bytes) = (64, Some(FILLABLE_CAPACITY_BYTES));
     settings.migration.max_bytes_per_second = Some(None);
-    // The streams grow without a limit, so they would use up the space whose existence a scenario checks.
-    settings.actor_counts.streams = 0;
 }
 
 /// Writes up to `chunk_count` chunks to `path`, each within [`SAVE_TIMEOUT`]. Returns their number before `ENOSPC`.
@@ -196,6 +194,21 @@ pub(super) async fn failure_in_a_well_filled_pool(injector: Arc<Injector>) {
     require_diagnosis(cluster, DiagnosisKind::MigrationStalled, "Repair leaves space").await;
     save_file(cluster, "/next", 1).await;
     remove_file(cluster, "/archive").await;
+}
+
+/// After a failure, writes need the space of fragments whose conversions need space on the new members. None is blocked.
+pub(super) async fn failure_in_a_pool_full_of_fragments(injector: Arc<Injector>) {
+    set_migration_paused(&injector, true).await;
+    let cluster = &injector.cluster;
+    sleep(WARM_UP_TIME).await;
+    save_file(cluster, "/archive", count_available_chunks(cluster, 70).await).await;
+    let node = cluster.draw_node(&[NodeKind::Storage]);
+    let _hold = node.hold_restart();
+    cluster.permit_error(libc::EIO);
+    node.machine.lose_power();
+    write_chunks(&cluster.draw_node(&[NodeKind::Client]), "/next", u64::MAX).await;
+    remove_file(cluster, "/archive").await;
+    set_migration_paused(&injector, false).await;
 }
 
 /// Coded data occupies more than three copies do. It reduces the reported space no further, and nearly all of that fits.

@@ -1,15 +1,19 @@
 //! Conversions and releases whose primary is new, or whose records or fragments are lost.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use epochfs_protocol::admin::SetMigration;
+use epochfs_types::{MIN_WIDTH, REPLICA_COUNT};
+use futures::future::select;
 use tokio::time::{sleep, timeout};
 
 use super::scripted_write::ScriptedWrite;
 use super::{
-    MESSAGE_DELAY, REACTION_TIME, RELEASE_AGE, get_primary, list_members, read_range, replace_primary,
-    set_migration_paused, start_drain, wait_until,
+    MESSAGE_DELAY, POLL_INTERVAL, REACTION_TIME, RELEASE_AGE, STRIPE_BYTES, get_primary, list_members, read_range,
+    replace_primary, set_migration_paused, start_drain, wait_until,
 };
 use crate::faults::Injector;
 use crate::node::Node;
@@ -97,7 +101,7 @@ pub async fn discard_of_a_superseding_write(injector: Arc<Injector>) {
     replace_primary(&injector).await;
     sleep(REACTION_TIME).await;
     cluster.permit_error(libc::EIO);
-    cluster.has_lost_copies.store(true, Ordering::Relaxed);
+    cluster.record_damage(REPLICA_COUNT);
     cluster.may_lose_data.store(true, Ordering::Relaxed);
     members.iter().for_each(|member| member.machine.erase_disks());
     injector.operator.discard_lost_data(&server_ids).await;
@@ -111,4 +115,29 @@ pub async fn discard_of_a_superseding_write(injector: Arc<Injector>) {
     );
     let release = timeout(4 * RELEASE_AGE, write.wait_for_release());
     release.await.expect("the fragments of a discarded extent are released");
+}
+
+/// A holder with constant writes delays the fetch of a conversion, which then becomes urgent. It finishes at once.
+pub async fn urgent_conversion_at_a_busy_holder(injector: Arc<Injector>) {
+    let (cluster, operator) = (&injector.cluster, &injector.operator);
+    let mut write = ScriptedWrite::create_with_geometry(cluster, 0, STRIPE_BYTES as usize / 2, MIN_WIDTH).await;
+    write.put_fragments().await;
+    write.commit_descriptor().await.expect("no fault is active");
+    let (primary, address) = (get_primary(cluster).await, write.get_address());
+    let is_converted = || matches!(primary.find_newest_extent(address), Some((_, None)));
+    let convert = async {
+        operator.request_conversion().await;
+        sleep(MESSAGE_DELAY).await;
+        assert!(!is_converted(), "the conversion has not yielded to the writes");
+        operator.set_migration(&SetMigration { ignores_clients: Some(true), ..SetMigration::default() }).await;
+        timeout(2 * MESSAGE_DELAY, wait_until(is_converted)).await.expect("an urgent conversion yields to writes");
+    };
+    let repeat_put = async {
+        loop {
+            write.put_fragment(0).await;
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    select(pin!(convert), pin!(repeat_put)).await;
+    write.check_contents().await;
 }

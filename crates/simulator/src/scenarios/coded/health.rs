@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::scripted_write::{ScriptedWrite, call_server};
 use super::{
     MESSAGE_DELAY, POLL_INTERVAL, REACTION_TIME, check_statuses, delay_maps, get_primary, list_members, list_names,
-    replace_primary, set_migration_paused, start_drain, wait_for_liveness, wait_until,
+    replace_primary, save_range, set_migration_paused, start_drain, wait_for_liveness, wait_until,
 };
 use crate::faults::{DiskBackup, DiskLoss, Injector};
 use crate::node::{Node, NodeKind};
@@ -136,4 +136,29 @@ pub async fn holders_in_one_domain(injector: Arc<Injector>) {
     set_migration_paused(&injector, false).await;
     write.wait_for_release().await;
     injector.operator.set_failure_domain(&write.holders[0], &write.holders[0].failure_domain).await;
+}
+
+/// Three holders fail while the primary has gaps, and the metadata service is cut off. The damage is reported.
+pub async fn three_holders_down_at_an_incomplete_primary(injector: Arc<Injector>) {
+    let (cluster, write) = (&injector.cluster, ScriptedWrite::create_saved(&injector.cluster).await);
+    save_range(cluster, "/newer", 0, &[1]).await;
+    set_migration_paused(&injector, true).await;
+    sleep(REACTION_TIME).await;
+    replace_primary(&injector).await;
+    sleep(REACTION_TIME).await;
+    let (member_names, mut holders) = (list_names(&list_members(cluster).await), write.holders.clone());
+    holders.sort_by_key(|holder| member_names.iter().any(|name| **name == *holder.machine.name));
+    holders.truncate(3);
+    cluster.permit_error(libc::EIO);
+    let fail_holders = async {
+        let _holds = Vec::from_iter(holders.iter().map(Node::hold_restart));
+        holders.iter().for_each(|holder| holder.machine.lose_power());
+        wait_for_liveness(cluster, &holders, true).await;
+        check_statuses(cluster, REACTION_TIME).await;
+        assert_eq!(cluster.fetch_status().await.health, Health::Unavailable, "unreported damage");
+    };
+    injector.isolate_nodes(&cluster.list_nodes(&[NodeKind::Metadata]), &[NodeKind::Storage], fail_holders).await;
+    set_migration_paused(&injector, false).await;
+    wait_for_liveness(cluster, &holders, false).await;
+    write.check_contents().await;
 }
