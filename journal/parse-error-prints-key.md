@@ -8,6 +8,8 @@
 
 **Fix:** The message has the line's number and the key's name. One that quotes a private key is replaced.
 
-**Test:** `parse_error_omits_the_private_key` in `crates/config/tests/files.rs`.
+An independent model tester found that a PEM error listed such a line as bytes. That list is dropped too.
+
+**Test:** `parse_error_omits_the_private_key` and `pem_error_omits_the_private_key` in `crates/config/tests/files.rs`.
 
 **Cost:** No message shows the line itself.

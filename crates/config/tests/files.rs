@@ -84,3 +84,12 @@ fn parse_error_omits_the_private_key() {
         assert!(!message.contains(key_line) && message.contains("line "), "{message}");
     }
 }
+
+#[test]
+fn pem_error_omits_the_private_key() {
+    let (mut config, _) = write_node_file(NodeRole::Storage, |_| {});
+    config.credentials.identity =
+        config.credentials.identity.replace("BEGIN PRIVATE KEY-----\n", "BEGIN PRIVATE KEY----- ");
+    let message = format!("{:#}", config.create_endpoint().err().unwrap());
+    assert!(message.contains("[credentials]") && !message.contains("45, 45"), "{message}");
+}

@@ -25,7 +25,11 @@ pub struct CredentialsError {
 }
 
 fn add_context<E: ToString>(context: &'static str) -> impl Fn(E) -> CredentialsError {
-    move |cause| CredentialsError { context, cause: cause.to_string() }
+    // A PEM error lists the bytes of its line, which can hold the private key.
+    move |cause| CredentialsError {
+        context,
+        cause: cause.to_string().split(" [").next().unwrap_or_default().to_owned(),
+    }
 }
 
 pub(crate) const ROLES: [Role; 3] = [Role::Client, Role::Server, Role::Administrator];
