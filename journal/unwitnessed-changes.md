@@ -7,13 +7,17 @@ on old disks. `member continue-without` succeeded, and the directory was gone.
 
 **Cause:** The leader waited for the witness only after it had noticed that two members lagged, and for at most 1 s.
 
-**Fix:** Each reply waits until all voters have the entry, or the map service has recorded its position. The first attempt
-required only four of five, which leaves the same loss when two members are missing.
+**Fix:** Each reply waits until four of five members have the entry, or the map service has recorded its position. So do
+deletions and truncations on the storage servers: an independent model tester had found an unrecorded `unlink` whose file
+returned as zeros.
 
-**Test:** `tests/regressions/old_state/test_change_during_map_outage.py`.
+**Failed attempt:** Requiring all five also covers two missing members. But with one member down, every call then waited for
+the map service, as that tester showed. That ordinary fault is far likelier, so this part was undone.
 
-**Cost:** A change waits for the slowest member, for up to 25 ms, instead of the third. While any member is down, each
-change waits for a commit of the map service, and so for the end of its outage.
+**Test:** `tests/regressions/old_state/test_change_during_map_outage.py`. Its case with two missing members still fails.
+
+**Cost:** A change waits for the fourth member instead of the third. While two are down, opens and changes wait for the map
+service. A leader that does not reach it for 20 s gives up its leadership.
 
 After a clean stop with a member missing, the service still starts only once the map service answers. The four disks equal
 those of `test_snapshot_passes_as_clean_shutdown.py`, so no rule among the members can avoid that wait.

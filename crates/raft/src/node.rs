@@ -162,6 +162,18 @@ impl<S: StateMachine> RaftNode<S> {
         Ok(*response.downcast().expect("the state machine returns its own response type"))
     }
 
+    /// Returns when old disks can no longer hide an applied command. It must precede the destruction of data.
+    pub async fn record_applied_state(&self) {
+        if let Some(log_id) = self.member.read_metrics(|metrics| metrics.local_committed.max(metrics.last_applied)) {
+            self.member.record_exposed_commit(log_id).await;
+        }
+    }
+
+    /// Returns whether this leader's writes wait for [`Options::witness`].
+    pub fn needs_witness(&self) -> bool {
+        self.member.witness_state.is_synchronous.load(std::sync::atomic::Ordering::SeqCst)
+    }
+
     /// Returns the term once the state includes every command that was committed before the call.
     ///
     /// Concurrent calls share one round of heartbeats.

@@ -36,8 +36,10 @@ pub trait Witness: Debug + Send + Sync {
 
 #[derive(Default)]
 pub(crate) struct WitnessState {
-    /// Whether a commit is recorded without a delay, because a voter lags.
-    is_synchronous: AtomicBool,
+    /// Whether a commit is recorded without a delay, because no voter beyond a majority keeps up.
+    pub is_synchronous: AtomicBool,
+    /// The last entry that this member has recorded.
+    recorded_id: Mutex<Option<LogId>>,
     /// The lowest answer since this member's start. A later position does not depend on what it has forgotten.
     lowest_position: Mutex<Option<Option<LogPosition>>>,
 }
@@ -75,14 +77,16 @@ impl Member {
         lowest_position.map(|position| survey.get_longest_voter_log().map(convert_log_id) < position)
     }
 
-    /// Returns when all voters have `log_id` or the witness has recorded it, so that old disks cannot hide its commit.
+    /// Returns when a voter beyond a majority has `log_id`, or the witness has recorded it.
+    ///
+    /// A single missing member and two old disks can then no longer hide its commit.
     pub async fn record_exposed_commit(&self, log_id: LogId) {
-        if self.options.witness.is_none() {
+        if self.options.witness.is_none() || *self.witness_state.recorded_id.lock() >= Some(log_id) {
             return;
         }
         let wait_for_voters = async {
             let mut metrics = self.raft.metrics();
-            while self.count_holders(Some(log_id)).has_lag() {
+            while self.count_holders(Some(log_id)).is_exposed() {
                 metrics.changed().await.ok()?;
             }
             Some(())
@@ -113,6 +117,8 @@ impl Member {
         if let Some(witness) = &self.options.witness {
             record_coverage("raft: position recorded with the witness");
             witness.record_position(convert_log_id(log_id), is_published).await;
+            let mut recorded_id = self.witness_state.recorded_id.lock();
+            *recorded_id = Some(log_id).max(*recorded_id);
         }
     }
 
@@ -129,7 +135,7 @@ impl Member {
             sleep(LAG_TIMEOUT).await;
             let (counts, applied_id) =
                 (self.count_holders(checked_id), self.read_metrics(|metrics| metrics.last_applied));
-            self.witness_state.is_synchronous.store(counts.has_lag(), Ordering::SeqCst);
+            self.witness_state.is_synchronous.store(counts.is_exposed(), Ordering::SeqCst);
             match applied_id {
                 Some(log_id) if counts.has_lag() && applied_id != recorded_id => {
                     let result = timeout(RECORD_TIMEOUT, self.record_with_witness(log_id, counts.is_exposed())).await;

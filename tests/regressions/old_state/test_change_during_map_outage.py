@@ -5,6 +5,7 @@ The other members that have it are missing, and the operator continues without t
 
 import os
 import signal
+import time
 
 import pytest
 from harness.cluster import (
@@ -22,7 +23,11 @@ from harness.cluster import (
 )
 from harness.disks import copy_directory, detach_mount, restore_directory
 from harness.environment import IS_CONTROL, log_message
+from harness.files import check_file, write_file
 from harness.processes import call_with_timeout, wait_until
+
+PATH, DATA = get_mount_path(0, "file"), b"x" * 200_000
+KNOWN_ISSUE = pytest.mark.xfail(reason="a change that four of five members have does not wait for the map service")
 
 
 def is_continuation_offered(names):
@@ -30,16 +35,18 @@ def is_continuation_offered(names):
     return f"continue-without metadata {' '.join(names)}`" in result.stdout + result.stderr
 
 
-@pytest.mark.parametrize("holder_count", [3, 4])
-def test_change_during_map_outage(holder_count):
+def lose_change(change, holder_count):
+    """Calls `change(PATH)` during the outage, and returns whether it has succeeded."""
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
-    names, map_names, path = list_names("metadata"), list_names("map"), get_mount_path(0, "directory")
+    names, map_names, path = list_names("metadata"), list_names("map"), PATH
+    write_file(path, DATA)
     os.mkdir(get_mount_path(0, "first"))
+    time.sleep(2)
     stop_nodes(map_names, signal.SIGTERM)
     for name in names[:2]:
         copy_directory(name)
     stop_nodes(names[holder_count:])
-    is_saved = call_with_timeout(lambda: os.mkdir(path), 10) is None
+    is_saved = call_with_timeout(lambda: change(path), 10) is None
     log_message("is_saved:", is_saved)
     signal_nodes(signal.SIGSTOP, names)
     stop_nodes([*names, "mount-0"])
@@ -56,4 +63,16 @@ def test_change_during_map_outage(holder_count):
         start_nodes(missing_names)
     find_leader("metadata")
     mount_all()
-    assert path.exists() or not is_saved, "a directory whose mkdir has returned is missing"
+    return is_saved
+
+
+@pytest.mark.parametrize("holder_count", [3, pytest.param(4, marks=KNOWN_ISSUE)])
+def test_change_during_map_outage(holder_count):
+    is_saved = lose_change(lambda path: os.mkdir(path.with_name("directory")), holder_count)
+    assert PATH.with_name("directory").exists() or not is_saved, "a directory whose mkdir has returned is missing"
+
+
+def test_deletion_during_map_outage():
+    lose_change(os.unlink, 3)
+    if PATH.exists():
+        check_file(PATH, DATA)

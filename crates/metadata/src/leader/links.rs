@@ -99,7 +99,9 @@ impl Leader {
     pub(super) async fn transfer_leadership(&self) {
         *self.service.last_transfer_time.write() = Some(Instant::now());
         if self.service.raft.transfer_leadership().await {
-            tracing::warn!("transferring the leadership, because this member reaches no storage server");
+            tracing::warn!(
+                "transferring the leadership, because this member reaches no storage server or no map service"
+            );
         }
     }
 

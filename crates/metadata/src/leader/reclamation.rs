@@ -21,6 +21,11 @@ impl Leader {
             Ok((deletions.next_cursor != cursor && !is_withheld && !self.open_backup.are_deletions_suspended())
                 .then_some(deletions))
         });
+        let wait = async {
+            let deletions = wait.await;
+            self.service.raft.record_applied_state().await;
+            deletions
+        };
         let no_deletions =
             Deletions { deleted: DeletedData::default(), next_cursor: cursor, has_skipped_entries: false };
         tokio::time::timeout(MAX_WAIT, wait).await.unwrap_or(Ok(no_deletions))
@@ -34,6 +39,9 @@ impl Leader {
             deleted.data_ids.extend(part.data_ids);
             deleted.minimum_epoch = part.minimum_epoch;
             tokio::task::yield_now().await;
+        }
+        if !deleted.data_ids.is_empty() {
+            self.service.raft.record_applied_state().await;
         }
         // The server checks again after its reconciliation interval.
         let is_withheld = self.are_deletions_withheld() || self.open_backup.are_deletions_suspended();

@@ -78,6 +78,7 @@ impl Leader {
         // Only a later leader can have finished them.
         let confirm_pending = || async { self.confirm_leadership().await.is_ok() };
         self.wait_for_minimum_epoch().await?;
+        self.service.raft.record_applied_state().await;
         match self.service.storage.truncate_stored_groups(truncations, confirm_pending).await {
             Ok(true) => {}
             Ok(false) => {
@@ -102,6 +103,7 @@ impl Leader {
             Some(Repair::Truncate { contents, size, used_size }) => {
                 self.service.metrics.truncations.inc();
                 let truncation = build_truncation(contents, size);
+                self.service.raft.record_applied_state().await;
                 self.call_storage(|| self.service.storage.truncate(truncation, used_size)).await?;
                 Change::FinishTruncation { inode_id, contents }
             }

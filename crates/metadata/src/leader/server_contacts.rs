@@ -84,7 +84,7 @@ impl Leader {
             unloaded_check_count =
                 if has_storage_source && map.servers.is_empty() { unloaded_check_count + 1 } else { 0 };
             // A map service that answers also supplies the map, which is empty until the first `server add`.
-            if unloaded_check_count > MAX_SILENT_CHECK_COUNT
+            if (unloaded_check_count > MAX_SILENT_CHECK_COUNT || self.service.raft.needs_witness())
                 && self.server_contacts.is_map_service_silent()
                 && self.is_transfer_due()
             {
