@@ -43,6 +43,7 @@ impl Service {
         self.add_method(router, Self::get_unrepairable_data);
         self.add_method(router, Self::list_corrupt_data);
         self.add_method(router, Self::get_revision);
+        self.add_method(router, Self::get_confirmed_leader);
         self.add_method(router, Self::end_sessions);
         self.add_method(router, Self::get_capacity);
         self.add_method(router, Self::get_routing);
@@ -286,6 +287,9 @@ impl Service {
     }
 
     async fn check_stop(self: Arc<Self>, CheckStop { names }: CheckStop) -> LeaderResponse<Result<(), AdminRefusal>> {
+        if let Err(refusal) = self.check_awaited_witnesses(&[]).await? {
+            return Ok(Err(refusal));
+        }
         self.node.confirm_leadership().await?;
         // In a rolling restart, the previous server has stopped just before this request. The detector must notice.
         tokio::time::sleep(2 * SILENT_TIME).await;
@@ -335,6 +339,7 @@ impl Service {
     }
 
     async fn list_damaged_groups(self: Arc<Self>, _: ListDamagedGroups) -> LeaderResponse<Vec<DamagedGroup>> {
+        self.wait_for_confirmation().await?;
         self.node.confirm_leadership().await?;
         let view = self.get_view();
         Ok(run_blocking(move || status::list_damaged_groups(&view.state)).await)

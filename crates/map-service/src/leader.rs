@@ -78,6 +78,7 @@ impl Service {
             tokio::select! {
                 biased;
                 result = self.wait_for_witnesses() => result?,
+                never = self.poll_followers() => match never {},
                 result = self.poll_server_epochs() => return result,
             }
             let Err(not_leader) = self.monitor_cluster().await;

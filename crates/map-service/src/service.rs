@@ -59,6 +59,7 @@ pub enum Error {
 pub struct Service {
     pub node: RaftNode<Replica>,
     pub endpoint: Endpoint,
+    pub address: String,
     /// `Some` while this member is the leader of a formatted cluster.
     pub observations: Mutex<Option<Observations>>,
     /// Whether storage servers or another leader have shown, since this member's start, that no newer map exists.
@@ -121,6 +122,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let [disk] = <[_; 1]>::try_from(disks).map_err(|disks| Error::DirectoryCount(disks.len()))?;
     let mut router = Router::default();
     let founding_witnesses = Mutex::new(FoundingWitnesses::new(options.raft.is_founding_permitted.clone()));
+    let address = options.raft.address.clone();
     let node = RaftNode::start(options.raft, Arc::new(Replica::default()), disk, &endpoint, &mut router).await?;
     node.register_metrics(&mut registry.lock());
 
@@ -129,6 +131,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let service = Arc::new(Service {
         node,
         endpoint: endpoint.clone(),
+        address,
         observations: Mutex::default(),
         is_map_confirmed: watch::Sender::new(false),
         founding_witnesses,

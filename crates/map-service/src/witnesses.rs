@@ -14,7 +14,7 @@ use epochfs_protocol::LeaderResponse;
 use epochfs_protocol::admin::{AdminRefusal, Diagnosis, DiagnosisKind};
 use epochfs_protocol::map::{GetRevision, HEARTBEAT_INTERVAL, RegisterServer};
 use epochfs_types::{Epoch, REPLICA_COUNT};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::service::Service;
@@ -24,6 +24,14 @@ use crate::text::{join_arguments, join_names};
 /// Time in which a server that runs finds a leader.
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(1500);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+epochfs_protocol::define_methods! {
+    345, Server: GetConfirmedLeader => Option<String>;
+}
+
+/// Asks a follower for its leader's address, which it returns only if its own map is confirmed.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct GetConfirmedLeader;
 
 /// Permits the creation of the service once as many new stores as a write needs have found no leader.
 pub struct FoundingWitnesses {
@@ -58,6 +66,24 @@ impl Service {
             sleep(HEARTBEAT_INTERVAL).await;
         }
         std::future::pending().await
+    }
+
+    pub async fn get_confirmed_leader(self: Arc<Self>, _: GetConfirmedLeader) -> Option<String> {
+        self.node.get_not_leader().leader_address.filter(|_| *self.is_map_confirmed.borrow())
+    }
+
+    /// As the leader, sets `is_map_confirmed` once a follower has it.
+    pub async fn poll_followers(&self) -> Infallible {
+        loop {
+            let queries = self.node.get_not_leader().member_addresses.into_iter().map(async |address| {
+                let answer = self.endpoint.get_channel(&address, 0).call(&GetConfirmedLeader, CONTACT_TIMEOUT).await;
+                if answer.ok().flatten().as_ref() == Some(&self.address) {
+                    self.is_map_confirmed.send_replace(true);
+                }
+            });
+            join_all(queries).await;
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
     }
 
     /// As the leader, returns when the servers have confirmed the map, or one has a newer map.
@@ -116,8 +142,7 @@ impl Service {
         }
         self.access_observations(|observations| {
             let running_ids = &observations.offers.confirming_ids;
-            let spares = map.servers.iter().filter(|(id, server)| !server.is_in_service() && running_ids.contains(id));
-            list_missing_witnesses(map, spares.count(), |server_id, server| {
+            list_missing_witnesses(map, true, |server_id, server| {
                 running_ids.contains(&server_id) || observations.registering_names.contains(&server.name)
             })
         })

@@ -57,7 +57,7 @@ impl Restoration {
 
     /// Checks that no data can depend on a newer map, given the servers that have shown that they have none.
     pub fn check_witnesses(&self, has_answered: impl Fn(ServerId, &Server) -> bool) -> Result<(), AdminRefusal> {
-        let silent_names = list_missing_witnesses(&self.map, 0, has_answered);
+        let silent_names = list_missing_witnesses(&self.map, false, has_answered);
         if silent_names.is_empty() {
             return Ok(());
         }
@@ -82,10 +82,10 @@ impl Restoration {
 ///
 /// A write needs three members, so two silent servers have stored none by themselves. They may have done so with
 /// servers that were added later, if the others had failed. At most two fail at once, so three must have answered.
-/// `spare_count` servers that follow the map without being in service count toward those.
+/// With `counts_all_answers`, servers that are in no group count toward those.
 pub fn list_missing_witnesses(
     map: &ClusterMap,
-    spare_count: usize,
+    counts_all_answers: bool,
     has_answered: impl Fn(ServerId, &Server) -> bool,
 ) -> Vec<String> {
     let configurations = map.groups.iter().flat_map(|group| &group.configuration);
@@ -96,7 +96,9 @@ pub fn list_missing_witnesses(
         server.is_in_service() && (server.down_since.is_none() || member_ids.contains(server_id))
     });
     let (witnesses, silent_servers): (Vec<_>, Vec<_>) = servers.partition(|(id, server)| has_answered(**id, server));
-    if silent_servers.len() < REPLICA_COUNT && witnesses.len() + spare_count >= REPLICA_COUNT {
+    let answer_count = map.servers.iter().filter(|(id, server)| has_answered(**id, server)).count();
+    let witness_count = if counts_all_answers { answer_count } else { witnesses.len() };
+    if silent_servers.len() < REPLICA_COUNT && witness_count >= REPLICA_COUNT {
         return Vec::new();
     }
     silent_servers.into_iter().map(|(_, server)| server.name.clone()).collect()
