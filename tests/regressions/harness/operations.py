@@ -21,7 +21,7 @@ from harness.cluster import (
     unmount_all,
 )
 from harness.environment import BINARY, CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY, log_message
-from harness.processes import wait_until
+from harness.processes import run_program, wait_until
 
 
 def reset_service(role):
@@ -120,6 +120,16 @@ def start_other_cluster(storage_address):
     options = ["--config", directory / "admin.toml"]
     wait_until(lambda: len(get_status(*options).get("servers", [])) == 3, 60, "the servers of the other cluster")
     assert all(process.poll() is None for process in processes), "a node of the other cluster has exited"
+
+
+def mount_in_container(name):
+    """Starts a mount with its own PID namespace and /proc, and returns its mount point."""
+    run_program("mount", "--make-shared", "/run")
+    os.mkdir(mount_point := CLUSTER_DIRECTORY / name)
+    prefix = ["unshare", "--pid", "--fork", "--mount-proc", "--propagation", "unchanged"]
+    spawn_node(name, "--config", CLUSTER_DIRECTORY / "client.toml", "mount", "--foreground", mount_point, prefix=prefix)
+    wait_until(lambda: os.path.ismount(mount_point), 30, name)
+    return mount_point
 
 
 def mount_outside_pid_namespace(name="extra-mount"):

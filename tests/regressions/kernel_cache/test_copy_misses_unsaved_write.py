@@ -1,7 +1,8 @@
-"""`copy_file_range` copies another mount's write that has returned. CONTROL=1 saves each write."""
+"""A copy in the kernel includes another mount's write that has returned. CONTROL=1 saves each write."""
 
 import os
 
+import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, KIB
 from harness.files import write_file
@@ -9,7 +10,10 @@ from harness.files import write_file
 FILE_BYTES, WRITE_COUNT = 64 * KIB, 200
 
 
-def test_copy_includes_a_returned_write_of_another_mount():
+@pytest.mark.parametrize(
+    "call", ["copy_file_range", pytest.param("sendfile", marks=pytest.mark.xfail(reason="known issue"))]
+)
+def test_copy_includes_a_returned_write_of_another_mount(call):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     write_file(get_mount_path(0, "source"), bytes(FILE_BYTES))
     writer = os.open(get_mount_path(0, "source"), os.O_RDWR)
@@ -20,6 +24,10 @@ def test_copy_includes_a_returned_write_of_another_mount():
         os.pwrite(writer, bytes([value]) * FILE_BYTES, 0)
         if IS_CONTROL:
             os.fsync(writer)
-        os.copy_file_range(source, target, FILE_BYTES, 0, 0)
+        os.lseek(target, 0, os.SEEK_SET)
+        if call == "sendfile":
+            os.sendfile(target, source, 0, FILE_BYTES)
+        else:
+            os.copy_file_range(source, target, FILE_BYTES, 0, 0)
         stale_count += os.pread(target, 1, 0)[0] != value
     assert stale_count == 0, f"{stale_count} of {WRITE_COUNT} copies have old bytes"

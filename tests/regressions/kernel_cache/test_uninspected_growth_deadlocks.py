@@ -7,21 +7,13 @@ import mmap
 import multiprocessing
 import os
 
-from harness.cluster import spawn_node, start_cluster
-from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, MIB
+from harness.cluster import start_cluster
+from harness.environment import IS_CONTROL, MIB
 from harness.files import write_file
-from harness.processes import poll_until, run_program, wait_until
+from harness.operations import mount_in_container
+from harness.processes import poll_until
 
 ROUND_COUNT, TIMEOUT_SECONDS = 40, 180
-
-
-def mount_in_container(name):
-    """Starts a mount with its own PID namespace and /proc, and returns its mount point."""
-    os.mkdir(mount_point := CLUSTER_DIRECTORY / name)
-    prefix = ["unshare", "--pid", "--fork", "--mount-proc", "--propagation", "unchanged"]
-    spawn_node(name, "--config", CLUSTER_DIRECTORY / "client.toml", "mount", "--foreground", mount_point, prefix=prefix)
-    wait_until(lambda: os.path.ismount(mount_point), 30, name)
-    return mount_point
 
 
 def store_and_grow(path, rank, barrier):
@@ -38,7 +30,6 @@ def store_and_grow(path, rank, barrier):
 
 def test_growth_beside_mapped_stores_returns():
     start_cluster("--servers", 3, "--mounts", 0, "--groups", 8)
-    run_program("mount", "--make-shared", "/run")
     paths = [mount_in_container(f"container-{rank}") / "file" for rank in range(2)]
     write_file(paths[0], b"a" * MIB)
     barrier = multiprocessing.Barrier(2)
