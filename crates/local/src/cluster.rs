@@ -344,6 +344,7 @@ impl LocalCluster {
         command.args(["--default-worker-threads", &compute_worker_threads(manifest, node.role).to_string()]);
         // With its own process group, the node receives no signal from the terminal.
         command.current_dir("/").process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        ignore_hangup_signal(&mut command);
         let mut child = command.spawn().with_context(|| format!("cannot run {}", self.executable.display()))?;
         if let Err(error) = NodeProcess::write_record(child.id(), &self.get_record_path(&node.name)) {
             child.kill()?;
@@ -384,4 +385,16 @@ fn compute_worker_threads(manifest: &Manifest, role: LocalRole) -> usize {
         _ => manifest.iter_role(LocalRole::Storage).count() + manifest.iter_role(LocalRole::Mount).count(),
     };
     core_count.div_ceil(sharing_count).clamp(MIN_WORKER_THREADS, MAX_WORKER_THREADS)
+}
+
+/// When this process exits, the kernel sends `SIGHUP` to each process group that it leaves with a stopped member.
+#[allow(unsafe_code)]
+fn ignore_hangup_signal(command: &mut Command) {
+    // SAFETY: `signal` is async-signal-safe, and `SIG_IGN` installs no handler.
+    unsafe {
+        command.pre_exec(|| match libc::signal(libc::SIGHUP, libc::SIG_IGN) {
+            libc::SIG_ERR => Err(std::io::Error::last_os_error()),
+            _ => Ok(()),
+        });
+    }
 }
