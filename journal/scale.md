@@ -22,8 +22,8 @@ To reproduce it, 3,000 clients connected to one server thread that was asleep fo
 
 My first fix was only "oldest first". With the server asleep for nine tenths of the time, it connected 161 clients instead
 of 7 to 64, and then none: the oldest connection is always the one whose client is about to give up. At that speed, and
-at four fifths, the final version stalls too (64 and 424 clients), probably because the server no longer drains the
-kernel's accept queue in time.
+at four fifths, the final version stalls too (64 and 424 clients).
+[handshake-overload.md](handshake-overload.md) has a later attempt.
 
 ## The second round
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use crate::TransportError;
 
@@ -53,6 +53,7 @@ impl HandshakeQueue {
     /// Runs `handshake`, and takes a turn for each poll. It holds none while it waits for a slow peer.
     pub async fn run_handshake<T>(
         &self,
+        accept_time: Instant,
         mut handshake: impl Future<Output = Result<T, TransportError>> + Unpin,
     ) -> Result<T, TransportError> {
         let number = {
@@ -60,8 +61,11 @@ impl HandshakeQueue {
             state.connection_count += 1;
             state.connection_count
         };
+        // The task can wait for seconds in the runtime's queue before its first poll.
+        let mut accept_time = Some(accept_time);
         loop {
-            let turn = timeout(MAX_WAIT, self.wait_for_turn(number)).await.map_err(|_| TransportError::TimedOut)?;
+            let deadline = accept_time.take().unwrap_or_else(Instant::now) + MAX_WAIT;
+            let turn = timeout_at(deadline, self.wait_for_turn(number)).await.map_err(|_| TransportError::TimedOut)?;
             // Without a yield, each worker thread would find a free turn, and no task would ever queue.
             tokio::task::yield_now().await;
             if let std::task::Poll::Ready(output) = futures::poll!(&mut handshake) {
@@ -95,9 +99,20 @@ mod tests {
     async fn handshake_that_gets_no_turn_is_refused_without_running() {
         let queue = HandshakeQueue::new(1);
         let turn = queue.wait_for_turn(0).await;
-        assert!(matches!(queue.run_handshake(std::future::ready(Ok(()))).await, Err(TransportError::TimedOut)));
+        assert!(matches!(
+            queue.run_handshake(Instant::now(), std::future::ready(Ok(()))).await,
+            Err(TransportError::TimedOut)
+        ));
         drop(turn);
-        assert!(queue.run_handshake(std::future::ready(Ok(()))).await.is_ok());
+        assert!(queue.run_handshake(Instant::now(), std::future::ready(Ok(()))).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_before_the_first_poll_counts_as_waiting() {
+        let (queue, accept_time) = (HandshakeQueue::new(0), Instant::now());
+        tokio::time::sleep(MAX_WAIT / 2).await;
+        assert_eq!(queue.run_handshake(accept_time, std::future::ready(Ok(()))).await, Err(TransportError::TimedOut));
+        assert_eq!(accept_time.elapsed(), MAX_WAIT);
     }
 
     #[tokio::test(start_paused = true)]
@@ -111,7 +126,7 @@ mod tests {
                 tokio::task::yield_now().await;
                 Ok(*started_count.lock())
             });
-            epochfs_runtime::spawn_owned(async move { queue.run_handshake(handshake).await })
+            epochfs_runtime::spawn_owned(async move { queue.run_handshake(Instant::now(), handshake).await })
         });
         let started_counts = futures::future::try_join_all(handshakes).await.unwrap();
         assert!(started_counts[0] < 20, "{} handshakes had started", started_counts[0]);

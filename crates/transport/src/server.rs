@@ -13,6 +13,7 @@ use epochfs_types::{CredentialId, FeatureVersion};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use crate::budget::Budget;
 use crate::credentials::ROLES;
@@ -154,9 +155,9 @@ pub(crate) async fn accept_connections(
         };
         match (result, handshake_permits.clone().try_acquire_owned()) {
             (Ok(stream), Ok(permit)) if connections.len() < server.options.max_connection_count => {
-                let server = server.clone();
+                let (server, accept_time) = (server.clone(), Instant::now());
                 connections.push(spawn_owned(async move {
-                    let Err(error) = server.serve_connection(stream, permit).await;
+                    let Err(error) = server.serve_connection(stream, accept_time, permit).await;
                     tracing::debug!(%error, "incoming connection ended");
                 }));
             }
@@ -173,13 +174,14 @@ impl Server {
     async fn serve_connection(
         self: Arc<Self>,
         stream: Box<dyn Stream>,
+        accept_time: Instant,
         handshake_permit: OwnedSemaphorePermit,
     ) -> Result<Infallible, TransportError> {
         let hello = self.settings.create_hello();
         // The handshake's state is large, and an established connection does not need it.
         let handshake =
             Box::pin(handshake::accept(stream, &self.settings.credentials, &hello, &self.settings.revocations));
-        let (mut wire, role) = self.handshake_queue.run_handshake(handshake).await?;
+        let (mut wire, role) = self.handshake_queue.run_handshake(accept_time, handshake).await?;
         drop(handshake_permit);
         let is_outdated_client = role == Role::Client && wire.writer.version < FeatureVersion::LATEST;
         let _outdated_client_token = is_outdated_client.then(|| self.settings.outdated_clients.subscribe());

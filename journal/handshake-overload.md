@@ -1,0 +1,24 @@
+# A slow server stopped connecting new clients
+
+**Found by** a [scale test](scale.md#the-handshake-collapse). It is partly fixed.
+
+**Cause.** A connection is closed once it has waited 2 s for its turn, but that time started at its task's first poll. The time
+in the runtime's queue did not count, so the server spent its time on clients that were about to give up.
+
+**Fix.** The time starts when the connection is accepted.
+
+In these runs, 3,000 clients retried against one server thread, which slept in each handshake. Each figure is the number of
+clients after 20 and 40 s of one run, at a load average of 200 to 700.
+
+| Server | 15 ms for a handshake | 30 ms | 60 ms | 100 ms |
+|---|---|---|---|---|
+| Before | 819, 1,779 | 220, 249 | 90, 90 | |
+| It empties the kernel's accept queue without yielding; not kept | 645, 1,477 | 167, 180 | 36, 36 | |
+| With the fix | 635, 1,506 | 179, 518; 245, 444; 192, 370 | 57, 105 | 42, 42 |
+| With the fix, and 4 turns instead of 32; not kept | | 205, 452 | 32, 65 | 15, 15 |
+
+**What remains.** From about 60 ms for a handshake, the server still almost stops connecting clients. It recovers when they leave.
+
+**Tests.** `time_before_the_first_poll_counts_as_waiting`, and the expected failure `slow_server_keeps_connecting_clients`.
+
+**Cost.** A server with no free turn closes a connection sooner, and its client retries.
