@@ -54,6 +54,8 @@ mount answers the killed caller once the call is *settled*, and the library's la
 ## Tests
 
 `killed_calls` in `mount_semantics`, `cancellation` in the library's tests, and the regression cases of `abandoned_calls`.
+The expected failures for what remains are the cases `killed_create` and `closed_flock`, and
+`cancelled_change_keeps_a_later_change_of_another_client`.
 
 ## Cost
 

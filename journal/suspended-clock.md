@@ -11,6 +11,8 @@ the wall clock only costs a renewal.
 without one, so no local check can differ. Only a request for each cached read would detect it. Such a client learns of its
 eviction with the reply to its next poll, or that poll's timeout, and it can never write.
 
-**Test.** `wall_clock_ends_the_validity_while_the_boot_time_stands_still`, a unit test of the session's clock.
+**Test.** `wall_clock_ends_the_validity_while_the_boot_time_stands_still`, a unit test of the session's clock. The regression
+case `frozen_machine_maps_old_pages` is an expected failure: a program that resumes before the mount and its page guard reads
+old mapped pages.
 
 **Cost.** One more clock reading for each use of a lease. Not measured.

@@ -1,4 +1,4 @@
-"""A mount whose connections to some nodes pass through a proxy that delays the replies."""
+"""A mount whose connections to some nodes pass through a proxy that delays the replies or the requests."""
 
 import asyncio
 import itertools
@@ -25,7 +25,7 @@ async def forward_bytes(reader, writer, get_delay):
         writer.close()
 
 
-async def serve_proxy(listener, get_delay):
+async def serve_proxy(listener, get_delay, request_delay):
     connection_indexes = itertools.count()
 
     async def forward_connection(client_reader, client_writer):
@@ -34,7 +34,7 @@ async def serve_proxy(listener, get_delay):
         port, host = struct.unpack_from("!H4s", address, 2)
         reader, writer = await asyncio.open_connection(socket.inet_ntoa(host), port)
         await asyncio.gather(
-            forward_bytes(client_reader, writer, lambda: 0),
+            forward_bytes(client_reader, writer, lambda: request_delay),
             forward_bytes(reader, client_writer, lambda: get_delay(index)),
             return_exceptions=True,
         )
@@ -42,13 +42,13 @@ async def serve_proxy(listener, get_delay):
     await (await asyncio.start_server(forward_connection, sock=listener)).serve_forever()
 
 
-def mount_behind_proxy(node_names, get_delay):
+def mount_behind_proxy(node_names, get_delay, request_delay=0):
     """Returns the mount point. Each chunk from `node_names` is delayed by `get_delay(connection_index)` seconds.
 
-    While that returns None, the chunk is held.
+    While that returns None, the chunk is held. Each chunk to them is delayed by `request_delay` seconds.
     """
     listener = socket.create_server(("127.0.0.1", PROXY_PORT))
-    start_process(lambda: asyncio.run(serve_proxy(listener, get_delay)))
+    start_process(lambda: asyncio.run(serve_proxy(listener, get_delay, request_delay)))
     ports = ", ".join(get_node(name)["address"].split(":")[1] for name in node_names)
     apply_rules(f"""table ip proxy {{
         chain output {{

@@ -1,15 +1,21 @@
 //! A call whose future is dropped takes effect before the later calls, or not at all.
 
+use std::io::{self, Write};
 use std::time::Duration;
 
-use epochfs_client::metadata::{Lock, LockKind, LockMode};
-use epochfs_client::{CallToken, Error, OpenOptions};
+use epochfs_client::metadata::{InodeId, Lock, LockKind, LockMode};
+use epochfs_client::{CallToken, ClientOptions, Error, OpenOptions};
+use epochfs_runtime::{Listener, spawn_owned};
 use futures::FutureExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::cluster::{read_all, run_with_cluster};
 use crate::sharing::open_on_new_clients;
 
 const ROUND_COUNT: usize = 10;
+/// It exceeds each step of a handshake.
+const LARGE_REQUEST_BYTES: usize = 4000;
 const LOCK: Lock =
     Lock { kind: LockKind::Range, owner: 1, process_id: 1, mode: LockMode::Exclusive, first_offset: 0, last_offset: 7 };
 
@@ -117,5 +123,65 @@ fn withdrawn_call_changes_nothing() {
         }
         assert_eq!(read_all(&client.open_path("file", OpenOptions::READ).await.unwrap()).await, b"data");
         assert_eq!(client.list_xattrs(file.get_inode()).await, Ok(Vec::new()));
+    });
+}
+
+/// Forwards connections to `address`. It holds each large request until the value sent to `holds` is dropped.
+async fn run_proxy(listener: Box<dyn Listener>, address: String, holds: mpsc::UnboundedSender<oneshot::Sender<()>>) {
+    let mut tasks = Vec::new();
+    while let Ok(stream) = listener.accept().await {
+        let server_stream = epochfs_runtime::connect(&address, Duration::from_secs(60)).await.unwrap();
+        let (mut client_reader, mut client_writer) = tokio::io::split(stream);
+        let (mut server_reader, mut server_writer) = tokio::io::split(server_stream);
+        let (holds, mut buffer) = (holds.clone(), vec![0; 1 << 16]);
+        let forward_requests = async move {
+            while let length @ 1.. = client_reader.read(&mut buffer).await? {
+                if length >= LARGE_REQUEST_BYTES {
+                    let (hold, release) = oneshot::channel();
+                    holds.send(hold).ok();
+                    release.await.ok();
+                }
+                server_writer.write_all(&buffer[..length]).await?;
+            }
+            io::Result::Ok(())
+        };
+        tasks.push(spawn_owned(async move {
+            tokio::select! {
+                _ = forward_requests => {}
+                _ = tokio::io::copy(&mut server_reader, &mut client_writer) => {}
+            }
+        }));
+    }
+}
+
+/// Expected failure: see the known issues in the README. It needs a commit within 0.5 s, so it is only reported.
+#[test]
+fn cancelled_change_keeps_a_later_change_of_another_client() {
+    run_with_cluster(async |cluster| {
+        let listener = epochfs_runtime::listen("127.0.0.1:0").await.unwrap();
+        let metadata_addresses = vec![listener.get_local_address().unwrap()];
+        let (sender, mut holds) = mpsc::unbounded_channel();
+        let _proxy = spawn_owned(run_proxy(listener, cluster.options.metadata_addresses[0].clone(), sender));
+        let client =
+            cluster.connect_with_options(ClientOptions { metadata_addresses, ..cluster.options.clone() }).await;
+        let other_client = cluster.connect_client().await;
+        client.set_xattr(InodeId::ROOT, b"user.name", Vec::new(), None).await.unwrap();
+        for is_cancelled in [false, true] {
+            let mut call = client.set_xattr(InodeId::ROOT, b"user.name", vec![1; LARGE_REQUEST_BYTES], None).boxed();
+            let hold = loop {
+                tokio::select! {
+                    result = &mut call => break result.map(|_| None).unwrap(),
+                    hold = holds.recv() => if is_cancelled { break hold },
+                }
+            };
+            drop(call);
+            other_client.set_xattr(InodeId::ROOT, b"user.name", b"later".to_vec(), None).await.unwrap();
+            drop(hold);
+            wait_for_late_effects().await;
+            if other_client.get_xattr(InodeId::ROOT, b"user.name").await.unwrap() != b"later" {
+                assert!(is_cancelled, "a call that had returned replaced a later value");
+                writeln!(io::stderr(), "expected failure: a cancelled call replaced a later value").unwrap();
+            }
+        }
     });
 }

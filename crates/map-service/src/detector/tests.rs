@@ -23,6 +23,8 @@ struct Faults {
     misaddressed: Vec<u32>,
     /// Pairs that cannot reach each other.
     broken_links: Vec<[u32; 2]>,
+    /// Pairs of a sender, and a receiver that rejects its records.
+    rejections: Vec<[u32; 2]>,
     /// Servers that only the leader cannot reach.
     cut_from_leader: Vec<u32>,
     /// Servers with a disk operation that does not complete.
@@ -65,7 +67,10 @@ impl Leader {
         let written_bytes = self.written_bytes.entry(index).or_default();
         *written_bytes += faults.rate_percentages.unwrap_or([100; 2])[usize::from(!faults.slow.contains(&index))] << 20;
         let peers = || (0..server_count).filter(move |peer| *peer != index);
-        let is_cut = |peer: &u32| faults.broken_links.iter().any(|link| link.contains(&index) && link.contains(peer));
+        let is_cut = |peer: &u32| {
+            faults.rejections.contains(&[index, *peer])
+                || faults.broken_links.iter().any(|link| link.contains(&index) && link.contains(peer))
+        };
         let get_latency = |peer| if faults.slow.contains(&peer) || faults.slow.contains(&index) { 400 } else { 30 };
         self.detector.record_heartbeat(Heartbeat {
             member: self.cluster.get_member(index),
@@ -183,6 +188,18 @@ fn partitions_exclude_the_fewest_servers_until_they_heal() {
         let verdicts = leader.run(20_000, &Faults { broken_links, ..Faults::default() });
         assert_eq!(verdicts, [(expected_index, Liveness::Partitioned, 2300)]);
         assert_eq!(leader.run(1000, &Faults::default()), [(expected_index, Liveness::Healthy, 300)]);
+    }
+}
+
+/// Expected failure: see the known issues in the README.
+#[test]
+#[should_panic(expected = "server 2 rejects the records of server 4")]
+fn server_that_rejects_records_is_excluded_instead_of_their_sender() {
+    // The first pair is the control: its faulty server has the higher ID.
+    for [sender, receiver] in [[2, 4], [4, 2]] {
+        let verdicts = Leader::new().run(20_000, &Faults { rejections: vec![[sender, receiver]], ..Faults::default() });
+        let excluded_indexes: Vec<_> = verdicts.iter().map(|(index, ..)| *index).collect();
+        assert_eq!(excluded_indexes, [receiver], "server {receiver} rejects the records of server {sender}");
     }
 }
 
