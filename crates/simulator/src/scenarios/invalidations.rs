@@ -21,7 +21,8 @@ const SAVE_COUNT: u8 = 30;
 const PAUSE_TIME: Duration = Duration::from_secs(25);
 /// It exceeds the leases of a directory.
 const SHORT_PAUSE_TIME: Duration = Duration::from_secs(5);
-const RECONNECTION_TIME: Duration = Duration::from_secs(15);
+/// The limit on a save, without the time for which a client is paused.
+const MAX_SAVE_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default)]
 struct CachedFile {
@@ -150,10 +151,11 @@ pub(super) async fn saves_beside_external_caches(injector: Arc<Injector>) {
     }
 
     let save_during_pause = async {
+        let resume_time = Instant::now() + PAUSE_TIME;
         for value in 1..=2 {
-            let (start_time, size) = (Instant::now(), expected.len());
+            let (start_time, size) = (Instant::now().max(resume_time), expected.len());
             files[0].save_write(&mut expected, size, vec![value; 100]).await;
-            assert!(start_time.elapsed() < PAUSE_TIME + RECONNECTION_TIME, "a save of {PATH} has outlasted the pause");
+            assert!(start_time.elapsed() < MAX_SAVE_TIME, "a save of {PATH} has outlasted the pause");
             let cached = files[2].cache.update_file(files[2].file.get_inode(), |cached| cached.clone());
             let is_current = cached.size >= expected.len() as u64 && cached.data.is_none_or(|data| data == expected);
             assert!(is_current, "the paused client has a stale cache of {PATH}");
