@@ -10,10 +10,9 @@ unaligned one of more than 1 MiB got a short count.
 **Fix.** It takes the lock like any other write, and holds it during its save. The save waits for the other mounts' kernels, so
 none of their page transfers may depend on the lock:
 
-- An invalidation already skips a page read that has waited for 250 ms.
-- The writes of mapped pages now ignore range locks. They are not atomic per block anyway.
+- The reads and writes of cached pages now ignore range locks. They are not atomic per block anyway.
 - A page on the writer's own mount waits for the block with the usual timeout, also during the save.
 
 **Test.** `tests/regressions/io_uring/test_synchronous_write_is_refused.py`.
 
-**Cost.** Three more round trips, and 250 ms whenever another mount is reading the block into its page cache. Not measured.
+**Cost.** Three more round trips. Not measured.

@@ -227,6 +227,22 @@ impl File {
         enclosing_range: Range<u64>,
         call_bytes: u64,
     ) -> Result<Vec<Bytes>, Error> {
+        self.read_range(range, enclosing_range, call_bytes, false).await
+    }
+
+    /// Like [`Self::read`], for the pages of an external cache. It waits for no [`Self::lock_stored_range`].
+    pub async fn read_pages(&self, offset: u64, length: u64) -> Result<Vec<Bytes>, Error> {
+        let range = offset..offset.saturating_add(length);
+        self.read_range(range.clone(), range, length, true).await
+    }
+
+    async fn read_range(
+        &self,
+        range: Range<u64>,
+        enclosing_range: Range<u64>,
+        call_bytes: u64,
+        ignores_range_locks: bool,
+    ) -> Result<Vec<Bytes>, Error> {
         let [range, enclosing_range] =
             [range, enclosing_range].map(|range| range.start..range.end.min(MAX_FILE_SIZE_BYTES));
         if range.is_empty() || enclosing_range.is_empty() {
@@ -251,7 +267,7 @@ impl File {
             let error_count = self.inode.get_error_count();
             self.inode.trim_lost_writes().await?;
             let (range, plan) = (enclosing_range.clone(), plan.clone());
-            let result = self.run_query(async move |inode| inode.read(range, &plan).await).await;
+            let result = self.run_query(async move |inode| inode.read(range, &plan, ignores_range_locks).await).await;
             if self.inode.get_error_count() == error_count {
                 return result;
             }

@@ -89,6 +89,8 @@ pub struct Reader {
     pub session_id: Option<SessionId>,
     /// See [`Read::saved_generation`].
     pub saved_generation: Option<Generation>,
+    /// See [`Read::ignores_range_locks`].
+    pub ignores_range_locks: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -280,12 +282,21 @@ impl StorageClient {
     async fn read_from_member(
         &self,
         destination: Destination<'_>,
-        ReadTarget { layout, offset, length, reader: Reader { session_id, saved_generation }, omit_payload }: ReadTarget,
+        ReadTarget { layout, offset, length, reader, omit_payload }: ReadTarget,
         may_redirect: bool,
     ) -> Result<Selection, Failure> {
+        let Reader { session_id, saved_generation, ignores_range_locks } = reader;
         let fence = destination.build_fence(session_id);
-        let request =
-            Read { fence, layout, offset, length: length as u32, may_redirect, omit_payload, saved_generation };
+        let request = Read {
+            fence,
+            layout,
+            offset,
+            length: length as u32,
+            may_redirect,
+            omit_payload,
+            saved_generation,
+            ignores_range_locks,
+        };
         let load = self.get_load(destination.server_id);
         let reservation = load.reserve_lane(LaneKind::Read, length);
         let mut call = self.start_read_call(destination, &reservation, &request)?;

@@ -476,7 +476,7 @@ impl Filesystem for FileSystem {
         let operation = async move |state: Arc<MountState>| {
             // This is the request of a call barrier, or another one under the same exclusive lock.
             if let Some(inode) = state.files.find_inode(InodeId(inode.0)) {
-                inode.retained_writes.end_calls(|_| true);
+                inode.retained_writes.end_calls_at_barrier();
                 inode.kernel_size.record_exclusive_lock();
                 inode.forget_former_sizes();
                 inode.append_offsets.end_exclusion();

@@ -63,6 +63,8 @@ pub struct Tail {
     /// The unwritten bytes, which end at `next.offset`. Those of a synchronous or locked write are already written.
     pub chunks: Vec<Bytes>,
     pub follows_full_request: bool,
+    /// Whether the call releases the inode lock before it continues, as `sendfile` does.
+    pub outlives_inode_lock: bool,
     pub lease_hold: Option<LeaseHold>,
     /// Keeps other mounts out of a block that is already written.
     pub range_lock: Option<Arc<RangeLock>>,
@@ -231,6 +233,15 @@ impl RetainedWrites {
         }
     }
 
+    /// Like [`Self::end_calls`], for the calls whose end a call barrier proves.
+    pub fn end_calls_at_barrier(&self) {
+        let mut state = self.state.lock();
+        state.refused_positions.clear();
+        for entry in state.entries.iter_mut().filter(|entry| !entry.tail.outlives_inode_lock) {
+            entry.start_flush();
+        }
+    }
+
     /// Writes all tails. The kernel must hold the inode lock exclusively, so that no write call is running.
     pub async fn flush_all_tails(&self) {
         self.end_calls(|_| true);
@@ -347,7 +358,7 @@ impl OpenFile {
         let is_relevant = |tail: &&Tail| !tail.next.is_append && tail.next.offset > offset;
         let tails =
             Vec::from_iter(writes.state.lock().entries.iter().map(|entry| &entry.tail).filter(is_relevant).cloned());
-        let chunks = self.get_file().read(offset, length).await.map_err(convert_error)?;
+        let chunks = self.get_file().read_pages(offset, length).await.map_err(convert_error)?;
         if tails.is_empty() {
             return Ok(chunks);
         }

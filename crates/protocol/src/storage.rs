@@ -229,6 +229,9 @@ pub struct Read {
     /// The file's generation, if every returned write to it is saved: the sender's lease excludes other writers, and it
     /// has no unsaved write. The fence's epoch is then at least that of every save.
     pub saved_generation: Option<Generation>,
+    /// As for [`Write::ignores_range_locks`].
+    #[serde(with = "epochfs_types::since_v3")]
+    pub ignores_range_locks: bool,
 }
 
 /// Describes the payload of the reply to a [`Read`].

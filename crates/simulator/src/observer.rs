@@ -150,6 +150,7 @@ fn send_probe(cluster: &Arc<Cluster>, map: &ClusterMap, group: GroupIndex, sessi
                 may_redirect: false,
                 omit_payload: false,
                 saved_generation: None,
+                ignores_range_locks: false,
             };
             channel.call(&request, ATTEMPT_TIMEOUT).await.ok().map(|response| response.is_ok())
         };

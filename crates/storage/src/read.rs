@@ -150,6 +150,7 @@ impl Reader {
         // With a saved generation, the reader's lease excludes other writers.
         let _access = match read.saved_generation {
             Some(_) => None,
+            None if read.ignores_range_locks => None,
             None => Some(self.range_locks.queue.begin_access(key, read.fence.session_id, range).await),
         };
         let Some(query) = self.create_query(group, read)? else {

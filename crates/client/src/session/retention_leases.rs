@@ -86,7 +86,8 @@ impl Session {
         if cached_data.is_some() || attributes.size == 0 {
             return Some(cached_data.unwrap_or_default());
         }
-        let reader = Reader { session_id: Some(self.id), saved_generation: Some(contents.generation) };
+        let reader =
+            Reader { session_id: Some(self.id), saved_generation: Some(contents.generation), ..Default::default() };
         self.resources.storage.get_routing(minimum_epoch).await;
         let result = self.resources.storage.read(contents.layout, 0..attributes.size, reader).await;
         // The copy releases the larger buffers of the reply.

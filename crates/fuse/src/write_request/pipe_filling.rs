@@ -63,6 +63,7 @@ impl CallRequest {
             next: WritePosition { offset: end_offset, ..position },
             chunks: Vec::new(),
             follows_full_request: false,
+            outlives_inode_lock: true,
             lease_hold: lease_hold.clone(),
             range_lock: None,
         });

@@ -58,6 +58,7 @@ impl CallRequest {
             next: position,
             chunks: vec![prefix],
             follows_full_request: self.is_full(),
+            outlives_inode_lock: false,
             lease_hold: None,
             range_lock: None,
         });
@@ -84,6 +85,7 @@ impl CallRequest {
             next,
             chunks: Vec::new(),
             follows_full_request: self.is_full(),
+            outlives_inode_lock: false,
             lease_hold,
             range_lock: None,
         };
