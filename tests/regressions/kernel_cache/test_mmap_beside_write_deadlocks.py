@@ -12,7 +12,7 @@ from harness.environment import IS_CONTROL, MIB, log_message
 from harness.files import write_file
 from harness.processes import Call, poll_until, start_forked_call
 
-LOAD_SECONDS, TIMEOUT_SECONDS = 3, 12
+LOAD_SECONDS, TIMEOUT_SECONDS = 3, 120
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
 

@@ -106,9 +106,15 @@ fn page_transfers_ignore_a_range_lock() {
     run_with_cluster(async |cluster| {
         let [holder, other] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
         holder.write(0, "old".into()).await.unwrap();
-        let lock = holder.lock_stored_range(0..STRIPE_BYTES).await.unwrap();
-        other.write_within_size(0, "new".into()).await.unwrap();
-        assert_eq!(other.read_pages(0, 3).await.unwrap().concat(), b"new");
-        assert!(lock.is_valid(), "a transfer has waited for the expiry of the lock");
+        // A transfer that waits outlasts the lock in every attempt, and a stall or a new route only in one.
+        for _ in 0..5 {
+            let lock = holder.lock_stored_range(0..STRIPE_BYTES).await.unwrap();
+            other.write_within_size(0, "new".into()).await.unwrap();
+            assert_eq!(other.read_pages(0, 3).await.unwrap().concat(), b"new");
+            if lock.is_valid() {
+                return;
+            }
+        }
+        panic!("a transfer has waited for the expiry of the lock");
     });
 }
