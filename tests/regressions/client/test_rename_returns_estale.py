@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
+from harness.io_uring import xfail_unless_kernel
 
 
 def rename_repeatedly(index, names):
@@ -27,6 +28,7 @@ def rename_repeatedly(index, names):
     return results
 
 
+@xfail_unless_kernel("v892")
 @pytest.mark.parametrize("names", [["free", "held"], ["pending/job", "running/job"]])
 def test_rename_returns_estale(names):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
