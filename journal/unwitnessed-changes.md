@@ -17,7 +17,8 @@ the map service, as that tester showed. That ordinary fault is far likelier, so 
 **Test:** `tests/regressions/old_state/test_change_during_map_outage.py`. Its case with two missing members still fails.
 
 **Cost:** A change waits for the fourth member instead of the third. While two are down, opens and changes wait for the map
-service. A leader that does not reach it for 20 s gives up its leadership.
+service. A leader that does not reach it for 20 s gives up its leadership. That check at first began only after the term's
+first commit, so a leader that was elected again waited for ever; a repeated test run showed it.
 
 After a clean stop with a member missing, the service still starts only once the map service answers. The four disks equal
 those of `test_snapshot_passes_as_clean_shutdown.py`, so no rule among the members can avoid that wait.

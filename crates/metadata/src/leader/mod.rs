@@ -119,6 +119,7 @@ impl Leader {
             biased;
             () = proposer => {}
             _ = leader.serve() => {}
+            never = leader.monitor_witness() => match never {},
         }
     }
 

@@ -1,6 +1,7 @@
 //! Keeps the leader's routing map current, and finds the storage servers that do not reach the leader.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use epochfs_protocol::metadata::RoutingSources;
@@ -68,6 +69,17 @@ impl Leader {
         RoutingSources { map_addresses, storage_addresses }
     }
 
+    /// Gives up the leadership while commits wait for a silent map service. The term's first commit waits too.
+    pub(super) async fn monitor_witness(&self) -> Infallible {
+        let mut capacity = self.service.capacity.subscribe();
+        loop {
+            let answer = tokio::time::timeout(CHECK_INTERVAL * MAX_SILENT_CHECK_COUNT, capacity.changed()).await;
+            if answer.is_err() && self.service.raft.needs_witness() {
+                self.transfer_leadership().await;
+            }
+        }
+    }
+
     pub(super) async fn follow_servers(&self) -> RequestResult<()> {
         let (storage, mut capacity) = (&self.service.storage, self.service.capacity.subscribe());
         let mut unloaded_check_count = 0;
@@ -84,7 +96,7 @@ impl Leader {
             unloaded_check_count =
                 if has_storage_source && map.servers.is_empty() { unloaded_check_count + 1 } else { 0 };
             // A map service that answers also supplies the map, which is empty until the first `server add`.
-            if (unloaded_check_count > MAX_SILENT_CHECK_COUNT || self.service.raft.needs_witness())
+            if unloaded_check_count > MAX_SILENT_CHECK_COUNT
                 && self.server_contacts.is_map_service_silent()
                 && self.is_transfer_due()
             {
