@@ -1,4 +1,4 @@
-# An append beside another mount's growing `ftruncate` gave an impossible size
+# An append beside another mount's growing `ftruncate` gives an impossible size (open)
 
 **Found by** an independent model tester.
 
@@ -6,12 +6,7 @@
 
 **Cause.** The append's condition is checked by a storage server, and a growth changed only the metadata service's size.
 
-**Fix.** From feature version 3, such a growth starts a new generation, like a shrinking one, if another client has the file open for
-writing. An earlier append is then cut, and a later one is refused and queries the size again.
+**Failed attempt.** A growth beside another writer started a new generation, like a shrinking truncation. That ordered the two calls, except
+for the append that ends the range leases. It was undone, because it [duplicated bytes](growth-duplicates-append.md), whereas this bug loses none.
 
-**Still open.** Under a range lease, the client sends a growth like an `fallocate`. The append that ends the range leases can therefore
-still give S + 100. Checking under the lease lock that the lease has not been returned should fix that, and was not built. [Other ways to extend a file](append-lands-below-saved-size.md) are not covered.
-
-**Cost.** That growth waits for the other writers and the storage servers. Not measured.
-
-**Test.** `tests/regressions/client/test_append_beside_growth.py`, with an expected failure for that append.
+**Test.** `tests/regressions/client/test_append_beside_growth.py`, two expected failures.

@@ -10,7 +10,7 @@ before the other call, but the read in between has not seen it.
 
 | Option | Outcome |
 |---|---|
-| Start a new generation | Fixes [`ftruncate`](append-beside-growth.md). Its truncation would delete concurrent writes beyond the size of an `fallocate`, and it is too slow for each sparse write. The mount applies an uninspected `ftruncate` like `fallocate` |
+| Start a new generation | [Tried for `ftruncate`](append-beside-growth.md), and undone. Its truncation would delete concurrent writes beyond the size of an `fallocate`, and it is too slow for each sparse write. The mount applies an uninspected `ftruncate` like `fallocate` |
 | Query the size again after the first piece | Not built. Readers may have seen the piece by then, so it cannot move |
 | Confirm an invalidation only after the running append | Not built. It does not order an unsaved write or the zeros of `FALLOC_FL_ZERO_RANGE`, and the append can wait for the saver's range lock |
 | Raise the end offset in the group of the old end, before each call that extends the file beyond that group | Would fix it. It needs a new replicated record, and a size query for each such write. Not built, for lack of time |

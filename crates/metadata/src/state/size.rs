@@ -211,12 +211,7 @@ impl State {
             self.update_status(inode_id, |status| merge_end_offset(&mut inode, status, end_offset));
         }
         if !is_grow_only || size > inode.size {
-            // The new generation refuses another session's append that has chosen its offset by the old size.
-            let must_fence_appends = !is_grow_only
-                && size > inode.size
-                && self.get_feature_version() >= FeatureVersion::V3
-                && self.list_writers(inode_id).iter().any(|(writer_id, _)| *writer_id != session_id);
-            if size < inode.size || must_fence_appends {
+            if size < inode.size {
                 self.shrink_file(inode_id, &mut inode, session_id, size)?;
             }
             inode.size = size;
