@@ -17,7 +17,7 @@ No other mount may write to a page that is dirty here, so a save does not need t
 splits the invalidation until only single pages wait, and confirms.
 
 It does not confirm a truncation that cuts a dirty page: the late write of that page could replace bytes that are saved
-afterwards. That is no deadlock, because the mount whose truncation came last can always confirm.
+afterwards. Of two truncating mounts, the later one can always confirm.
 
 | Option | Why it is not built |
 |---|---|
@@ -26,5 +26,6 @@ afterwards. That is no deadlock, because the mount whose truncation came last ca
 
 ## What remains
 
-Each waiting page occupies a thread, so the limit is 2,048 notifications. Beyond it, the truncation still fails with `EINTR`,
-but after 75 s, by when a paused mount has been evicted at the default timeout.
+The truncation still fails with `EINTR` after 5 s beyond 2,048 waiting notifications, each of which occupies a thread, and
+while it keeps a page dirty that another mount has cut. My first version waited 75 s, to outlast a paused mount. An independent
+model tester then showed a cycle of three truncations (`three_truncations_deadlock`, an expected failure), so I undid that.

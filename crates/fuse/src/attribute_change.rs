@@ -3,22 +3,24 @@
 use std::sync::Arc;
 
 use epochfs_client::metadata::{AttributeChanges, Attributes, InodeId, NewTime, WRITE_ACCESS};
-use epochfs_client::{Client, Error, OpenOptions};
+use epochfs_client::{Error, OpenOptions};
 use fuser::{SetAttr, TimeOrNow};
 
 use crate::caller::Caller;
+use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::size_changes::SizeChange;
 
 /// Applies `request`. `file` is the descriptor of an `ftruncate`. A truncation needs its `size_change`.
 pub async fn change_attributes(
-    client: &Client,
+    state: &MountState,
     caller: Caller,
     inode_id: InodeId,
     file: Option<Arc<OpenFile>>,
     request: SetAttr,
     size_change: Option<&SizeChange<'_>>,
 ) -> Result<Attributes, Error> {
+    let client = &state.client;
     let convert_time = |time| match time {
         TimeOrNow::Now => NewTime::Now,
         TimeOrNow::SpecificTime(time) => NewTime::At(time.into()),
@@ -33,13 +35,13 @@ pub async fn change_attributes(
     if let Some((size, size_change)) = request.size.zip(size_change) {
         match file {
             Some(file) => {
-                size_change.truncate_file(file.get_file(), size).await?;
+                size_change.truncate_file(state, file.get_file(), size).await?;
                 file.sync_size_change().await?;
             }
             None => {
                 let file = client.open_inode(inode_id, OpenOptions::WRITE).await?;
                 caller.check_mode(file.get_known_permissions(), WRITE_ACCESS)?;
-                size_change.truncate_file(&file, size).await?;
+                size_change.truncate_file(state, &file, size).await?;
             }
         }
         // Setting the size has set the modification time.

@@ -258,7 +258,7 @@ impl MountState {
             {
                 clear_set_id_bits(&self.client, inode_id).await?;
             }
-            change_attributes(&self.client, caller, inode_id, file, changes, size_change.as_ref()).await
+            change_attributes(self, caller, inode_id, file, changes, size_change.as_ref()).await
         };
         let mut attributes = match change.await {
             Ok(attributes) => attributes,

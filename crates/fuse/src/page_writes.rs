@@ -8,9 +8,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use epochfs_types::MAX_FILE_SIZE_BYTES;
 use fuser::Errno;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use crate::convert_error;
 use crate::mount_state::MountState;
@@ -113,6 +114,22 @@ impl PageOrder {
 }
 
 impl MountState {
+    /// Starts to drop the pages from `size` on, whose bytes page writes omit until then. Call it before the reply to a
+    /// truncation, which keeps the kernel from writing pages. The result completes when the pages are dropped.
+    pub fn discard_truncated_pages(&self, file: &OpenFile, size: u64) -> oneshot::Receiver<()> {
+        let (inode, inode_id, page_cache) =
+            (file.get_inode().clone(), file.get_file().get_inode(), self.page_cache.clone());
+        let (sender, receiver) = oneshot::channel();
+        epochfs_runtime::start_detached_task(async move {
+            let guard = inode.page_order.lock_range(AccessKind::DirectChange, 0..0).await;
+            guard.record_change(size..MAX_FILE_SIZE_BYTES);
+            page_cache.invalidate_range(inode_id, size..MAX_FILE_SIZE_BYTES).await;
+            drop(guard);
+            sender.send(()).ok();
+        });
+        receiver
+    }
+
     /// Runs `change`, which replaces the start of `range` and returns its end offset, and drops the outdated pages.
     ///
     /// An append needs no lock: it lies beyond the kernel's size, at which page writes end.

@@ -22,8 +22,8 @@ use crate::page_writes::subtract_range;
 pub const STALL_TIME: Duration = Duration::from_millis(250);
 /// Number of `STALL_TIME`s after which it is assumed to wait for a dirty page, which a truncation keeps in the kernel.
 const DIRTY_STALL_COUNT: usize = 4;
-/// Number after which that truncation is assumed to be deadlocked. It exceeds the default session timeout.
-const MAX_STALL_COUNT: usize = 300;
+/// Number after which that truncation is assumed to be deadlocked.
+const MAX_STALL_COUNT: usize = 20;
 
 pub struct KernelCache(pub Weak<MountState>);
 

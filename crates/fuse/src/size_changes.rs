@@ -5,15 +5,21 @@
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use epochfs_client::metadata::InodeId;
 use epochfs_client::{ChangeGuard, Error, File, prevent_withdrawal};
+use epochfs_types::MAX_FILE_SIZE_BYTES;
 use fuser::{Errno, FallocateFlags};
 use tokio::sync::{Notify, watch};
 
 use crate::convert_error;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
+use crate::remote_saves::STALL_TIME;
+
+/// Longest wait of a truncation for its removed pages. Too many dirty ones are dropped only after its reply.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct ChangeState {
@@ -36,9 +42,21 @@ pub struct SizeChange<'a> {
 impl SizeChange<'_> {
     /// Truncates `file`. After [`SizeChanges::interrupt_change`], it fails with `EINTR` although the change has been
     /// applied. The announcement then continues.
-    pub async fn truncate_file(&self, file: &File, size: u64) -> Result<(), Error> {
+    pub async fn truncate_file(&self, state: &MountState, file: &File, size: u64) -> Result<(), Error> {
         file.set_size_unannounced(size).await?;
-        self.announce_size(file, size).await
+        let has_shared_pages = !self.state.blocks_page_reads && !file.is_cacheable();
+        let Some(open_file) = state.files.find_active_file(file.get_inode()).filter(|_| has_shared_pages) else {
+            return self.announce_size(file, size).await;
+        };
+        // The kernel discards only the pages beyond the size in the reply, which includes other mounts' later growth.
+        let is_stalled =
+            tokio::time::timeout(STALL_TIME, state.discard_truncated_pages(&open_file, size)).await.is_err();
+        self.announce_size(file, size).await?;
+        if is_stalled && file.get_size().await? > size {
+            let invalidation = state.drop_pages_around_reads(&open_file, size..MAX_FILE_SIZE_BYTES);
+            tokio::time::timeout(DISCARD_TIMEOUT, invalidation).await.ok();
+        }
+        Ok(())
     }
 
     /// Like [`Self::truncate_file`], but it never shrinks `file`.

@@ -1,0 +1,19 @@
+# A truncation kept its own kernel's pages if another mount extended the file meanwhile
+
+An independent model tester found that truncated bytes returned, and replaced another mount's saved data.
+`regrowth_hides_truncation` shows it with and without a fault.
+
+The kernel discards only the pages beyond the size in the reply, and that size included the later growth.
+
+## Fix
+
+After it has truncated a shared file, the mount drops the removed pages itself. Until that ends, page writes omit their bytes,
+as after a hole punch. Replying with the requested size would have hidden growth that this mount had already confirmed.
+
+## Cost
+
+A truncation of a shared file that removes dirty pages takes 250 ms longer, and about 1.5 s longer if the file has grown again.
+
+## What remains
+
+From reading: the fix does not apply if the other mount opens the file only between the truncation and its reply.
