@@ -7,7 +7,8 @@ The killed caller got `EINTR`, and the kernel drops pages and lowers its size on
 
 ## Fix
 
-The truncation of a file with cached pages is no longer withdrawn. That of any other file holds page reads until it has ended.
+The truncation of a file with cached pages is no longer withdrawn. That of any other file holds page reads until it is applied.
+My first version held them until the other mounts had confirmed it (`append_waits_for_unrelated_read`).
 After a failed or withdrawn truncation, the mount also updates the kernel as it does for another mount's save.
 
 That update alone would race with the next truncation and with the writes of dirty pages.

@@ -12,7 +12,7 @@ as after a hole punch. Replying with the requested size would have hidden growth
 
 ## Cost
 
-A truncation of a shared file that removes dirty pages takes 250 ms longer, and about 1.5 s longer if the file has grown again.
+A truncation of a shared file that removes dirty pages takes 250 ms longer, and at least 500 ms longer if the file has grown again.
 
 ## What remains
 

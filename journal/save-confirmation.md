@@ -26,7 +26,7 @@ The timeout had also ended deadlocks, in which a confirmation waits for a save o
 | A truncating open | Those are ordinary truncations |
 | A lower size, which the kernel ignores during a local truncation or `fallocate` | It does not wait. The pages are gone, and a read of the last one lowers the size |
 | A page whose read waits for that | It drops the pages around the running reads, which are repeated |
-| A dirty page, which the kernel does not write during a local truncation | After 1 s it [drops the pages around the dirty ones](truncation-fails-with-eintr.md) |
+| A dirty page, which the kernel does not write during a local truncation | After 5 s that truncation, which has been applied, [fails with `EINTR`](truncation-fails-with-eintr.md) |
 
 ## Cost
 

@@ -23,7 +23,8 @@ The page itself cannot be corrected: the kernel detaches it before the write req
 
 ## Cost
 
-The first write past a page that was spliced waits for its readers: up to 20 ms of a busy reader's CPU time, and at most 10 s.
+The first write past a page that was spliced waits for its readers: up to 20 ms of a busy reader's CPU time, and up to 10 s
+if one waits for a page of any file. A tester saw appends fall from 346 to 38 a second beside a busy reader, in one run.
 
 ## What remains
 

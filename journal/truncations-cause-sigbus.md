@@ -19,3 +19,4 @@ The reply to a truncation also includes each lower size that the mount has confi
 
 `sendfile` can get `EIO` for a page that the other mount is removing. If the mount cannot inspect the truncating thread,
 the read fails as before.
+So it does beside a local `fallocate` (`fallocate_beside_truncation`, an expected failure).

@@ -1,8 +1,6 @@
 //! Drops the pages around those that a local truncation keeps dirty.
 //!
-//! The kernel writes no page before the reply to a truncation, and a notification waits at its first dirty page. That
-//! reply waits for other mounts, which can wait for this one. No other mount may write to a page that is dirty here, so
-//! a save needs only the other pages to be dropped.
+//! The kernel writes no page before the reply to a truncation, and a notification waits at its first dirty page.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -27,16 +25,12 @@ const SPLIT_TIMEOUT: Duration = Duration::from_millis(20);
 static NOTIFICATION_PERMITS: Semaphore = Semaphore::const_new(2048);
 
 impl MountState {
-    /// Drops the clean pages in `ranges`, while a local truncation to `truncated_size` waits for other mounts.
-    ///
-    /// Returns false if there are too many dirty pages, or if another mount has truncated the file below the end of one.
-    pub async fn drop_clean_pages(&self, file: &OpenFile, ranges: Vec<Range<u64>>, truncated_size: u64) -> bool {
+    /// Drops the clean pages from `offset` on. Each dirty one gets a notification that drops it after its write.
+    pub async fn drop_clean_pages(&self, file: &OpenFile, offset: u64) {
         let (inode_id, page_bytes) = (file.get_file().get_inode(), rustix::param::page_size() as u64);
         let cached_end_offset = file.get_inode().kernel_size.get_page_read_end_offset();
-        let convert_to_pages =
-            |range: Range<u64>| range.start / page_bytes..range.end.min(cached_end_offset).div_ceil(page_bytes);
-        let mut parts = Vec::from_iter(ranges.into_iter().map(convert_to_pages).filter(|pages| !pages.is_empty()));
-        let mut dirty_end_offset = 0;
+        let pages = offset / page_bytes..cached_end_offset.div_ceil(page_bytes);
+        let mut parts = Vec::from_iter((!pages.is_empty()).then_some(pages));
         while !parts.is_empty() {
             let drop_part = |pages: &Range<u64>| {
                 let timeout = if pages.end - pages.start > 1 { SPLIT_TIMEOUT } else { STALL_TIME };
@@ -45,15 +39,12 @@ impl MountState {
             let results = join_all(parts.iter().map(drop_part)).await;
             for (pages, result) in std::mem::take(&mut parts).into_iter().zip(results) {
                 match result {
-                    None => return false,
-                    Some(true) => {}
+                    None => return,
                     Some(false) if pages.end - pages.start > 1 => parts.extend(split_page_range(pages)),
-                    Some(false) => dirty_end_offset = dirty_end_offset.max(pages.end * page_bytes),
+                    Some(_) => {}
                 }
             }
         }
-        // The write of a truncated page would replace the bytes that are saved there after that truncation.
-        file.get_file().get_known_size() >= dirty_end_offset.min(truncated_size)
     }
 
     /// Returns false if the notification waits for a page after `timeout`, or `None` if too many notifications do.

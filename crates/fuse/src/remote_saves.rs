@@ -21,8 +21,6 @@ use crate::page_writes::subtract_range;
 /// Time after which an update is assumed to wait for a page whose read waits for the cluster.
 pub const STALL_TIME: Duration = Duration::from_millis(250);
 /// Number of `STALL_TIME`s after which it is assumed to wait for a dirty page, which a truncation keeps in the kernel.
-const DIRTY_STALL_COUNT: usize = 4;
-/// Number after which that truncation is assumed to be deadlocked.
 const MAX_STALL_COUNT: usize = 20;
 
 pub struct KernelCache(pub Weak<MountState>);
@@ -136,29 +134,17 @@ impl MountState {
     }
 
     /// The kernel drops pages in ascending order and waits at each locked one. After a stall, this function therefore
-    /// drops the pages of `range` between the running reads, which are then repeated, and later those between the dirty
-    /// pages of a local truncation.
+    /// drops the pages of `range` between the running reads, which are then repeated.
     pub async fn drop_pages_around_reads(&self, file: &OpenFile, range: Range<u64>) {
         let (inode_id, mut last_skipped_id) = (file.get_file().get_inode(), 0);
         let drop_ranges = |ranges: Vec<Range<u64>>| {
             join_all(ranges.into_iter().map(|range| self.page_cache.invalidate_range(inode_id, range)))
         };
         let mut attempts = FuturesUnordered::from_iter([drop_ranges(Vec::from_iter(Some(range.clone())))]);
-        let (mut stall_count, mut dirty_stall_count) = (0, DIRTY_STALL_COUNT);
+        let mut stall_count = 0;
         while tokio::time::timeout(STALL_TIME, attempts.next()).await.is_err() {
             attempts.extend(file.get_inode().page_reads.skip_reads(&range, &mut last_skipped_id).map(drop_ranges));
             stall_count += 1;
-            if stall_count >= dirty_stall_count
-                && let Some(truncated_size) = self.size_changes.find_announced_size(inode_id)
-            {
-                let ranges = file.get_inode().page_reads.skip_reads(&range, &mut 0);
-                let ranges = ranges.unwrap_or_else(|| Vec::from_iter(Some(range.clone())));
-                if self.drop_clean_pages(file, ranges, truncated_size).await {
-                    return;
-                }
-                // Each attempt leaves notifications that wait.
-                dirty_stall_count = stall_count * DIRTY_STALL_COUNT;
-            }
             if stall_count >= MAX_STALL_COUNT {
                 self.size_changes.interrupt_change(inode_id);
             }

@@ -4,12 +4,11 @@
 //! can be in the same state, so this mount's confirmation of that mount's save must not wait for these replies.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochfs_client::metadata::InodeId;
 use epochfs_client::{ChangeGuard, Error, File, prevent_withdrawal};
-use epochfs_types::MAX_FILE_SIZE_BYTES;
 use fuser::{Errno, FallocateFlags};
 use tokio::sync::{Notify, watch};
 
@@ -18,14 +17,11 @@ use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::remote_saves::STALL_TIME;
 
-/// Longest wait of a truncation for its removed pages. Too many dirty ones are dropped only after its reply.
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
-
 #[derive(Default)]
 struct ChangeState {
     interrupt: Notify,
-    /// The size of a truncation that has been applied, and waits for the other mounts.
-    announced_size: OnceLock<u64>,
+    /// Whether a truncation has been applied, and waits only for the other mounts.
+    is_applied: AtomicBool,
     /// Whether no page may be cached, because the kernel can get an error for a truncation that takes effect.
     blocks_page_reads: bool,
 }
@@ -46,15 +42,14 @@ impl SizeChange<'_> {
         file.set_size_unannounced(size).await?;
         let has_shared_pages = !self.state.blocks_page_reads && !file.is_cacheable();
         let Some(open_file) = state.files.find_active_file(file.get_inode()).filter(|_| has_shared_pages) else {
-            return self.announce_size(file, size).await;
+            return self.announce_size(file).await;
         };
         // The kernel discards only the pages beyond the size in the reply, which includes other mounts' later growth.
         let is_stalled =
             tokio::time::timeout(STALL_TIME, state.discard_truncated_pages(&open_file, size)).await.is_err();
-        self.announce_size(file, size).await?;
+        self.announce_size(file).await?;
         if is_stalled && file.get_size().await? > size {
-            let invalidation = state.drop_pages_around_reads(&open_file, size..MAX_FILE_SIZE_BYTES);
-            tokio::time::timeout(DISCARD_TIMEOUT, invalidation).await.ok();
+            state.drop_clean_pages(&open_file, size).await;
         }
         Ok(())
     }
@@ -62,11 +57,11 @@ impl SizeChange<'_> {
     /// Like [`Self::truncate_file`], but it never shrinks `file`.
     pub async fn extend_file(&self, file: &File, size: u64) -> Result<(), Error> {
         file.allocate_unannounced(0, size).await?;
-        self.announce_size(file, size).await
+        self.announce_size(file).await
     }
 
-    async fn announce_size(&self, file: &File, size: u64) -> Result<(), Error> {
-        self.state.announced_size.get_or_init(|| size);
+    async fn announce_size(&self, file: &File) -> Result<(), Error> {
+        self.changes.0.send_modify(|_| self.state.is_applied.store(true, Ordering::SeqCst));
         tokio::select! {
             biased;
             result = file.announce_changes() => result,
@@ -89,7 +84,7 @@ impl SizeChanges {
     }
 
     /// The kernel drops the truncated pages only at a successful reply. The truncation of a killed caller therefore either
-    /// runs to its end, or no page is cached until then.
+    /// runs to its end, or no page is cached until it has been applied.
     pub fn begin_truncation(&self, inode_id: InodeId, has_cached_pages: impl FnOnce() -> bool) -> SizeChange<'_> {
         let mut state = Arc::default();
         self.0.send_modify(|changes| {
@@ -102,7 +97,9 @@ impl SizeChanges {
     /// Call it before a page read, after recording that `inode_id` has cached pages.
     pub async fn wait_until_readable(&self, inode_id: InodeId) {
         let mut receiver = self.0.subscribe();
-        let is_blocking = |(id, state): &(InodeId, Arc<ChangeState>)| *id == inode_id && state.blocks_page_reads;
+        let is_blocking = |(id, state): &(InodeId, Arc<ChangeState>)| {
+            *id == inode_id && state.blocks_page_reads && !state.is_applied.load(Ordering::SeqCst)
+        };
         receiver.wait_for(|changes| !changes.iter().any(is_blocking)).await.map(drop).expect("self is the sender");
     }
 
@@ -111,12 +108,6 @@ impl SizeChanges {
         let mut receiver = self.0.subscribe();
         let result = receiver.wait_for(|changes| changes.iter().any(|(id, _)| *id == inode_id) == is_running).await;
         result.map(drop).expect("self is the sender");
-    }
-
-    /// Returns the size of the truncation of `inode_id` that waits for the other mounts.
-    pub fn find_announced_size(&self, inode_id: InodeId) -> Option<u64> {
-        let changes = self.0.borrow();
-        changes.iter().filter(|(id, _)| *id == inode_id).find_map(|(_, state)| state.announced_size.get().copied())
     }
 
     pub fn interrupt_change(&self, inode_id: InodeId) {

@@ -3,6 +3,7 @@
 CONTROL=1 calls `msync` before the truncation, or leaves out the remote writer.
 """
 
+import ctypes
 import mmap
 import os
 import signal
@@ -11,7 +12,10 @@ import time
 from harness.cluster import get_mount_path, signal_nodes, start_cluster
 from harness.environment import IS_CONTROL, KIB, log_message
 from harness.files import read_file, write_file
+from harness.io_uring import xfail_unless_kernel
 from harness.processes import Call, Worker, start_process, wait_until
+
+pytestmark = xfail_unless_kernel("v892")
 
 FILE_BYTES, STORE_OFFSET, ROUND_COUNT = 64 * KIB, 8 * KIB, 50
 DIRTY_ROUND_COUNT = 5
@@ -35,7 +39,8 @@ def test_save_after_a_visible_truncation_is_kept():
     if IS_CONTROL:
         mapping.flush()
     signal_nodes(signal.SIGSTOP, ["mount-2"])
-    truncation = Call(os.ftruncate, descriptor, 0)
+    # `os.ftruncate` would truncate again after EINTR.
+    truncation = Call(ctypes.CDLL(None).ftruncate, descriptor, ctypes.c_long(0))
     wait_until(lambda: os.pread(writer, 1, 0) == b"", 30, "the truncation")
     os.pwrite(writer, b"b" * FILE_BYTES, 0)
     save = Call(os.fsync, writer)

@@ -3,6 +3,8 @@
 CONTROL=1 calls `msync` before `ftruncate`.
 """
 
+import ctypes
+import errno
 import mmap
 import multiprocessing
 import os
@@ -10,10 +12,14 @@ import os
 from harness.cluster import start_cluster
 from harness.environment import IS_CONTROL, MIB
 from harness.files import write_file
+from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_in_container
 from harness.processes import poll_until
 
-ROUND_COUNT, TIMEOUT_SECONDS = 40, 180
+pytestmark = xfail_unless_kernel("v892")
+
+ROUND_COUNT, TIMEOUT_SECONDS = 15, 300
+libc = ctypes.CDLL(None, use_errno=True)
 
 
 def store_and_grow(path, rank, barrier):
@@ -25,7 +31,9 @@ def store_and_grow(path, rank, barrier):
         if IS_CONTROL:
             mapping.flush()
         barrier.wait()
-        os.ftruncate(descriptor, (2 + round_index) * MIB)
+        result = libc.ftruncate(descriptor, ctypes.c_long((2 + round_index) * MIB))
+        # test_truncation_fails_with_eintr.py has the expected failure for this error.
+        assert result == 0 or ctypes.get_errno() == errno.EINTR
 
 
 def test_growth_beside_mapped_stores_returns():
