@@ -14,9 +14,10 @@ from harness.cluster import (
     stop_nodes,
 )
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY
+from harness.processes import poll_until
 
 
-def assert_revoked_command_fails(*arguments, stops_servers):
+def assert_revoked_command_fails(*arguments, stops_servers, expected_text="revoked"):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
     names = list_names("map")
     os.chdir(CLUSTER_DIRECTORY)
@@ -29,9 +30,14 @@ def assert_revoked_command_fails(*arguments, stops_servers):
     if not IS_CONTROL:
         empty_directories(names)
     start_nodes(names)
-    assert show_epochfs(*arguments, *option, timeout=20).returncode != 0, (
-        f"{arguments} succeeds with a revoked credential"
-    )
+
+    def is_refused():
+        result = show_epochfs(*arguments, *option, timeout=20)
+        assert result.returncode != 0, f"{arguments} succeeds with a revoked credential"
+        return IS_CONTROL or expected_text in result.stderr
+
+    # Before the election and the servers' offers, the command fails for another reason.
+    assert poll_until(is_refused, 60), f"no error contains {expected_text!r}"
 
 
 def test_empty_map_accepts_revoked_credential():
@@ -39,7 +45,9 @@ def test_empty_map_accepts_revoked_credential():
 
 
 def test_revoked_administrator_removes_member():
-    assert_revoked_command_fails("member", "remove", "map", "map-4", stops_servers=True)
+    assert_revoked_command_fails(
+        "member", "remove", "map", "map-4", stops_servers=True, expected_text="the map has no storage server"
+    )
 
 
 @pytest.mark.xfail(reason="known issue")

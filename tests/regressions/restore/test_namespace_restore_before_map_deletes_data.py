@@ -55,7 +55,7 @@ def test_namespace_restore_before_map_deletes_data():
     result = None if IS_CONTROL else show_epochfs("restore", "namespace", f"{backup_directory}/namespace")
     show_epochfs("restore", "map", f"{backup_directory}/map").check_returncode()
     wait_until(
-        lambda: all(row["kind"] == "restore_awaited" for row in get_json("status")["diagnoses"]),
+        lambda: [row["kind"] for row in get_json("status")["diagnoses"]] == ["restore_awaited"],
         90,
         "the end of all diagnoses except that of the namespace",
     )

@@ -5,6 +5,7 @@ import random
 import signal
 import time
 
+import pytest
 from harness.cluster import (
     get_json,
     get_mount_path,
@@ -25,7 +26,8 @@ from harness.processes import call_with_timeout
 DATA = random.Random(1).randbytes(100 * KIB)
 
 
-def test_restore_misses_deletion_on_down_server():
+@pytest.mark.parametrize("waits_for_repair", [False, True])
+def test_restore_misses_deletion_on_down_server(waits_for_repair):
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 16)
     write_file(path := get_mount_path(0, "file"), DATA)
     primary = get_json("locate", path)["stripes"][0]["servers"][0]
@@ -41,7 +43,13 @@ def test_restore_misses_deletion_on_down_server():
     reset_service("metadata")
     start_nodes(others)
     time.sleep(3)
-    restore_beside_down_server(STATE_DIRECTORY / "backup", primary)
+    if waits_for_repair:
+        run_epochfs("migration", "set", "--repair-delay", "1s")
+        run_epochfs("migration", "wait")
+        run_epochfs("restore", "namespace", STATE_DIRECTORY / "backup")
+        start_nodes([primary])
+    else:
+        restore_beside_down_server(STATE_DIRECTORY / "backup", primary)
     wait_for_health()
     run_epochfs("migration", "wait")
     mount_all()
@@ -50,3 +58,4 @@ def test_restore_misses_deletion_on_down_server():
         [(server["name"], server["stored_bytes"]) for server in get_json("status")["servers"]], repr(result)[:60]
     )
     assert result == DATA or isinstance(result, OSError), f"the unlisted file reads as {repr(result)[:60]}"
+    assert result == DATA or not waits_for_repair, f"the repaired file gives {repr(result)[:60]}"

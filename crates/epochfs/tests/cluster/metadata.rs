@@ -84,7 +84,12 @@ fn backup_restores_a_lost_namespace_and_keeps_newer_data() {
     assert_contains(&cluster.run_refused(&["restore", "namespace", backup]), "deleted files cannot be identified");
     cluster.run_local("start", &STORAGE_NAMES);
     wait_until("only the restore is missing", || {
-        cluster.get_status()["diagnoses"].as_array().unwrap().iter().all(|row| row["kind"] == "restore_awaited")
+        cluster.get_status()["diagnoses"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|row| &row["kind"])
+            .eq([&json!("restore_awaited")])
     });
     let missing_data = json!({
         "omitted_paths": ["/deleted-link", "/run/deleted", "/run/emptied"],
