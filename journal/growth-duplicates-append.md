@@ -9,4 +9,4 @@ pieces had survived.
 
 **Fix.** A growth starts no generation again. The tester once saw the same effect from a truncation into the record, which is not fixed.
 
-**Test.** `tests/regressions/client/test_growth_duplicates_append.py`.
+**Test.** `tests/regressions/client/test_growth_duplicates_append.py`, with an expected failure for that truncation.

@@ -41,3 +41,22 @@ def test_growth_duplicates_append(initial_size, record_bytes):
             )
         os.unlink(get_mount_path(1, f"file-{index}"))
     assert wrong_count == 0, f"{wrong_count} of {ROUND_COUNT} files do not have the record exactly once"
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_truncation_duplicates_append():
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
+    record = b"a" * 16 * MIB
+    for index in range(ROUND_COUNT):
+        resizer = os.open(path := get_mount_path(1, str(index)), os.O_RDWR | os.O_CREAT)
+        appender = os.open(get_mount_path(0, str(index)), os.O_WRONLY | os.O_APPEND)
+        append = Call(os.write, appender, record)
+        while append.is_alive() and os.fstat(resizer).st_size == 0:
+            pass
+        os.ftruncate(resizer, 50)
+        append.join()
+        os.close(appender)
+        os.close(resizer)
+        byte_count = read_file(path).count(b"a")
+        assert byte_count <= len(record), f"the file has {byte_count} bytes of a record of {len(record)}"
+        os.unlink(path)
