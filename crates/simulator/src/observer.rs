@@ -69,7 +69,9 @@ fn may_lack_payloads(cluster: &Cluster, map: &ClusterMap, member: Member) -> boo
 fn check_release(index: GroupIndex, old_group: &Group, group: &Group, may_lack_payloads: impl Fn(Member) -> bool) {
     let Some(configuration) = &group.configuration else { return };
     let mut members = configuration.members.into_iter().zip(configuration.is_complete);
-    let is_complete = members.all(|(member, is_complete)| is_complete || may_lack_payloads(member));
+    let has_restarted = |member: Member| member.incarnation.0 > 1;
+    let is_complete =
+        members.all(|(member, is_complete)| is_complete || (has_restarted(member) && may_lack_payloads(member)));
     // With another configuration, the members may have been complete between the two maps.
     let has_lost_former_member = get_configuration(old_group) == get_configuration(group)
         && old_group.former_members.iter().any(|former| !group.former_members.contains(former));

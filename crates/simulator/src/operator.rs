@@ -64,7 +64,7 @@ impl Operator {
                         check_finished_drain(&self.cluster, &name[0]).await;
                         self.cluster.world.record_coverage("operator: drained server destroyed");
                         node.retire();
-                        self.change_servers(name, ServerChange::Remove).await.expect("the server is in no group");
+                        self.remove_drained_server(&name[0]).await;
                     }
                     (Some(_), ServerState::Standby) => drop(self.change_servers(name, ServerChange::Add).await),
                     // The row of an erased disk has been renamed.
@@ -74,6 +74,14 @@ impl Operator {
                     _ => {}
                 }
             }
+        }
+    }
+
+    /// Only a map service that waits for its servers after a restart may refuse. The next poll then repeats the request.
+    async fn remove_drained_server(&self, name: &str) {
+        let request = ChangeServers { changes: vec![(name.to_owned(), ServerChange::Remove)], is_dry_run: false };
+        if let Err(refusal) = self.cluster.call_map_service(&request).await {
+            assert!(refusal.0.contains("The map service has restarted"), "{name} is in no group, but: {refusal:?}");
         }
     }
 

@@ -42,6 +42,7 @@ fn pool_continues_correctly_after_discard_lost_data() {
 fn coded_pool_answers_correctly_after_discard_lost_data() {
     for failure in run_campaign(CODED_DISCARD_SCENARIO, 0..2, None).failures.values() {
         assert!(failure.contains("the phase \"migration\"") && failure.contains("DataUnreadable"), "{failure}");
+        eprintln!("expected failure: {failure}");
     }
 }
 

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochfs_protocol::coding::{HasDescriptor, SpaceNeed};
@@ -141,8 +141,8 @@ pub struct Space {
     /// From the last reply to a heartbeat.
     space_policy: Mutex<SpacePolicy>,
     shortage: ShortageTracker,
-    /// The stored bytes that the store would have after the listed backfill.
-    backfilled_bytes: AtomicU64,
+    /// The missing bytes of the last backfill listing, and the stored bytes at that time.
+    listed_bytes: Mutex<(u64, u64)>,
 }
 
 impl Space {
@@ -152,7 +152,7 @@ impl Space {
             space_holds: Default::default(),
             space_policy: Default::default(),
             shortage: Default::default(),
-            backfilled_bytes: Default::default(),
+            listed_bytes: Default::default(),
         })
     }
 
@@ -166,8 +166,7 @@ impl Space {
 
     /// Records that the groups of this member lack `missing_bytes` of data now, including coded data.
     pub fn record_missing_bytes(&self, missing_bytes: u64) {
-        let bytes = if missing_bytes > 0 { self.node.groups.store.get_usage().stored_bytes + missing_bytes } else { 0 };
-        self.backfilled_bytes.store(bytes, Ordering::Relaxed);
+        *self.listed_bytes.lock() = (missing_bytes, self.node.groups.store.get_usage().stored_bytes);
     }
 
     /// Returns whether a recent write still does not fit.
@@ -234,7 +233,8 @@ impl Space {
             return Shortage::Temporary;
         }
         let Usage { stored_bytes, attainable_bytes, .. } = usage;
-        let missing_bytes = self.backfilled_bytes.load(Ordering::Relaxed).saturating_sub(stored_bytes);
+        let (listed_missing_bytes, listed_stored_bytes) = *self.listed_bytes.lock();
+        let missing_bytes = listed_missing_bytes.saturating_sub(stored_bytes.saturating_sub(listed_stored_bytes));
         let cause = format_args!(
             "it has {bytes} bytes; {attainable_bytes} are available, {stored_bytes} stored and {missing_bytes} missing"
         );

@@ -81,10 +81,10 @@ fn dry_run_predicts_the_moved_bytes_of_a_coded_checkpoint() {
     wait_until("the servers have reported their usage", || crate::space::sum_stored_bytes(&cluster) == 3 * 256 * MIB);
     let preview = cluster.run_json(&["server", "add", "storage-4", "--drain", "storage-0", "--dry-run"]);
     cluster.run_command(&["server", "add", "storage-4", "--drain", "storage-0", "--wait"]);
-    wait_until(&format!("moved_bytes is close to the prediction {preview}"), || {
-        let moved_bytes = cluster.get_status()["migration"]["moved_bytes"].as_f64().unwrap();
-        (0.8..1.25).contains(&(preview["move_bytes"].as_f64().unwrap() / moved_bytes))
-    });
+    let get_moved_bytes = || cluster.get_status()["migration"]["moved_bytes"].as_f64().unwrap();
+    let get_ratio = || preview["move_bytes"].as_f64().unwrap() / get_moved_bytes();
+    wait_until("the servers have reported the predicted bytes", || get_ratio() < 1.25);
+    assert!(get_ratio() >= 0.8, "{preview} predicts {} bytes badly", get_moved_bytes());
 }
 
 #[test]
