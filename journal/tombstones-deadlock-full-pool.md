@@ -7,10 +7,11 @@ be logged, and a restart did not help.
 
 **Cause:** A record without a payload was never refused, although it enlarges the journal and the snapshot.
 
-**Fix:** Once half of the reserve for compaction is used, a primary orders only tombstones that cover data.
+**Fix:** Once half of the reserve for compaction is used, a primary orders only truncations that cover data. The first
+fix admitted such hole punches too, and a second tester repeated the deadlock with small ones, which only split extents.
 
-**Test:** `tests/regressions/disks/test_tombstones_deadlock_full_pool.py`.
+**Test:** `tests/regressions/disks/test_tombstones_deadlock_full_pool.py` and `test_small_punches_deadlock_full_pool.py`.
 
-**Cost:** In that state, such a hole punch gets `ENOSPC`, and such a truncation waits until files are deleted.
+**Cost:** In that state, a hole punch gets `ENOSPC`, and any other truncation waits until files are deleted.
 
 **Limit:** Only the primary checks. From reading, a much fuller member that cannot be replaced still stores its tombstones.

@@ -149,9 +149,8 @@ impl Writer {
             self.node.sessions.update_session(session_id, assign)
         };
         let has_space = match write.content {
-            WriteContent::Zeros { length } => {
-                self.has_tombstone_space(&locked, write.layout.data_id, write.offset..write.offset + length)
-            }
+            // A hole inside an extent frees nothing.
+            WriteContent::Zeros { .. } => self.node.groups.store.has_index_space(),
             _ => reservations.is_some(),
         };
         let assignment = assign_write(&locked, has_space)?;
