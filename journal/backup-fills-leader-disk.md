@@ -12,4 +12,5 @@
 
 **Cost:** None.
 
-**Limit:** From reading, a long or abandoned backup and a slow snapshot transfer still hold a view.
+**Limit:** An abandoned backup still holds its view; that case is expected to fail. From reading, so do a long backup and a
+slow snapshot transfer.

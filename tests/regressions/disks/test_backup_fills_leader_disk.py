@@ -7,6 +7,7 @@ import itertools
 import os
 import signal
 
+import pytest
 from harness.cluster import (
     find_leader,
     get_mount_path,
@@ -32,7 +33,8 @@ def update_attributes():
         os.setxattr(get_mount_path(0, str(index % FILE_COUNT)), "user.counter", b"%d" % index)
 
 
-def test_backup_fills_leader_disk(disk_bytes=128 * MIB):
+@pytest.mark.parametrize("is_abandoned", [False, pytest.param(True, marks=pytest.mark.xfail(reason="known issue"))])
+def test_backup_fills_leader_disk(is_abandoned, disk_bytes=128 * MIB):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     names = list_names("metadata")
     directories = [f"{CLUSTER_DIRECTORY}/data/{name}" for name in names]
@@ -50,7 +52,10 @@ def test_backup_fills_leader_disk(disk_bytes=128 * MIB):
     for _ in range(BACKUP_COUNT):
         leader = find_leader("metadata")
         if not IS_CONTROL:
-            show_epochfs("backup", "namespace", STATE_DIRECTORY / "backup").check_returncode()
+            result = show_epochfs(
+                "backup", "namespace", STATE_DIRECTORY / ("missing/backup" if is_abandoned else "backup")
+            )
+            assert bool(result.returncode) == is_abandoned
         poll_until(lambda leader=leader: not get_pid(leader), LOAD_SECONDS)
         log_message("free MiB:", [get_free_bytes(directory) // MIB for directory in directories])
     load.kill()

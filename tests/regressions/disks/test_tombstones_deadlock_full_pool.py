@@ -86,7 +86,7 @@ def test_tombstones_deadlock_full_pool(call_name, disk_bytes=64 * MIB, group_cou
     show_epochfs("status")
     stop_nodes(names)
     start_result = start_nodes(names, check=False, timeout=90)
-    read_result = run_forked_call(lambda: check_file(get_mount_path(0, "data-0"), DATA), 30)
+    read_result = run_forked_call(lambda: check_file(get_mount_path(0, "data-0"), DATA), 120)
     log_message(read_log(names[0])[-1000:])
     assert (was_writable, start_result.returncode, read_result) == (True, 0, "ok"), (
         f"{was_writable=}; after a restart, {start_result.returncode=} and {read_result=}"

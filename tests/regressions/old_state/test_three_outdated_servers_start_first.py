@@ -76,7 +76,7 @@ def test_three_outdated_servers_start_first():
     start_nodes(member_names)
     serve_storage_nodes(outdated_names)
     wait_until(lambda: is_service_waiting() or get_status().get("health") == "degraded", 90, "a stable status")
-    if not is_service_waiting():
+    if wait_until(get_status, 60, "a status")["health"] == "degraded":
         check_files()
     serve_storage_nodes(AWAITED_NAMES)
     wait_for_health()

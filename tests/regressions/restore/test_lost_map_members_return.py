@@ -13,7 +13,6 @@ from harness.cluster import (
     find_leader_of_complete_service,
     get_mount_path,
     get_node,
-    get_pid,
     get_status,
     list_names,
     read_log,
@@ -26,7 +25,7 @@ from harness.cluster import (
 )
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, KIB, STATE_DIRECTORY
 from harness.files import check_file, write_file
-from harness.processes import poll_until, wait_until
+from harness.processes import wait_until
 
 RESTORE_MARGIN = 1_000_000
 
@@ -61,13 +60,19 @@ def test_lost_map_members_return():
     if not IS_CONTROL:
         for name in lost_names:
             serve_node("map", name)
-        poll_until(lambda: not all(map(get_pid, lost_names)), 15)
+        wait_until(
+            lambda: any("the map was restored without" in read_log(name) for name in lost_names),
+            90,
+            "the exit of the old leader",
+        )
     for name in list_names("storage"):
         stop_nodes([name], signal.SIGTERM)
         serve_node("storage", name)
         wait_until(lambda name=name: read_log(name).count("storage server started") == 2, 60, f"the start of {name}")
     wait_for_health()
-    assert get_status()["epoch"] < 2 * RESTORE_MARGIN, "the two services have replaced each other's map"
+    assert wait_until(lambda: get_status().get("epoch"), 60, "the epoch") < 2 * RESTORE_MARGIN, (
+        "the two services have replaced each other's map"
+    )
     old_epoch = get_status("--config", old_config, "--request-timeout", "5s").get("epoch") or 0
     assert old_epoch < 2 * RESTORE_MARGIN, "the old service has taken over the map"
     check_file(get_mount_path(1, "file"), data)

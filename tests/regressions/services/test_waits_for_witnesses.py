@@ -75,7 +75,7 @@ def test_unconfirmed_map_gives_no_empty_damage_list():
     if IS_CONTROL:
         run_epochfs("server", "continue-without", *lost_names)
     result = show_epochfs("locate", "--damaged", "--request-timeout", "10s")
-    assert "/file" in result.stdout or result.returncode != 0, "the list omits the lost file"
+    assert "/file" in result.stdout or "map service answered" in result.stderr, "the list omits the lost file"
 
 
 def test_metadata_leader_without_map_service_is_replaced():
