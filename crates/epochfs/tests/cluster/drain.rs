@@ -79,6 +79,11 @@ fn dry_run_predicts_the_moved_bytes_of_a_coded_checkpoint() {
     Checkpoint::new(1, 256 * MIB).write(&cluster);
     cluster.run_local("add-server", &["--standby"]);
     wait_until("the servers have reported their usage", || crate::space::sum_stored_bytes(&cluster) == 3 * 256 * MIB);
+    // Under 2+2, fragments have twice the coded bytes. A few more can remain from failed puts.
+    wait_until("the primaries have reported the coded data", || {
+        let coding = &cluster.get_status()["coding"];
+        coding["fragment_bytes"].as_f64().unwrap() <= 2.4 * coding["coded_bytes"].as_f64().unwrap()
+    });
     let preview = cluster.run_json(&["server", "add", "storage-4", "--drain", "storage-0", "--dry-run"]);
     cluster.run_command(&["server", "add", "storage-4", "--drain", "storage-0", "--wait"]);
     let get_moved_bytes = || cluster.get_status()["migration"]["moved_bytes"].as_f64().unwrap();
