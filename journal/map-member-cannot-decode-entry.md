@@ -5,4 +5,6 @@
 **Symptom:** All members of a new cluster were killed, and the service continued without `map-4`. At its start, that
 member exited with `BadOption` while it applied entry 7 of term 1. The other four had started normally.
 
-**Cause:** unknown. It is not fixed, and no case reproduces it reliably.
+**Cause:** very probably a build that replaced the executable during the test, and added a stored field to the unreleased
+version 3. A member that ran `10c22e3` and restarts with a later build exits with the same error. With an unchanged executable,
+the test passed 40 of 40 runs.
