@@ -28,9 +28,9 @@ DATA = os.urandom(MIB)
 PUNCH_HOLE_MODE = 3
 
 
-def truncate_files():
+def truncate_files(file_count=200):
     """Each file is sparse, and is open for reading on another mount, as under `tail -f`."""
-    for index in range(200):
+    for index in range(file_count):
         with open(get_mount_path(0, f"sparse-{index}"), "wb") as file, open(get_mount_path(1, f"sparse-{index}")):
             file.truncate(64 * GIB)
             file.truncate(0)
@@ -58,8 +58,8 @@ def fill_pool():
             return index
 
 
-@pytest.mark.parametrize("call_name", ["truncate", "punch"])
-def test_tombstones_deadlock_full_pool(call_name, disk_bytes=64 * MIB, group_count=4096):
+def start_small_pool(disk_bytes=64 * MIB, group_count=4096):
+    """Returns the names and the directories of the servers."""
     start_cluster("--servers", 3, "--mounts", 2, "--groups", group_count)
     names = list_names("storage")
     directories = [f"{CLUSTER_DIRECTORY}/data/{name}" for name in names]
@@ -68,6 +68,20 @@ def test_tombstones_deadlock_full_pool(call_name, disk_bytes=64 * MIB, group_cou
         mount_small_file_system(directory, disk_bytes)
     start_nodes(names)
     wait_for_health()
+    return names, directories
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_truncation_waits_in_full_pool():
+    start_small_pool()
+    if not IS_CONTROL:
+        fill_pool()
+    assert run_forked_call(lambda: truncate_files(12), 60) in ("ok", "ENOSPC")
+
+
+@pytest.mark.parametrize("call_name", ["truncate", "punch"])
+def test_tombstones_deadlock_full_pool(call_name):
+    names, directories = start_small_pool()
     file_count = fill_pool()
 
     if not IS_CONTROL:

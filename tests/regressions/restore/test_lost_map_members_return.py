@@ -7,7 +7,9 @@ import json
 import random
 import re
 import signal
+import time
 
+import pytest
 from harness.cluster import (
     empty_directories,
     find_leader_of_complete_service,
@@ -19,13 +21,15 @@ from harness.cluster import (
     run_epochfs,
     serve_node,
     show_epochfs,
+    signal_nodes,
     start_cluster,
+    start_nodes,
     stop_nodes,
     wait_for_health,
 )
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, KIB, STATE_DIRECTORY
 from harness.files import check_file, write_file
-from harness.processes import wait_until
+from harness.processes import Worker, wait_until
 
 RESTORE_MARGIN = 1_000_000
 
@@ -35,8 +39,8 @@ def write_admin_config(path, addresses):
     path.write_text(re.sub(r"(?m)^map_addresses = .*", f"map_addresses = {json.dumps(addresses)}", text))
 
 
-def test_lost_map_members_return():
-    start_cluster("--servers", 8, "--mounts", 2, "--groups", 32)
+def replace_map_service(disable_nodes):
+    """Returns the names of the three members that `disable_nodes` has got, and an operator's file for them."""
     lost_names, kept_names = list_names("map")[:3], list_names("map")[3:]
     write_admin_config(old_config := STATE_DIRECTORY / "old.toml", [get_node(name)["address"] for name in lost_names])
     # The old service then has a higher Raft term than the restored one, as after any rolling restart.
@@ -44,7 +48,8 @@ def test_lost_map_members_return():
         stop_nodes([leader := find_leader_of_complete_service("map")], signal.SIGTERM)
         serve_node("map", leader)
     find_leader_of_complete_service("map")
-    stop_nodes(lost_names + kept_names)
+    disable_nodes(lost_names)
+    stop_nodes(kept_names)
     empty_directories(kept_names)
     addresses = {f"new-map-{index}": f"127.0.0.1:{7100 + index}" for index in range(3)}
     hosts = ",".join(f"{name}={address}" for name, address in addresses.items())
@@ -55,6 +60,12 @@ def test_lost_map_members_return():
         serve_node("map", name)
     show_epochfs("restore", "map").check_returncode()
     wait_for_health()
+    return lost_names, old_config
+
+
+def test_lost_map_members_return():
+    start_cluster("--servers", 8, "--mounts", 2, "--groups", 32)
+    lost_names, old_config = replace_map_service(stop_nodes)
     write_file(get_mount_path(0, "file"), data := random.randbytes(100 * KIB))
 
     if not IS_CONTROL:
@@ -76,3 +87,19 @@ def test_lost_map_members_return():
     old_epoch = get_status("--config", old_config, "--request-timeout", "5s").get("epoch") or 0
     assert old_epoch < 2 * RESTORE_MARGIN, "the old service has taken over the map"
     check_file(get_mount_path(1, "file"), data)
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_resumed_map_members_take_evictions():
+    start_cluster("--servers", 8, "--mounts", 2, "--groups", 32, "--session-timeout", "10s")
+    lost_names, _ = replace_map_service(lambda names: signal_nodes(signal.SIGSTOP, names))
+    signal_nodes(signal.SIGKILL if IS_CONTROL else signal.SIGCONT, lost_names)
+    time.sleep(5)
+    stop_nodes(list_names("metadata"), signal.SIGTERM)
+    start_nodes(list_names("metadata"))
+    worker = Worker()
+    worker.evaluate_expression(f"os.write(os.open('{get_mount_path(0, 'file')}', os.O_RDWR | os.O_CREAT), b'stale')")
+    epoch = get_status()["epoch"]
+    signal_nodes(signal.SIGSTOP, ["mount-0"])
+    write_file(get_mount_path(1, "file"), b"saved")
+    assert get_status()["epoch"] > epoch, "the storage servers' map lacks the eviction, so they accept the stale write"
