@@ -29,13 +29,16 @@ def test_hung_read_blocks_writes():
     data = os.urandom(300 * KIB)
     for index in range(FILE_COUNT):
         write_file(get_mount_path(0, str(index)), data)
-    segment_name = min(path.name for path in Path(f"{DIRECTORY}.backing").rglob("segment-*"))
-    set_fault(DIRECTORY, f"r hang 0 {segment_name}")
-    for index in range(FILE_COUNT):
-        start_forked_call(lambda index=index: check_file(get_mount_path(1, str(index)), data))
-    time.sleep(14)
-    if not any("has been stalled" in message for message in list_messages()):
-        raise SetupError(f"no read of {segment_name} hangs")
+    # A segment gets no read if other servers are the primaries of all its files.
+    for segment_name in sorted(path.name for path in Path(f"{DIRECTORY}.backing").rglob("segment-*")):
+        set_fault(DIRECTORY, f"r hang 0 {segment_name}")
+        for index in range(FILE_COUNT):
+            start_forked_call(lambda index=index: check_file(get_mount_path(1, str(index)), data))
+        time.sleep(14)
+        if any("has been stalled" in message for message in list_messages()):
+            break
+    else:
+        raise SetupError("no read of a segment hangs")
     if not IS_CONTROL:
         stop_nodes(["storage-1"])
         start_nodes(["storage-1"])
