@@ -26,8 +26,8 @@ BACKUP_PATH = f"{STATE_DIRECTORY}/backup"
 DATA = b"d" * MIB
 
 
-def start_cluster_with_backup():
-    start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
+def start_cluster_with_backup(mount_count=1):
+    start_cluster("--servers", 3, "--mounts", mount_count, "--groups", 16)
     write_file(get_mount_path(0, "saved"), DATA)
     run_epochfs("backup", "namespace", BACKUP_PATH)
     return read_file(BACKUP_PATH)
@@ -40,13 +40,14 @@ def assert_is_refused(expected_text, *arguments):
 
 
 def test_emptied_service_replaces_no_backup_and_hides_no_file():
-    backup = start_cluster_with_backup()
+    backup = start_cluster_with_backup(mount_count=2)
+    write_file(get_mount_path(1, "never-looked-up"), DATA)
     reset_service("metadata")
     assert_is_refused("the metadata service is empty", "backup", "namespace", BACKUP_PATH)
     assert read_file(BACKUP_PATH) == backup
     for name in ["saved", "never-looked-up"] * 3:
         result = call_with_timeout(lambda name=name: read_file(get_mount_path(0, name)), 30)
-        assert not isinstance(result, FileNotFoundError)
+        assert not isinstance(result, FileNotFoundError), name
 
 
 def test_empty_namespace_is_usable_and_keeps_the_data_of_a_backup():
