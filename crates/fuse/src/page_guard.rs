@@ -24,6 +24,8 @@ use crate::kernel_size::BLOCKED_CHECK_INTERVAL;
 
 /// Longest time between two reads, and between two updates, of the deadline.
 pub const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Dropping takes time, and the session can end at the deadline, so the pages are also dropped this long before it.
+const EARLY_DROP_TIME: Duration = Duration::from_secs(1);
 /// Time after which a notification is assumed to wait for a page that is dirty or being read.
 const STALL_TIME: Duration = Duration::from_millis(20);
 /// Number of parts into which the range of a stalled notification is split.
@@ -104,9 +106,15 @@ impl GuardTable {
 pub unsafe fn run_page_guard(device: RawFd, table: RawFd) -> io::Result<()> {
     // SAFETY: the caller passes the ownership.
     let (device, table) = unsafe { (Arc::new(File::from_raw_fd(device)), File::from_raw_fd(table)) };
-    let mut handled_deadline = Duration::ZERO;
+    let (mut handled_deadline, mut early_handled_deadline) = (Duration::ZERO, Duration::ZERO);
     loop {
         let deadline = Duration::from_nanos(read_slots(&table, 0..1)?[0]);
+        if deadline < get_boot_time() + EARLY_DROP_TIME
+            && std::mem::replace(&mut early_handled_deadline, deadline) != deadline
+        {
+            drop_all_pages(&device, &table)?;
+            continue;
+        }
         let remaining_time = deadline.checked_sub(get_boot_time());
         if remaining_time.is_none() && std::mem::replace(&mut handled_deadline, deadline) != deadline {
             drop_all_pages(&device, &table)?;
