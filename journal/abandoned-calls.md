@@ -45,16 +45,13 @@ mount answers the killed caller once the call is *settled*, and the library's la
 
 ## What remains
 
-- The mount answers `CREATE` before a deferred create commits. A process that is killed between that reply and the kernel's
-  next request exits without asking the mount, so its new, empty file can appear up to 0.5 s later. The create is exclusive, so it
-  replaces nothing.
 - A dropped future cannot wait. Its request can take effect within its deadline, after a call of *another* client.
 - A non-blocking `flock` can still fail for the lock of a descriptor that *another* mount closed during an election.
 
 ## Tests
 
 `killed_calls` in `mount_semantics`, `cancellation` in the library's tests, and the regression cases of `abandoned_calls`.
-The expected failures for what remains are the cases `killed_create` and `closed_flock`, and
+The expected failures for what remains are the case `closed_flock`, and
 `cancelled_change_keeps_a_later_change_of_another_client`.
 
 ## Cost

@@ -4,6 +4,8 @@
 //! directory. Before `open` returns, the kernel asks for the new file's attributes without the lock, and an error of that
 //! request fails the call. The mount therefore answers `CREATE` at once with a reserved inode ID, and answers `GETATTR`
 //! with the result of the commit. See `journal/mount-round-trips.md`.
+//!
+//! Invariant: the commit starts only within that `GETATTR`. Before it, a killed caller exits without waiting for the mount.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,7 +15,7 @@ use epochfs_client::{CallToken, ReservedInode};
 use fuser::{Errno, FileHandle, ReplyCreate};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 
 use crate::attributes::build_provisional_attributes;
 use crate::convert_error;
@@ -26,6 +28,14 @@ const CONCURRENCY_TIME: Duration = Duration::from_millis(100);
 
 type Completion = Arc<SetOnce<Result<(), Errno>>>;
 
+#[derive(Clone, Default)]
+struct DeferredCreate {
+    /// Notified when a request waits for the result.
+    start: Arc<Notify>,
+    completion: Completion,
+    token: CallToken,
+}
+
 /// Each entry belongs to a thread that is blocked in `open`, or that was killed there.
 #[derive(Default)]
 pub struct DeferredCreates(Mutex<Entries>);
@@ -35,7 +45,7 @@ struct Entries {
     /// The creates without a result.
     by_name: FxHashMap<(InodeId, Name), Completion>,
     /// The creates whose result the kernel has not received.
-    by_inode_id: FxHashMap<InodeId, (Completion, CallToken)>,
+    by_inode_id: FxHashMap<InodeId, DeferredCreate>,
     /// The thread of the last create, and when its creates in sequence began.
     last_creator: Option<(u32, Instant)>,
 }
@@ -69,15 +79,19 @@ impl DeferredCreates {
 
     /// Withdraws the create of `inode_id`, if the kernel has released its file without asking for the result.
     pub fn withdraw_create(&self, inode_id: InodeId) {
-        if let Some((_, token)) = self.0.lock().by_inode_id.get(&inode_id) {
+        if let Some(DeferredCreate { token, .. }) = self.0.lock().by_inode_id.get(&inode_id) {
             token.withdraw_call();
         }
     }
 
     /// Returns the result of the create of `inode_id`, unless the kernel has received it.
     pub async fn take_result(&self, inode_id: InodeId) -> Result<(), Errno> {
-        let Some((completion, token)) = self.0.lock().by_inode_id.get(&inode_id).cloned() else { return Ok(()) };
-        let result = *token.join_call(completion.wait()).await;
+        let Some(create) = self.0.lock().by_inode_id.get(&inode_id).cloned() else { return Ok(()) };
+        let commit = async {
+            create.start.notify_one();
+            *create.completion.wait().await
+        };
+        let result = create.token.join_call(commit).await;
         self.0.lock().by_inode_id.remove(&inode_id);
         result
     }
@@ -96,12 +110,12 @@ impl MountState {
 
     /// Sends `reply`, and then creates the file in the background.
     pub fn start_deferred_create(self: Arc<Self>, request: CreateRequest, inode: ReservedInode, reply: ReplyCreate) {
-        let (completion, handle) = (Completion::default(), self.files.allocate_handle());
-        let (entry, token) = ((request.parent_id, request.name.clone()), CallToken::default());
+        let (create, handle) = (DeferredCreate::default(), self.files.allocate_handle());
+        let entry = (request.parent_id, request.name.clone());
         {
             let mut entries = self.deferred_creates.0.lock();
-            entries.by_name.insert(entry.clone(), completion.clone());
-            entries.by_inode_id.insert(inode.get_id(), (completion.clone(), token.clone()));
+            entries.by_name.insert(entry.clone(), create.completion.clone());
+            entries.by_inode_id.insert(inode.get_id(), create.clone());
         }
         let attributes = build_provisional_attributes(inode.get_id(), request.permissions);
         self.kernel_permissions.record_entry(&attributes);
@@ -113,9 +127,10 @@ impl MountState {
             KernelAttributes { attributes, lifetime: Duration::ZERO },
         );
         epochfs_runtime::start_detached_task(async move {
-            let result = token.run_call(self.commit_create(request, inode, handle)).await;
+            create.start.notified().await;
+            let result = create.token.run_call(self.commit_create(request, inode, handle)).await;
             self.deferred_creates.0.lock().by_name.remove(&entry);
-            completion.set(result).expect("only this task sets the result");
+            create.completion.set(result).expect("only this task sets the result");
         });
     }
 

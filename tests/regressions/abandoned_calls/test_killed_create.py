@@ -8,7 +8,6 @@ import os
 import signal
 import time
 
-import pytest
 from harness.cluster import get_mount_path, list_names, start_cluster
 from harness.environment import IS_CONTROL
 from harness.files import write_file
@@ -28,7 +27,6 @@ def create_file(path):
     os.kill(os.getpid(), signal.SIGKILL)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_killed_create():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
     mount_point = mount_behind_proxy(list_names("metadata"), lambda _: 0, REQUEST_DELAY_SECONDS)
