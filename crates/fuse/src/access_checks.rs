@@ -39,9 +39,8 @@ impl Caller {
         self.checked_permissions == Some(current)
     }
 
-    /// The thread has another identity if the kernel acts for a different user, as io_uring and overlayfs can.
-    fn read_identity(self, user_id: u32) -> User {
-        read_user(self.thread_id).filter(|user| user.user_id == user_id).unwrap_or(User::new(user_id))
+    pub fn read_identity(self, user_id: u32) -> User {
+        read_user(self.thread_id, user_id).unwrap_or(User::new(user_id))
     }
 
     /// Fails with `EACCES` unless `permissions` or a capability grant all of `access_bits`.
@@ -55,7 +54,7 @@ impl Caller {
             || self.is_permitted_by_kernel(permissions)
             || self.read_identity(user_id).may_access(permissions, access_bits)
             || (access_bits == READ_ACCESS
-                && has_capability(self.thread_id, CAP_DAC_READ_SEARCH_MASK, permissions.user_id));
+                && has_capability(self.thread_id, user_id, CAP_DAC_READ_SEARCH_MASK, permissions.user_id));
         if is_granted { Ok(()) } else { Err(MetadataError::AccessDenied.into()) }
     }
 
@@ -88,7 +87,7 @@ impl Caller {
         let changes_owner = changes.user_id.is_some() || changes.group_id.is_some();
         let capability_mask = if changes_owner { CAP_CHOWN_MASK } else { CAP_FOWNER_MASK };
         if !self.is_permitted_by_kernel(permissions)
-            && !has_capability(self.thread_id, capability_mask, permissions.user_id)
+            && !has_capability(self.thread_id, user_id, capability_mask, permissions.user_id)
         {
             let now = Some(NewTime::Now);
             if changes != (AttributeChanges { access_time: now, modification_time: now, ..Default::default() }) {
@@ -107,10 +106,10 @@ impl Caller {
         {
             return Ok(());
         }
-        if group_id != current.group_id && !has_capability(self.thread_id, CAP_CHOWN_MASK, current.user_id) {
+        if group_id != current.group_id && !has_capability(self.thread_id, user_id, CAP_CHOWN_MASK, current.user_id) {
             return Err(MetadataError::NotPermitted.into());
         }
-        if !has_capability(self.thread_id, CAP_FSETID_MASK, current.user_id) {
+        if !has_capability(self.thread_id, user_id, CAP_FSETID_MASK, current.user_id) {
             changes.mode = changes.mode.map(|mode| mode & !SET_GROUP_ID_BIT);
         }
         Ok(())

@@ -16,6 +16,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::thread_paths::find_thread_path;
+pub use crate::thread_paths::get_procfs_thread_id;
+
 /// Upper limit of the descriptors of one kind of `/proc/TID` file that stay open.
 pub const MAX_CACHED_FILE_COUNT: usize = 256;
 /// A caller that has queued its request but is not asleep yet gets this many yields, and then sleeps.
@@ -222,7 +225,7 @@ impl CallInspector {
     }
 
     fn open_syscall_file(&self, thread_id: u32) -> Option<Arc<File>> {
-        let file = Arc::new(File::open(format!("/proc/{thread_id}/syscall")).ok()?);
+        let file = Arc::new(File::open(find_thread_path(thread_id, "syscall")?).ok()?);
         let mut files = self.files_by_thread_id.lock();
         if files.len() >= MAX_CACHED_FILE_COUNT {
             files.clear();
@@ -232,14 +235,9 @@ impl CallInspector {
     }
 }
 
-/// Returns the ID of the calling thread in `/proc`, which can belong to an ancestor of the mount's PID namespace.
-pub fn get_procfs_thread_id() -> u32 {
-    let read_id = || std::fs::read_link("/proc/thread-self").ok()?.file_name()?.to_str()?.parse().ok();
-    read_id().unwrap_or_else(|| nix::unistd::gettid().as_raw() as u32)
-}
-
 pub fn is_thread_alive(thread_id: u32) -> bool {
-    std::fs::exists(format!("/proc/{thread_id}")).unwrap_or(true)
+    let pid = rustix::process::Pid::from_raw(thread_id as i32);
+    pid.is_some() && rustix::process::getpriority_process(pid) != Err(rustix::io::Errno::SRCH)
 }
 
 fn read_syscall_file(file: &File) -> Option<ThreadState> {

@@ -30,7 +30,7 @@ impl CreateRequest {
         match existing.file_type {
             FileType::Regular if is_plain_own_file => Ok(()),
             FileType::Regular if self.is_repetition => {
-                let user = read_user(self.thread_id).ok_or(Errno::ESTALE)?;
+                let user = read_user(self.thread_id, self.permissions.user_id).ok_or(Errno::ESTALE)?;
                 user.may_access(existing.get_permissions(), get_access_bits(self.flags))
                     .then_some(())
                     .ok_or(Errno::EACCES)

@@ -6,21 +6,24 @@ use epochfs_client::metadata::{MAX_USER_LIST_LENGTH, User};
 use procfs::FromRead;
 use procfs::process::Status;
 
+use crate::thread_paths::find_thread_path;
+
 pub const CAP_CHOWN_MASK: u64 = 1;
 pub const CAP_DAC_OVERRIDE_MASK: u64 = 1 << 1;
 pub const CAP_DAC_READ_SEARCH_MASK: u64 = 1 << 2;
 pub const CAP_FOWNER_MASK: u64 = 1 << 3;
 pub const CAP_FSETID_MASK: u64 = 1 << 4;
 
-fn read_status(thread_id: u32) -> Option<Status> {
+/// Returns `None` if the kernel acts for `user_id` in a thread of another user, as io_uring and overlayfs can.
+fn read_status(thread_id: u32, user_id: u32) -> Option<Status> {
     // The thread's name can be any bytes.
-    let bytes = std::fs::read(format!("/proc/{thread_id}/status")).ok()?;
-    Status::from_read(String::from_utf8_lossy(&bytes).as_bytes()).ok()
+    let bytes = std::fs::read(find_thread_path(thread_id, "status")?).ok()?;
+    Status::from_read(String::from_utf8_lossy(&bytes).as_bytes()).ok().filter(|status| status.fuid == user_id)
 }
 
-/// Returns `None` for a thread outside the mount's PID namespace.
-pub fn read_user(thread_id: u32) -> Option<User> {
-    let status = read_status(thread_id)?;
+/// Returns `None` for a thread outside the mount's PID namespace, or of another user than `user_id`.
+pub fn read_user(thread_id: u32, user_id: u32) -> Option<User> {
+    let status = read_status(thread_id, user_id)?;
     let list_override_ids = |capability_mask| match status.capeff & capability_mask {
         0 => Some(Vec::new()),
         _ => read_mapped_user_ids(thread_id),
@@ -34,9 +37,9 @@ pub fn read_user(thread_id: u32) -> Option<User> {
     })
 }
 
-/// Returns whether `thread_id` has a capability of `capability_mask` for the inodes of `owner_id`.
-pub fn has_capability(thread_id: u32, capability_mask: u64, owner_id: u32) -> bool {
-    read_status(thread_id).is_some_and(|status| status.capeff & capability_mask != 0)
+/// Returns whether `thread_id` of `user_id` has a capability of `capability_mask` for the inodes of `owner_id`.
+pub fn has_capability(thread_id: u32, user_id: u32, capability_mask: u64, owner_id: u32) -> bool {
+    read_status(thread_id, user_id).is_some_and(|status| status.capeff & capability_mask != 0)
         && read_mapped_user_ids(thread_id).is_some_and(|ranges| ranges.iter().any(|ids| ids.contains(&owner_id)))
 }
 
@@ -47,5 +50,5 @@ fn read_mapped_user_ids(thread_id: u32) -> Option<Vec<RangeInclusive<u32>>> {
         let (first_id, id_count) = (numbers.next()??, numbers.next()??);
         Some(first_id..=first_id.checked_add(id_count.checked_sub(1)?)?)
     };
-    std::fs::read_to_string(format!("/proc/{thread_id}/uid_map")).ok()?.lines().map(parse_range).collect()
+    std::fs::read_to_string(find_thread_path(thread_id, "uid_map")?).ok()?.lines().map(parse_range).collect()
 }

@@ -19,11 +19,11 @@ impl Caller {
     ) -> Result<(), Error> {
         let Some(user_id) = self.user_id.filter(|user_id| *user_id != 0) else { return change(None).await };
         if needs_groups {
-            return change(Some(read_user(self.thread_id).unwrap_or(User::new(user_id)))).await;
+            return change(Some(self.read_identity(user_id))).await;
         }
         let result = change(Some(User::new(user_id))).await;
         if result == Err(MetadataError::NotPermitted.into())
-            && let Some(user) = read_user(self.thread_id).filter(|user| !user.owner_override_ids.is_empty())
+            && let Some(user) = read_user(self.thread_id, user_id).filter(|user| !user.owner_override_ids.is_empty())
         {
             return change(Some(user)).await;
         }

@@ -1,10 +1,13 @@
 //! Detection of a caller that is being killed. A FUSE interrupt does not say whether its signal is fatal.
 
+use crate::thread_paths::find_thread_path;
+
 /// Returns whether a signal is terminating `thread_id`.
 pub fn is_being_killed(thread_id: u32) -> bool {
     // The thread's name can be any bytes.
-    std::fs::read(format!("/proc/{thread_id}/stat"))
-        .is_ok_and(|bytes| shows_fatal_signal(&String::from_utf8_lossy(&bytes)))
+    find_thread_path(thread_id, "stat")
+        .and_then(|path| std::fs::read(path).ok())
+        .is_some_and(|bytes| shows_fatal_signal(&String::from_utf8_lossy(&bytes)))
 }
 
 /// Interprets `/proc/TID/stat`. The kernel turns every fatal signal into a pending `SIGKILL` for each thread. A thread

@@ -60,6 +60,7 @@ mod size_changes;
 mod size_reduction;
 mod split_read;
 mod split_write;
+mod thread_paths;
 mod thread_progress;
 mod watchdog;
 mod write_ahead;

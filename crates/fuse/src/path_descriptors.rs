@@ -9,6 +9,7 @@ use epochfs_client::metadata::InodeId;
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
 
 use crate::caller::CallInspector;
+use crate::thread_paths::find_thread_path;
 
 /// `FILEID_INO64_GEN`, the type of a FUSE file system's handles.
 const HANDLE_TYPE: u32 = 0x81;
@@ -52,7 +53,7 @@ impl PathDescriptors {
 
     /// Opens `inode_id` through any descriptor or mapping of `thread_id`. A mapping needs root.
     pub fn search_process(&self, inode_id: InodeId, thread_id: u32) -> Option<OwnedFd> {
-        let directories = ["fd", "map_files"].map(|name| std::fs::read_dir(format!("/proc/{thread_id}/{name}")));
+        let directories = ["fd", "map_files"].map(|name| std::fs::read_dir(find_thread_path(thread_id, name)?).ok());
         let mut entries = directories.into_iter().flatten().flatten().flatten();
         entries.find_map(|entry| self.open_inode_by_path(inode_id, &entry.path()))
     }
@@ -89,7 +90,7 @@ fn open_caller_descriptor(inspector: &CallInspector, thread_id: u32) -> Option<O
         libc::SYS_sendfile => call.arguments[1],
         _ => return None,
     };
-    open_path(format!("/proc/{thread_id}/fd/{}", descriptor as u32).as_ref()).ok()
+    open_path(&find_thread_path(thread_id, &format!("fd/{}", descriptor as u32))?).ok()
 }
 
 fn open_path(path: &Path) -> io::Result<OwnedFd> {

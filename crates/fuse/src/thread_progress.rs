@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use epochfs_runtime::run_blocking;
 
 use crate::kernel_size::BLOCKED_CHECK_INTERVAL;
+use crate::thread_paths::{find_task_path, find_thread_path};
 
 /// Time after which a caller is assumed to have run, if `/proc` shows its state, and if it does not.
 pub const MAX_WAKE_TIME: Duration = Duration::from_secs(10);
@@ -48,7 +49,7 @@ pub async fn is_waiting_for_page(thread_id: u32) -> bool {
 
 /// Returns the state of `thread_id`, and its CPU time in clock ticks. It needs no permission to trace the thread.
 fn read_scheduling_state(thread_id: u32) -> Option<(SchedulingState, u64)> {
-    let text = std::fs::read(format!("/proc/{thread_id}/task/{thread_id}/stat")).ok()?;
+    let text = std::fs::read(find_task_path(thread_id, "stat")?).ok()?;
     let text = String::from_utf8_lossy(&text);
     let fields = Vec::from_iter(text.rsplit_once(')')?.1.split_whitespace());
     let parse_field = |index: usize| fields.get(index)?.parse::<u64>().ok();
@@ -63,5 +64,5 @@ fn read_scheduling_state(thread_id: u32) -> Option<(SchedulingState, u64)> {
 
 fn may_wait_for_page(thread_id: u32) -> bool {
     let is_page_wait = |name: String| name == "0" || name.contains("folio") || name.contains("page");
-    std::fs::read_to_string(format!("/proc/{thread_id}/wchan")).map_or(true, is_page_wait)
+    find_thread_path(thread_id, "wchan").and_then(|path| std::fs::read_to_string(path).ok()).is_none_or(is_page_wait)
 }

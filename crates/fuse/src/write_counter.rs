@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::caller::MAX_CACHED_FILE_COUNT;
+use crate::thread_paths::find_task_path;
 
 /// What is certain about a request's part in its call. `false` means unknown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -66,8 +67,7 @@ impl WriteCounters {
             return RequestRole::default();
         }
         let read_entry = |(file, counter)| Some((read_counter(&file)?, file, counter));
-        let open_entry =
-            || Some((File::open(format!("/proc/{thread_id}/task/{thread_id}/io")).ok()?, ThreadCounter::default()));
+        let open_entry = || Some((File::open(find_task_path(thread_id, "io")?).ok()?, ThreadCounter::default()));
         // The cached descriptor fails once its thread has exited, and a new thread can have the same ID.
         let cached_entry = self.threads.lock().remove(&thread_id);
         let Some((value, file, mut counter)) = cached_entry.and_then(read_entry).or_else(|| read_entry(open_entry()?))

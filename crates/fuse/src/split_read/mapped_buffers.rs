@@ -19,6 +19,7 @@ use crate::data_call::{DataCall, Direction};
 use crate::io_uring::submissions::find_read_address;
 use crate::kernel_calls::run_kernel_call;
 use crate::mount_state::MountState;
+use crate::thread_paths::find_thread_path;
 
 /// Length of one store. A shorter one is less likely to overlap an invalidation itself.
 const STORE_BYTES: usize = 64 * 1024;
@@ -41,7 +42,7 @@ impl ReadRequest {
 
     /// Returns `None` if the call cannot be inspected, or has no such buffer.
     fn store_chunks(self, state: &MountState, inode_id: InodeId, chunks: &[Bytes]) -> Option<Result<(), Errno>> {
-        let maps = std::fs::read(format!("/proc/{}/maps", self.thread_id)).ok()?;
+        let maps = std::fs::read(find_thread_path(self.thread_id, "maps")?).ok()?;
         let mappings = list_writable_mappings(&String::from_utf8_lossy(&maps), state.path_descriptors.get_device()?);
         mappings.first()?;
         let system_call = state.inspector.find_system_call(self.thread_id)?;
