@@ -13,8 +13,7 @@ the same slots. All opens, and the upgrades of leases, shared 512 permits.
 upgrades and resizes, and 128 for the requests that the leader never holds (commits, closes, returns of leases, locks). At
 most 16 opens, and 16 attribute changes, of one file are in flight.
 
-**Limit.** Opens of 512 different files that all wait for a paused client still delay the other opens. A waiting open cannot
-give up its slot, which has the result for its repetition.
+Opens of 512 different files needed [a second fix](waiting-opens-block-other-opens.md).
 
 **Tests.** The unit tests of `slot_permits.rs`, `progress::clients_with_more_mutations_than_slots_do_not_block_each_other`,
 and the regression case `blocked_opens`.

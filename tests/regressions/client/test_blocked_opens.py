@@ -18,7 +18,7 @@ PAUSE_SECONDS = 30
 MAX_DELAY_SECONDS = 10
 
 
-@pytest.mark.parametrize("file_count", [1, pytest.param(THREAD_COUNT, marks=pytest.mark.xfail(reason="known issue"))])
+@pytest.mark.parametrize("file_count", [1, THREAD_COUNT])
 def test_blocked_opens(file_count):
     start_cluster("--servers", 6, "--mounts", 2)
     reader, writer = get_mount_point(0), get_mount_point(1)

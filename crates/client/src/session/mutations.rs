@@ -65,7 +65,8 @@ impl Session {
     pub async fn send_mutation(&self, operation: Operation) -> Result<(Outcome, RequestGuard<'_>), Error> {
         let is_withdrawable = is_withdrawable(&operation);
         let acquisition = self.slot_permits.acquire_permit(&operation);
-        let _permit = if is_withdrawable { run_until_withdrawn(acquisition).await? } else { acquisition.await };
+        let (mut permit, _file_permit) =
+            if is_withdrawable { run_until_withdrawn(acquisition).await? } else { acquisition.await };
         let changed_ids = operation.list_changed_inodes();
         self.directories.cache.lock().begin_mutation(&changed_ids);
         // The ID is assigned after the slot, so it is above that of the slot's previous request.
@@ -73,9 +74,17 @@ impl Session {
         let guard = self.begin_request();
         let request = Mutate { session_id: self.id, slot, request_id: guard.request_id, operation };
         let mut message = MutateBefore { request, deadline: LeaderTime::default() };
-        let result = match is_withdrawable {
-            true => self.send_change(&mut message).await,
-            false => self.call_metadata(&message.request).await,
+        let call = async {
+            match is_withdrawable {
+                true => self.send_change(&mut message).await,
+                false => self.call_metadata(&message.request).await,
+            }
+        };
+        let has_extended_slots = *self.feature_version.lock() >= FeatureVersion::V3;
+        let result = tokio::select! {
+            biased;
+            result = call => result,
+            never = self.slot_permits.exchange_permit(&mut permit), if has_extended_slots => match never {},
         };
         self.directories.cache.lock().finish_mutation(&changed_ids, &message.request.operation, &result);
         self.requests.lock().free_slot(slot);

@@ -1,17 +1,23 @@
 //! Divides a session's slots among the kinds of mutation.
 //!
 //! The leader can hold a mutation until another client has answered, and that answer can be a mutation too. Each kind
-//! has its own slots, so that the requests which end a wait never queue behind those that wait.
+//! has its own slots, so that the requests which end a wait never queue behind those that wait. A request that
+//! has waited for long returns the permit of its kind, so that it does not delay the requests for other files.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
-use epochfs_protocol::metadata::{InodeId, Name, Operation, SLOT_COUNT};
+use epochfs_protocol::metadata::{EXTENDED_SLOT_COUNT, InodeId, Name, Operation, SLOT_COUNT};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 /// Upper limit of the requests in flight for one file, which all wait if a client that uses the file is paused.
 const MAX_FILE_REQUEST_COUNT: usize = 16;
+
+/// Time after which a request in flight is assumed to wait for another client.
+const PERMIT_EXCHANGE_DELAY: Duration = Duration::from_millis(500);
 
 /// An inode, or a name in a directory.
 type FileKey = (InodeId, Option<Name>);
@@ -25,6 +31,8 @@ pub(super) struct SlotPermits {
     changes: Semaphore,
     /// The leader never holds these requests for another client.
     releases: Semaphore,
+    /// The requests of any kind that have been in flight for [`PERMIT_EXCHANGE_DELAY`].
+    waiting_requests: Semaphore,
     files: Mutex<BTreeMap<FileKey, Arc<Semaphore>>>,
 }
 
@@ -32,7 +40,8 @@ impl Default for SlotPermits {
     fn default() -> Self {
         let [opens, upgrades, resizes, changes, releases] =
             [8, 1, 1, 4, 2].map(|sixteenths| Semaphore::new(usize::from(SLOT_COUNT) / 16 * sixteenths));
-        Self { opens, upgrades, resizes, changes, releases, files: Mutex::default() }
+        let waiting_requests = Semaphore::new(usize::from(EXTENDED_SLOT_COUNT - SLOT_COUNT));
+        Self { opens, upgrades, resizes, changes, releases, waiting_requests, files: Mutex::default() }
     }
 }
 
@@ -76,6 +85,13 @@ impl SlotPermits {
             None => None,
         };
         (semaphore.acquire().await.expect("the semaphore is never closed"), file_permit)
+    }
+
+    /// Replaces `permit` with that of a waiting request after a delay, and never returns. It needs feature version 3.
+    pub async fn exchange_permit<'a>(&'a self, permit: &mut SemaphorePermit<'a>) -> Infallible {
+        tokio::time::sleep(PERMIT_EXCHANGE_DELAY).await;
+        *permit = self.waiting_requests.acquire().await.expect("the semaphore is never closed");
+        std::future::pending().await
     }
 
     async fn acquire_file_permit(&self, key: FileKey) -> FilePermit<'_> {

@@ -1,8 +1,8 @@
 //! Exactly-once execution of clients' requests.
 
 use epochfs_protocol::metadata::{
-    MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MAX_REMOVAL_BATCH_COUNT, MAX_USER_LIST_LENGTH,
-    MetadataError, Mutate, NewNode, Operation, Outcome, SLOT_COUNT, User,
+    EXTENDED_SLOT_COUNT, MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MAX_REMOVAL_BATCH_COUNT,
+    MAX_USER_LIST_LENGTH, MetadataError, Mutate, NewNode, Operation, Outcome, User,
 };
 use epochfs_types::{RequestId, SessionId};
 
@@ -34,8 +34,8 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
     const FIXED_FIELD_BYTES: usize = 256;
     let check_length = |bytes: &[u8], limit, error| if bytes.len() <= limit { Ok(bytes.len()) } else { Err(error) };
     let check_name = |name: &[u8]| check_length(name, MAX_NAME_BYTES, MetadataError::NameTooLong);
-    if request.slot >= SLOT_COUNT {
-        return Err(MetadataError::Invalid(format!("slot {} is not below {SLOT_COUNT}", request.slot)));
+    if request.slot >= EXTENDED_SLOT_COUNT {
+        return Err(MetadataError::Invalid(format!("slot {} is not below {EXTENDED_SLOT_COUNT}", request.slot)));
     }
     let variable_bytes = match &request.operation {
         Operation::Create { entry, node: NewNode::SymbolicLink(target), .. } => {

@@ -7,12 +7,17 @@ use serde::{Deserialize, Serialize};
 
 use super::{Attributes, FileType, InodeId, Lock, LockStatus, Name, Removal, SizeCommit, Timestamp, User};
 
+/// Number of slots from feature version 3. Those beyond [`super::SLOT_COUNT`] replace the slots of requests that wait.
+///
+/// It is half of the unanswered requests that a connection can have.
+pub const EXTENDED_SLOT_COUNT: u16 = 8192;
+
 /// Applies `operation` exactly once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mutate {
     /// The caller.
     pub session_id: SessionId,
-    /// A slot below `SLOT_COUNT` that no other request of the session is using.
+    /// A slot below [`EXTENDED_SLOT_COUNT`] that no other request of the session is using.
     pub slot: u16,
     /// Unique in the session, and higher than the ID of the slot's previous request.
     pub request_id: RequestId,
