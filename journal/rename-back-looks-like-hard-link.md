@@ -11,6 +11,7 @@ again. If the file had returned by then, it took the names for hard links, and t
 **Fix.** The names count as hard links only if the inode is no directory, has several links, and has kept its `st_ctime`.
 Comparing only the time failed in 6 of 8 runs: both lookups could return the time of the later rename.
 
-**What remains.** For that reason, a file with several links can still meet the race, if it is renamed twice within one call.
+A file with several links still met that race, because the lookup of a repeated call reads its attributes after its name. The mount
+therefore looks up both names again. Each rename raises a file's `st_ctime`, so two results with the earlier time belong to one state.
 
-**Test.** `rename_returns_estale`.
+**Test.** `rename_returns_estale`, with and without a hard link.

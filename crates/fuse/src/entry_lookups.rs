@@ -134,15 +134,34 @@ impl MountState {
             (EntryName { parent_id, name: name.to_vec() }, attributes.map(|found| (found.inode_id, found.file_type)));
         let source = self.entry_lookups.record_lookup((thread_id, system_call), entry, target);
         let Some(source) = source.filter(|_| system_call.is_rename()) else { return Ok(()) };
-        match self.client.lookup(source.parent_id, &source.name).await {
-            Ok(current) if attributes.is_some_and(|found| are_hard_links(found, &current)) => return Ok(()),
-            Err(error) if !matches!(error.get_errno(), libc::ENOENT | libc::ESTALE) => {
-                return Err(convert_error(error));
-            }
-            _ => {}
+        if let Some(found) = attributes
+            && self.has_both_links(found, (source.parent_id, &source.name), (parent_id, name)).await?
+        {
+            return Ok(());
         }
         let source_path = self.inspector.read_path(thread_id, system_call).map(|call| call.path).unwrap_or_default();
         Err(self.entry_lookups.record_refusal(thread_id, source, &source_path))
+    }
+
+    /// Returns whether `source` and `target` have been names of the file `found` at the same time.
+    ///
+    /// A lookup can read its attributes after its name, so only the lookups after `found` have run at its change time.
+    async fn has_both_links(
+        &self,
+        found: &Attributes,
+        source: (InodeId, &[u8]),
+        target: (InodeId, &[u8]),
+    ) -> Result<bool, Errno> {
+        for (parent_id, name) in [source, target] {
+            match self.client.lookup(parent_id, name).await {
+                Ok(current) if are_hard_links(found, &current) => {}
+                Err(error) if !matches!(error.get_errno(), libc::ENOENT | libc::ESTALE) => {
+                    return Err(convert_error(error));
+                }
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
     }
 
     /// Fails with `ESTALE` if the lookup may be that of such a target. Any other call succeeds in the kernel's repetition.

@@ -29,12 +29,17 @@ def rename_repeatedly(index, names):
 
 
 @xfail_unless_kernel("v892")
-@pytest.mark.parametrize("names", [["free", "held"], ["pending/job", "running/job"]])
-def test_rename_returns_estale(names):
+@pytest.mark.parametrize(
+    "names, has_hard_link",
+    [(["free", "held"], False), (["pending/job", "running/job"], False), (["free", "held"], True)],
+)
+def test_rename_returns_estale(names, has_hard_link):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     for name in names:
         get_mount_path(0, name).parent.mkdir(exist_ok=True)
     os.mknod(get_mount_path(0, names[0]))
+    if has_hard_link:
+        os.link(get_mount_path(0, names[0]), get_mount_path(0, "link"))
     with ThreadPoolExecutor(4) as executor:
         thread_results = list(executor.map(rename_repeatedly, range(4), [names] * 4))
     results = sum(thread_results, collections.Counter())
