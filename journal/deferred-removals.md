@@ -22,6 +22,12 @@ excuses an undone removal, and `paused_directory_lease_holders` requires that a 
 Without deferred removals, a grant can follow the reply to a later mutation only through a race of threads, which the
 simulator lacks. Its switch for that check is gone; a unit test of the directory cache covers the check.
 
+**The request bound.** `directory_leases` required fewer than N requests for listing and removing N files. No fix can keep that
+bound: an `unlink` that survives its mount's crash has left the mount before it returns, and the test's next one starts only then.
+That makes N requests. The kernel then checks the directory's permissions for the next `unlink`, and the removal has ended
+the mount's lease, so a query follows. Only the removal lease could answer it locally. The listing keeps the bound of N, and
+the whole test has 3N: up to N for the listing, and 2N for the removals.
+
 **Cost.** Removing 400 files took 807 metadata requests instead of fewer than 400 with the listing: a commit, and a read of the
 directory's times, for each. With all fixes of that time, `rm -r` on one machine fell from 4,440 to 512 files per second
 ([method](../docs/performance.md#compared-with-release-75473a1)).
