@@ -11,11 +11,9 @@ and overlayfs acts with the credentials of its mounter.
 **Fix.** `fuse/src/kernel_permissions.rs` records the owner and mode that the kernel has received for each inode. If all
 replies agree, apart from this mount's own `chmod` and `chown`, and equal the current ones, the kernel's result stands.
 
-**What remains.** After another mount has changed the owner or mode, or a write has cleared a setuid bit, the mount cannot tell
-which reply the kernel has kept. It then refuses such callers as before, until the kernel forgets the inode. The same holds for
-the root directory, and for a new file whose group comes from a setgid directory.
+A remote change of the mode, the root directory and setgid directories needed [a second fix](capabilities-after-remote-chmod.md).
 
 **Tests.** The regression cases `overlay_refuses_owner`, `capability_ignored_outside_pid_namespace` and
-`former_owner_outside_pid_namespace`. `capability_ignored_after_remote_chmod` is an expected failure.
+`former_owner_outside_pid_namespace`.
 
 **Cost.** One table entry for each inode in the kernel's cache, and one lock for each reply with attributes. Not measured.

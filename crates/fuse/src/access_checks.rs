@@ -16,7 +16,7 @@ use crate::credentials::{
 };
 
 const EXECUTE_ACCESS: u16 = 0o1;
-const SET_GROUP_ID_BIT: u16 = 0o2000;
+pub const SET_GROUP_ID_BIT: u16 = 0o2000;
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
 const EXECUTE_FLAG: i32 = 0x20;
 
@@ -36,7 +36,11 @@ impl Caller {
     }
 
     fn is_permitted_by_kernel(self, current: Permissions) -> bool {
-        self.checked_permissions == Some(current)
+        self.checked_permissions.is_some_and(|checked| checked.for_access == Some(current))
+    }
+
+    fn has_kernel_checked_owner(self, current: Permissions) -> bool {
+        self.checked_permissions.is_some_and(|checked| checked.owner_ids == Some((current.user_id, current.group_id)))
     }
 
     pub fn read_identity(self, user_id: u32) -> User {
@@ -86,14 +90,16 @@ impl Caller {
         let permissions = client.get_attributes(inode_id).await?.get_permissions();
         let changes_owner = changes.user_id.is_some() || changes.group_id.is_some();
         let capability_mask = if changes_owner { CAP_CHOWN_MASK } else { CAP_FOWNER_MASK };
-        if !self.is_permitted_by_kernel(permissions)
-            && !has_capability(self.thread_id, user_id, capability_mask, permissions.user_id)
-        {
-            let now = Some(NewTime::Now);
-            if changes != (AttributeChanges { access_time: now, modification_time: now, ..Default::default() }) {
+        let now = Some(NewTime::Now);
+        let is_touch = changes == AttributeChanges { access_time: now, modification_time: now, ..Default::default() };
+        let is_permitted_by_kernel =
+            self.has_kernel_checked_owner(permissions) && (!is_touch || self.is_permitted_by_kernel(permissions));
+        if !is_permitted_by_kernel && !has_capability(self.thread_id, user_id, capability_mask, permissions.user_id) {
+            if !is_touch {
                 return Err(MetadataError::NotPermitted.into());
             }
-            self.check_mode(permissions, WRITE_ACCESS)?;
+            // The kernel does not check the mode for a former owner.
+            Self { checked_permissions: None, ..self }.check_mode(permissions, WRITE_ACCESS)?;
         }
         client.set_attributes(inode_id, changes).await
     }
@@ -101,7 +107,7 @@ impl Caller {
     /// Refuses a new group of which the caller is no member, and removes the setgid bit for such a group.
     fn check_group(self, user_id: u32, current: Permissions, changes: &mut AttributeChanges) -> Result<(), Error> {
         let group_id = changes.group_id.unwrap_or(current.group_id);
-        if self.is_permitted_by_kernel(current)
+        if self.has_kernel_checked_owner(current)
             || self.read_identity(user_id).group_ids.is_none_or(|group_ids| group_ids.contains(&group_id))
         {
             return Ok(());

@@ -9,13 +9,13 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_client::metadata::Permissions;
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::kernel_permissions::CheckedPermissions;
 use crate::thread_paths::find_thread_path;
 pub use crate::thread_paths::get_procfs_thread_id;
 
@@ -32,7 +32,7 @@ pub struct Caller {
     pub thread_id: u32,
     pub user_id: Option<u32>,
     /// The owner and mode with which the kernel has permitted the request, if they are known.
-    pub checked_permissions: Option<Permissions>,
+    pub checked_permissions: Option<CheckedPermissions>,
 }
 
 impl Hash for Caller {

@@ -117,7 +117,9 @@ impl MountState {
             entries.by_name.insert(entry.clone(), create.completion.clone());
             entries.by_inode_id.insert(inode.get_id(), create.clone());
         }
-        let attributes = build_provisional_attributes(inode.get_id(), request.permissions);
+        let mut attributes = build_provisional_attributes(inode.get_id(), request.permissions);
+        let inherited_group_id = self.kernel_permissions.find_inherited_group(fuser::INodeNo(request.parent_id.0));
+        attributes.gid = inherited_group_id.unwrap_or(attributes.gid);
         self.kernel_permissions.record_entry(&attributes);
         send_created(
             reply,

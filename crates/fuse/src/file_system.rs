@@ -86,7 +86,7 @@ impl Filesystem for FileSystem {
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         let (thread_id, caller) = (request.pid(), request.into());
-        let operation = async move |state: Arc<MountState>| {
+        let query = async move |state: Arc<MountState>| {
             if let Some(attributes) = state.find_leased_file(InodeId(inode.0), thread_id) {
                 return Ok(attributes);
             }
@@ -100,9 +100,16 @@ impl Filesystem for FileSystem {
             }
             Ok(attributes)
         };
+        let operation = async move |state: Arc<MountState>| {
+            state.finish_pending_move(thread_id, InodeId(inode.0), None).await;
+            let result = query(state.clone()).await;
+            if let Ok(result) = &result {
+                state.prepare_permission_check(caller, &result.attributes).await;
+            }
+            result
+        };
         let state = self.state.clone();
         self.run(request, reply, operation, move |reply, result| {
-            state.kernel_permissions.record_attributes(&result.attributes, false);
             let Some(Ok(file)) = handle.map(|handle| state.files.get_file(handle)) else {
                 return send_attributes(reply, result);
             };

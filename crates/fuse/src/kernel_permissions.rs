@@ -1,28 +1,87 @@
 //! The owner and mode with which the kernel checks each inode's permissions.
 //!
-//! The kernel can discard any reply with attributes, except that to a `SETATTR`. Its copy is therefore known only while
-//! all replies agree.
+//! The kernel sends a `GETATTR` before each check of a mode, but can discard the reply. It checks the owner for a
+//! `SETATTR` without any request, and never discards that reply.
+
+mod adoption;
 
 use std::collections::hash_map::Entry;
+use std::time::SystemTime;
 
 use epochfs_client::metadata::Permissions;
 use fuser::{FileAttr, INodeNo, Request};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use crate::access_checks::SET_GROUP_ID_BIT;
 use crate::caller::Caller;
 
-#[derive(Default)]
+/// What is known of the permissions with which the kernel has permitted a request of a user other than 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CheckedPermissions {
+    /// Those of a check of the mode.
+    pub for_access: Option<Permissions>,
+    /// The user ID and the group ID of a check of the owner.
+    pub owner_ids: Option<(u32, u32)>,
+}
+
+/// Whether the kernel has the permissions of the last reply.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Adoption {
+    Confirmed,
+    /// It may have older ones, but no `GETATTR` of a user other than 0 has been answered since the change.
+    Pending,
+    /// It may have checked such a user against older ones. That user's next request can arrive at any time.
+    Failed,
+}
+
 struct InodePermissions {
     /// The entry replies that the kernel has not forgotten.
     lookup_count: u64,
-    /// `None` once two replies have differed.
-    permissions: Option<Permissions>,
+    /// Those of the last reply.
+    permissions: Permissions,
+    /// The highest `st_ctime` of all replies.
+    change_time: SystemTime,
+    /// Number of changes of `permissions`.
+    change_count: u64,
+    adoption: Adoption,
+    /// Whether all replies have had one user and group, apart from this mount's `chown`.
+    is_owner_known: bool,
+}
+
+/// The permissions of an inode before the kernel's first reply for it.
+const INITIAL_PERMISSIONS: Permissions = Permissions { mode: u16::MAX, user_id: 0, group_id: 0 };
+
+impl InodePermissions {
+    fn new(permissions: Permissions, adoption: Adoption) -> Self {
+        let (change_time, is_owner_known) = (SystemTime::UNIX_EPOCH, adoption != Adoption::Failed);
+        Self { lookup_count: 0, permissions, change_time, change_count: 0, adoption, is_owner_known }
+    }
+
+    fn record_reply(&mut self, attributes: &FileAttr, sets_permissions: bool) {
+        let (previous, permissions) = (self.permissions, get_permissions(attributes));
+        if permissions != previous && !sets_permissions {
+            self.is_owner_known &= (previous.user_id, previous.group_id) == (attributes.uid, attributes.gid);
+            if self.adoption == Adoption::Confirmed {
+                // A delayed reply can replace the confirmed permissions during a check.
+                self.adoption = if attributes.ctime < self.change_time { Adoption::Failed } else { Adoption::Pending };
+            }
+        }
+        self.change_count += u64::from(permissions != previous);
+        (self.permissions, self.change_time) = (permissions, self.change_time.max(attributes.ctime));
+    }
 }
 
 /// Each `record_` method must be called before its reply is sent.
-#[derive(Default)]
 pub struct KernelPermissions(Mutex<FxHashMap<INodeNo, InodePermissions>>);
+
+impl Default for KernelPermissions {
+    fn default() -> Self {
+        let root =
+            InodePermissions { lookup_count: 1, ..InodePermissions::new(INITIAL_PERMISSIONS, Adoption::Pending) };
+        Self(Mutex::new(FxHashMap::from_iter([(INodeNo::ROOT, root)])))
+    }
+}
 
 fn get_permissions(attributes: &FileAttr) -> Permissions {
     Permissions { mode: attributes.perm, user_id: attributes.uid, group_id: attributes.gid }
@@ -31,23 +90,23 @@ fn get_permissions(attributes: &FileAttr) -> Permissions {
 impl KernelPermissions {
     /// Records the reply to a lookup or a create.
     pub fn record_entry(&self, attributes: &FileAttr) {
-        let (mut inodes, permissions) = (self.0.lock(), Some(get_permissions(attributes)));
-        let inode = inodes.entry(attributes.ino).or_insert(InodePermissions { lookup_count: 0, permissions });
+        let mut inodes = self.0.lock();
+        let first_reply = InodePermissions::new(get_permissions(attributes), Adoption::Confirmed);
+        let inode = inodes.entry(attributes.ino).or_insert(first_reply);
         inode.lookup_count += 1;
-        inode.permissions.take_if(|known| Some(*known) != permissions);
+        inode.record_reply(attributes, false);
     }
 
     /// Records the reply to the lookup of an alias, whose attributes the kernel ignores.
     pub fn record_alias(&self, inode: INodeNo) {
-        self.0.lock().entry(inode).or_default().lookup_count += 1;
+        let unknown = InodePermissions::new(INITIAL_PERMISSIONS, Adoption::Failed);
+        self.0.lock().entry(inode).or_insert(unknown).lookup_count += 1;
     }
 
     /// Records the reply to a `GETATTR` or a `SETATTR`. `sets_permissions` is true if the latter sets the owner or mode.
     pub fn record_attributes(&self, attributes: &FileAttr, sets_permissions: bool) {
-        let permissions = get_permissions(attributes);
         if let Some(inode) = self.0.lock().get_mut(&attributes.ino) {
-            let known = inode.permissions.filter(|known| sets_permissions || *known == permissions);
-            inode.permissions = known.and(Some(permissions));
+            inode.record_reply(attributes, sets_permissions);
         }
     }
 
@@ -63,9 +122,18 @@ impl KernelPermissions {
         false
     }
 
+    /// Returns the group of `directory`, if its last reply had the setgid bit.
+    pub fn find_inherited_group(&self, directory: INodeNo) -> Option<u32> {
+        let permissions = self.0.lock().get(&directory)?.permissions;
+        (permissions != INITIAL_PERMISSIONS && permissions.mode & SET_GROUP_ID_BIT != 0).then_some(permissions.group_id)
+    }
+
     /// Returns the sender of `request`, with the permissions of `inode` that the kernel has checked for it.
     pub fn build_caller(&self, request: &Request, inode: INodeNo) -> Caller {
-        let checked_permissions = self.0.lock().get(&inode).and_then(|inode| inode.permissions);
+        let checked_permissions = self.0.lock().get(&inode).map(|inode| CheckedPermissions {
+            for_access: (inode.adoption == Adoption::Confirmed).then_some(inode.permissions),
+            owner_ids: inode.is_owner_known.then_some((inode.permissions.user_id, inode.permissions.group_id)),
+        });
         Caller { checked_permissions, ..request.into() }
     }
 }

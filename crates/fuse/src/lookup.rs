@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochfs_client::Error;
-use epochfs_client::metadata::{Attributes, FileType, InodeId, MetadataError, PromptAttributes};
+use epochfs_client::metadata::{Attributes, EntryName, FileType, InodeId, MetadataError, PromptAttributes};
 use fuser::{Errno, INodeNo};
 
 use crate::caller::{Caller, PathCall};
@@ -20,6 +20,7 @@ impl MountState {
         name: &[u8],
         caller: Caller,
     ) -> Result<KernelAttributes, Errno> {
+        self.finish_pending_move(caller.thread_id, parent_id, Some(name)).await;
         let query_time = Instant::now();
         // Reading the caller's path costs more than a lookup under a lease.
         let leased_entry = self.find_leased_entry(parent_id, name, caller.thread_id);
@@ -35,7 +36,8 @@ impl MountState {
         self.check_entry_lookup(caller.thread_id, (parent_id, name), result.as_ref().ok()).await?;
         let attributes = result.map_err(|error| convert_error(convert_deleted_directory(error)))?;
         if attributes.file_type == FileType::Directory && call.is_some_and(|call| call.system_call.is_rename()) {
-            self.drop_former_entry(attributes.inode_id, parent_id).await;
+            let entry = EntryName { parent_id, name: name.to_vec() };
+            self.check_moved_directory(caller.thread_id, attributes.inode_id, entry).await?;
         }
         self.order_link_count(&attributes, query_time).await;
         self.lower_size_of_cached_file(attributes.inode_id).await;

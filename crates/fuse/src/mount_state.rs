@@ -1,5 +1,6 @@
 //! The state that all requests share, and the operations that involve several parts of it.
 
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -23,6 +24,7 @@ use crate::kernel_generations::KernelGenerations;
 use crate::kernel_inodes::{KernelInodes, convert_deleted_directory};
 use crate::kernel_permissions::KernelPermissions;
 use crate::link_counts::Removals;
+use crate::moved_directory::PendingMoves;
 use crate::name_prediction::NamePredictor;
 use crate::open_file::OpenFile;
 use crate::page_cache::PageCache;
@@ -55,6 +57,7 @@ pub struct MountState {
     pub attribute_cache: AttributeCache,
     pub deferred_creates: DeferredCreates,
     pub entry_lookups: EntryLookups,
+    pub pending_moves: PendingMoves,
     pub repeated_calls: RepeatedCalls,
     pub paths: PathPrefetcher,
     pub predictor: NamePredictor,
@@ -86,6 +89,7 @@ impl MountState {
             inode_aliases: InodeAliases::new(mount_point.clone()),
             deferred_creates: DeferredCreates::default(),
             entry_lookups: EntryLookups::default(),
+            pending_moves: PendingMoves::default(),
             repeated_calls: RepeatedCalls::default(),
             paths: PathPrefetcher::new(mount_point.as_os_str().as_encoded_bytes().to_vec()),
             path_descriptors: PathDescriptors::new(mount_point),
@@ -121,6 +125,11 @@ impl MountState {
             self.guard_table.extend_deadline(self.client.get_lease_deadline());
             tokio::time::sleep(DEADLINE_CHECK_INTERVAL).await;
         }
+    }
+
+    /// Opens the kernel's copy of `inode_id`, which needs root. It can wait for a request to the mount.
+    pub fn open_kernel_inode(&self, inode_id: InodeId) -> Option<OwnedFd> {
+        self.path_descriptors.open_inode(inode_id, self.generations.find_generation(inode_id)?, &self.inspector, 0)
     }
 
     /// Runs `change`, which creates, removes or replaces `entries`.

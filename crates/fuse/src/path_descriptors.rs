@@ -97,6 +97,12 @@ fn open_path(path: &Path) -> io::Result<OwnedFd> {
     Ok(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)
 }
 
+/// Makes the kernel look `name` up in `directory`, and returns the inode that it finds.
+pub fn lookup_name(directory: &OwnedFd, name: &[u8]) -> rustix::io::Result<InodeId> {
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
+    Ok(InodeId(rustix::fs::statx(directory, name, flags, StatxFlags::INO)?.stx_ino))
+}
+
 /// Returns the attributes of `descriptor`. With `STATX_DONT_SYNC` in `flags`, the kernel sends no request.
 pub fn query_attributes(descriptor: &OwnedFd, flags: AtFlags) -> io::Result<Statx> {
     Ok(rustix::fs::statx(descriptor, "", flags | AtFlags::EMPTY_PATH, StatxFlags::SIZE | StatxFlags::INO)?)

@@ -20,11 +20,18 @@ def move_open_directory():
     return descriptor
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_rename_of_moved_directory_is_stale():
     move_open_directory()
     os.rename(get_mount_path(0, "second/directory"), get_mount_path(0, "third/directory"))
     assert os.listdir(get_mount_path(1, "third")) == ["directory"]
+
+
+@pytest.mark.parametrize("target_parent", ["first", "second", "third"])
+def test_relative_rename_of_moved_directory(target_parent):
+    descriptor = move_open_directory()
+    source, target = (os.open(get_mount_path(0, name), os.O_RDONLY) for name in ["second", target_parent])
+    os.rename("directory", "renamed", src_dir_fd=source, dst_dir_fd=target)
+    assert os.readlink(f"/proc/self/fd/{descriptor}") == str(get_mount_path(0, f"{target_parent}/renamed"))
 
 
 @pytest.mark.xfail(reason="known issue")
