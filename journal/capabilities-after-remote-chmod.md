@@ -22,6 +22,7 @@ The owner is tracked apart from the mode, and a deferred create reports the grou
   every mount that has the file open could prevent that, and directories have no handles that name those mounts.
 - The kernel discards each reply that overlaps a local write, so the adoption can fail beside a busy writer. It also needs root.
 
-**Tests.** `test_capability_ignored_after_remote_chmod.py`. Its last case and `old_mode_refuses_call` are expected failures.
+**Tests.** `chmod_beside_uninspected_opens`, and `test_capability_ignored_after_remote_chmod.py`. The last case of that file
+and `old_mode_refuses_call` are expected failures.
 
 **Cost.** Up to 8 queries at the first use of a cached inode after a remote change of its permissions. Not measured.
