@@ -231,7 +231,12 @@ impl MountState {
         thread_id: u32,
     ) -> Result<Vec<Bytes>, Errno> {
         let read = || self.read_pages_once(file, offset, length, thread_id);
-        file.get_inode().page_reads.run_read(offset..offset + length, read).await
+        let read_id = self.reserve_page_copies(file, offset..offset + length).await;
+        let chunks = file.get_inode().page_reads.run_read(offset..offset + length, read).await?;
+        if let Some(read_id) = read_id {
+            file.get_inode().page_copies.record_read(read_id, offset..offset + length, &chunks);
+        }
+        Ok(chunks)
     }
 
     async fn read_pages_once(

@@ -28,6 +28,7 @@ use crate::moved_directory::PendingMoves;
 use crate::name_prediction::NamePredictor;
 use crate::open_file::OpenFile;
 use crate::page_cache::PageCache;
+use crate::page_copies::CopiedReads;
 use crate::page_guard::{DEADLINE_CHECK_INTERVAL, GuardTable};
 use crate::path_descriptors::PathDescriptors;
 use crate::path_prefetch::PathPrefetcher;
@@ -52,6 +53,7 @@ pub struct MountState {
     pub size_changes: SizeChanges,
     pub inode_aliases: InodeAliases,
     pub page_cache: Arc<PageCache>,
+    pub copied_reads: CopiedReads,
     pub path_descriptors: PathDescriptors,
     pub reducing_threads: ReducingThreads,
     pub attribute_cache: AttributeCache,
@@ -97,6 +99,7 @@ impl MountState {
             predictor: NamePredictor::default(),
             poller: Arc::new(RequestPoller::new(fuse_thread_count)),
             page_cache: Arc::default(),
+            copied_reads: CopiedReads::default(),
             attribute_cache: AttributeCache::default(),
         }
     }

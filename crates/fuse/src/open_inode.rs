@@ -12,6 +12,7 @@ use crate::append_offsets::AppendOffsets;
 use crate::call_barrier::CallBarrier;
 use crate::kernel_size::KernelSize;
 use crate::link_counts::LinkCountBound;
+use crate::page_copies::PageCopies;
 use crate::page_guard::GuardSlot;
 use crate::page_writes::PageOrder;
 use crate::remote_saves::PageReads;
@@ -28,6 +29,7 @@ pub struct OpenInode {
     /// Set before the first page is cached.
     pub guard_slot: OnceLock<GuardSlot>,
     pub link_count: LinkCountBound,
+    pub page_copies: PageCopies,
     pub page_order: PageOrder,
     pub page_reads: PageReads,
     /// The owners that may hold `fcntl` locks, each with the descriptor of its last request.

@@ -10,12 +10,16 @@ use std::ops::Range;
 use bytes::Bytes;
 use epochfs_types::MAX_FILE_SIZE_BYTES;
 use fuser::Errno;
+use futures::future::join_all;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use tokio::sync::{Notify, oneshot};
 
 use crate::convert_error;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
+
+const MAX_CONCURRENT_PART_COUNT: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum AccessKind {
@@ -162,10 +166,20 @@ impl OpenFile {
             inode.retained_writes.wait_for_tails_with_timeout(&range).await;
             self.check_lost_tails()?;
             let (_guard, parts) = inode.page_order.begin_page_write(range.clone()).await;
-            for part in parts {
-                let data = pages.slice((part.start - offset) as usize..(part.end - offset) as usize);
-                self.get_file().write_within_size(part.start, data).await.map_err(convert_error)?;
+            let (file, mut parts) = (self.get_file(), RangeSet::from_iter(parts));
+            let lease_hold = file.hold_exclusive_lease().filter(|_| !file.may_have_remote_changes());
+            if lease_hold.is_none() {
+                self.list_omitted_ranges(offset, &pages).await.into_iter().for_each(|range| parts.remove(range));
             }
+            let write_part = |part: Range<u64>| {
+                let data = pages.slice((part.start - offset) as usize..(part.end - offset) as usize);
+                file.write_within_size(part.start, data)
+            };
+            for batch in Vec::from_iter(parts).chunks(MAX_CONCURRENT_PART_COUNT) {
+                let results = join_all(batch.iter().cloned().map(write_part)).await;
+                results.into_iter().collect::<Result<(), _>>().map_err(convert_error)?;
+            }
+            inode.page_copies.record_write(offset, &pages);
             Ok(())
         };
         write.await.inspect_err(|errno| inode.retained_writes.record_loss(*errno))

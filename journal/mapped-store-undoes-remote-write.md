@@ -1,0 +1,32 @@
+# A mapped store undid another mount's saved write to its page
+
+**Found by** a model developer, among the documented exceptions to the promises.
+
+**Symptom.** Three mounts map one file, store adjacent slices of 100,000 bytes and call `fsync`. 11,129 of the 600,000
+saved bytes were then wrong. No node failed.
+
+**Cause.** The kernel writes a dirty page as a whole. Even the invalidation that another mount's save causes wrote the
+page's old bytes over that save.
+
+**Fix.** The mount keeps a copy of each page that the kernel reads while the file has a writable descriptor. If another mount
+can have changed the file, a write of pages omits unchanged bytes. The kernel does not report reclaimed pages, so the mount
+makes it drop the oldest beyond 256 MiB.
+
+| Option | Result |
+|---|---|
+| Write only the changed bytes | Small integers over zeros give 512 requests and index entries for each page. Not built |
+| Omit both ends and up to 8 inner ranges, and the others only if the file differs there | Chosen |
+| Lock the range from that comparison to the write | The holder of a range lock can wait for this mount's dirty page, so both would wait for 10 s. Not built |
+| Make each write wait until other mounts have dropped the page | It is exact, but costs each write a round of notifications, and waits for paused mounts. Not built |
+
+**Tests.** `tests/regressions/kernel_cache/test_mapped_store_undoes_remote_write.py`. Its five required cases failed without the fix.
+
+**Still open.** The kernel does not say which bytes were stored.
+
+- A store of the value that the page already has is invisible. It does not replace another mount's unsaved write of
+  those bytes since the page's read, which is about 50 ms old at most. The whole page did replace it, so this is new, but it needs
+  two mounts that write the same bytes. The last case shows it, as an expected failure.
+- A write between the comparison and the page's write is undone if it lies in one of over 8 gaps between stores.
+
+**Cost.** Up to 256 MiB of memory for each mount, which is also the limit of its cached pages of files that are open for
+writing. A write of pages to a shared file takes a read and up to 9 requests instead of one.
