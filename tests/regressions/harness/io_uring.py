@@ -22,12 +22,14 @@ class Ring:
 
     READ, WRITE = 22, 23
 
-    def __init__(self):
+    def __init__(self, entry_count=1):
         self.libc, parameters = ctypes.CDLL(None, use_errno=True), (ctypes.c_uint32 * 30)()
-        self.descriptor = self.libc.syscall(425, 1, parameters)
+        self.descriptor = self.libc.syscall(425, entry_count, parameters)
         assert self.descriptor >= 0, f"io_uring_setup failed with errno {ctypes.get_errno()}"
         self.words = memoryview(mmap.mmap(self.descriptor, 4096)).cast("I")
-        self.entries = mmap.mmap(self.descriptor, 64, offset=0x10000000)
+        self.entries = mmap.mmap(self.descriptor, 64 * entry_count, offset=0x10000000)
+        for index in range(entry_count):
+            self.words[parameters[16] // 4 + index] = index
         self.submission_tail, self.completion_head = parameters[11] // 4, parameters[20] // 4
         self.completion_tail, self.completions, self.completion_count = (
             parameters[21] // 4,
@@ -35,8 +37,10 @@ class Ring:
             parameters[1],
         )
 
-    def run_operation(self, opcode, descriptor, address, length, offset, flags=0):
-        self.entries[:] = struct.pack("BBHiQQII32x", opcode, 0, 0, descriptor, offset, address, length, flags)
+    def run_operation(self, opcode, descriptor, address, length, offset, flags=0, entry_flags=0):
+        fields = (opcode, entry_flags, 0, descriptor, offset, address, length, flags)
+        entry_offset = 64 * self.words[self.submission_tail] % len(self.entries)
+        struct.pack_into("BBHiQQII32x", self.entries, entry_offset, *fields)
         self.words[self.submission_tail] += 1
         submit_count = 1
         while self.words[self.completion_head] == self.words[self.completion_tail]:

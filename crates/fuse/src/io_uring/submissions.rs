@@ -47,10 +47,20 @@ pub fn has_entry_without_offset(request: DirectRequest, inode_id: InodeId) -> bo
 /// Returns whether the writes to `inode_id` in the queues of `thread_id` have `RWF_APPEND`, or `None` if there are none
 /// or they disagree.
 pub fn find_append_flag(thread_id: u32, inode_id: InodeId) -> Option<bool> {
-    let is_inode = |descriptor| find_descriptor(thread_id, descriptor, inode_id).is_some();
-    let entries = list_submissions(thread_id, Direction::Write).into_iter();
-    let mut flags = entries.filter(|entry| entry.descriptor.is_none_or(is_inode)).map(|entry| entry.is_append);
+    let mut flags = list_writes(thread_id, inode_id).map(|entry| entry.is_append);
     flags.next().filter(|flag| flags.all(|other| other == *flag))
+}
+
+/// Returns whether a pending write to `inode_id` in the queues of `thread_id` has `RWF_APPEND`. If none is pending, the
+/// released ones count.
+pub fn has_append_entry(thread_id: u32, inode_id: InodeId) -> bool {
+    let (pending, released): (Vec<_>, Vec<_>) = list_writes(thread_id, inode_id).partition(|entry| entry.is_pending);
+    if pending.is_empty() { released } else { pending }.iter().any(|entry| entry.is_append)
+}
+
+fn list_writes(thread_id: u32, inode_id: InodeId) -> impl Iterator<Item = Submission> {
+    let is_inode = move |descriptor| find_descriptor(thread_id, descriptor, inode_id).is_some();
+    list_submissions(thread_id, Direction::Write).into_iter().filter(move |entry| entry.descriptor.is_none_or(is_inode))
 }
 
 /// Returns the address to which `thread_id` reads `range` of `inode_id`, if all pending entries for it agree on one.

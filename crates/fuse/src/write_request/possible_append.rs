@@ -11,7 +11,7 @@ use fuser::Errno;
 use super::CallRequest;
 use crate::caller::SystemCall;
 use crate::convert_error;
-use crate::io_uring::submissions::find_append_flag;
+use crate::io_uring::submissions::{find_append_flag, has_append_entry};
 use crate::split_read::split_off_chunks;
 
 impl CallRequest {
@@ -30,7 +30,11 @@ impl CallRequest {
             let open_file = self.file.clone();
             epochfs_runtime::spawn(async move { open_file.get_file().watch_size().await });
             // No barrier has ruled out the former sizes, so they would include those of all saves since the open.
-            if append_flag.is_none() && self.position.offset < self.file.get_inode().kernel_size.get_lower_bound() {
+            let (thread_id, inode_id) = (self.position.thread_id, file.get_inode());
+            if append_flag.is_none()
+                && self.position.offset < self.file.get_inode().kernel_size.get_lower_bound()
+                && !run_blocking(move || has_append_entry(thread_id, inode_id)).await
+            {
                 return Ok(false);
             }
         }
