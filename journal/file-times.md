@@ -34,7 +34,14 @@ already did with a lease.
 Each renewal now also bounds the estimate from above: the service read its clock no earlier than the sending of the request
 plus the time for which it held it. The error stays within one round trip.
 
+## Delayed replies
+
+A model tester delayed the service's replies to one mount by 0.5 s. Its estimate is a lower bound, so it lagged by that much, and its
+writes left `st_mtime` at another mount's earlier write. A client now uses its own wall clock whenever that lies between the two bounds.
+The upper bound comes from the quickest renewal, so that a slow one does not admit a clock that is ahead. It costs no message.
+The test is `tests/regressions/client/test_mtime_stays_at_earlier_write.py`.
+
 ## What remains
 
-Two writes of different mounts are ordered by their timestamps. If they are less than a round trip apart, or the service's
+Two writes of different mounts are ordered by their timestamps. If they are closer than both a round trip and the error of the mounts' clocks, or the service's
 clock steps between them, `st_mtime` can stay at the earlier one. An exact order would need a message per write.

@@ -179,6 +179,7 @@ impl Session {
         let mut clock = self.clock.lock();
         clock.record_renewal(sent_at, wait_time, service_time, get_boot_time());
         clock.record_wall_time(wall_sent_at);
+        clock.adopt_wall_time(get_wall_time().into(), get_boot_time());
         drop(clock);
         self.renewed.notify_waiters();
     }

@@ -7,7 +7,6 @@ lags. With CONTROL=1 the proxy adds no delay.
 import os
 import time
 
-import pytest
 from harness.cluster import get_mount_path, list_names, start_cluster
 from harness.environment import IS_CONTROL
 from harness.proxy import mount_behind_proxy
@@ -15,7 +14,6 @@ from harness.proxy import mount_behind_proxy
 DELAY_SECONDS = 0 if IS_CONTROL else 0.5
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_mtime_stays_at_earlier_write():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     paths = [

@@ -13,6 +13,8 @@ pub(super) struct SessionClock {
     wall_valid_until: SystemTime,
     /// The service's clock minus `CLOCK_BOOTTIME`.
     offset_nanoseconds: i64,
+    /// An upper bound of that difference, from the renewal with the shortest delay.
+    max_offset_nanoseconds: Option<i64>,
 }
 
 fn get_offset(service_time: Timestamp, now: Duration) -> i64 {
@@ -27,6 +29,7 @@ impl SessionClock {
             valid_until: Duration::ZERO,
             wall_valid_until: SystemTime::UNIX_EPOCH,
             offset_nanoseconds: i64::MIN,
+            max_offset_nanoseconds: None,
         }
     }
 
@@ -35,13 +38,26 @@ impl SessionClock {
         // The margin allows for a service clock that runs up to 1% faster than this one.
         self.valid_until = sent_at + self.timeout - self.timeout / 100;
         // The service read its clock after this moment. That limits the error of a clock that runs fast or has jumped.
-        self.offset_nanoseconds = self.offset_nanoseconds.min(get_offset(service_time, sent_at + wait_time));
+        let max_offset_nanoseconds = get_offset(service_time, sent_at + wait_time);
+        self.offset_nanoseconds = self.offset_nanoseconds.min(max_offset_nanoseconds);
         self.observe_service_time(service_time, now);
+        let bound = self.max_offset_nanoseconds.unwrap_or(i64::MAX).min(max_offset_nanoseconds);
+        // A bound below the estimate means that one of the clocks has drifted or jumped.
+        self.max_offset_nanoseconds = Some(bound).filter(|bound| *bound >= self.offset_nanoseconds);
     }
 
     /// Records the wall time at which the renewal of [`Self::record_renewal`] was first sent.
     pub fn record_wall_time(&mut self, sent_at: SystemTime) {
         self.wall_valid_until = sent_at + self.timeout;
+    }
+
+    /// Follows the wall clock if the renewals agree with it. Otherwise the estimate lags by the delay of their replies.
+    ///
+    /// `wall_time` must have been read before `now`.
+    pub fn adopt_wall_time(&mut self, wall_time: Timestamp, now: Duration) {
+        if self.max_offset_nanoseconds.is_some_and(|bound| get_offset(wall_time, now) <= bound) {
+            self.observe_service_time(wall_time, now);
+        }
     }
 
     /// Returns whether the wall clock shows that the validity has ended.
@@ -101,6 +117,16 @@ mod tests {
         assert_eq!(clock.estimate_service_time(4 * SECOND), build_timestamp(1003));
         clock.record_renewal(SECOND, 4 * SECOND, build_timestamp(500), 5 * SECOND);
         assert_eq!(clock.estimate_service_time(6 * SECOND), build_timestamp(501));
+    }
+
+    #[test]
+    fn estimate_follows_only_a_wall_clock_within_the_round_trip() {
+        for (wall_seconds, expected_seconds) in [(999, 1000), (1003, 1003), (1005, 1000)] {
+            let mut clock = SessionClock::new(60 * SECOND);
+            clock.record_renewal(SECOND, Duration::ZERO, build_timestamp(1000), 5 * SECOND);
+            clock.adopt_wall_time(build_timestamp(wall_seconds), 5 * SECOND);
+            assert_eq!(clock.estimate_service_time(5 * SECOND), build_timestamp(expected_seconds));
+        }
     }
 
     #[test]
