@@ -1,4 +1,4 @@
-# An append beside another mount's growing `ftruncate` gives an impossible size (open)
+# An append beside another mount's growing `ftruncate` gave an impossible size
 
 **Found by** an independent model tester.
 
@@ -6,7 +6,20 @@
 
 **Cause.** The append's condition is checked by a storage server, and a growth changed only the metadata service's size.
 
-**Failed attempt.** A growth beside another writer started a new generation, like a shrinking truncation. That ordered the two calls, except
-for the append that ends the range leases. It was undone, because it [duplicated bytes](growth-duplicates-append.md), whereas this bug loses none.
+**Fix**
+- Without a lease, a change of the size holds the append lock in shared mode. Such changes do not wait for each other.
+- A growth then reads one byte at the old end, which [refuses the appends on their way](append-lands-below-saved-size.md). It needs no space.
+- An append gets the state of the lock and the committed size in one reply, so it cannot miss a growth that has just released the lock.
+- A growth under a range lease needs none of that, unless the client has already returned the lease.
+- `FALLOC_FL_ZERO_RANGE` extends a shared file before it clears the range. An append between the two steps had stayed in the range.
 
-**Test.** `tests/regressions/client/test_append_beside_growth.py`, two expected failures.
+**Failed attempt.** A growth beside another writer started a new generation, like a shrinking truncation. It
+[duplicated bytes](growth-duplicates-append.md), and its tombstones blocked the file in a full pool.
+
+**What remains.** The mount applies an uninspected `ftruncate` to at least the file's size like `fallocate`, because it can be the kernel's
+rollback of a failed write. It therefore does not cut a concurrent append.
+
+**Tests.** `tests/regressions/client/test_append_beside_growth.py`, and the scenario `appends_beside_size_changes`, which fails in 4 of 12 seeds without the lock.
+
+**Cost.** Without a lease, `ftruncate` and `fallocate` take two more commits and a size query, and a growth takes one read. A mount that is
+paused in such a call blocks the file's appends. Files under range leases or an exclusive lease are not affected. Not measured.

@@ -7,6 +7,7 @@
 **Cause.** The growth started a new generation. A later piece was refused, and the client repeated the whole append, although its first
 pieces had survived.
 
-**Fix.** A growth starts no generation again. The tester once saw the same effect from a truncation into the record, which is not fixed.
+**Fix.** A growth starts no generation again. A truncation into the record had the same effect. It now
+[waits for the append lock](append-beside-growth.md), which an append of several pieces holds.
 
-**Test.** `tests/regressions/client/test_growth_duplicates_append.py`, with an expected failure for that truncation.
+**Test.** `tests/regressions/client/test_growth_duplicates_append.py`, and `truncation_waits_for_the_last_piece_of_an_append`.

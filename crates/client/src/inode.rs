@@ -34,6 +34,7 @@ use parking_lot::Mutex;
 use tokio::sync::{RwLock, watch};
 
 use self::buffer::WriteBuffer;
+use self::conditional_write::StripeToken;
 use self::invalidation::InvalidationState;
 use self::lease::Handle;
 pub use self::lease::LeaseHold;
@@ -76,6 +77,8 @@ struct State {
     buffer: WriteBuffer,
     /// The result of the latest truncation that the service has announced.
     write_fence: Option<Contents>,
+    /// The token from the last refusal of an append.
+    append_token: Option<StripeToken>,
     flush_timer: Option<FlushTimer>,
     /// Number of times that the service has announced a change of the attributes.
     attribute_change_count: u64,
@@ -94,6 +97,7 @@ impl Inode {
             invalidation: InvalidationState::default(),
             buffer: WriteBuffer::default(),
             write_fence: None,
+            append_token: None,
             flush_timer: None,
             attribute_change_count: 0,
             error_count: 0,

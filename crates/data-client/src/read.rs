@@ -91,6 +91,8 @@ pub struct Reader {
     pub saved_generation: Option<Generation>,
     /// See [`Read::ignores_range_locks`].
     pub ignores_range_locks: bool,
+    /// See [`Read::observed_size`].
+    pub observed_size: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -285,7 +287,7 @@ impl StorageClient {
         ReadTarget { layout, offset, length, reader, omit_payload }: ReadTarget,
         may_redirect: bool,
     ) -> Result<Selection, Failure> {
-        let Reader { session_id, saved_generation, ignores_range_locks } = reader;
+        let Reader { session_id, saved_generation, ignores_range_locks, observed_size } = reader;
         let fence = destination.build_fence(session_id);
         let request = Read {
             fence,
@@ -296,6 +298,7 @@ impl StorageClient {
             omit_payload,
             saved_generation,
             ignores_range_locks,
+            observed_size,
         };
         let load = self.get_load(destination.server_id);
         let reservation = load.reserve_lane(LaneKind::Read, length);

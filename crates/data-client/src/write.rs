@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochfs_map::{Layout, Route};
 use epochfs_protocol::metadata::Timestamp;
-use epochfs_protocol::storage::{Refusal, Write, WriteContent, WriteStage};
+use epochfs_protocol::storage::{AppendToken, Refusal, Write, WriteContent, WriteStage};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_transport::Payload;
 use epochfs_types::{DataId, Descriptor, Epoch, Generation, GroupIndex, RequestId, SessionId};
@@ -49,6 +49,8 @@ pub struct WriteTarget {
     pub preserved_size: Option<u64>,
     /// See [`Write::ignores_range_locks`].
     pub ignores_range_locks: bool,
+    /// See [`Write::append_token`].
+    pub append_token: Option<AppendToken>,
 }
 
 /// The progress of a write.
@@ -346,7 +348,10 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
         let client = &self.shared.client;
         let PendingWrite {
             request_id,
-            target: WriteTarget { layout, generation, shared_write_time, preserved_size, ignores_range_locks, .. },
+            target:
+                WriteTarget {
+                    layout, generation, shared_write_time, preserved_size, ignores_range_locks, append_token, ..
+                },
             offset,
             ..
         } = self.write;
@@ -376,6 +381,7 @@ impl<O: FnMut(WriteEvent)> WriteTask<'_, O> {
                 content: content.clone(),
                 preserved_size,
                 ignores_range_locks,
+                append_token,
             })
         };
         let discard_count = *shared.discard_count.read();

@@ -131,6 +131,10 @@ impl MountState {
         }
         let (file, Range { start, end }) = (open_file.get_file(), range);
         let _size_change = self.size_changes.begin_change(file.get_inode());
+        // Another mount's append must not start in the range after that has been cleared.
+        if clears_range && !keeps_size && !file.is_cacheable() {
+            file.allocate_unannounced(start, end - start).await.map_err(convert_error)?;
+        }
         if clears_range {
             let punch =
                 async { file.punch_hole_unannounced(start, end - start).await.map(|()| end).map_err(convert_error) };

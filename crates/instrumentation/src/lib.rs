@@ -115,6 +115,10 @@ pub enum Safeguard {
     PredecessorCheck,
     /// A write that extends a file to the end of a stripe returns only when it is saved.
     StripeEndSave,
+    /// A primary refuses an append if another call has seen a larger file since the append's size query.
+    AppendToken,
+    /// A change of a shared file's size holds the append lock, and fences the appends that are on their way.
+    ResizeLock,
     /// A restarted member of a service waits for missing members that may have the only current log.
     MemberWait,
     /// The shutdown record of a member of a service is invalid if another member has seen a later incarnation.

@@ -125,6 +125,9 @@ impl Routes<'_> {
             let lock = HeldLock { session_id: request.session_id, lock: request.lock };
             leader.query_state(|state| Ok(state.find_conflicting_lock(request.inode_id, &lock))).await
         });
+        self.add_method("get_append_status", |leader, request: GetAppendStatus| async move {
+            leader.query_state(|state| state.get_append_status(request.inode_id, request.session_id)).await
+        });
         self.add_method("list_files", |leader, request: ListFiles| async move {
             leader.query_state(|state| state.list_files(request.cursor)).await
         });

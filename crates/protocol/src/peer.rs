@@ -142,6 +142,9 @@ pub struct ConfirmConfigurations {
     pub epoch: Epoch,
     /// Each group, with the epoch of its configuration.
     pub groups: Vec<(GroupIndex, Epoch)>,
+    /// The end offsets of the holes that the reads return as zeros. A primary records them before it answers.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub observed_sizes: Vec<(GroupIndex, DataId, u64)>,
 }
 
 /// Returns, for each group, the last version of a sealed coordinator candidate.

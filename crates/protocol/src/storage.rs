@@ -114,6 +114,17 @@ pub struct Occupation {
     pub range: Range<u64>,
     /// The highest end offset of the file's shared writes in the group.
     pub shared_end_offset: u64,
+    /// Set if [`Write::append_token`] is not valid. The append needs another size query, and then this token.
+    pub new_token: Option<AppendToken>,
+}
+
+/// Shows a group's primary that an append's size query has followed the other calls on the range of the append.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppendToken {
+    /// A later configuration does not accept the token.
+    pub epoch: Epoch,
+    /// Number of times that the configuration has invalidated its tokens.
+    pub sequence: u64,
 }
 
 /// Writes byte ranges, atomically. It is sent to the primary of the group that stores `offset`.
@@ -147,6 +158,10 @@ pub struct Write {
     /// Whether the write waits for no [`LockRange`]. The lock's holder can be waiting for the pages of a mapping.
     #[serde(with = "epochfs_types::since_v3")]
     pub ignores_range_locks: bool,
+    /// For the start of an append: the group's token, as the sender knew it before its size query. If it knew none, its
+    /// epoch at that time with the sequence 0.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub append_token: Option<AppendToken>,
 }
 
 /// Time from the grant of a [`LockRange`] until the server ends it.
@@ -232,6 +247,10 @@ pub struct Read {
     /// As for [`Write::ignores_range_locks`].
     #[serde(with = "epochfs_types::since_v3")]
     pub ignores_range_locks: bool,
+    /// The sender takes the holes below this size for zeros, so no append from an earlier size query may fill them. It is
+    /// 0 if the sender's lease excludes other writers.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub observed_size: u64,
 }
 
 /// Describes the payload of the reply to a [`Read`].

@@ -16,6 +16,7 @@ mod read_confirmation;
 mod reconfiguration;
 mod replica;
 mod sessions;
+mod size_observations;
 #[cfg(test)]
 mod test_servers;
 #[cfg(test)]
@@ -34,4 +35,5 @@ pub use read_confirmation::{ConfirmationStep, ReadConfirmation, SelectionSummary
 pub use reconfiguration::select_coordinator;
 pub use replica::{Phase, Replica};
 pub use sessions::SessionState;
+pub use size_observations::SizeObservations;
 pub use version_set::VersionSet;

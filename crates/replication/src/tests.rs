@@ -102,6 +102,7 @@ impl TestGroup {
             offset: request_id * 100,
             preserved_size: None,
             ignores_range_locks: false,
+            append_token: None,
             content: WriteContent::Data(PayloadRanges::from_contiguous(request_id * 100, &[1; 100])),
         }
     }

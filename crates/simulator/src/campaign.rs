@@ -43,6 +43,8 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::DeferredOpenRecall,
     Safeguard::PredecessorCheck,
     Safeguard::StripeEndSave,
+    Safeguard::AppendToken,
+    Safeguard::ResizeLock,
     Safeguard::MemberWait,
     Safeguard::MemberIncarnation,
     Safeguard::HolderCheck,

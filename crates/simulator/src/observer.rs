@@ -153,6 +153,7 @@ fn send_probe(cluster: &Arc<Cluster>, map: &ClusterMap, group: GroupIndex, sessi
                 omit_payload: false,
                 saved_generation: None,
                 ignores_range_locks: false,
+                observed_size: 0,
             };
             channel.call(&request, ATTEMPT_TIMEOUT).await.ok().map(|response| response.is_ok())
         };
@@ -178,6 +179,7 @@ fn create_write(fence: Fence, offset: u64, request_id: RequestId) -> (Write, Byt
         shared_write_time: None,
         preserved_size: None,
         ignores_range_locks: false,
+        append_token: None,
         offset,
         content: WriteContent::Data(PayloadRanges::from_contiguous(offset, &payload)),
     };

@@ -12,6 +12,7 @@ mod lost_writes;
 mod members;
 mod partitions;
 mod restarts;
+mod size_changes;
 mod stores;
 mod trims;
 
@@ -71,6 +72,7 @@ use self::restarts::{
     old_directory_then_two_losses, one_missing_after_a_power_loss, two_disk_losses_in_a_restart,
     two_missing_after_a_clean_shutdown,
 };
+use self::size_changes::appends_beside_size_changes;
 use self::stores::{
     checkpoint_that_fills_the_pool, coded_data_that_fills_the_pool, corrupting_link,
     corrupting_link as corrupting_link_with_coding, externally_filled_server, failure_in_a_pool_full_of_fragments,
@@ -267,6 +269,7 @@ define_scenarios! {
     },
     growth_during_power_losses: lost_writes::use_five_servers,
     append_after_an_unsaved_stripe: lost_writes::use_five_servers,
+    appends_beside_size_changes: size_changes::adjust_settings,
     commit_of_released_fragments: coded::use_idle_pool,
     commit_after_a_holder_rollback: coded::use_idle_pool,
     renewal_during_an_inventory: coded::use_idle_pool,

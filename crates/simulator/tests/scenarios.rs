@@ -69,6 +69,12 @@ fn missing_epoch_check_is_detected() {
 }
 
 #[test]
+fn unordered_append_is_detected() {
+    require_detection(Safeguard::AppendToken, "appends_beside_size_changes");
+    require_detection(Safeguard::ResizeLock, "appends_beside_size_changes");
+}
+
+#[test]
 fn missing_session_fence_is_detected() {
     require_detection(Safeguard::SessionFence, "buffered_shared_writes");
 }

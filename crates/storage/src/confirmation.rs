@@ -6,12 +6,20 @@ use epochfs_protocol::map::GetRevision;
 use epochfs_protocol::peer::{ConfirmConfigurations, PeerRefusal};
 use epochfs_protocol::storage::Refusal;
 use epochfs_runtime::Batcher;
-use epochfs_types::{Epoch, GroupIndex, Revision, Version};
+use epochfs_types::{DataId, Epoch, GroupIndex, Revision, Version};
 use futures::future::join;
 use tokio::time::timeout;
 
 use crate::node::{CALL_TIMEOUT, HOLD_TIMEOUT, Node};
 use crate::peer::Peer;
+
+/// One read's part of a [`ConfirmConfigurations`].
+#[derive(Clone, Copy)]
+pub struct ConfirmationRequest {
+    pub group: GroupIndex,
+    pub epoch: Epoch,
+    pub observed_size: Option<(DataId, u64)>,
+}
 
 /// Sends and answers the confirmations of reads.
 pub struct Confirmer {
@@ -24,17 +32,16 @@ impl Confirmer {
         Arc::new(Self { node: node.clone(), revision_queries: Default::default() })
     }
 
-    /// Returns the last versions of the two other members, if both serve the configuration of `epoch`.
+    /// Returns the last versions of the two other members, if both serve the configuration of `request`.
     pub async fn confirm_with_members(
         self: &Arc<Self>,
         peers: &[Arc<Peer>; 2],
-        group: GroupIndex,
-        epoch: Epoch,
+        request: ConfirmationRequest,
     ) -> Result<[Version; 2], Refusal> {
         let [first, second] = peers.each_ref().map(|peer| {
             let (confirmer, receiver) = (self.clone(), peer.clone());
             peer.confirmations
-                .submit((group, epoch), move |groups| confirmer.clone().send_confirmations(receiver.clone(), groups))
+                .submit(request, move |requests| confirmer.clone().send_confirmations(receiver.clone(), requests))
         });
         match join(first, second).await {
             (Ok(Some(first)), Ok(Some(second))) => Ok([first, second]),
@@ -45,10 +52,18 @@ impl Confirmer {
     async fn send_confirmations(
         self: Arc<Self>,
         peer: Arc<Peer>,
-        groups: Vec<(GroupIndex, Epoch)>,
+        requests: Vec<ConfirmationRequest>,
     ) -> Vec<Option<Version>> {
-        let request =
-            ConfirmConfigurations { server_id: peer.server_id, epoch: self.node.follower.get_view().epoch, groups };
+        let groups = requests.iter().map(|request| (request.group, request.epoch)).collect();
+        let observed_sizes = (requests.iter())
+            .filter_map(|request| request.observed_size.map(|(data_id, size)| (request.group, data_id, size)))
+            .collect();
+        let request = ConfirmConfigurations {
+            server_id: peer.server_id,
+            epoch: self.node.follower.get_view().epoch,
+            groups,
+            observed_sizes,
+        };
         let Ok(Ok(log_ends)) = peer.control.call(&request, HOLD_TIMEOUT).await else {
             peer.suspect_failure();
             return Vec::new();
@@ -60,8 +75,12 @@ impl Confirmer {
         self: Arc<Self>,
         request: ConfirmConfigurations,
     ) -> Result<Vec<Option<Version>>, PeerRefusal> {
-        let groups: Vec<_> = request.groups.iter().map(|(group, _)| *group).collect();
+        let mut groups: Vec<_> = request.groups.iter().map(|(group, _)| *group).collect();
+        groups.extend(request.observed_sizes.iter().map(|(group, ..)| *group));
         self.node.admit_peer_request(request.server_id, request.epoch, groups).await?;
+        for (group, data_id, size) in request.observed_sizes {
+            self.node.groups.lock(group).record_observed_size(data_id, size);
+        }
         let confirm_group = |(group, epoch)| {
             let locked = self.node.groups.lock(group);
             locked.is_serving(epoch).then(|| locked.get_log_end())

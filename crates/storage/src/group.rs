@@ -4,10 +4,11 @@ use std::ops::{Deref, DerefMut};
 use std::pin::pin;
 
 use epochfs_protocol::peer::Record;
-use epochfs_replication::{Phase, Replica, Update};
+use epochfs_replication::{Phase, Replica, SizeObservations, Update};
 use epochfs_store::{GroupGuard, GroupMetadata, LogPosition, Operation, Store, StoreError, StoredExtent};
 use epochfs_types::{DataId, Extent, ExtentKind, GroupIndex, Version, VersionRange, split_into_blocks};
 use futures::future::select;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -46,6 +47,7 @@ pub struct Groups {
     /// For the failures of `store`.
     pub failure_log: FailureLog,
     pub scan_requests: ScanRequests,
+    size_observations: Vec<Mutex<SizeObservations>>,
     signals: Vec<Signals>,
     /// See [`Groups::get_sequence_signal`].
     sequence_signals: Vec<Notify>,
@@ -67,6 +69,7 @@ impl Groups {
             store,
             failure_log: FailureLog::default(),
             scan_requests: ScanRequests::default(),
+            size_observations: (0..group_count).map(|_| Mutex::default()).collect(),
             signals,
             sequence_signals,
         }
@@ -162,6 +165,17 @@ impl Groups {
 }
 
 impl LockedGroup<'_> {
+    pub fn lock_size_observations(&self) -> MutexGuard<'_, SizeObservations> {
+        self.groups.size_observations[self.group.to_usize()].lock()
+    }
+
+    /// On the primary, refuses the appends below `size` whose size queries precede this call.
+    pub fn record_observed_size(&self, data_id: DataId, size: u64) {
+        if let Some(configuration) = self.get_primary_configuration() {
+            self.lock_size_observations().record_size(configuration.epoch, data_id, size);
+        }
+    }
+
     /// Logs `update` atomically with `operations` and with the store operations that it implies, and applies it.
     pub fn commit_update(&mut self, update: Update, mut operations: Vec<Operation>) -> Result<LogPosition, StoreError> {
         match update {

@@ -12,12 +12,13 @@ use epochfs_protocol::peer::{PeerRefusal, Ping};
 use epochfs_protocol::peer_relay::PeerRelayed;
 use epochfs_runtime::{Batcher, get_random_u64};
 use epochfs_transport::{Call, Channel, Endpoint, Payload, Reply, TransportError};
-use epochfs_types::{Epoch, GroupIndex, Incarnation, ServerId, Version};
+use epochfs_types::{GroupIndex, Incarnation, ServerId, Version};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::admission::PeerLag;
+use crate::confirmation::ConfirmationRequest;
 use crate::failure_log::FailureLog;
 use crate::node::Node;
 use crate::space::PeerSpace;
@@ -50,7 +51,7 @@ pub struct Peer {
     pub transfer: Channel,
     pub space: PeerSpace,
     pub lag: PeerLag,
-    pub confirmations: Batcher<(GroupIndex, Epoch), Option<Version>>,
+    pub confirmations: Batcher<ConfirmationRequest, Option<Version>>,
     pub durable_notices: Batcher<(GroupIndex, Version), ()>,
     pub space_releases: Batcher<u64, ()>,
     pings: Batcher<(), ()>,

@@ -18,7 +18,7 @@ use epochfs_types::{
 use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::confirmation::Confirmer;
+use crate::confirmation::{ConfirmationRequest, Confirmer};
 use crate::group::LockedGroup;
 use crate::node::{Node, create_backoff};
 use crate::peer::Peer;
@@ -39,6 +39,7 @@ struct Query {
     may_redirect: bool,
     omit_payload: bool,
     saved_generation: Option<Generation>,
+    observed_size: u64,
     /// The other members, of which the first is the primary unless this server is. `None` for a degraded read.
     peers: Option<[Arc<Peer>; 2]>,
 }
@@ -67,6 +68,12 @@ impl Selection {
 
     fn iter_data(&self) -> impl Iterator<Item = &(Range<u64>, StoredExtent)> {
         self.pieces.iter().filter(|(_, stored)| stored.get_extent().kind.has_data())
+    }
+
+    /// Returns the end offset of the zeros that the reader gets after the last data, if there are any.
+    fn find_hole_end_offset(&self, query: &Query) -> Option<u64> {
+        let data_end_offset = self.iter_data().last().map_or(query.range.start, |(piece, _)| piece.end);
+        Some(query.observed_size.min(query.range.end)).filter(|end_offset| *end_offset > data_end_offset)
     }
 
     fn list_coded_extents(&self) -> Vec<CodedExtent> {
@@ -203,6 +210,7 @@ impl Reader {
             may_redirect: read.may_redirect,
             omit_payload: read.omit_payload,
             saved_generation: read.saved_generation,
+            observed_size: read.observed_size,
             peers,
         }))
     }
@@ -216,8 +224,9 @@ impl Reader {
             let data = self.assemble_data(query, &early_selection).await?;
             return Ok((early_selection, data));
         }
+        let hole_end_offset = early_selection.find_hole_end_offset(query);
         let (selection, early_data) =
-            join(self.confirm_selection(query), self.assemble_data(query, &early_selection)).await;
+            join(self.confirm_selection(query, hole_end_offset), self.assemble_data(query, &early_selection)).await;
         let selection = selection?;
         if selection.iter_versions().eq(early_selection.iter_versions()) {
             return Ok((selection, early_data?));
@@ -265,12 +274,23 @@ impl Reader {
     }
 
     /// Returns a selection that includes every write that was ordered before the read, and only replicated ones.
-    async fn confirm_selection(self: &Arc<Self>, query: &Query) -> Result<Selection, Refusal> {
+    ///
+    /// An append below `hole_end_offset` is either in the selection, or the primary refuses it.
+    async fn confirm_selection(
+        self: &Arc<Self>,
+        query: &Query,
+        hole_end_offset: Option<u64>,
+    ) -> Result<Selection, Refusal> {
         let Query { group, phase, .. } = *query;
         if !is_safeguard_enabled(Safeguard::ReadConfirmation) {
             return self.select_extents(query);
         }
         let Some(peers) = &query.peers else { return self.confirm_degraded_selection(query).await };
+        let observed_size = hole_end_offset.map(|size| (query.data_id, size));
+        if let Some((data_id, size)) = observed_size {
+            self.node.groups.lock(group).record_observed_size(data_id, size);
+        }
+        let request = ConfirmationRequest { group, epoch: phase.epoch, observed_size };
         let (mut confirmation, mut selection, mut backoff) = (ReadConfirmation::default(), None, create_backoff());
         loop {
             match confirmation.get_step() {
@@ -278,7 +298,7 @@ impl Reader {
                     if is_retry {
                         backoff.wait_for_retry().await;
                     }
-                    confirmation.record_log_ends(self.confirmer.confirm_with_members(peers, group, phase.epoch).await?);
+                    confirmation.record_log_ends(self.confirmer.confirm_with_members(peers, request).await?);
                 }
                 ConfirmationStep::SelectAfter(version) => {
                     self.node

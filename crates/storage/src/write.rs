@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochfs_protocol::storage::{Occupation, Refusal, Truncate, Write, WriteContent, WriteStage};
 use epochfs_replication::{Assignment, Phase, Replica, SessionState};
-use epochfs_runtime::{get_wall_time, record_coverage};
+use epochfs_runtime::{Safeguard, get_wall_time, is_safeguard_enabled, record_coverage};
 use epochfs_store::StoreError;
 use epochfs_transport::{Request, Responder};
 use epochfs_types::{
@@ -163,6 +163,12 @@ impl Writer {
             }
         }
         if write.shared_write_time.is_some()
+            && write.append_token.is_none()
+            && let Some(range) = get_written_range(write)
+        {
+            locked.record_observed_size(write.layout.data_id, range.end);
+        }
+        if write.shared_write_time.is_some()
             && locked.get_file_state(write.layout.data_id).shared_writes.end_offset == 0
         {
             self.end_offsets.shared_files.add_group([write.layout.data_id], group);
@@ -308,17 +314,23 @@ fn find_occupation(
     locked: &LockedGroup,
     pulled_phase: Option<Phase>,
 ) -> Result<Option<Occupation>, Refusal> {
-    let (Some(range), data_id) = (find_preserved_range(write, locked), write.layout.data_id) else { return Ok(None) };
+    let data_id = write.layout.data_id;
     let shared_end_offset = locked.get_file_state(data_id).shared_writes.end_offset;
+    let needs_token = starts_append(write) && is_safeguard_enabled(Safeguard::AppendToken);
+    let new_token = write.append_token.filter(|_| needs_token).and_then(|token| {
+        locked.lock_size_observations().check_append(locked.get_phase().epoch, (data_id, write.offset), token).err()
+    });
+    let range = if new_token.is_some() { get_written_range(write) } else { find_preserved_range(write, locked) };
+    let Some(range) = range else { return Ok(None) };
     if starts_append(write) {
-        return Ok(Some(Occupation { range, shared_end_offset }));
+        return Ok(Some(Occupation { range, shared_end_offset, new_token }));
     }
     if !locked.get_gaps().is_empty() && pulled_phase != Some(locked.get_phase()) {
         return Err(Refusal::Unavailable);
     }
     let pieces = locked.extents.resolve_range(data_id, range);
     let first_piece = pieces.into_iter().find(|(_, stored)| stored.get_extent().kind.has_data());
-    Ok(first_piece.map(|(range, _)| Occupation { range, shared_end_offset }))
+    Ok(first_piece.map(|(range, _)| Occupation { range, shared_end_offset, new_token }))
 }
 
 fn validate_descriptor(descriptor: &Descriptor, write: &Write, group: GroupIndex) -> Result<(), Refusal> {

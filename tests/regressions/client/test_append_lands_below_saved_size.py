@@ -7,7 +7,6 @@ import ctypes
 import os
 import time
 
-import pytest
 from harness.cluster import get_mount_path, list_names
 from harness.environment import IS_CONTROL, MIB, log_message
 from harness.files import read_file, write_file
@@ -18,7 +17,6 @@ HEADER, RECORD, ZEROS = b"h" * 100, b"r" * 100, bytes(1000)
 ZERO_RANGE_MODE = 0x10
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_append_lands_below_saved_size():
     start_filtered_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     write_file(get_mount_path(1, "log"), HEADER)
@@ -48,7 +46,6 @@ def test_append_lands_below_saved_size():
     assert data == HEADER + ZEROS + RECORD, "expected the size 1200, and the record at offset 1100"
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_append_is_split_by_earlier_write():
     """The append would cross a stripe at the old size. The other mount's write starts the next stripe."""
     start_filtered_cluster("--servers", 3, "--mounts", 2, "--groups", 8)

@@ -43,7 +43,6 @@ def test_growth_duplicates_append(initial_size, record_bytes):
     assert wrong_count == 0, f"{wrong_count} of {ROUND_COUNT} files do not have the record exactly once"
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_truncation_duplicates_append():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     record = b"a" * 16 * MIB

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_data_client::{DataError, RangeLock};
-use epochfs_protocol::metadata::{Contents, Lease};
-use epochfs_protocol::storage::Occupation;
+use epochfs_map::Layout;
+use epochfs_protocol::metadata::{Contents, GetAppendStatus, Lease};
+use epochfs_protocol::storage::{AppendToken, Occupation};
 use epochfs_runtime::{Backoff, record_coverage};
-use epochfs_types::FeatureVersion;
+use epochfs_types::{DataId, FeatureVersion};
 use parking_lot::Mutex;
 
 use super::Inode;
@@ -21,15 +22,39 @@ use crate::{Error, get_total_length};
 
 /// After this many attempts, an append waits in the queue of the append lock, which is fair.
 const MAX_UNLOCKED_ATTEMPT_COUNT: u64 = 16;
+/// After this many attempts with the lock, an append follows a sequential writer without a size query.
+const MAX_SIZE_QUERY_COUNT: u64 = MAX_UNLOCKED_ATTEMPT_COUNT;
 const INITIAL_LOCK_CHECK_DELAY: Duration = Duration::from_millis(2);
 const MAX_LOCK_CHECK_DELAY: Duration = Duration::from_millis(50);
 
 /// The result of one attempt to append.
 enum AppendOutcome {
     Written,
-    /// Other writes have extended the file to at least this size, within the same stripe.
+    /// Other appends have extended the file to at least this size, within the same stripe.
     Preceded(u64),
+    /// The same for plain writes, which can have followed a growth beyond the stripe. It has the new token.
+    PrecededByWrite(u64, AppendToken),
     NeedsSizeQuery,
+}
+
+/// The token of the group that stores a stripe.
+#[derive(Clone, Copy)]
+pub(super) struct StripeToken {
+    stripe_key: (DataId, u64),
+    token: AppendToken,
+}
+
+fn get_stripe_key(layout: Layout, offset: u64) -> (DataId, u64) {
+    (layout.data_id, layout.get_stripe_range(offset).start)
+}
+
+/// The result of an append's size query, with what the client knew before it.
+#[derive(Clone, Copy)]
+struct AppendPosition {
+    contents: Contents,
+    size: u64,
+    predecessors: Predecessors,
+    token: AppendToken,
 }
 
 impl Inode {
@@ -45,14 +70,10 @@ impl Inode {
     pub(super) async fn write_at_end(self: &Arc<Self>, chunks: &[Bytes], has_lock: bool) -> Result<Option<u64>, Error> {
         self.publish_shared_writes().await;
         let (mut next_attempt, mut backoff) = (None, Backoff::new(INITIAL_LOCK_CHECK_DELAY, MAX_LOCK_CHECK_DELAY));
-        for _ in 0..if has_lock { u64::MAX } else { MAX_UNLOCKED_ATTEMPT_COUNT } {
-            let query_epoch = Some(self.session.resources.storage.get_epoch());
-            let (predecessors, (contents, size)) = match next_attempt.take() {
-                Some(attempt) => attempt,
-                None => (
-                    Predecessors { known_error_count: self.get_error_count(), query_epoch },
-                    self.resolve_size().await?,
-                ),
+        for attempt_index in 0..if has_lock { u64::MAX } else { MAX_UNLOCKED_ATTEMPT_COUNT } {
+            let position @ AppendPosition { contents, size, predecessors, .. } = match next_attempt.take() {
+                Some(position) => position,
+                None => self.query_append_position().await?,
             };
             if self.get_lease() == Lease::Exclusive {
                 let _buffering_guard = run_until_withdrawn(self.buffering_lock.write()).await?;
@@ -67,42 +88,68 @@ impl Inode {
                 continue;
             }
             // If `size` lies within another append, that one has the lock now, or has written the bytes that follow.
-            if !has_lock && self.is_append_lock_held().await? {
-                backoff.wait_for_retry().await;
-                continue;
+            // Likewise, a change of the size has the lock, is committed, or has yet to fence this append.
+            if !has_lock {
+                let request = GetAppendStatus { session_id: self.session.id, inode_id: self.id };
+                let status = self.session.call_metadata(&request).await?;
+                if status.is_locked {
+                    backoff.wait_for_retry().await;
+                }
+                if status.is_locked || status.committed_size > size {
+                    continue;
+                }
             }
-            match self.append_pieces((contents, size), pieces, chunks, predecessors).await? {
+            match self.append_pieces(position, pieces, chunks).await? {
                 AppendOutcome::Written => return Ok(Some(size)),
+                AppendOutcome::Preceded(size) => next_attempt = Some(AppendPosition { size, ..position }),
                 // A size query takes longer than a write, so it could lose against a sequential writer each time.
-                AppendOutcome::Preceded(size) => next_attempt = Some((predecessors, (contents, size))),
-                AppendOutcome::NeedsSizeQuery => {}
+                AppendOutcome::PrecededByWrite(size, token) if attempt_index >= MAX_SIZE_QUERY_COUNT => {
+                    next_attempt = Some(AppendPosition { size, token, ..position });
+                }
+                AppendOutcome::PrecededByWrite(..) | AppendOutcome::NeedsSizeQuery => {}
             }
         }
         Ok(None)
     }
 
+    async fn query_append_position(&self) -> Result<AppendPosition, Error> {
+        let (epoch, known_token) = (self.session.resources.storage.get_epoch(), self.state.lock().append_token);
+        let predecessors = Predecessors { known_error_count: self.get_error_count(), query_epoch: Some(epoch) };
+        let (contents, size) = self.resolve_size().await?;
+        let known_token = known_token.filter(|known| known.stripe_key == get_stripe_key(contents.layout, size));
+        let token = known_token.map_or(AppendToken { epoch, sequence: 0 }, |known| known.token);
+        Ok(AppendPosition { contents, size, predecessors, token })
+    }
+
     async fn append_pieces(
         self: &Arc<Self>,
-        (contents, size): (Contents, u64),
+        AppendPosition { contents, size, predecessors, token }: AppendPosition,
         mut pieces: Vec<Range<u64>>,
         chunks: &[Bytes],
-        predecessors: Predecessors,
     ) -> Result<AppendOutcome, Error> {
         // An append is written whole.
         let _change_guards = if pieces.len() > 1 { Some((begin_change()?, prevent_withdrawal())) } else { None };
-        let options = WriteOptions { preserved_size: Some(size), ..Default::default() };
+        let options = WriteOptions { preserved_size: Some(size), append_token: Some(token), ..Default::default() };
         loop {
             let result =
                 self.write_shared((contents, size), &mut pieces, size, chunks, Some(predecessors), options).await;
             let is_unwritten = pieces.first().is_some_and(|piece| piece.start == size);
             return Ok(match result {
-                Err(Error::Data(DataError::Occupied(Occupation { shared_end_offset, .. }))) if is_unwritten => {
+                Err(Error::Data(DataError::Occupied(Occupation { shared_end_offset, new_token, .. })))
+                    if is_unwritten =>
+                {
                     record_coverage("append: preceded by a concurrent write");
-                    let is_in_stripe = shared_end_offset < contents.layout.get_stripe_range(size).end;
-                    if is_in_stripe {
-                        AppendOutcome::Preceded(shared_end_offset)
-                    } else {
-                        AppendOutcome::NeedsSizeQuery
+                    if let Some(token) = new_token {
+                        record_coverage("append: token replaced");
+                        let stripe_key = get_stripe_key(contents.layout, size);
+                        self.state.lock().append_token = Some(StripeToken { stripe_key, token });
+                    }
+                    let is_in_stripe =
+                        (size + 1..contents.layout.get_stripe_range(size).end).contains(&shared_end_offset);
+                    match new_token {
+                        _ if !is_in_stripe => AppendOutcome::NeedsSizeQuery,
+                        Some(token) => AppendOutcome::PrecededByWrite(shared_end_offset, token),
+                        None => AppendOutcome::Preceded(shared_end_offset),
                     }
                 }
                 // The append has taken effect with its first piece, so the other write follows it and keeps its bytes.

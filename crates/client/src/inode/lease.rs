@@ -25,6 +25,8 @@ pub struct LeaseHold {
 pub(super) struct Handle {
     /// A returned `Range` lease stays here until all other clients have returned theirs.
     lease: Lease,
+    /// Whether `lease` is such a returned one.
+    is_returned: bool,
     /// The request that set `lease`. A recall that names another one is out of date.
     granted_by: RequestId,
     is_writable: bool,
@@ -51,8 +53,16 @@ impl State {
         range_handles.map(|(handle_id, handle)| (*handle_id, handle.granted_by)).collect()
     }
 
+    /// Returns whether the service counts this client as a `Range` holder, so that no other client can append.
+    pub fn holds_range_lease(&self) -> bool {
+        self.lease == Lease::Range
+            && self.handles.values().any(|handle| handle.lease == Lease::Range && !handle.is_returned)
+    }
+
     fn set_handle_lease(&mut self, handle_id: RequestId, lease: Lease, granted_by: RequestId) {
-        self.handles.entry(handle_id).and_modify(|handle| (handle.lease, handle.granted_by) = (lease, granted_by));
+        self.handles
+            .entry(handle_id)
+            .and_modify(|handle| (handle.lease, handle.granted_by, handle.is_returned) = (lease, granted_by, false));
     }
 
     /// Removes a handle if the others have the same lease and can commit all writes, so that I/O need not stop.
@@ -89,8 +99,14 @@ impl Inode {
         let inode = session.find_or_insert_inode(inode_id, || Self::new(session.clone(), inode_id, contents));
         opened.attributes = session.merge_attributes(opened.attributes);
         let (initial_error_count, mutex) = (inode.get_error_count(), Arc::default());
-        let handle =
-            Handle { lease: opened.lease, granted_by: opened.handle_id, is_writable, initial_error_count, mutex };
+        let handle = Handle {
+            lease: opened.lease,
+            is_returned: false,
+            granted_by: opened.handle_id,
+            is_writable,
+            initial_error_count,
+            mutex,
+        };
         inode.state.lock().handles.insert(opened.handle_id, handle);
         inode.state.lock().invalidation.size_watch.is_watched_elsewhere |= opened.is_size_watched;
         inode.apply_grant().await;
@@ -142,6 +158,7 @@ impl Inode {
         if lease == Lease::Range {
             self.save_and_commit(build_return).await?;
             self.state.lock().claims.drop_all();
+            self.state.lock().handles.entry(handle_id).and_modify(|handle| handle.is_returned = true);
             // The other clients may need this one's lease lock before they can return their leases.
             drop(lease_guard);
             return self.request_upgrade(handle_id).await;

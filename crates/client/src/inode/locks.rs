@@ -15,15 +15,6 @@ use super::Inode;
 use crate::Error;
 use crate::session::run_to_completion;
 
-const APPEND_LOCK: Lock = Lock {
-    kind: LockKind::Append,
-    owner: 0,
-    process_id: 0,
-    mode: LockMode::Exclusive,
-    first_offset: 0,
-    last_offset: u64::MAX,
-};
-
 #[derive(Default)]
 pub(super) struct LockState {
     /// The ranges that each owner has locked.
@@ -131,7 +122,7 @@ impl Inode {
         let owners = Vec::from_iter(self.locks.held.lock().keys().copied().filter(|_| is_closed));
         for (kind, owner) in owners {
             // The close that follows has the same error.
-            self.apply_lock(Lock { kind, owner, mode: LockMode::Unlocked, ..APPEND_LOCK }).await.ok();
+            self.apply_lock(Lock { kind, owner, mode: LockMode::Unlocked, ..Lock::APPEND }).await.ok();
         }
     }
 
@@ -140,19 +131,15 @@ impl Inode {
         self.session.call_metadata(&FindConflictingLock { session_id: self.session.id, inode_id: self.id, lock }).await
     }
 
-    /// Returns whether another session has the append lock.
-    pub(super) async fn is_append_lock_held(&self) -> Result<bool, Error> {
-        Ok(self.test_lock(APPEND_LOCK).await?.is_some())
-    }
-
     /// Runs `future` while no other session starts an append. It is not cancel-safe, and needs `append_mutex`.
     pub(super) async fn run_with_append_lock<T>(
         &self,
+        mode: LockMode,
         future: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        self.request_lock(APPEND_LOCK, true, std::future::pending()).await?;
+        self.request_lock(Lock { mode, ..Lock::APPEND }, true, std::future::pending()).await?;
         let result = future.await;
-        self.apply_lock(Lock { mode: LockMode::Unlocked, ..APPEND_LOCK }).await?;
+        self.apply_lock(Lock { mode: LockMode::Unlocked, ..Lock::APPEND }).await?;
         result
     }
 
@@ -237,7 +224,7 @@ mod tests {
     use super::*;
 
     fn build_lock(mode: LockMode, first_offset: u64, last_offset: u64) -> Lock {
-        Lock { kind: LockKind::Range, mode, first_offset, last_offset, ..APPEND_LOCK }
+        Lock { kind: LockKind::Range, mode, first_offset, last_offset, ..Lock::APPEND }
     }
 
     #[test]

@@ -71,7 +71,8 @@ impl Inode {
     pub(super) fn get_reader(&self) -> Reader {
         let is_saved = self.get_lease() >= Lease::Read && self.is_clean();
         let saved_generation = is_saved.then(|| self.get_known_size().0.generation);
-        Reader { session_id: Some(self.session.id), saved_generation, ignores_range_locks: false }
+        let observed_size = if self.get_lease() == Lease::Uncached { self.get_latest_size() } else { 0 };
+        Reader { session_id: Some(self.session.id), saved_generation, ignores_range_locks: false, observed_size }
     }
 
     async fn read_cached(

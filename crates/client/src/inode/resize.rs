@@ -3,23 +3,26 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use epochfs_data_client::WriteData;
-use epochfs_protocol::metadata::{Lease, MetadataError, Operation, SizeCommit};
+use epochfs_data_client::{DataError, Reader, WriteData};
+use epochfs_protocol::metadata::{Lease, LockMode, MetadataError, Operation, SizeCommit};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use futures::future::join_all;
 
 use super::Inode;
 use super::size_bounds::Durability;
 use super::write::{clip_pieces, remove_written_pieces};
 use crate::Error;
-use crate::call_token::begin_change;
+use crate::call_token::{begin_change, run_until_withdrawn};
 
 impl Inode {
     /// Sets the size. With `is_grow_only`, a larger size is kept. `known_error_count` is for [`Self::check_hole`].
     pub async fn resize(self: &Arc<Self>, size: u64, is_grow_only: bool, known_error_count: u64) -> Result<(), Error> {
         // Ranks often all set the size before they write, which must not cost them their `Range` leases.
         let keeps_ranges = self.get_lease() == Lease::Range && (is_grow_only || size >= self.get_size().await?);
-        if keeps_ranges {
-            let _lease_guard = self.lease_lock.write().await;
+        if keeps_ranges
+            && let _lease_guard = self.lease_lock.write().await
+            && self.state.lock().holds_range_lease()
+        {
             let (change_guard, time) = (begin_change()?, self.session.estimate_service_time());
             self.state.lock().size.record_change(0, time);
             drop(change_guard);
@@ -28,7 +31,50 @@ impl Inode {
                 result => return result,
             }
         }
-        let _lease_guard = self.lock_lease_exclusively().await?;
+        let lease_guard = self.lock_lease_exclusively().await?;
+        if self.get_lease() == Lease::Exclusive
+            || !self.has_conditional_writes()
+            || !is_safeguard_enabled(Safeguard::ResizeLock)
+        {
+            return self.apply_resize(size, is_grow_only, known_error_count).await;
+        }
+        // The holder of the append lock may wait for a recall.
+        drop(lease_guard);
+        let _append_guard = run_until_withdrawn(self.append_mutex.lock()).await?;
+        let resize = async {
+            let _lease_guard = self.lock_lease_exclusively().await?;
+            run_until_withdrawn(self.fence_appends(size)).await??;
+            self.apply_resize(size, is_grow_only, known_error_count).await
+        };
+        self.run_with_append_lock(LockMode::Shared, Box::pin(resize)).await
+    }
+
+    /// Makes each append that is on its way take effect now or never, if the file ends before `new_size`.
+    ///
+    /// The append lock keeps others from starting. A lower size needs no fence, because it starts a generation.
+    async fn fence_appends(&self, new_size: u64) -> Result<(), Error> {
+        if new_size == 0 {
+            return Ok(());
+        }
+        let (contents, size) = self.resolve_size().await?;
+        if new_size <= size {
+            return Ok(());
+        }
+        let reader = Reader { observed_size: new_size, ignores_range_locks: true, ..self.get_reader() };
+        match self.session.resources.storage.probe_range(contents.layout, size..size + 1, reader).await {
+            // A group that has lost data refuses every read of a hole.
+            Err(DataError::Unreadable) => Ok(()),
+            result => self.session.observe_result(result).map(drop),
+        }
+    }
+
+    /// The lease lock must be held exclusively, under a lease other than `Range`.
+    async fn apply_resize(
+        self: &Arc<Self>,
+        size: u64,
+        is_grow_only: bool,
+        known_error_count: u64,
+    ) -> Result<(), Error> {
         if self.get_lease() == Lease::Exclusive {
             let (contents, old_size) = self.resolve_size().await?;
             if size >= old_size || is_grow_only {
@@ -89,7 +135,10 @@ impl Inode {
     async fn write_zeros(self: &Arc<Self>, pieces: &mut Vec<Range<u64>>) -> Result<(), Error> {
         let (contents, size) = self.resolve_size().await?;
         let _change_guard = begin_change()?;
-        clip_pieces(pieces, size);
+        pieces.retain(|piece| piece.start < size);
+        // Another client can extend the last stripe before the request arrives.
+        let stripe_end_offset = size.next_multiple_of(contents.layout.stripe_size_bytes.into());
+        clip_pieces(pieces, if self.get_lease() == Lease::Exclusive { size } else { stripe_end_offset });
         let start_piece = |piece: &Range<u64>| {
             self.write_through(contents, WriteData::Zeros(piece.clone()), None, None, Default::default())
         };

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochfs_data_client::{DataError, WriteData, WriteEvent, WriteTarget, split_into_requests};
-use epochfs_protocol::metadata::{Contents, Lease, MetadataError, RangePattern, Timestamp};
+use epochfs_protocol::metadata::{Contents, Lease, LockMode, MetadataError, RangePattern, Timestamp};
+use epochfs_protocol::storage::AppendToken;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage, spawn};
 use epochfs_types::{Generation, MAX_FILE_SIZE_BYTES};
 use futures::future::join_all;
@@ -38,6 +39,7 @@ enum WriteOutcome {
 pub(super) struct WriteOptions {
     pub preserved_size: Option<u64>,
     pub ignores_range_locks: bool,
+    pub append_token: Option<AppendToken>,
 }
 
 fn get_write_range(offset: u64, chunks: &[Bytes]) -> Result<Range<u64>, Error> {
@@ -62,6 +64,7 @@ fn build_target(Contents { layout, generation }: Contents, state: &State, time: 
         confirmed_epoch: None,
         preserved_size: None,
         ignores_range_locks: false,
+        append_token: None,
     }
 }
 
@@ -202,7 +205,8 @@ impl Inode {
         {
             return Ok(offset);
         }
-        Ok(self.run_with_append_lock(write_at_end(true)).await?.expect("the holder of the lock never gives up"))
+        let offset = self.run_with_append_lock(LockMode::Exclusive, write_at_end(true)).await?;
+        Ok(offset.expect("the holder of the lock never gives up"))
     }
 
     /// If `result` says that another client has shrunk the file, gets the new generation and returns `true`.
@@ -376,11 +380,12 @@ impl Inode {
         let time = state.size.record_change(0, time);
         let (epoch, durability) = (self.session.resources.storage.get_epoch(), get_durability(state.lease));
         let confirmed_epoch = predecessors.map(|predecessors| predecessors.get_confirmed_epoch(&state, epoch));
-        let WriteOptions { preserved_size, ignores_range_locks } = options;
+        let WriteOptions { preserved_size, ignores_range_locks, append_token } = options;
         let target = WriteTarget {
             confirmed_epoch,
             preserved_size,
             ignores_range_locks,
+            append_token,
             ..build_target(contents, &state, time)
         };
         let write_index = state.buffer.begin_write(epoch, None);

@@ -118,3 +118,39 @@ fn page_transfers_ignore_a_range_lock() {
         panic!("a transfer has waited for the expiry of the lock");
     });
 }
+
+#[test]
+fn truncation_waits_for_the_last_piece_of_an_append() {
+    run_with_cluster(async |cluster| {
+        let [appender, resizer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let (data, mut truncation) = (generate_data(1, 2 * STRIPE_BYTES), Box::pin(resizer.set_size(50)));
+        interrupt_append(appender, resizer, &data, async || {
+            assert!(tokio::time::timeout(ARRIVAL_DELAY, &mut truncation).await.is_err());
+        })
+        .await;
+        truncation.await.unwrap();
+        assert_eq!(read_all(resizer).await, data[..50]);
+    });
+}
+
+#[test]
+fn appends_finish_beside_a_sequential_writer() {
+    run_with_cluster(async |cluster| {
+        let [appender, writer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let write_sequentially = async {
+            for offset in (0..).step_by(100) {
+                writer.write(offset, vec![1; 100].into()).await.unwrap();
+            }
+        };
+        let append_records = async {
+            for _ in 0..10 {
+                let size = appender.get_size().await.unwrap();
+                assert!(appender.append("append".into()).await.unwrap() >= size);
+            }
+        };
+        tokio::select! {
+            () = write_sequentially => unreachable!(),
+            () = append_records => {}
+        }
+    });
+}

@@ -12,7 +12,7 @@ use crate::servers::{LAYOUT, Servers, receive_next};
 
 const CODED_RANGES: [Range<u64>; 2] = [2..4, 6..8];
 const LEASED_READER: Reader =
-    Reader { session_id: None, saved_generation: Some(Generation(0)), ignores_range_locks: false };
+    Reader { session_id: None, saved_generation: Some(Generation(0)), ignores_range_locks: false, observed_size: 0 };
 
 /// Answers requests until `read` has finished. `select_extents` returns a member's payload, and whether the rest is coded.
 async fn serve_read<T>(

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use epochfs_protocol::metadata::{
-    HeldLock, InodeId, Lock, LockKind, LockMode, LockStatus, MetadataError, NO_PROCESS_ID,
+    AppendStatus, HeldLock, InodeId, Lock, LockKind, LockMode, LockStatus, MetadataError, NO_PROCESS_ID,
 };
 use epochfs_types::{FeatureVersion, RequestId, SessionId};
 
@@ -87,6 +87,11 @@ impl State {
     /// Returns a lock that conflicts with `request`.
     pub fn find_conflicting_lock(&self, inode_id: InodeId, request: &HeldLock) -> Option<HeldLock> {
         iter_locks(self.open_files.get(&inode_id)?).find(|held| conflicts(held, request))
+    }
+
+    pub fn get_append_status(&self, inode_id: InodeId, session_id: SessionId) -> StateResult<AppendStatus> {
+        let is_locked = self.find_conflicting_lock(inode_id, &HeldLock { session_id, lock: Lock::APPEND }).is_some();
+        Ok(AppendStatus { is_locked, committed_size: self.get_inode(inode_id)?.size })
     }
 
     /// Returns the state of a request that was queued.

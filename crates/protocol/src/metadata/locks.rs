@@ -19,7 +19,7 @@ pub enum LockKind {
     Range,
     /// `flock`. A conversion that conflicts releases the owner's previous lock, as on Linux.
     WholeFile,
-    /// Serializes `O_APPEND` writes.
+    /// An append of several pieces holds it exclusively, and a change of the size shared.
     Append,
 }
 
@@ -49,6 +49,18 @@ pub struct Lock {
     pub first_offset: u64,
     /// Offset of the last byte. `u64::MAX` unless the kind is `Range`.
     pub last_offset: u64,
+}
+
+impl Lock {
+    /// The exclusive lock of [`LockKind::Append`].
+    pub const APPEND: Self = Self {
+        kind: LockKind::Append,
+        owner: 0,
+        process_id: 0,
+        mode: LockMode::Exclusive,
+        first_offset: 0,
+        last_offset: u64::MAX,
+    };
 }
 
 /// A lock and its session.
@@ -83,6 +95,24 @@ pub struct FindConflictingLock {
     pub inode_id: InodeId,
     /// The lock to test.
     pub lock: Lock,
+}
+
+/// The last request of an append without the append lock before its write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetAppendStatus {
+    /// The caller.
+    pub session_id: SessionId,
+    /// The file.
+    pub inode_id: InodeId,
+}
+
+/// The reply to [`GetAppendStatus`]. Both fields are from the same moment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AppendStatus {
+    /// Whether another session holds the append lock, in any mode.
+    pub is_locked: bool,
+    /// The size without the unsaved writes.
+    pub committed_size: u64,
 }
 
 /// Returns `Granted` as soon as a `Queued` request has left the queue. After `CancelLock`, only that reply counts.

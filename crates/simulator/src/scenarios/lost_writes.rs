@@ -34,18 +34,18 @@ enum Sequel {
 }
 
 /// An open file, and the client in whose process its calls run.
-struct ClientFile {
+pub(super) struct ClientFile {
     node: Arc<Node>,
     file: Arc<File>,
 }
 
 impl ClientFile {
-    async fn open(node: Arc<Node>, path: String, options: OpenOptions) -> Self {
+    pub(super) async fn open(node: Arc<Node>, path: String, options: OpenOptions) -> Self {
         let file = node.run_client(|client| async move { client.open_path(&path, options).await }).await;
         Self { node, file: Arc::new(file.expect("no client crashes").expect("the file can be opened")) }
     }
 
-    async fn run_call<T: Send + 'static, F>(&self, call: impl FnOnce(Arc<File>) -> F) -> T
+    pub(super) async fn run_call<T: Send + 'static, F>(&self, call: impl FnOnce(Arc<File>) -> F) -> T
     where
         F: Future<Output = T> + Send + 'static,
     {

@@ -149,6 +149,7 @@ impl ScriptedWrite {
                 shared_write_time: None,
                 preserved_size: None,
                 ignores_range_locks: false,
+                append_token: None,
                 offset: self.marker.offset,
                 content: WriteContent::Coded(Arc::new(self.descriptor.clone())),
             };
