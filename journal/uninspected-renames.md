@@ -14,9 +14,7 @@ once. A rename onto a directory that another mount had just moved made that dire
 - The kernel repeats only once, so a refusal expires all earlier lookups. Otherwise a path with two moved components would fail.
 - A `rename` or `rmdir` names the directory that the last lookup has found at its target.
 
-**What remains.** All threads of another PID namespace have the ID 0, and the expiry applies to the whole mount. A rename can therefore still
-succeed twice if another call on its mount is refused between its two lookups, or if it replaces a name that the kernel has from a
-create or from an inspected call. Refusing those too would fail ordinary calls, whose lookups are the same.
+That check misses some renames. A mount that can [probe the directory's lock](uninspected-rename-onto-cached-name.md) does not use it.
 
 **Tests.** The uninspected cases in `test_rename_succeeds_twice.py` and `test_rename_hides_other_directory.py`, in `tests/regressions/client`.
 

@@ -40,6 +40,7 @@ impl MountState {
         is_directory: bool,
     ) -> Result<(), Error> {
         let (entry, client) = ((parent_id, name.as_slice()), &self.client);
+        self.entry_lookups.lock_probes.record_locked_request(parent_id);
         let removed_id = self.entry_lookups.take_directory(caller.thread_id, entry);
         let remove = |user| async move {
             match is_directory {
@@ -72,6 +73,8 @@ impl MountState {
         mode: RenameMode,
     ) -> Result<(), Error> {
         let (source, target) = ((parent_id, name.as_slice()), (new_parent_id, new_name.as_slice()));
+        self.entry_lookups.lock_probes.record_locked_request(parent_id);
+        self.entry_lookups.lock_probes.record_locked_request(new_parent_id);
         let replaced_id =
             self.entry_lookups.take_directory(caller.thread_id, target).filter(|_| mode == RenameMode::Replace);
         let rename = |user| self.client.replace_as(user, source, target, mode, replaced_id);

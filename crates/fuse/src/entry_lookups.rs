@@ -3,8 +3,10 @@
 //! The kernel looks up the source and then the target. If both are one inode, it takes them for hard links and returns
 //! success without a request. After the request, it marks the directory that it has found at the target as deleted.
 
+mod lock_probes;
 mod uninspected;
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochfs_client::metadata::{Attributes, EntryName, FileType, InodeId};
@@ -12,6 +14,7 @@ use fuser::Errno;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use self::lock_probes::LockProbes;
 use self::uninspected::{EntryKey, Lookup, UninspectedLookups};
 use crate::caller::SystemCall;
 use crate::convert_error;
@@ -40,9 +43,16 @@ pub struct EntryLookups {
     /// The last two entries that each thread has looked up in its running `rename` or `rmdir`.
     threads: Mutex<FxHashMap<u32, Lookups>>,
     pub uninspected: Mutex<UninspectedLookups>,
+    pub lock_probes: LockProbes,
 }
 
 impl EntryLookups {
+    /// Call it when the kernel has dropped its copy of `inode_id`.
+    pub fn forget_inode(&self, inode_id: InodeId) {
+        self.uninspected.lock().forget_inode(inode_id);
+        self.lock_probes.forget_directory(inode_id);
+    }
+
     /// Records a lookup, and returns the entry before it if that referred to the same inode.
     fn record_lookup(
         &self,
@@ -116,15 +126,18 @@ fn are_hard_links(first: &Attributes, second: &Attributes) -> bool {
 impl MountState {
     /// Records the result of a lookup. It fails if the target of a `rename` is its source, and the source's name is gone.
     pub async fn check_entry_lookup(
-        &self,
+        self: &Arc<Self>,
         thread_id: u32,
         (parent_id, name): (InodeId, &[u8]),
         attributes: Option<&Attributes>,
+        request_time: Instant,
     ) -> Result<(), Errno> {
         let Some(system_call) =
             self.inspector.find_system_call(thread_id).filter(|call| call.number != libc::SYS_io_uring_enter)
         else {
-            return self.check_uninspected_lookup(thread_id, (parent_id, name.to_vec()), attributes).await;
+            return self
+                .check_uninspected_lookup(thread_id, (parent_id, name.to_vec()), attributes, request_time)
+                .await;
         };
         self.entry_lookups.uninspected.lock().forget_entry(&(parent_id, name.to_vec()));
         if !system_call.is_rename() && !system_call.is_directory_removal() {
@@ -166,10 +179,11 @@ impl MountState {
 
     /// Fails with `ESTALE` if the lookup may be that of such a target. Any other call succeeds in the kernel's repetition.
     async fn check_uninspected_lookup(
-        &self,
+        self: &Arc<Self>,
         thread_id: u32,
         entry: EntryKey,
         attributes: Option<&Attributes>,
+        request_time: Instant,
     ) -> Result<(), Errno> {
         let lookups = &self.entry_lookups.uninspected;
         let Some(found) = attributes else {
@@ -177,15 +191,40 @@ impl MountState {
             return Ok(());
         };
         let lookup =
-            Lookup { entry, thread_id, is_directory: found.file_type == FileType::Directory, time: Instant::now() };
-        let source = lookups.lock().find_source(found.inode_id, &lookup);
-        if let Some((parent_id, name)) = source
-            && !self.client.lookup(parent_id, &name).await.is_ok_and(|current| current.inode_id == found.inode_id)
-        {
+            Lookup { entry, thread_id, is_directory: found.file_type == FileType::Directory, time: request_time };
+        let sources = lookups.lock().list_sources(found.inode_id, &lookup);
+        let is_refused = match self.filter_running_sources(sources, lookup.entry.0).await {
+            Some(sources) => !self.are_all_linked(found, &sources, &lookup.entry).await?,
+            None => self.has_left_last_entry(found.inode_id, &lookup).await,
+        };
+        let lookup = Lookup { time: Instant::now(), ..lookup };
+        if is_refused {
             lookups.lock().record_refusal(&lookup);
+            // Only the lookup of a cached name runs without its directory's lock, and is repeated within its call.
+            if !self.predictor.may_be_cached(lookup.entry.0, &lookup.entry.1) && !epochfs_client::is_call_withdrawn() {
+                self.entry_lookups.lock_probes.record_locked_request(lookup.entry.0);
+            }
+            // The repetition then waits for a request, and rarely takes the directory's lock before a blocked probe.
+            self.page_cache.invalidate_attributes(lookup.entry.0);
             return Err(Errno::ESTALE);
         }
         lookups.lock().record_lookup(found.inode_id, lookup);
         Ok(())
+    }
+
+    async fn are_all_linked(&self, found: &Attributes, sources: &[Lookup], target: &EntryKey) -> Result<bool, Errno> {
+        for Lookup { entry: (parent_id, name), .. } in sources {
+            if !self.has_both_links(found, (*parent_id, name), (target.0, &target.1)).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The weaker check of a mount that cannot probe a directory's lock.
+    async fn has_left_last_entry(&self, inode_id: InodeId, lookup: &Lookup) -> bool {
+        let source = self.entry_lookups.uninspected.lock().find_source(inode_id, lookup);
+        let Some((parent_id, name)) = source else { return false };
+        !self.client.lookup(parent_id, &name).await.is_ok_and(|current| current.inode_id == inode_id)
     }
 }

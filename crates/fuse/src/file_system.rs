@@ -79,7 +79,7 @@ impl Filesystem for FileSystem {
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
         self.state.kernel_inodes.forget_lookups(inode, lookup_count);
         if self.state.kernel_permissions.forget_lookups(inode, lookup_count) {
-            self.state.entry_lookups.uninspected.lock().forget_inode(InodeId(inode.0));
+            self.state.entry_lookups.forget_inode(InodeId(inode.0));
         }
         self.state.files.forget_kernel_size(InodeId(inode.0));
     }

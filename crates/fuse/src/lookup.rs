@@ -33,7 +33,7 @@ impl MountState {
             Ok(attributes) => self.clone().pin_for_repetition(parent_id, name, attributes, caller.thread_id).await,
             error => error,
         };
-        self.check_entry_lookup(caller.thread_id, (parent_id, name), result.as_ref().ok()).await?;
+        self.check_entry_lookup(caller.thread_id, (parent_id, name), result.as_ref().ok(), query_time).await?;
         let attributes = result.map_err(|error| convert_error(convert_deleted_directory(error)))?;
         if attributes.file_type == FileType::Directory && call.is_some_and(|call| call.system_call.is_rename()) {
             let entry = EntryName { parent_id, name: name.to_vec() };

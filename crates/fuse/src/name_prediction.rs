@@ -40,6 +40,10 @@ impl NamePredictor {
         self.kernel_entries.insert(&(parent_id, name));
     }
 
+    pub fn may_be_cached(&self, parent_id: InodeId, name: &[u8]) -> bool {
+        self.kernel_entries.contains(&(parent_id, name))
+    }
+
     pub fn record_create(&self, caller: Caller, parent_id: InodeId, name: &[u8], now: Instant) {
         self.record_kernel_entry(parent_id, name);
         let mut last_creates = self.last_creates.lock();
@@ -58,7 +62,7 @@ impl NamePredictor {
     ///
     /// The kernel holds the directory's lock, so it cannot learn of the entry before the reply.
     pub fn may_predict(&self, caller: Caller, parent_id: InodeId, name: &[u8], now: Instant) -> bool {
-        self.has_recent_create(caller, parent_id, now) && !self.kernel_entries.contains(&(parent_id, name))
+        self.has_recent_create(caller, parent_id, now) && !self.may_be_cached(parent_id, name)
     }
 }
 

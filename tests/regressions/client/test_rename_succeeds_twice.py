@@ -9,6 +9,7 @@ import os
 import random
 import time
 
+import pytest
 from harness.cluster import get_mount_point, start_cluster
 from harness.environment import IS_CONTROL
 from harness.io_uring import xfail_unless_kernel
@@ -17,9 +18,11 @@ from harness.operations import mount_outside_pid_namespace
 FILE_COUNT = 500
 
 
-def claim_jobs(directory, barrier, results):
+def claim_jobs(directory, barrier, results, creates_targets):
     claimed = []
     for index in range(FILE_COUNT):
+        if creates_targets:
+            open(f"{directory}/running/{index}", "a").close()
         barrier.wait()
         time.sleep(random.random() * 0.002)
         try:
@@ -36,9 +39,23 @@ def test_rename_succeeds_twice():
 
 
 @xfail_unless_kernel("v892")
-def test_uninspected_rename_succeeds_twice():
+@pytest.mark.parametrize("creates_targets", [False, True])
+def test_uninspected_rename_succeeds_twice(creates_targets):
     start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
-    check_claims([mount_outside_pid_namespace(f"container-{index}") for index in range(3)])
+    check_claims([mount_outside_pid_namespace(f"container-{index}") for index in range(3)], creates_targets)
+
+
+@pytest.mark.parametrize(
+    "creates_targets",
+    [
+        pytest.param(False, marks=xfail_unless_kernel("v892")),
+        pytest.param(True, marks=pytest.mark.xfail(reason="known issue")),
+    ],
+)
+def test_uninspected_rename_without_file_handles(creates_targets):
+    start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
+    wrapper = ["setpriv", "--bounding-set=-dac_read_search"]
+    check_claims([mount_outside_pid_namespace(f"container-{index}", wrapper) for index in range(3)], creates_targets)
 
 
 @xfail_unless_kernel("v892")
@@ -58,7 +75,7 @@ def test_uninspected_lookups_of_moved_names_succeed():
         assert os.stat(f"{local}/current").st_ino == inode_id
 
 
-def check_claims(mount_points):
+def check_claims(mount_points, creates_targets=False):
     os.mkdir(f"{mount_points[0]}/pending")
     os.mkdir(f"{mount_points[0]}/running")
     for index in range(FILE_COUNT):
@@ -67,7 +84,9 @@ def check_claims(mount_points):
     # Each worker renames each file. Its first rename removes the source, so the others must get ENOENT.
     barrier, results = multiprocessing.Barrier(len(mount_points)), multiprocessing.Queue()
     for mount_point in mount_points:
-        multiprocessing.Process(target=claim_jobs, args=(mount_point, barrier, results), daemon=True).start()
+        multiprocessing.Process(
+            target=claim_jobs, args=(mount_point, barrier, results, creates_targets), daemon=True
+        ).start()
     success_counts = collections.Counter(index for _ in mount_points for index in results.get(timeout=200))
     assert len(success_counts) == FILE_COUNT and not os.listdir(f"{mount_points[0]}/pending")
     duplicate_count = sum(count > 1 for count in success_counts.values())

@@ -132,10 +132,10 @@ def mount_in_container(name):
     return mount_point
 
 
-def mount_outside_pid_namespace(name="extra-mount"):
+def mount_outside_pid_namespace(name="extra-mount", wrapper=()):
     """Starts a mount that cannot inspect this process, like one in a container. Returns its mount point."""
     os.mkdir(mount_point := f"{CLUSTER_DIRECTORY}/{name}")
-    prefix = [] if IS_CONTROL else ["unshare", "--pid", "--fork"]
+    prefix = [] if IS_CONTROL else ["unshare", "--pid", "--fork", *wrapper]
     spawn_node(
         name,
         "--config",

@@ -10,6 +10,8 @@ use rustc_hash::FxHashMap;
 /// For how long the lookup of a target is expected after that of a source.
 const TARGET_TIMEOUT: Duration = Duration::from_secs(10);
 
+const MAX_EARLIER_LOOKUP_COUNT: usize = 8;
+
 /// A directory and a name in it.
 pub type EntryKey = (InodeId, Name);
 
@@ -25,19 +27,31 @@ pub struct Lookup {
 #[derive(Default)]
 pub struct UninspectedLookups {
     by_inode_id: FxHashMap<InodeId, Lookup>,
-    /// Those of their entries that the kernel may still have.
+    /// The recent lookups that one of another thread or entry has replaced, oldest first.
+    earlier_lookups: FxHashMap<InodeId, Vec<Lookup>>,
+    /// Those of the last entries that the kernel may still have.
     cached_entries: FxHashMap<EntryKey, InodeId>,
     /// The kernel repeats a call only once, so the lookups before the last refusal cause no other.
     refusal_time: Option<Instant>,
 }
 
+impl Lookup {
+    fn may_precede(&self, target: &Self) -> bool {
+        target.time < self.time + TARGET_TIMEOUT && self.thread_id == target.thread_id && self.entry != target.entry
+    }
+}
+
 impl UninspectedLookups {
-    /// Returns the other entry at which the thread of `lookup` has just found `inode_id`.
+    /// Returns the lookups of other entries in which the thread of `lookup` has just found `inode_id`.
+    pub fn list_sources(&self, inode_id: InodeId, lookup: &Lookup) -> Vec<Lookup> {
+        let lookups = self.earlier_lookups.get(&inode_id).into_iter().flatten().chain(self.by_inode_id.get(&inode_id));
+        lookups.filter(|source| source.may_precede(lookup)).cloned().collect()
+    }
+
+    /// Like [`Self::list_sources`], for the inode's last lookup, unless a refusal has followed it.
     pub fn find_source(&self, inode_id: InodeId, lookup: &Lookup) -> Option<EntryKey> {
         let source = self.by_inode_id.get(&inode_id)?;
-        let is_recent = lookup.time < source.time + TARGET_TIMEOUT && Some(source.time) > self.refusal_time;
-        (is_recent && source.thread_id == lookup.thread_id && source.entry != lookup.entry)
-            .then(|| source.entry.clone())
+        (source.may_precede(lookup) && Some(source.time) > self.refusal_time).then(|| source.entry.clone())
     }
 
     /// After the refusal of a cached entry, the kernel repeats only the lookup, which must be refused too.
@@ -48,7 +62,15 @@ impl UninspectedLookups {
     }
 
     pub fn record_lookup(&mut self, inode_id: InodeId, lookup: Lookup) {
-        self.forget_inode(inode_id);
+        if let Some(last) = self.remove_last_lookup(inode_id) {
+            let mut earlier = self.earlier_lookups.remove(&inode_id).unwrap_or_default();
+            earlier.push(last);
+            earlier.retain(|other| (other.thread_id, &other.entry) != (lookup.thread_id, &lookup.entry));
+            earlier.drain(..earlier.len().saturating_sub(MAX_EARLIER_LOOKUP_COUNT));
+            if !earlier.is_empty() {
+                self.earlier_lookups.insert(inode_id, earlier);
+            }
+        }
         self.cached_entries.insert(lookup.entry.clone(), inode_id);
         self.by_inode_id.insert(inode_id, lookup);
     }
@@ -63,11 +85,16 @@ impl UninspectedLookups {
     }
 
     pub fn forget_inode(&mut self, inode_id: InodeId) {
-        if let Some(Lookup { entry, .. }) = self.by_inode_id.remove(&inode_id)
-            && self.cached_entries.get(&entry) == Some(&inode_id)
-        {
-            self.forget_entry(&entry);
+        self.earlier_lookups.remove(&inode_id);
+        self.remove_last_lookup(inode_id);
+    }
+
+    fn remove_last_lookup(&mut self, inode_id: InodeId) -> Option<Lookup> {
+        let lookup = self.by_inode_id.remove(&inode_id)?;
+        if self.cached_entries.get(&lookup.entry) == Some(&inode_id) {
+            self.forget_entry(&lookup.entry);
         }
+        Some(lookup)
     }
 
     /// Records that this mount has removed or replaced `entry`, and returns its inode and its last lookup.
