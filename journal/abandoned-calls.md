@@ -45,14 +45,17 @@ mount answers the killed caller once the call is *settled*, and the library's la
 
 ## What remains
 
-- A dropped future cannot wait. Its request can take effect within its deadline, after a call of *another* client.
-- A non-blocking `flock` can still fail for the lock of a descriptor that *another* mount closed during an election.
+A dropped future cannot wait. Its request can take effect within its deadline, after a call of *another* client. No message can
+recall a request that has left, because the other client's can overtake both. A second round trip to confirm the change has the same
+window. Only a `drop` that blocks its thread until the deadline would order the two. It would stall all tasks of that thread,
+including the session's renewal, and no timeout could end a call in less than 0.5 s. It was not built.
+
+[Killed creates](killed-create.md) and [closed locks](closed-flock-on-other-mount.md) have their own fixes.
 
 ## Tests
 
 `killed_calls` in `mount_semantics`, `cancellation` in the library's tests, and the regression cases of `abandoned_calls`.
-The expected failures for what remains are the case `closed_flock`, and
-`cancelled_change_keeps_a_later_change_of_another_client`.
+The expected failure for what remains is `cancelled_change_keeps_a_later_change_of_another_client`.
 
 ## Cost
 

@@ -8,8 +8,8 @@
 same, but repeats the check at each release.
 
 **Fix.** From feature version 3, the check follows every conflicting lock and every queued request of its owner, to a depth of
-10. The version is in the replicated state, so all members and every replay decide alike. A cycle that a *grant* closes is
-still not detected. That needs an owner whose one thread waits while another thread gets a lock.
+10. The version is in the replicated state, so all members and every replay decide alike. A cycle that a *grant* closes
+needed [a second fix](grant-closes-lock-cycle.md).
 
 **Tests.** `locks::cycle_through_a_lock_with_several_holders_is_a_deadlock`, and the regression case `lock_cycle_never_detected`.
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::{
-    Access, Attributes, HeldLock, InodeId, Lease, Lock, LockMode, MetadataError, Operation, Permissions,
+    Access, Attributes, HeldLock, InodeId, Lease, Lock, LockKind, LockMode, MetadataError, Operation, Permissions,
 };
 use epochfs_runtime::start_task;
 use epochfs_types::{MAX_FILE_SIZE_BYTES, RequestId};
@@ -464,6 +464,19 @@ impl File {
             self.acquire_handle().await?;
         }
         self.inode.set_lock(lock, should_wait, interrupt).await
+    }
+
+    /// Runs `release`, which ends with the unlocks of `owners`. Meanwhile, [`Self::wait_for_unlocks`] waits on all clients.
+    pub async fn run_release<F: Future>(&self, owners: Vec<(LockKind, u64)>, release: F) -> F::Output {
+        let _announcement = self.inode.announce_unlocks(owners);
+        release.await
+    }
+
+    /// Waits while every lock that conflicts with `lock` is in a [`Self::run_release`] of a client that answers.
+    ///
+    /// Before feature version 3, it returns at once.
+    pub async fn wait_for_unlocks(&self, lock: Lock) -> Result<(), Error> {
+        self.inode.wait_for_unlocks(lock).await
     }
 
     /// Returns a lock of another owner that conflicts with `lock`.

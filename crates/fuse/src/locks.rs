@@ -80,6 +80,8 @@ async fn try_lock(file: &File, lock: Lock) -> Result<(), Error> {
             result => return result,
         }
     }
+    // The holder's mount has the release by now, but its unlock can wait for an election or a save.
+    file.wait_for_unlocks(lock).await?;
     file.set_lock(lock, false).await
 }
 

@@ -125,7 +125,15 @@ impl OpenFile {
     /// open file description locks have an owner that no flush names.
     pub async fn release(&self) -> Result<(), Errno> {
         self.is_released.store(true, Ordering::SeqCst);
-        let has_range_locks = self.inode.range_lock_owners.lock().values().any(|handle| *handle == self.handle);
+        let mut owners: Vec<_> = (self.inode.range_lock_owners.lock().iter())
+            .filter_map(|(owner, handle)| (*handle == self.handle).then_some((LockKind::Range, *owner)))
+            .collect();
+        let release = self.save_and_unlock(!owners.is_empty());
+        owners.push((LockKind::WholeFile, get_flock_owner(self.handle).0));
+        self.file.run_release(owners, release).await
+    }
+
+    async fn save_and_unlock(&self, has_range_locks: bool) -> Result<(), Errno> {
         let _release_guard = if has_range_locks { Some(self.inode.range_release_mutex.lock().await) } else { None };
         self.inode.retained_writes.flush_tails_of_handle(self.handle).await;
         let sync_result = if self.is_writable { self.sync().await } else { Ok(()) };

@@ -32,6 +32,9 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     routes.add_mutate_method(|MutateBefore { request, deadline }| (request, Some(deadline)));
     routes
         .add_method("wait_for_lock", |leader, request: WaitForLock| async move { leader.wait_for_lock(request).await });
+    routes.add_method("wait_for_unlocks", |leader, request: WaitForUnlocks| async move {
+        leader.wait_for_unlocks(request).await
+    });
     routes.add_handler("announce_server", |request: AnnounceServer, reply| {
         reply.leader.record_announcement(request);
         reply.send(Ok(()));

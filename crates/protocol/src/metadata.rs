@@ -121,6 +121,7 @@ crate::define_methods! {
     530, Client: FindConflictingLock => MetadataResponse<Option<HeldLock>>;
     531, Client: WaitForLock => MetadataResponse<LockStatus>;
     532, Client: GetAppendStatus => MetadataResponse<AppendStatus>;
+    539, Client: WaitForUnlocks => MetadataResponse<()>;
     545, Client: ReportLinks => MetadataResponse<()>;
     546, Administrator: GetConnectivity => MetadataResponse<Connectivity>;
     547, Client: LookupPromptly => MetadataResponse<PromptAttributes>;

@@ -47,7 +47,7 @@ def run_job(path, job_index, barrier, reader_index):
         os._exit(3)
 
 
-@pytest.mark.parametrize("reader_index", [0, pytest.param(1, marks=pytest.mark.xfail(reason="known issue"))])
+@pytest.mark.parametrize("reader_index", [0, 1])
 def test_closed_flock(reader_index):
     start_cluster("--servers", 6, "--mounts", reader_index + 1)
     failure_count = 0

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochfs_protocol::metadata::{
-    FindConflictingLock, HeldLock, Lock, LockKind, LockMode, LockStatus, Operation, Outcome, WaitForLock,
+    FindConflictingLock, HeldLock, Lock, LockKind, LockMode, LockStatus, MetadataError, Operation, Outcome,
+    WaitForLock, WaitForUnlocks,
 };
 use epochfs_runtime::{record_coverage, spawn, start_task};
+use epochfs_types::FeatureVersion;
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveMap;
 use tokio::sync::{RwLock, oneshot, watch};
@@ -23,6 +25,8 @@ pub(super) struct LockState {
     cancellation_count: watch::Sender<usize>,
     /// Each running unlock holds it shared.
     unlock_lock: RwLock<()>,
+    /// The owners whose unlock is due. Each receiver is closed afterwards.
+    due_unlocks: Mutex<BTreeMap<(LockKind, u64), watch::Receiver<()>>>,
 }
 
 impl LockState {
@@ -126,6 +130,30 @@ impl Inode {
         }
     }
 
+    /// Makes [`Self::wait_for_due_unlock`] of each of `owners` wait until the result is dropped.
+    pub fn announce_unlocks(&self, owners: impl IntoIterator<Item = (LockKind, u64)>) -> watch::Sender<()> {
+        let (sender, mut due_unlocks) = (watch::Sender::new(()), self.locks.due_unlocks.lock());
+        due_unlocks.retain(|_, receiver| receiver.has_changed().is_ok());
+        due_unlocks.extend(owners.into_iter().map(|owner| (owner, sender.subscribe())));
+        sender
+    }
+
+    pub async fn wait_for_due_unlock(&self, kind: LockKind, owner: u64) {
+        let receiver = self.locks.due_unlocks.lock().get(&(kind, owner)).cloned();
+        if let Some(mut receiver) = receiver {
+            // The sender signals by being dropped.
+            receiver.changed().await.ok();
+        }
+    }
+
+    /// Waits for the announced unlocks, on any client, of the locks that conflict with `lock`.
+    pub async fn wait_for_unlocks(&self, lock: Lock) -> Result<(), Error> {
+        if *self.session.feature_version.lock() < FeatureVersion::V3 {
+            return Ok(());
+        }
+        self.session.call_metadata(&WaitForUnlocks { session_id: self.session.id, inode_id: self.id, lock }).await
+    }
+
     /// Returns a lock of another owner that conflicts with `lock`.
     pub async fn test_lock(&self, lock: Lock) -> Result<Option<HeldLock>, Error> {
         self.session.call_metadata(&FindConflictingLock { session_id: self.session.id, inode_id: self.id, lock }).await
@@ -199,13 +227,19 @@ impl Inode {
         if outcome == Outcome::Lock(LockStatus::Queued) {
             let wait_request = WaitForLock { session_id: session.id, inode_id, lock_request_id };
             let cancellation = Operation::CancelLock { inode_id, lock_request_id };
-            outcome = tokio::select! {
+            let result = tokio::select! {
                 biased;
-                status = session.call_metadata(&wait_request) => Outcome::Lock(status?),
-                () = cancelled => match session.send_mutation(cancellation).await?.0 {
-                    Outcome::Lock(LockStatus::Cancelled) => return Err(Error::Interrupted),
-                    outcome => outcome,
-                },
+                result = session.call_metadata(&wait_request) => result,
+                () = cancelled => Err(Error::Interrupted),
+            };
+            outcome = match result {
+                Err(error @ (Error::Interrupted | Error::Metadata(MetadataError::Deadlock))) => {
+                    match session.send_mutation(cancellation).await?.0 {
+                        Outcome::Lock(LockStatus::Cancelled) => return Err(error),
+                        outcome => outcome,
+                    }
+                }
+                result => Outcome::Lock(result?),
             };
         }
         match outcome {

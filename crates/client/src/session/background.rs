@@ -202,6 +202,12 @@ impl Session {
                 })
                 .await
             }
+            Notification::FinishUnlock { inode_id, kind, owner, query_id } => {
+                if let Some(inode) = self.find_inode(inode_id) {
+                    inode.wait_for_due_unlock(kind, owner).await;
+                }
+                self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
+            }
             // `apply_directory_recalls` has handled it.
             Notification::RecallDirectory { .. } => Ok(()),
             // Only older clients acquire removal leases.

@@ -11,6 +11,7 @@ mod identity;
 mod invalidations;
 mod lease_table;
 mod links;
+mod locks;
 mod notifier;
 mod proposer;
 mod ranges;

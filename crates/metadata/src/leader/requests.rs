@@ -237,6 +237,8 @@ impl Leader {
     pub async fn wait_for_lock(&self, request: WaitForLock) -> RequestResult<LockStatus> {
         let WaitForLock { session_id, inode_id, lock_request_id } = request;
         self.confirm_leadership().await?;
+        // The client repeats the request after each `MAX_WAIT`.
+        self.read_state(|state| state.check_queued_lock(inode_id, session_id, lock_request_id))?;
         self.wait_for_state(&[Topic::Session(session_id)], |state| {
             state.check_session(session_id)?;
             Ok(Some(state.get_lock_status(inode_id, session_id, lock_request_id))

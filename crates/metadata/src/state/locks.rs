@@ -105,6 +105,33 @@ impl State {
         }
     }
 
+    /// Returns all locks that conflict with `request`.
+    pub fn list_conflicts(&self, inode_id: InodeId, request: &HeldLock) -> Vec<HeldLock> {
+        self.open_files
+            .get(&inode_id)
+            .into_iter()
+            .flat_map(iter_locks)
+            .filter(|held| conflicts(held, request))
+            .collect()
+    }
+
+    /// Fails with `Deadlock` if a queued request is the newest one of a cycle, which a later grant has closed.
+    pub fn check_queued_lock(
+        &self,
+        inode_id: InodeId,
+        session_id: SessionId,
+        request_id: RequestId,
+    ) -> StateResult<()> {
+        let mut queue = self.get_holder(inode_id, session_id).into_iter().flat_map(|holder| &holder.queued_locks);
+        let is_in_cycle = |&QueuedLock { ticket, lock, .. }: &QueuedLock| {
+            can_deadlock(&lock) && self.would_close_cycle(inode_id, &HeldLock { session_id, lock }, ticket)
+        };
+        // The clients of earlier versions would leave the request in the queue.
+        let is_deadlock = self.get_feature_version() >= FeatureVersion::V3
+            && queue.find(|queued| queued.request_id == request_id).is_some_and(is_in_cycle);
+        require(!is_deadlock, MetadataError::Deadlock)
+    }
+
     pub(super) fn set_lock(
         &mut self,
         caller: Caller,
@@ -159,7 +186,7 @@ impl State {
     /// Returns whether the owner that blocks `request` waits, directly or indirectly, for the owner of `request`.
     fn would_deadlock(&self, inode_id: InodeId, request: &HeldLock) -> bool {
         if self.get_feature_version() >= FeatureVersion::V3 {
-            return self.would_close_cycle(inode_id, request);
+            return self.would_close_cycle(inode_id, request, u64::MAX);
         }
         // The members of earlier versions follow only the first conflicting lock of each request.
         let find_next_blocker = |blocker: &HeldLock| {
@@ -174,8 +201,8 @@ impl State {
         blockers.take(MAX_DEADLOCK_CHAIN_LENGTH).any(|blocker| has_same_owner(&blocker, request))
     }
 
-    /// Like [`Self::would_deadlock`], through every conflicting lock and every queued request of its owner.
-    fn would_close_cycle(&self, inode_id: InodeId, request: &HeldLock) -> bool {
+    /// Like [`Self::would_deadlock`], through every conflicting lock and its owner's requests up to `max_ticket`.
+    fn would_close_cycle(&self, inode_id: InodeId, request: &HeldLock, max_ticket: u64) -> bool {
         let get_owner = |held: &HeldLock| (held.session_id, held.lock.owner);
         let (mut requests, mut visited_owners) = (vec![(inode_id, *request)], BTreeSet::new());
         for _ in 0..MAX_DEADLOCK_CHAIN_LENGTH {
@@ -188,15 +215,26 @@ impl State {
             if owners.is_empty() || owners.contains(&get_owner(request)) {
                 return !owners.is_empty();
             }
-            let queued_requests = self.files_with_queued_locks.iter().flat_map(|inode_id| {
-                let queued_locks = self.open_files.get(inode_id).into_iter().flat_map(iter_queued_locks);
-                queued_locks.map(|(session_id, queued)| (*inode_id, HeldLock { session_id, lock: queued.lock }))
-            });
+            let session_ids = BTreeSet::from_iter(owners.iter().map(|(session_id, _)| *session_id));
+            let queued_requests = session_ids.into_iter().flat_map(|id| self.iter_queued_requests(id, max_ticket));
             requests = queued_requests
                 .filter(|(_, queued)| can_deadlock(&queued.lock) && owners.contains(&get_owner(queued)))
                 .collect();
         }
         false
+    }
+
+    /// Returns the queued requests of a session that has a lock, up to `max_ticket`.
+    fn iter_queued_requests(
+        &self,
+        session_id: SessionId,
+        max_ticket: u64,
+    ) -> impl Iterator<Item = (InodeId, HeldLock)> {
+        self.sessions[&session_id].open_files.intersection(&self.files_with_queued_locks).flat_map(move |&inode_id| {
+            let queue = self.get_holder(inode_id, session_id).into_iter().flat_map(|holder| &holder.queued_locks);
+            let earlier_requests = queue.filter(move |queued| queued.ticket <= max_ticket);
+            earlier_requests.map(move |queued| (inode_id, HeldLock { session_id, lock: queued.lock }))
+        })
     }
 
     /// Grants, in ticket order, every queued request that conflicts with no lock.

@@ -116,6 +116,8 @@ pub struct AppendStatus {
 }
 
 /// Returns `Granted` as soon as a `Queued` request has left the queue. After `CancelLock`, only that reply counts.
+///
+/// From feature version 3, it fails with `Deadlock` if a grant has closed a cycle. The client then sends `CancelLock`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WaitForLock {
     /// The caller.
@@ -124,4 +126,15 @@ pub struct WaitForLock {
     pub inode_id: InodeId,
     /// Request ID of the `SetLock`.
     pub lock_request_id: RequestId,
+}
+
+/// Waits while every lock that conflicts with `lock` is about to be released. It needs feature version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitForUnlocks {
+    /// The caller.
+    pub session_id: SessionId,
+    /// The file.
+    pub inode_id: InodeId,
+    /// The lock that was refused.
+    pub lock: Lock,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochfs_types::{Epoch, FeatureVersion, RequestId, SessionId};
 use serde::{Deserialize, Serialize};
 
-use super::{Growth, InodeId, LeaderTime, RecallCursor, SizeCommit, StableSize, Timestamp};
+use super::{Growth, InodeId, LeaderTime, LockKind, RecallCursor, SizeCommit, StableSize, Timestamp};
 
 /// Starts a session. The reply counts as its first renewal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -182,6 +182,17 @@ pub enum Notification {
     QuerySizeAfterLoss {
         /// The file.
         inode_id: InodeId,
+        /// Identifies the query.
+        query_id: u64,
+    },
+    /// The client must finish an unlock of this owner that is due, and then send [`ReportSize`].
+    FinishUnlock {
+        /// The file.
+        inode_id: InodeId,
+        /// The kind of the lock.
+        kind: LockKind,
+        /// The owner of the lock.
+        owner: u64,
         /// Identifies the query.
         query_id: u64,
     },

@@ -102,6 +102,22 @@ fn cycle_of_range_locks_is_refused() {
 }
 
 #[test]
+fn cycle_that_a_grant_closes_fails_only_its_newest_request() {
+    let mut fixture = Fixture::new();
+    let [holder, waiter, grantee] = open_handles(&mut fixture);
+    set_lock(&mut fixture, holder, build_lock(Exclusive, 0, 0), false).unwrap();
+    set_lock(&mut fixture, waiter, build_lock(Exclusive, 1, 1), false).unwrap();
+    let requests = [(grantee, 0), (waiter, 0), (grantee, 1)]
+        .map(|(handle, offset)| (handle, queue_lock(&mut fixture, handle, build_lock(Exclusive, offset, offset))));
+    let list_failures = |state: &State| {
+        requests.map(|(handle, id)| state.check_queued_lock(handle.inode_id, handle.session_id, id).is_err())
+    };
+    assert_eq!(list_failures(&fixture.state), [false; 3]);
+    set_lock(&mut fixture, holder, build_lock(Unlocked, 0, 0), false).unwrap();
+    assert_eq!(list_failures(&fixture.state), [false, false, true]);
+}
+
+#[test]
 fn cycle_with_a_request_of_an_open_file_description_is_queued() {
     for process_ids in [[NO_PROCESS_ID, 1], [1, NO_PROCESS_ID]] {
         let mut fixture = Fixture::new();
