@@ -17,7 +17,7 @@ the client's own saved write. It asks for the size again if the saved writes end
 | Take the append lock to fill a stripe | It covers neither a plain write, nor an append that gets the size before the loss and checks the lock after it |
 | Ask only the previous stripe's primary | A replaced primary without writes of the file answers without contacting its members |
 
-**Still open.** An `RWF_APPEND` that the mount cannot inspect is a write at an explicit offset, so it can follow another mount's lost write.
+An `RWF_APPEND` that the mount cannot inspect has [its own fix](rwf-append-after-faults.md).
 
 **Test.** The scenario `append_after_an_unsaved_stripe`, which fails in 8 of 8 seeds without the fix.
 

@@ -34,6 +34,18 @@ Three wrong answers had one cause: the size and time that a client knew were not
 - An unbuffered write that three simultaneous power losses take is not trimmed. No lease stops the other writers, so a
   cut could remove a write that they later save. The next two sections avoid the zeros without a cut.
 
+## Zeros below a saved size (open)
+
+`test_lost_write_below_saved_size.py` saves a size, buffers a write and kills the mount. The range then reads as zeros. No fix
+is possible while writes are buffered:
+
+- The zeros are the saved contents of the range. The cluster has the same state as if the mount had died before the `write`, and
+  there the first two promises require exactly these zeros and this size. So neither a cut nor `EIO` is allowed.
+- Telling the two runs apart needs a saved message before each `write` returns, which is what `O_SYNC` does.
+- A claim does not tell them apart. It covers predicted writes, most of which have not happened.
+
+The same holds below another mount's saved write. A local file system returns these zeros after a crash too.
+
 ## A size that outlives its write
 
 A client kept the highest size that it had seen of each generation. When three power losses took an unbuffered write,

@@ -12,7 +12,8 @@ the lock. If the offset lies inside a longer append, that one either still has t
 
 **Still open.** An append that crosses a multiple of 4 MiB takes the lock, and so does one that has lost 16 races. A pause at
 that moment blocks the file's appends until the mount resumes or is evicted. A timeout would let another record start inside
-the unfinished one, whose first piece is already visible.
+the unfinished one, whose first piece is already visible. Reserving the whole range with the first piece would let others
+continue after it. But readers would then see zeros in the range, and an eviction would leave them below saved records for good.
 
 **Tests.** `tests/regressions/client/test_paused_appender_blocks_appends.py`, and
 `conditional_writes::append_without_the_lock_does_not_start_inside_a_longer_one`.

@@ -27,8 +27,7 @@
 
 **What remains.** Two mounts that write at the end of the file at the same time send the same requests for `pwrite` and for
 `RWF_APPEND`. The first must leave one record and the second two, so no reply is right for both, and one call gets `EINTR`.
-`check_blocks_never_mix` accepts that, only for callers that the mount may not trace. A write returns unannounced after 10 s, and the size
-can be missed during a change of the epoch or the leader. An append can then fill a hole, but it still replaces no data.
+`check_blocks_never_mix` accepts that, only for callers that the mount may not trace. [A later fix](rwf-append-after-faults.md) covers faults.
 
 **Test.** `tests/regressions/io_uring/test_rwf_append_at_stale_size.py`.
 

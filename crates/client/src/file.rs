@@ -175,7 +175,8 @@ impl File {
     /// Makes the [`crate::ExternalCache`] get the end of each other client's write before that write returns, until this
     /// client's last close of the file. It needs feature version 3.
     ///
-    /// This call and those writes wait for the other clients that have the file open, for at most 10 s.
+    /// This call and those writes wait for the other clients that have the file open, for at most 10 s. A write
+    /// then still waits for this client, whose [`Self::write_into_hole`] takes the holes before it for data.
     pub async fn watch_size(&self) -> Result<(), Error> {
         self.acquire_handle().await?.watch_size().await
     }

@@ -241,6 +241,10 @@ impl CallRequest {
                 if result.map_or_else(|errno| errno == Errno::EINTR, |end_offset| end_offset < self.end_offset) {
                     self.prepare_repetition().await;
                 }
+                if result == Err(Errno::EINTR) && self.is_at_kernel_size {
+                    // The kernel's size can include a lost write.
+                    self.state.lower_size_unless_changing(&self.file).await;
+                }
                 let end_offset = result?;
                 self.prepare_continuation().await;
                 self.finish_write(end_offset, is_append).await?;

@@ -85,6 +85,9 @@ impl Routes<'_> {
         self.add_method("announce_changes", |leader, request: AnnounceChanges| async move {
             leader.announce_changes(request).await
         });
+        self.add_method("announce_late_growth", |leader, request: AnnounceLateGrowth| async move {
+            leader.announce_late_growth(request).await
+        });
         self.add_method("watch_file", |leader, request: WatchFile| async move { leader.watch_file(request).await });
         self.add_method("confirm_invalidation", |leader, request: ConfirmInvalidation| async move {
             leader.confirm_invalidation(request)
@@ -228,10 +231,7 @@ impl Routes<'_> {
                 return reply.send(Ok(Err(error)));
             }
             let on_result = move |reply: Reply<M>, result| match result {
-                Ok(Applied::Complete(outcome)) => {
-                    let outcome = reply.leader.add_size_watch(session_id, outcome);
-                    reply.send(Ok(Ok(outcome)))
-                }
+                Ok(Applied::Complete(outcome)) => reply.send(Ok(Ok(outcome))),
                 Err(error) => reply.send(Ok(Err(error))),
                 Ok(applied) => reply
                     .spawn(move |leader| limit_wait(async move { leader.finish_mutation(session_id, applied).await })),

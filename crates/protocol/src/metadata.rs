@@ -62,8 +62,8 @@
 //!
 //! # Appends
 //!
-//! Under an `Exclusive` lease the client knows the size. Otherwise it takes the [`LockKind::Append`] lock, gets the
-//! attributes, writes at their size until the write is acknowledged, and unlocks.
+//! Under an `Exclusive` lease the client knows the size. Otherwise it gets the attributes, and sends a conditional write
+//! at their size. It either holds the [`LockKind::Append`] lock, or sends [`GetAppendStatus`] between the two.
 
 mod administration;
 mod attributes;
@@ -141,6 +141,7 @@ crate::define_methods! {
     560, Client: AnnounceChanges => MetadataResponse<()>;
     561, Client: WatchFile => MetadataResponse<StableSize>;
     562, Client: ConfirmInvalidation => MetadataResponse<()>;
+    563, Client: AnnounceLateGrowth => MetadataResponse<()>;
     580, Client: WithLeases<Lookup> => LeasedResponse<Attributes>;
     581, Client: WithLeases<LookupPromptly> => LeasedResponse<PromptAttributes>;
     582, Client: WithLeases<LookupPath> => LeasedResponse<Vec<Option<Attributes>>>;

@@ -177,7 +177,8 @@ impl Inode {
         let end_offset = offset + get_total_length(chunks);
         let _lease_guard = self.lock_lease_shared().await?;
         let buffering_guard = run_until_withdrawn(self.buffering_lock.write()).await?;
-        if self.get_lease() == Lease::Exclusive && offset < self.resolve_size().await?.1 {
+        let counts_holes = self.get_lease() == Lease::Exclusive || self.may_be_outdated_size(offset);
+        if counts_holes && offset < self.resolve_size().await?.1 {
             return Ok(offset);
         }
         let pieces = self.split_into_pieces(offset, chunks)?;
@@ -190,13 +191,34 @@ impl Inode {
         drop(buffering_guard);
         self.publish_shared_writes().await;
         let options = WriteOptions { preserved_size: Some(u64::MAX), ..Default::default() };
+        let mut volatile_predecessors = self.check_volatile_size(offset, known_error_count).await?;
         for piece in pieces {
+            let follows_volatile_size = volatile_predecessors.is_some();
+            let predecessors = volatile_predecessors.take().or(predecessors);
             match self.write_unbuffered(vec![piece.clone()], offset, chunks, predecessors, options).await {
                 Err(Error::Data(DataError::Occupied(_))) => return Ok(piece.start),
+                Err(Error::Data(DataError::WriteLost)) if follows_volatile_size => {
+                    return self.check_errors(known_error_count).and(Err(Error::Interrupted));
+                }
                 result => result?,
             }
         }
         Ok(end_offset)
+    }
+
+    /// If `offset` can be a watched size that includes other clients' unsaved writes, returns the predecessors of an
+    /// append there. It fails with `Interrupted` if the file has lost them.
+    async fn check_volatile_size(&self, offset: u64, known_error_count: u64) -> Result<Option<Predecessors>, Error> {
+        let bounds = self.state.lock().size.bounds;
+        let query_epoch = bounds.find_volatile_size_epoch(offset).filter(|_| self.is_watching_size());
+        let mut predecessors = Predecessors { known_error_count, query_epoch };
+        while query_epoch.is_some() && !self.save_previous_stripe(predecessors, (bounds.contents, offset)).await? {
+            predecessors.query_epoch = Some(self.session.resources.storage.get_epoch());
+            if self.resolve_size().await?.1 < offset {
+                return Err(Error::Interrupted);
+            }
+        }
+        Ok(query_epoch.map(|_| predecessors))
     }
 
     /// Locks `range` on its storage servers. It ends the `Range` leases, whose writes would not wait for it.

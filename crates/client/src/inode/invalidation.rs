@@ -84,9 +84,8 @@ impl Inode {
         }
     }
 
-    pub(super) async fn send_watch(&self) -> Result<StableSize, Error> {
-        let watches_size = self.is_watching_size();
-        self.session.call_metadata(&WatchFile { session_id: self.session.id, inode_id: self.id, watches_size }).await
+    async fn send_watch(&self) -> Result<StableSize, Error> {
+        self.session.call_metadata(&WatchFile { session_id: self.session.id, inode_id: self.id }).await
     }
 
     /// Applies another client's changes, after which the file has at least `size`.
@@ -113,7 +112,7 @@ impl Inode {
     /// Replaces a notification that a former leader may have failed to deliver.
     pub async fn repeat_invalidation(&self) -> Result<(), Error> {
         self.invalidate_external_cache(self.send_watch().await?, None).await;
-        if self.is_watching_size() { self.activate_size_watch().await } else { Ok(()) }
+        Ok(())
     }
 
     /// Returns the end of this client's changes, without those that can be lost within the same contents.

@@ -167,7 +167,7 @@ impl Inode {
         self.switch_lease().await;
         drop(recall_guard);
         if lease == Lease::Exclusive && self.is_watching_size() {
-            self.send_watch().await?;
+            self.register_size_watch().await?;
         }
         let (outcome, request_id) = self.save_and_commit(build_return).await?;
         let Outcome::Lease(lease) = outcome else { return Err(Error::from_unexpected_reply(outcome)) };

@@ -159,6 +159,11 @@ impl Inode {
         self.session.call_metadata(&FindConflictingLock { session_id: self.session.id, inode_id: self.id, lock }).await
     }
 
+    /// The service ends the watch at this session's last close of the file.
+    pub(super) async fn register_size_watch(&self) -> Result<(), Error> {
+        self.request_lock(Lock::SIZE_WATCH, false, std::future::pending()).await
+    }
+
     /// Runs `future` while no other session starts an append. It is not cancel-safe, and needs `append_mutex`.
     pub(super) async fn run_with_append_lock<T>(
         &self,

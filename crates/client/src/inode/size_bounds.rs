@@ -24,6 +24,8 @@ pub(super) struct SizeBounds {
     announced_size: u64,
     /// The highest size that a query has returned, among the queries that were sent at the highest epoch.
     queried_size: (Epoch, u64),
+    /// The highest size that any query has returned.
+    max_queried_size: u64,
     /// Highest end offset of this client's [`Durability::Stable`] changes.
     stable_end_offset: u64,
     /// Highest end offset of its [`Durability::Volatile`] writes since the last loss of one.
@@ -41,6 +43,7 @@ impl SizeBounds {
             committed_size: 0,
             announced_size: 0,
             queried_size: (Epoch(0), 0),
+            max_queried_size: 0,
             stable_end_offset: 0,
             volatile_end_offset: 0,
             lost_offset: None,
@@ -67,6 +70,12 @@ impl SizeBounds {
     /// Returns the highest end offset of this client's changes that are not known to be lost.
     pub fn get_end_offset(&self) -> u64 {
         self.stable_end_offset.max(self.volatile_end_offset)
+    }
+
+    /// If only other clients' unsaved writes have given the file `size`, returns an epoch up to which it has kept them.
+    pub fn find_volatile_size_epoch(&self, size: u64) -> Option<Epoch> {
+        let is_volatile = self.get_size().max(self.announced_size) < size && size <= self.max_queried_size;
+        is_volatile.then_some(if size <= self.queried_size.1 { self.queried_size.0 } else { Epoch(0) })
     }
 
     pub fn get_committed_size(&self) -> u64 {
@@ -115,6 +124,7 @@ impl SizeBounds {
     pub fn record_query(&mut self, contents: Contents, size: u64, epoch: Epoch) {
         if contents == self.contents {
             self.queried_size = self.queried_size.max((epoch, size));
+            self.max_queried_size = self.max_queried_size.max(size);
         }
     }
 

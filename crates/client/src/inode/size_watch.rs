@@ -5,13 +5,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::metadata::{AnnounceChanges, Growth, Lease};
+use epochfs_protocol::metadata::{AnnounceChanges, AnnounceLateGrowth, Growth, Lease};
 use epochfs_runtime::{get_random_u64, spawn};
+use epochfs_types::Epoch;
 
 use super::Inode;
 use crate::Error;
 
-/// The other clients' caches can be waiting for the caller, so a call waits for at most this long.
+/// The other clients' caches can be waiting for the caller, so a call waits for them for at most this long.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// It is reset at the client's last close of the file.
@@ -25,6 +26,8 @@ pub(super) struct SizeWatch {
     pub is_watched_elsewhere: bool,
     /// The highest growth that those clients have confirmed.
     confirmed_growth: Option<Growth>,
+    /// The end of the writes that may have returned before the external cache had their size.
+    late_growth: Option<Growth>,
 }
 
 impl Inode {
@@ -34,6 +37,33 @@ impl Inode {
 
     pub fn record_size_watchers(&self, is_watched_elsewhere: bool) {
         self.state.lock().invalidation.size_watch.is_watched_elsewhere = is_watched_elsewhere;
+    }
+
+    pub fn record_late_growth(&self, growth: Growth) {
+        let watch = &mut self.state.lock().invalidation.size_watch;
+        watch.late_growth = Some(Growth { epoch: Epoch(0), ..growth }.merge(watch.late_growth));
+    }
+
+    /// Returns whether the external cache can have had the size `offset` after another client's later write had returned.
+    pub(super) fn may_be_outdated_size(&self, offset: u64) -> bool {
+        let state = self.state.lock();
+        state.invalidation.size_watch.late_growth.is_some_and(|growth| {
+            offset < growth.end_offset && growth.contents.get_order_key() >= state.size.bounds.contents.get_order_key()
+        })
+    }
+
+    /// Queries a watched size if `is_required`, or if `growth` would be ignored for its epoch.
+    pub async fn refresh_watched_size(&self, growth: Option<Growth>, is_required: bool) {
+        let mut bounds = self.state.lock().size.bounds;
+        let is_ignored = growth.is_some_and(|Growth { contents, epoch, end_offset }| {
+            bounds.record_query(contents, end_offset, epoch);
+            contents == bounds.contents && bounds.get_latest_size() < end_offset
+        });
+        if (is_required || is_ignored) && self.is_watching_size() {
+            self.session.resources.storage.get_routing(growth.map_or(Epoch(0), |growth| growth.epoch)).await;
+            // It fails only if the file was deleted or the session has ended.
+            self.refresh_attributes().await.ok();
+        }
     }
 
     pub async fn watch_size(self: &Arc<Self>) -> Result<(), Error> {
@@ -55,8 +85,8 @@ impl Inode {
     }
 
     /// Makes the other clients announce their writes, and then gives the external cache the size of the earlier ones.
-    pub(super) async fn activate_size_watch(&self) -> Result<(), Error> {
-        self.send_watch().await?;
+    async fn activate_size_watch(&self) -> Result<(), Error> {
+        self.register_size_watch().await?;
         self.announce_save().await?;
         let size = self.refresh_attributes().await?.size;
         if let Some(cache) = self.session.resources.external_cache.get() {
@@ -75,7 +105,9 @@ impl Inode {
             if !watch.is_watched_elsewhere || state.lease == Lease::Exclusive {
                 return false;
             }
-            if watch.confirmed_growth == Some(growth.merge(watch.confirmed_growth)) {
+            let covers_growth =
+                |confirmed| confirmed == growth.merge(Some(confirmed)) && !growth.conflicts_with(confirmed);
+            if watch.confirmed_growth.is_some_and(covers_growth) {
                 return true;
             }
             // One announcement then covers all writes within the saved size.
@@ -91,7 +123,16 @@ impl Inode {
                 watch.confirmed_growth = Some(growth.merge(watch.confirmed_growth));
             }
         });
-        tokio::time::timeout(CONFIRMATION_TIMEOUT, announcement).await.ok();
+        let late_announcement = async {
+            tokio::time::sleep(CONFIRMATION_TIMEOUT).await;
+            let request = AnnounceLateGrowth { session_id: self.session.id, inode_id: self.id, growth };
+            self.session.call_metadata(&request).await
+        };
+        tokio::select! {
+            biased;
+            _ = announcement => {}
+            _ = Box::pin(late_announcement) => {}
+        }
         true
     }
 }

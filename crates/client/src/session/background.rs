@@ -181,7 +181,15 @@ impl Session {
                 }
                 self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
             }
-            Notification::Invalidate { inode_id, handle_id, size, growth, query_id, is_size_watched } => {
+            Notification::Invalidate {
+                inode_id,
+                handle_id,
+                size,
+                growth,
+                query_id,
+                is_size_watched,
+                needs_size_query,
+            } => {
                 let has_external_cache = self.resources.external_cache.get().is_some();
                 if has_external_cache || is_size_watched {
                     self.wait_for_request(handle_id).await;
@@ -189,6 +197,7 @@ impl Session {
                 let mut written_size = None;
                 if let Some(inode) = self.find_inode(inode_id) {
                     inode.record_size_watchers(is_size_watched);
+                    inode.refresh_watched_size(growth, needs_size_query).await;
                     inode.invalidate_external_cache(size, growth).await;
                     written_size = Some(inode.get_written_size());
                 }
@@ -206,6 +215,10 @@ impl Session {
                 if let Some(inode) = self.find_inode(inode_id) {
                     inode.wait_for_due_unlock(kind, owner).await;
                 }
+                self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
+            }
+            Notification::LateGrowth { inode_id, growth, query_id } => {
+                self.find_inode(inode_id).inspect(|inode| inode.record_late_growth(growth));
                 self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
             }
             // `apply_directory_recalls` has handled it.

@@ -5,11 +5,12 @@
 use std::collections::BTreeSet;
 
 use epochfs_protocol::metadata::{
-    AnnounceChanges, ConfirmInvalidation, Growth, INVALIDATION_TIMEOUT, InodeId, MetadataError, Notification,
-    StableSize, WatchFile,
+    AnnounceChanges, AnnounceLateGrowth, ConfirmInvalidation, Growth, INVALIDATION_TIMEOUT, InodeId, MetadataError,
+    Notification, StableSize, WatchFile,
 };
 use epochfs_runtime::{get_random_u64, record_coverage};
 use epochfs_types::{RequestId, SessionId};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -28,6 +29,7 @@ struct FileCaches {
     /// The highest `written_size` of any confirmation.
     written_size: Option<StableSize>,
     growth: Option<Growth>,
+    /// As of the last announcement.
     size_watchers: BTreeSet<SessionId>,
     save_count: u64,
     /// The index of each waiting save, by its `save_id`. With a new index, each attempt could wait for new notifications.
@@ -46,6 +48,8 @@ struct SessionCache {
     notified_size: Option<StableSize>,
     /// Whether the session has a read-only handle or watches the size, and has not been told the latest growth.
     lacks_growth: bool,
+    /// The `needs_size_query` of the next notification.
+    needs_size_query: bool,
     /// The `is_size_watched` of the last notification.
     is_size_watched: bool,
     /// The query ID and the save index of the notification that was sent.
@@ -63,6 +67,7 @@ impl SessionCache {
             is_watching: true,
             notified_size,
             lacks_growth,
+            needs_size_query: false,
             is_size_watched: false,
             unconfirmed,
             due_save_index,
@@ -73,7 +78,8 @@ impl SessionCache {
     fn needs_notification(&self, saved: SavedSize, is_size_watched: bool) -> bool {
         let has_size = self.notified_size == Some(saved.committed.merge(self.notified_size)) && !saved.may_shrink;
         self.is_size_watched != is_size_watched
-            || (self.has_external_cache && (self.is_watching || self.lacks_growth || !has_size))
+            || (self.has_external_cache
+                && (self.is_watching || self.lacks_growth || self.needs_size_query || !has_size))
     }
 }
 
@@ -100,9 +106,10 @@ impl FileCaches {
         cache.notified_size = Some(size);
         cache.unconfirmed = Some((query_id, save_index));
         let (inode_id, handle_id, growth) = (saved.inode_id, cache.handle_id, self.growth);
+        let needs_size_query = std::mem::take(&mut cache.needs_size_query);
         Some(Event::Notify(
             session_id,
-            Notification::Invalidate { inode_id, handle_id, size, growth, query_id, is_size_watched },
+            Notification::Invalidate { inode_id, handle_id, size, growth, query_id, is_size_watched, needs_size_query },
         ))
     }
 
@@ -133,11 +140,6 @@ impl FileCaches {
 }
 
 impl Invalidations {
-    /// Returns whether a session other than `session_id` watches the size of `inode_id`.
-    pub fn is_size_watched(&self, inode_id: InodeId, session_id: SessionId) -> bool {
-        self.0.lock().get(&inode_id).is_some_and(|file| file.is_size_watched(session_id))
-    }
-
     /// Forgets a session that has closed its last handle of the file.
     pub fn remove_session(&self, inode_id: InodeId, session_id: SessionId) {
         let mut files = self.0.lock();
@@ -171,10 +173,14 @@ impl Leader {
             let save_index = file.save_count;
             file.save_indexes.extend(save_id.map(|save_id| (save_id, save_index)));
             file.save_count += 1;
+            file.size_watchers = state.iter_size_watchers(inode_id).collect();
+            let has_conflict = growth.zip(file.growth).is_some_and(|(new, old)| new.conflicts_with(old));
             let has_grown = growth.is_some_and(|growth| file.record_growth(growth));
             let events = Vec::from_iter(holders.filter_map(|(holder_id, handle_id, is_reader)| {
                 let cache = file.sessions.entry(holder_id).or_insert_with(|| SessionCache::new(handle_id));
-                cache.lacks_growth |= has_grown && (is_reader || file.size_watchers.contains(&holder_id));
+                let is_watcher = file.size_watchers.contains(&holder_id);
+                cache.lacks_growth |= has_grown && (is_reader || is_watcher);
+                cache.needs_size_query |= has_conflict && is_watcher;
                 file.notify_session(holder_id, save_index, saved)
             }));
             file.publish_progress();
@@ -196,6 +202,14 @@ impl Leader {
         Ok(())
     }
 
+    pub async fn announce_late_growth(&self, request: AnnounceLateGrowth) -> RequestResult<()> {
+        let AnnounceLateGrowth { session_id, inode_id, growth } = request;
+        let watcher_ids = self.query_state(|state| Ok(Vec::from_iter(state.iter_size_watchers(inode_id)))).await?;
+        let build_notification = |query_id| Notification::LateGrowth { inode_id, growth, query_id };
+        let notify_watcher = |id| self.request_report(id, build_notification, self.wait_for_session_end(id));
+        try_join_all(watcher_ids.into_iter().filter(|id| *id != session_id).map(notify_watcher)).await.map(drop)
+    }
+
     pub fn confirm_invalidation(&self, request: ConfirmInvalidation) -> RequestResult<()> {
         let event = self.read_state(|state| {
             let mut files = self.notifier.invalidations.0.lock();
@@ -209,16 +223,9 @@ impl Leader {
     }
 
     pub async fn watch_file(&self, request: WatchFile) -> RequestResult<StableSize> {
-        let WatchFile { session_id, inode_id, watches_size } = request;
+        let WatchFile { session_id, inode_id } = request;
         self.query_state(|state| {
             let mut files = self.notifier.invalidations.0.lock();
-            if watches_size
-                && let Some((_, handle_id, _)) = state.iter_holders(inode_id).find(|(id, ..)| *id == session_id)
-            {
-                let file = files.entry(inode_id).or_default();
-                file.sessions.entry(session_id).or_insert_with(|| SessionCache::new(handle_id));
-                file.size_watchers.insert(session_id);
-            }
             if let Some(cache) = files.get_mut(&inode_id).and_then(|file| file.sessions.get_mut(&session_id)) {
                 cache.is_watching = true;
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    Attributes, DirectoryPage, GetAttributes, LeaderTime, LockStatus, Lookup, MetadataError, Mutate, Opened, Operation,
+    Attributes, DirectoryPage, GetAttributes, LeaderTime, LockStatus, Lookup, MetadataError, Mutate, Operation,
     Outcome, PromptAttributes, ReadDirectory, ResolvePath, ResolvedPath, Statistics, WaitForLock,
 };
 use epochfs_runtime::get_boot_time;
@@ -129,17 +129,10 @@ impl Leader {
     /// Waits until the outcome of an applied mutation may be returned.
     pub async fn finish_mutation(self: &Arc<Self>, session_id: SessionId, applied: Applied) -> RequestResult<Outcome> {
         match applied {
-            Applied::Complete(outcome) => Ok(self.add_size_watch(session_id, outcome)),
+            Applied::Complete(outcome) => Ok(outcome),
             Applied::Incomplete(outcome) => self.complete_outcome(session_id, outcome).await,
             Applied::Done | Applied::Session(_) => unreachable!("a mutation returns an outcome"),
         }
-    }
-
-    /// Sets [`Opened::is_size_watched`], which the replicated state lacks.
-    pub fn add_size_watch(&self, session_id: SessionId, outcome: Outcome) -> Outcome {
-        let Outcome::Opened(opened) = outcome else { return outcome };
-        let is_size_watched = self.notifier.invalidations.is_size_watched(opened.attributes.inode_id, session_id);
-        Outcome::Opened(Opened { is_size_watched, ..opened })
     }
 
     async fn complete_outcome(self: &Arc<Self>, session_id: SessionId, outcome: Outcome) -> RequestResult<Outcome> {
@@ -147,7 +140,7 @@ impl Leader {
             Outcome::Opened(opened) => {
                 let topics = [Topic::File(opened.attributes.inode_id), Topic::Session(session_id)];
                 let opened = self.wait_for_state(&topics, |state| state.complete_open(session_id, opened)).await?;
-                Ok(self.add_size_watch(session_id, Outcome::Opened(opened)))
+                Ok(Outcome::Opened(opened))
             }
             Outcome::Attributes(attributes) => {
                 match self.get_current_attributes(attributes.inode_id, Some(session_id)).await {

@@ -133,7 +133,8 @@ impl State {
             return Ok(None);
         }
         let attributes = self.get_committed_attributes(inode_id)?;
-        Ok(Some(Opened { lease, attributes, minimum_epoch: self.header.minimum_epoch, ..opened }))
+        let is_size_watched = self.is_size_watched(inode_id, session_id);
+        Ok(Some(Opened { lease, attributes, is_size_watched, minimum_epoch: self.header.minimum_epoch, ..opened }))
     }
 
     pub(super) fn open_entry(
@@ -215,17 +216,17 @@ impl State {
         if is_writer {
             self.supersede_stored_timestamps(inode_id, inode);
         }
-        Ok(self.build_opened(inode_id, inode, handle))
+        Ok(self.build_opened(caller.session_id, inode_id, inode, handle))
     }
 
-    fn build_opened(&self, inode_id: InodeId, inode: &Inode, handle: Handle) -> Opened {
+    fn build_opened(&self, session_id: SessionId, inode_id: InodeId, inode: &Inode, handle: Handle) -> Opened {
         Opened {
             handle_id: handle.id,
             lease: handle.lease,
             attributes: self.build_attributes(inode_id, inode),
             is_created: false,
             needs_truncation: false,
-            is_size_watched: false,
+            is_size_watched: self.is_size_watched(inode_id, session_id),
             minimum_epoch: self.header.minimum_epoch,
         }
     }
@@ -286,7 +287,7 @@ impl State {
             (handle.lease, handle.granted_by) = (lease, caller.request_id);
             self.replace_handle(inode_id, caller.session_id, handle)?;
         }
-        Ok(self.build_opened(inode_id, &self.get_inode(inode_id)?, handle))
+        Ok(self.build_opened(caller.session_id, inode_id, &self.get_inode(inode_id)?, handle))
     }
 
     fn replace_handle(&mut self, inode_id: InodeId, session_id: SessionId, new_handle: Handle) -> StateResult<()> {

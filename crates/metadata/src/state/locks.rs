@@ -94,6 +94,16 @@ impl State {
         Ok(AppendStatus { is_locked, committed_size: self.get_inode(inode_id)?.size })
     }
 
+    pub fn iter_size_watchers(&self, inode_id: InodeId) -> impl Iterator<Item = SessionId> {
+        let locks = self.open_files.get(&inode_id).into_iter().flat_map(iter_locks);
+        locks.filter(|held| held.lock.kind == LockKind::SizeWatch).map(|held| held.session_id)
+    }
+
+    /// Returns whether a session other than `session_id` watches the size of `inode_id`.
+    pub(super) fn is_size_watched(&self, inode_id: InodeId, session_id: SessionId) -> bool {
+        self.iter_size_watchers(inode_id).any(|watcher_id| watcher_id != session_id)
+    }
+
     /// Returns the state of a request that was queued.
     pub fn get_lock_status(&self, inode_id: InodeId, session_id: SessionId, request_id: RequestId) -> LockStatus {
         match self.get_holder(inode_id, session_id) {

@@ -50,6 +50,11 @@ impl Growth {
         let get_key = |growth: &Self| (growth.contents.get_order_key(), growth.epoch, growth.end_offset);
         std::cmp::max_by_key(other.unwrap_or(self), self, get_key)
     }
+
+    /// Returns whether [`Self::merge`] drops the larger growth for its older epoch. Only a size query shows if it is lost.
+    pub fn conflicts_with(self, other: Self) -> bool {
+        self.contents == other.contents && self.merge(Some(other)).end_offset < self.end_offset.max(other.end_offset)
+    }
 }
 
 /// Returns when the other sessions' caches include the file's committed changes, or those sessions have ended.
@@ -67,6 +72,17 @@ pub struct AnnounceChanges {
     pub save_id: Option<u64>,
 }
 
+/// Returns when the other sessions that watch the size have received `growth`, or have ended. It waits for no cache.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceLateGrowth {
+    /// The caller, whose write will return before its [`AnnounceChanges`].
+    pub session_id: SessionId,
+    /// The file.
+    pub inode_id: InodeId,
+    /// The end of that write.
+    pub growth: Growth,
+}
+
 /// Requests a notification at the next save of an open file, and returns its committed size.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WatchFile {
@@ -74,11 +90,6 @@ pub struct WatchFile {
     pub session_id: SessionId,
     /// The file.
     pub inode_id: InodeId,
-    /// Whether the caller *watches the size* until it has closed the file. It is then notified of all growth, and the
-    /// other sessions announce each write that extends the file before it returns. They learn that from their opens, and
-    /// from the next announcement.
-    #[serde(with = "epochfs_types::since_v3")]
-    pub watches_size: bool,
 }
 
 /// Answers [`super::Notification::Invalidate`].

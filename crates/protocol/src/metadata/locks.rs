@@ -21,6 +21,10 @@ pub enum LockKind {
     WholeFile,
     /// An append of several pieces holds it exclusively, and a change of the size shared.
     Append,
+    /// A session that holds it shared *watches the size*. It is notified of all growth, and the other sessions announce
+    /// each write that extends the file before it returns. They learn that from their opens, and from the next
+    /// announcement. It needs feature version 3.
+    SizeWatch,
 }
 
 /// What a lock request does to its range.
@@ -61,6 +65,8 @@ impl Lock {
         first_offset: 0,
         last_offset: u64::MAX,
     };
+    /// The shared lock of [`LockKind::SizeWatch`].
+    pub const SIZE_WATCH: Self = Self { kind: LockKind::SizeWatch, mode: LockMode::Shared, ..Self::APPEND };
 }
 
 /// A lock and its session.

@@ -273,7 +273,7 @@ pub struct Opened {
     pub needs_truncation: bool,
     /// The client reaches this epoch before its next read or write.
     pub minimum_epoch: Epoch,
-    /// Whether another session has set [`super::WatchFile::watches_size`]. The leader adds it to its reply.
+    /// Whether another session holds [`super::LockKind::SizeWatch`].
     #[serde(with = "epochfs_types::since_v3")]
     pub is_size_watched: bool,
 }

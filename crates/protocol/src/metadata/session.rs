@@ -161,9 +161,12 @@ pub enum Notification {
         growth: Option<Growth>,
         /// Identifies the notification.
         query_id: u64,
-        /// Whether another session has set [`super::WatchFile::watches_size`].
+        /// Whether another session holds [`super::LockKind::SizeWatch`].
         #[serde(with = "epochfs_types::since_v3")]
         is_size_watched: bool,
+        /// Whether the session watches the size, and `growth` can omit a write. See [`Growth::conflicts_with`].
+        #[serde(with = "epochfs_types::since_v3")]
+        needs_size_query: bool,
     },
     /// The client must stop using its read lease on a directory, and then send [`super::ConfirmRecalls`].
     RecallDirectory {
@@ -194,6 +197,15 @@ pub enum Notification {
         /// The owner of the lock.
         owner: u64,
         /// Identifies the query.
+        query_id: u64,
+    },
+    /// The client must record that its external cache may lack a returned write, and then send [`ReportSize`].
+    LateGrowth {
+        /// The file.
+        inode_id: InodeId,
+        /// The end of that write.
+        growth: Growth,
+        /// Identifies the notification.
         query_id: u64,
     },
 }
