@@ -5,6 +5,6 @@
 - **Cause:** a defect of the test. It pauses a server while it copies its directory. If that takes long, the server is
   marked down and the draining servers take its groups. `status` then rightly names `storage-0 storage-1 storage-2`. A
   script that forces the long pause gives this result; CI's own interleaving is not confirmed.
-- **Fix:** the set-up checks that the epoch has not changed between its first copy and its crash. Otherwise it starts
-  again on a new cluster, before anything is asserted. The assertions and timeouts are unchanged.
+- **Fix:** the set-up pauses the map service from its first copy until its crash, so that no copy is too slow. The
+  assertions and timeouts are unchanged. A first fix repeated the set-up on a new cluster instead.
 - **Cost:** none in the product.

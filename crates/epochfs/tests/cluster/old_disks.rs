@@ -132,9 +132,7 @@ fn data_that_two_old_disks_may_lack_is_listed_and_fails_after_the_loss_of_the_th
 
 /// Overwrites a file of which only `storage-2` is a complete member, kills all servers, and gives the other two members
 /// their disks from before. Returns the old and the new data.
-///
-/// Returns `None` if a server was down in between, as after a slow copy. The groups then have other members.
-fn crash_with_incomplete_members(cluster: &TestCluster) -> Option<[Vec<u8>; 2]> {
+fn crash_with_incomplete_members(cluster: &TestCluster) -> [Vec<u8>; 2] {
     for _ in 0..3 {
         cluster.run_local("add-server", &[]);
     }
@@ -147,30 +145,27 @@ fn crash_with_incomplete_members(cluster: &TestCluster) -> Option<[Vec<u8>; 2]> 
     wait_for_proposals(cluster);
     // A save in every group makes the new members sync its configuration, which their copies must have.
     fs::write(cluster.get_mount_point(0).join("other"), generate_random_bytes(16 * MIB)).unwrap();
-    let status = cluster.get_status();
+    // The map service would replace a server that is paused for a slow copy, or that crashes first.
+    let map_members = Vec::from_iter(cluster.list_nodes().into_iter().filter(|node| node.name.starts_with("map-")));
+    map_members.iter().for_each(|node| cluster.send_signal(&node.name, Signal::STOP));
     let backups = ["storage-3", "storage-4"].map(|name| Backup::create(cluster, name, ""));
     // The second overwrite tells every member that the first is durable, so that `storage-2` reclaims `old_data`.
     overwrite_file(cluster, MIB);
     let new_data = overwrite_file(cluster, MIB);
-    if status["health"] != "ok" || cluster.get_status()["epoch"] != status["epoch"] {
-        return None;
-    }
-    // Stopping all servers first prevents a configuration change between the crashes.
     let names = [0, 1, 2, 3, 4].map(|index| format!("storage-{index}"));
     names.iter().for_each(|name| cluster.send_signal(name, Signal::STOP));
     names.iter().for_each(|name| cluster.kill_node(name));
     backups.into_iter().for_each(Backup::restore_directory);
-    Some([old_data, new_data])
+    map_members.iter().for_each(|node| cluster.send_signal(&node.name, Signal::CONT));
+    [old_data, new_data]
 }
 
 /// Continues without `storage-2`, the only complete member, from two old disks.
 ///
 /// The former members `storage-0` and `storage-1` have the old data, and are down. Returns the old and the new data.
 fn continue_from_incomplete_members() -> (TestCluster, [Vec<u8>; 2]) {
-    let (cluster, data) = (0..5)
-        .map(|_| start_three_servers(&[]))
-        .find_map(|cluster| crash_with_incomplete_members(&cluster).map(|data| (cluster, data)))
-        .expect("a server was down during the set-up of each of 5 clusters");
+    let cluster = start_three_servers(&[]);
+    let data = crash_with_incomplete_members(&cluster);
     cluster.run_local("start", &["storage-3", "storage-4"]);
     wait_for_continuation_command(&cluster);
     cluster.run_command(&["server", "add", "storage-5"]);
