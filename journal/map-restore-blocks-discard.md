@@ -7,6 +7,11 @@ the discard found nothing, and reads of the lost data blocked.
 
 **Cause:** A row does not say which versions an incomplete member has, so the restore counts each as a possible holder.
 
-**Not fixed, and not attempted.** The servers' offers could include their gaps. Assuming a loss instead could discard intact data.
+**Fix:** A row without any complete member or former member counts as having lost data. The lost service had counted it
+so too, because only complete holders count for a group's oldest range. A member that completes later ends that state.
 
-**Test:** `tests/regressions/restore/test_map_restore_blocks_discard.py`, which is expected to fail.
+**Test:** `tests/regressions/restore/test_map_restore_blocks_discard.py`.
+
+**Cost:** None.
+
+**Limit:** From reading, a lost newer range is still not found if a complete former member has the older ones.

@@ -6,7 +6,6 @@ With CONTROL=1, the map service is not restored.
 import random
 import time
 
-import pytest
 from harness.cluster import get_health, get_json, get_mount_path, run_epochfs, show_epochfs, start_cluster, stop_nodes
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, MIB
 from harness.files import write_file
@@ -14,7 +13,6 @@ from harness.operations import reset_service
 from harness.processes import poll_until
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_map_restore_blocks_discard():
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 16, "--stripe-size", "64KiB")
     run_epochfs("coding", "off")

@@ -40,7 +40,8 @@ impl CopyHistory {
             };
             let holders = || group.iter_holders().filter(|(server_id, _)| !has_left_before(*server_id));
             let complete_ids = BTreeSet::from_iter(holders().filter(|(_, is_complete)| *is_complete).map(|(id, _)| id));
-            if complete_ids.is_empty() {
+            // Only complete holders count for the oldest range. Without any, the lost history had an empty set too.
+            if complete_ids.is_empty() && group.iter_holders().any(|(_, is_complete)| is_complete) {
                 // Any incomplete holder may have the only copy. An empty set would declare the range lost.
                 holders().for_each(|(server_id, _)| history.add_range([server_id].into()));
             } else {
