@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::leader::Observations;
 use crate::replica::split_update;
 use crate::service::Service;
-use crate::state::{Command, CredentialOperation, Operation, Outcome, StateUpdate};
+use crate::state::{Command, CredentialOperation, NamespaceOperation, Operation, Outcome, StateUpdate};
 
 pub const MAX_QUEUED_COMMANDS: usize = 256;
 /// Leaves room for the other fields of a log entry.
@@ -18,6 +18,20 @@ const MAX_PART_BYTES: usize = MAX_COMMAND_BYTES / 2;
 
 /// The sender is dropped if the commit fails.
 pub type QueuedCommand = (Command, oneshot::Sender<Outcome>);
+
+fn is_requested_by_operator(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::ChangeServers(..)
+            | Operation::ChangeCredentials(CredentialOperation::Revoke(_))
+            | Operation::ChangeNamespace(NamespaceOperation::Abandon(_))
+            | Operation::SetMigration(_)
+            | Operation::SetCoding(_)
+            | Operation::ContinueWithoutServers(_)
+            | Operation::DiscardLostData(_)
+            | Operation::RaiseFeatureVersion(_)
+    )
+}
 
 impl Service {
     /// Commits the effect of `command`. After `NotLeader` it may or may not take effect.
@@ -30,6 +44,9 @@ impl Service {
         );
         if !survives_restore {
             self.wait_for_confirmation().await?;
+        }
+        if is_requested_by_operator(&command.operation) {
+            self.check_not_superseded().await?;
         }
         if self.node.watch_leadership().borrow().is_none() || (self.is_state_lost() && !survives_restore) {
             return Err(self.node.get_not_leader());

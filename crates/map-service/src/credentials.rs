@@ -103,6 +103,17 @@ impl Service {
         let id = request.0.id;
         self.change_credentials(CredentialOperation::Revoke(request.0)).await?;
         let revocation = self.get_view().state.map.credentials.get(id).and_then(|row| row.revocation);
+        // A service that waits for its servers distributes nothing, and its restore keeps the revocation.
+        if revocation.is_some() && *self.is_map_confirmed.borrow() && !self.is_state_lost() {
+            if !self.is_distribution_possible() {
+                return Ok(Err(AdminRefusal(
+                    "the map service has recorded the revocation, but too few storage servers are up to confirm it. \
+                     Start three storage servers, and repeat the command."
+                        .to_owned(),
+                )));
+            }
+            self.wait_for_distribution(self.get_view().state.map.credentials.get_revision()).await?;
+        }
         Ok(revocation.map(drop).ok_or_else(|| {
             AdminRefusal(
                 "revocation needs feature version 2, and the cluster has 1. Run `epochfs upgrade finish`.".into(),

@@ -200,8 +200,13 @@ impl Service {
             // The service may be waiting for a restore. No running server would follow its epochs, so the caller retries.
             return Err(self.node.get_not_leader());
         }
+        let has_eviction = !request.evicted.is_empty();
         self.commit_operation(Operation::EndSessions(request)).await?;
-        Ok(self.get_view().state.map.epoch)
+        let map = &self.get_view().state.map;
+        if has_eviction {
+            self.wait_for_distribution(map.ended_sessions_revision).await?;
+        }
+        Ok(map.epoch)
     }
 
     /// Returns a copy of the state with the latest heartbeats.

@@ -1,6 +1,6 @@
 //! The leader's periodic work: it probes silent servers, commits verdicts and heartbeats, and balances space.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +20,7 @@ use crate::offers::MapOffers;
 use crate::service::Service;
 use crate::space_monitor::SpaceMonitor;
 use crate::state::{MapState, Operation};
+use crate::supersession::ReportedRevision;
 use crate::traffic::Traffic;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -37,6 +38,7 @@ pub struct Observations {
     /// The servers that are asked to send their coded reports again.
     pub awaited_primaries: BTreeSet<ServerId>,
     pub offers: MapOffers,
+    pub reported_revisions: BTreeMap<ServerId, ReportedRevision>,
     /// The servers that have asked to register while the map was not confirmed.
     pub registering_names: BTreeSet<String>,
 }
@@ -48,6 +50,10 @@ impl Observations {
 
     pub fn record_heartbeat(&mut self, state: &MapState, heartbeat: Heartbeat) {
         if state.is_current(heartbeat.member) {
+            if heartbeat.revision <= self.offers.published_revision {
+                let report = ReportedRevision { revision: heartbeat.revision, time: Instant::now() };
+                self.reported_revisions.insert(heartbeat.member.server_id, report);
+            }
             self.traffic.record_statistics(heartbeat.member, heartbeat.statistics);
             self.detector.record_heartbeat(heartbeat);
         }
@@ -98,6 +104,7 @@ impl Service {
             result = self.detect_failures() => result,
             result = self.commit_reports() => result,
             result = self.sample_traffic() => result,
+            result = self.poll_server_epochs() => result,
             never = self.log_epochs() => match never {},
         }
     }

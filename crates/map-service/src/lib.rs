@@ -10,7 +10,7 @@
 //! | `traffic` | The leader's bandwidth samples and migration rate | No |
 //! | `status` | Health, diagnoses and `ok-to-stop` | No |
 //! | `replica` | The state's tables, and its published views | Disk |
-//! | `service`, `handlers`, `identity`, `leader`, `progress`, `coding`, `committer`, `backup` | Requests, timers and Raft commands | Yes |
+//! | `service`, `handlers`, `identity`, `leader`, `progress`, `coding`, `committer`, `backup`, `supersession` | Requests, timers and Raft commands | Yes |
 
 mod backup;
 mod coded_reports;
@@ -30,6 +30,7 @@ mod service;
 mod space_monitor;
 mod state;
 mod status;
+mod supersession;
 mod text;
 mod traffic;
 mod witnesses;

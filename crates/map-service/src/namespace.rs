@@ -49,6 +49,9 @@ impl Service {
             }
             _ => self.commit_operation(Operation::ChangeNamespace(operation)).await?,
         };
+        if matches!(operation, NamespaceOperation::Fence(_)) {
+            self.wait_for_distribution(self.get_view().state.map.ended_sessions_revision).await?;
+        }
         Ok(self.get_view().state.create_namespace_record())
     }
 }

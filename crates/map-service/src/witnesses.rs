@@ -9,12 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use epochfs_map::RESTORE_MARGIN;
 use epochfs_protocol::LeaderResponse;
 use epochfs_protocol::admin::{AdminRefusal, Diagnosis, DiagnosisKind};
 use epochfs_protocol::map::{GetRevision, HEARTBEAT_INTERVAL, RegisterServer};
-use epochfs_types::{Epoch, REPLICA_COUNT};
-use futures::future::{join_all, try_join_all};
+use epochfs_types::REPLICA_COUNT;
+use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::service::Service;
@@ -97,31 +96,6 @@ impl Service {
             sleep(POLL_INTERVAL).await;
         }
         Ok(())
-    }
-
-    /// Stops this member if `server_epoch` shows a restore that its service has not made.
-    ///
-    /// The restored service may still run, and the two would take the servers from each other.
-    pub async fn check_replacement(&self, server_epoch: Epoch) -> LeaderResponse<()> {
-        let is_restored = || server_epoch.0 > self.get_view().state.map.epoch.0 + u64::from(RESTORE_MARGIN / 2);
-        if is_restored() && self.node.confirm_leadership().await.map(|_| is_restored())? {
-            self.replacement_found.notify_one();
-            return Err(self.node.get_not_leader());
-        }
-        Ok(())
-    }
-
-    /// Checks the epochs of the servers, which send nothing to this service if they follow another one.
-    pub async fn poll_server_epochs(&self) -> LeaderResponse<Infallible> {
-        loop {
-            sleep(CONTACT_TIMEOUT / 2).await;
-            let view = self.get_view();
-            let queries = view.state.map.servers.iter().map(async |(server_id, server)| {
-                let delta = self.query_empty_delta(*server_id, &server.address).await;
-                self.check_replacement(delta.map_or(Epoch(0), |delta| delta.epoch)).await
-            });
-            try_join_all(queries).await?;
-        }
     }
 
     /// Fails if the map is not confirmed within [`CONTACT_TIMEOUT`].

@@ -9,7 +9,6 @@ import re
 import signal
 import time
 
-import pytest
 from harness.cluster import (
     empty_directories,
     find_leader_of_complete_service,
@@ -89,7 +88,6 @@ def test_lost_map_members_return():
     check_file(get_mount_path(1, "file"), data)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_resumed_map_members_take_evictions():
     start_cluster("--servers", 8, "--mounts", 2, "--groups", 32, "--session-timeout", "10s")
     lost_names, _ = replace_map_service(lambda names: signal_nodes(signal.SIGSTOP, names))
