@@ -12,5 +12,4 @@
 
 **Cost:** None.
 
-**Limit:** An abandoned backup still holds its view; that case is expected to fail. From reading, so do a long backup and a
-slow snapshot transfer.
+**Limit:** An [abandoned backup](abandoned-backup-fills-disk.md) still held its view.

@@ -7,6 +7,8 @@
 **Cause:** A leader cannot tell that outage from the [failure of its own links](unwitnessed-changes.md). Its successor's first
 commit waits for the witness.
 
-**Not fixed.** Without the transfer, failed links block the cluster while the map service runs. The leader would have to ask its followers first.
+**Fix:** The leader asks its followers, and transfers the leadership only if the map service answers one of them.
 
-**Test:** `tests/regressions/services/test_transfer_during_map_outage.py`, which is expected to fail.
+**Test:** `tests/regressions/services/test_transfer_during_map_outage.py`.
+
+**Cost:** None.

@@ -21,6 +21,7 @@ mod row_cache;
 mod rows;
 mod service;
 mod state;
+mod witness_probe;
 
 pub use options::Options;
 pub use service::{Error, run};

@@ -3,8 +3,10 @@
 use std::convert::Infallible;
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use epochfs_map::RESTORE_MARGIN;
 use epochfs_protocol::admin::GetMap;
 use epochfs_protocol::map::HEARTBEAT_INTERVAL;
 use epochfs_protocol::metadata::ATTEMPT_TIMEOUT;
@@ -12,24 +14,65 @@ use epochfs_protocol::namespace::{GetNamespaceRecord, NamespaceRecord, RecordNam
 use epochfs_protocol::{LeaderResponse, Method};
 use epochfs_raft::Witness;
 use epochfs_transport::{ServiceClient, TransportError};
-use epochfs_types::LogPosition;
+use epochfs_types::{FeatureVersion, LogPosition};
 use futures::future::BoxFuture;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::replica::Replica;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// Time after which a refresh counts as failed, although it continues.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
+/// Only a pause of this process makes the last refresh older than this. A restore of the namespace takes longer.
+const MAX_REFRESH_AGE: Duration = Duration::from_secs(20);
+
+/// Returns whether a restore of the map lies between `earlier` and `later`.
+fn is_superseded(earlier: &NamespaceRecord, later: &NamespaceRecord) -> bool {
+    later.revision.0.saturating_sub(earlier.revision.0) > u64::from(RESTORE_MARGIN / 2)
+}
 
 pub struct RecordFollower {
     map_service: ServiceClient,
     replica: Arc<Replica>,
     /// The answer with the highest revision. An emptied map service therefore does not erase it.
     pub record: watch::Sender<Option<NamespaceRecord>>,
+    /// The start of the last refresh that has succeeded or timed out.
+    refresh_time: watch::Sender<Instant>,
+    has_exclusion: AtomicBool,
 }
 
 impl RecordFollower {
     pub fn new(map_service: ServiceClient, replica: Arc<Replica>) -> Self {
-        Self { map_service, replica, record: watch::Sender::new(None) }
+        Self {
+            map_service,
+            replica,
+            record: watch::Sender::new(None),
+            refresh_time: watch::Sender::new(Instant::now()),
+            has_exclusion: AtomicBool::new(false),
+        }
+    }
+
+    /// Returns whether the namespace was replaced at the last refresh. It takes no lock of the state.
+    pub fn has_exclusion(&self) -> bool {
+        self.has_exclusion.load(Ordering::SeqCst)
+    }
+
+    fn is_namespace_replaced(&self) -> bool {
+        let record = *self.record.borrow();
+        record.is_some_and(|record| record.excludes(&self.replica.read_state().get_identity()))
+    }
+
+    /// Returns whether this process has resumed from a pause, and has yet to ask whether its namespace is replaced.
+    pub fn is_refresh_overdue(&self) -> bool {
+        self.refresh_time.borrow().elapsed() > MAX_REFRESH_AGE
+    }
+
+    /// Returns when [`Self::is_refresh_overdue`] is false, and the namespace is not known to be replaced.
+    pub async fn wait_until_current(&self) {
+        while self.is_refresh_overdue() || self.is_namespace_replaced() {
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        }
     }
 
     /// Sends `request` until the map service answers, and keeps the answer.
@@ -71,14 +114,26 @@ impl RecordFollower {
     /// Returns whether the map's feature version is too low to store a position.
     async fn has_earlier_map(&self) -> bool {
         let map = self.map_service.call_leader(&GetMap, ATTEMPT_TIMEOUT).await;
-        map.is_ok_and(|map| map.feature_version < epochfs_types::FeatureVersion::V3)
+        map.is_ok_and(|map| map.feature_version < FeatureVersion::V3)
     }
 
     /// Runs on followers too, so that a new leader has the record while the map service is down.
     pub async fn refresh_record(&self) -> Infallible {
         loop {
-            self.fetch_record().await;
-            tokio::time::sleep(REFRESH_INTERVAL).await;
+            let (start_time, mut fetch) = (Instant::now(), std::pin::pin!(self.fetch_record()));
+            let mut attempt_time = start_time;
+            while tokio::time::timeout(REFRESH_TIMEOUT, &mut fetch).await.is_err() {
+                // After a pause only an answer counts. Before version 3, the map service's leader may never send one.
+                if !self.is_refresh_overdue() || *self.replica.feature_version.borrow() < FeatureVersion::V3 {
+                    self.refresh_time.send_replace(attempt_time);
+                }
+                attempt_time = Instant::now();
+            }
+            self.has_exclusion.store(self.is_namespace_replaced(), Ordering::SeqCst);
+            self.refresh_time.send_modify(|time| *time = start_time.max(*time));
+            if start_time.elapsed() < MAX_REFRESH_AGE {
+                tokio::time::sleep(REFRESH_INTERVAL).await;
+            }
         }
     }
 }
@@ -104,11 +159,28 @@ impl Witness for RecordFollower {
     fn record_position(&self, position: LogPosition, is_published: bool) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             // Earlier versions of the map cannot store it.
-            if *self.replica.feature_version.borrow() >= epochfs_types::FeatureVersion::V3 {
+            if *self.replica.feature_version.borrow() >= FeatureVersion::V3 {
                 let identity = self.replica.read_state().get_identity();
+                let request = RecordNamespacePosition { identity, position, is_published };
                 // A permanent refusal stops the member through its other calls.
-                drop(self.call_map_service(&RecordNamespacePosition { identity, position, is_published }).await);
+                while let Ok(answer) = self.call_map_service(&request).await
+                    && self.record.borrow().is_some_and(|record| is_superseded(&answer, &record))
+                {
+                    tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+                }
             }
+        })
+    }
+
+    fn wait_for_restore(&self) -> BoxFuture<'_, ()> {
+        let mut records = self.record.subscribe();
+        let mut previous_record = *records.borrow();
+        Box::pin(async move {
+            let is_restored = |record: &Option<NamespaceRecord>| {
+                let records = std::mem::replace(&mut previous_record, *record).zip(*record);
+                records.is_some_and(|(earlier, later)| is_superseded(&earlier, &later))
+            };
+            drop(records.wait_for(is_restored).await);
         })
     }
 }

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::leader::{Leader, LeaseScope, RequestError, RequestResult};
 use crate::service::Service;
 use crate::state::Applied;
+use crate::witness_probe::add_witness_probe;
 
 struct Routes<'a> {
     service: &'a Arc<Service>,
@@ -23,6 +24,7 @@ struct Routes<'a> {
 
 /// Adds every method of the service to `router`.
 pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
+    add_witness_probe(service, router);
     let mut routes = Routes { service, router };
     routes.add_session_methods();
     routes.add_query_methods();
@@ -283,7 +285,8 @@ impl Routes<'_> {
     {
         let (service, durations) = (self.service.clone(), self.service.metrics.get_request_durations(name));
         self.router.add_synchronous_handler(move |request: Request<M>, responder| {
-            let Some(leader) = service.leader.read().clone() else {
+            let leader = service.leader.read().clone();
+            let Some(leader) = leader.filter(|_| !service.record_follower.is_refresh_overdue()) else {
                 return responder.send(&Err(service.raft.get_not_leader()));
             };
             expect_more_events();

@@ -46,6 +46,7 @@ pub enum Error {
 pub struct Service {
     pub options: Options,
     pub raft: RaftNode<Replica>,
+    pub endpoint: Endpoint,
     pub proposer_executor: Arc<Executor>,
     pub workers: Workers,
     pub map_service: ServiceClient,
@@ -87,6 +88,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     let (fatal_errors, mut fatal_error_receiver) = mpsc::channel(1);
     let service = Arc::new(Service {
         raft,
+        endpoint: endpoint.clone(),
         proposer_executor,
         workers: Workers::get_current(),
         record_follower,
@@ -107,6 +109,7 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         Some(error) = fatal_error_receiver.recv() => Err(error),
         result = refresh_capacity(&service) => result,
         never = service.record_follower.refresh_record() => match never {},
+        never = limit_backup_space(&service) => match never {},
         never = permit_founding(&service) => match never {},
         never = follow_feature_version(&replica, &endpoint) => match never {},
         never = follow_leadership(&service) => match never {},
@@ -118,6 +121,15 @@ async fn refresh_capacity(service: &Service) -> Result<Infallible, Error> {
     loop {
         service.capacity.send_replace(Some(service.map_service.call_leader(&GetCapacity, ATTEMPT_TIMEOUT).await?));
         tokio::time::sleep(CAPACITY_REFRESH_INTERVAL).await;
+    }
+}
+
+async fn limit_backup_space(service: &Service) -> Infallible {
+    let mut free_space = service.raft.watch_free_space();
+    loop {
+        free_space.changed().await.expect("the member holds the sender");
+        let leader = service.leader.read().clone();
+        leader.inspect(|leader| leader.close_backup_if_disk_fills());
     }
 }
 

@@ -44,5 +44,6 @@ mod witness;
 
 pub use node::{MAX_COMMAND_BYTES, RaftError, RaftNode};
 pub use options::Options;
+pub use space::FreeSpace;
 pub use state_machine::{Changes, StateError, StateMachine, Table};
 pub use witness::Witness;

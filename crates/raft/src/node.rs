@@ -212,6 +212,11 @@ impl<S: StateMachine> RaftNode<S> {
         self.member.is_service_full()
     }
 
+    /// Returns a receiver of each measurement of this member's free space. They are frequent when little is left.
+    pub fn watch_free_space(&self) -> watch::Receiver<crate::FreeSpace> {
+        self.member.space.free_space.subscribe()
+    }
+
     /// Returns the response that directs a caller to the other members.
     pub fn get_not_leader(&self) -> NotLeader {
         self.member.get_not_leader()

@@ -35,8 +35,23 @@ const RECLAMATION_PAUSE_FACTOR: u32 = 4;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReportFull(pub MemberId);
 
+/// A measurement of the file system of a member's directory.
+#[derive(Clone, Copy, Default)]
+pub struct FreeSpace {
+    available_bytes: u64,
+    headroom_bytes: u64,
+}
+
+impl FreeSpace {
+    /// Returns whether a view of the state that was opened at `initial` must end, because no page is reused meanwhile.
+    pub fn is_exhausted_since(self, initial: Self) -> bool {
+        self.available_bytes < (initial.available_bytes / 4 * 3).min(2 * self.headroom_bytes)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct SpaceState {
+    pub free_space: watch::Sender<FreeSpace>,
     /// While this member is full, the bytes that its file system lacks.
     pub missing_bytes: watch::Sender<Option<u64>>,
     /// The time of each other member's last [`ReportFull`].
@@ -66,6 +81,7 @@ impl Member {
             })
             .await?;
             let (available_bytes, headroom_bytes) = (space.available_bytes, compute_headroom(space, state_bytes));
+            self.space.free_space.send_replace(FreeSpace { available_bytes, headroom_bytes });
             let is_nearly_full = available_bytes < headroom_bytes + MARGIN_BYTES;
             if !store.syncs_every_transaction.swap(is_nearly_full, Ordering::Relaxed) && is_nearly_full {
                 store.request_transaction();

@@ -23,7 +23,7 @@ const LAG_TIMEOUT: Duration = Duration::from_millis(25);
 /// A periodic report that the witness does not answer within this time is replaced by a current one.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Durable storage outside the service. Both calls wait until it answers.
+/// Durable storage outside the service. Its calls wait until it answers.
 pub trait Witness: Debug + Send + Sync {
     /// Returns the highest recorded position.
     fn read_position(&self) -> BoxFuture<'_, Option<LogPosition>>;
@@ -32,6 +32,9 @@ pub trait Witness: Debug + Send + Sync {
     ///
     /// With `is_published`, the witness also passes it on to its own witnesses. That is set a few times a second at most.
     fn record_position(&self, position: LogPosition, is_published: bool) -> BoxFuture<'_, ()>;
+
+    /// Returns when the witness has been restored since the call, and so may have lost recorded positions.
+    fn wait_for_restore(&self) -> BoxFuture<'_, ()>;
 }
 
 #[derive(Default)]
@@ -124,9 +127,17 @@ impl Member {
 
     /// As the leader, records the position of the log whenever a voter lags.
     pub async fn report_to_witness(&self) -> Infallible {
-        if self.options.witness.is_none() {
-            return std::future::pending().await;
+        let Some(witness) = &self.options.witness else { return std::future::pending().await };
+        loop {
+            tokio::select! {
+                biased;
+                () = witness.wait_for_restore() => *self.witness_state.recorded_id.lock() = None,
+                never = self.report_positions() => return never,
+            }
         }
+    }
+
+    async fn report_positions(&self) -> Infallible {
         let (mut leadership, mut metrics) = (self.leadership.subscribe(), self.raft.metrics());
         let mut recorded_id = None;
         loop {

@@ -33,7 +33,7 @@ def update_attributes():
         os.setxattr(get_mount_path(0, str(index % FILE_COUNT)), "user.counter", b"%d" % index)
 
 
-@pytest.mark.parametrize("is_abandoned", [False, pytest.param(True, marks=pytest.mark.xfail(reason="known issue"))])
+@pytest.mark.parametrize("is_abandoned", [False, True])
 def test_backup_fills_leader_disk(is_abandoned, disk_bytes=128 * MIB):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     names = list_names("metadata")

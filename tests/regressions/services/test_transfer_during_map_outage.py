@@ -3,7 +3,6 @@
 import os
 import time
 
-import pytest
 from harness.cluster import (
     find_leader_of_complete_service,
     get_mount_path,
@@ -19,7 +18,6 @@ from harness.processes import Call
 DATA = b"x" * 200_000
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_transfer_during_map_outage():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
     write_file(path := get_mount_path(0, "file"), DATA)

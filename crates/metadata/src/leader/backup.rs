@@ -9,6 +9,7 @@ use epochfs_protocol::metadata::{
     MAX_PAGE_ENTRY_COUNT, MetadataError, Name, ReadBackup, RestoreBackup, WriteRestoreReport,
 };
 use epochfs_protocol::namespace::{FenceNamespace, GetNamespaceRecord, NamespaceIdentity};
+use epochfs_raft::FreeSpace;
 use epochfs_runtime::{get_random_u64, run_blocking};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -28,17 +29,21 @@ pub type LastRestoreFence = Mutex<Option<(NamespaceIdentity, Instant)>>;
 
 #[derive(Default)]
 pub struct OpenBackup {
-    /// The open backup, and the time of its last request.
-    reader: Mutex<Option<(BackupReader, Instant)>>,
+    /// The open backup, the time of its last request, and the free space at its start.
+    reader: Mutex<Option<(BackupReader, Instant, FreeSpace)>>,
     /// Changes only under the lock of `reader`.
     suspends_deletions: AtomicBool,
 }
 
 impl OpenBackup {
     pub fn close_if_idle(&self) {
+        self.close_if(|request_time, _| request_time.elapsed() > BACKUP_IDLE_TIMEOUT);
+    }
+
+    fn close_if(&self, predicate: impl FnOnce(Instant, FreeSpace) -> bool) {
         // A running request holds the lock.
         if let Some(mut backup) = self.reader.try_lock()
-            && backup.take_if(|(_, request_time)| request_time.elapsed() > BACKUP_IDLE_TIMEOUT).is_some()
+            && backup.take_if(|(_, request_time, initial_space)| predicate(*request_time, *initial_space)).is_some()
         {
             self.suspends_deletions.store(false, Ordering::SeqCst);
         }
@@ -62,25 +67,38 @@ impl Leader {
         Ok(BackupPart { bytes: part.encode(self.get_feature_version()), is_last: part.is_last() })
     }
 
+    fn get_free_space(&self) -> FreeSpace {
+        *self.service.raft.watch_free_space().borrow()
+    }
+
+    pub fn close_backup_if_disk_fills(&self) {
+        self.open_backup.close_if(|_, initial_space| self.get_free_space().is_exhausted_since(initial_space));
+    }
+
     fn read_backup_part(
         &self,
         ReadBackup { backup_id, part_index, suspends_deletions }: ReadBackup,
         request_time: Instant,
     ) -> StateResult<Part> {
+        // The periodic check skips a backup whose requests keep it locked.
+        self.close_backup_if_disk_fills();
         let mut backup = self.open_backup.reader.lock();
-        let open_reader = backup.take_if(|(reader, _)| reader.backup_id == backup_id);
+        let open_reader = backup.take_if(|(reader, ..)| reader.backup_id == backup_id);
         if open_reader.is_none() && part_index != 0 {
-            let message = "a leader change, a pause or another backup has ended this backup; start it again";
+            let message = "a leader change, a pause, another backup or a lack of space on the leader's disk has ended \
+                           this backup; start it again, after enlarging that disk if it is nearly full";
             return Err(MetadataError::Invalid(message.to_owned()).into());
         }
         // This precedes the snapshot, so that the servers keep the data of every file in it.
         self.open_backup.suspends_deletions.store(suspends_deletions, Ordering::SeqCst);
-        let mut reader = match open_reader {
-            Some((reader, _)) => reader,
-            None => BackupReader::new(backup_id, Rows::load(&self.service.raft.begin_read()?)?),
+        let (mut reader, initial_space) = match open_reader {
+            Some((reader, _, initial_space)) => (reader, initial_space),
+            None => {
+                (BackupReader::new(backup_id, Rows::load(&self.service.raft.begin_read()?)?), self.get_free_space())
+            }
         };
         let result = reader.read_part(part_index);
-        *backup = Some((reader, request_time));
+        *backup = Some((reader, request_time, initial_space));
         result
     }
 

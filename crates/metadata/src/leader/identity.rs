@@ -62,7 +62,8 @@ impl Leader {
 
     /// Ends a session's requests if its namespace has been replaced.
     pub fn check_not_suspended(&self) -> Result<(), MetadataError> {
-        let is_replaced = self.is_suspended.load(Ordering::SeqCst) && self.is_current_namespace() == Some(false);
+        let may_be_replaced = self.is_suspended.load(Ordering::SeqCst) || self.service.record_follower.has_exclusion();
+        let is_replaced = may_be_replaced && self.is_current_namespace() == Some(false);
         if is_replaced { Err(MetadataError::SessionEnded) } else { Ok(()) }
     }
 

@@ -79,6 +79,7 @@ impl Leader {
         let confirm_pending = || async { self.confirm_leadership().await.is_ok() };
         self.wait_for_minimum_epoch().await?;
         self.service.raft.record_applied_state().await;
+        self.service.record_follower.wait_until_current().await;
         match self.service.storage.truncate_stored_groups(truncations, confirm_pending).await {
             Ok(true) => {}
             Ok(false) => {
@@ -104,6 +105,7 @@ impl Leader {
                 self.service.metrics.truncations.inc();
                 let truncation = build_truncation(contents, size);
                 self.service.raft.record_applied_state().await;
+                self.service.record_follower.wait_until_current().await;
                 self.call_storage(|| self.service.storage.truncate(truncation, used_size)).await?;
                 Change::FinishTruncation { inode_id, contents }
             }

@@ -11,10 +11,13 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Leader, RequestResult};
+use crate::witness_probe::probe_followers;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Number of checks without contact after which a node is silent. A pause of the leader counts as one check.
 const MAX_SILENT_CHECK_COUNT: u32 = 20;
+/// Time in which a leader reaches a map service that has returned, once a follower has.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_STORAGE_SOURCE_COUNT: usize = 16;
 
 /// The leader's contacts with storage servers and the map service.
@@ -69,12 +72,25 @@ impl Leader {
         RoutingSources { map_addresses, storage_addresses }
     }
 
-    /// Gives up the leadership while commits wait for a silent map service. The term's first commit waits too.
+    /// Gives up the leadership while commits wait for a map service that answers only other members.
+    ///
+    /// The term's first commit waits too, so during an outage of the map service a successor would serve nothing.
     pub(super) async fn monitor_witness(&self) -> Infallible {
         let mut capacity = self.service.capacity.subscribe();
         loop {
-            let answer = tokio::time::timeout(CHECK_INTERVAL * MAX_SILENT_CHECK_COUNT, capacity.changed()).await;
-            if answer.is_err() && self.service.raft.needs_witness() {
+            let wait_for_link_failure = async {
+                tokio::time::sleep(CHECK_INTERVAL * MAX_SILENT_CHECK_COUNT - RECONNECTION_TIMEOUT).await;
+                while !(self.service.raft.needs_witness() && probe_followers(&self.service).await) {
+                    tokio::time::sleep(CHECK_INTERVAL).await;
+                }
+                tokio::time::sleep(RECONNECTION_TIMEOUT).await;
+            };
+            let has_link_failed = tokio::select! {
+                biased;
+                _ = capacity.changed() => false,
+                () = wait_for_link_failure => true,
+            };
+            if has_link_failed && self.service.raft.needs_witness() {
                 self.transfer_leadership().await;
             }
         }

@@ -1,0 +1,55 @@
+"""A metadata service returns after `restore namespace` has replaced it, while the map service is down.
+
+With CONTROL=1, the service stays paused.
+"""
+
+import json
+import re
+import signal
+
+import pytest
+from harness.cluster import (
+    get_mount_path,
+    list_names,
+    run_epochfs,
+    serve_node,
+    show_epochfs,
+    signal_nodes,
+    start_cluster,
+    stop_nodes,
+)
+from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY
+from harness.files import write_file
+from harness.processes import Worker
+
+KNOWN_ISSUE = pytest.mark.xfail(reason="a used namespace serves while the map service is silent")
+
+
+def start_new_metadata_service(name="new-metadata", address="127.0.0.1:7200"):
+    options = ["--metadata", f"{name}={address}", "--data-directory", CLUSTER_DIRECTORY / "data"]
+    run_epochfs("init", CLUSTER_DIRECTORY, *options)
+    for path in (CLUSTER_DIRECTORY / "admin.toml", CLUSTER_DIRECTORY / f"{name}.toml"):
+        line = f"metadata_addresses = {json.dumps([address])}"
+        path.write_text(re.sub(r"(?m)^metadata_addresses = .*", line, path.read_text()))
+    serve_node("metadata", name)
+
+
+@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+def test_resumed_metadata_members(is_restarted):
+    start_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
+    write_file(get_mount_path(0, "file"), b"data")
+    run_epochfs("backup", "namespace", STATE_DIRECTORY / "backup")
+    old_names, worker = list_names("metadata"), Worker()
+    signal_nodes(signal.SIGSTOP, old_names)
+    worker.send_expression(f"os.mkdir('{get_mount_path(0, 'directory')}') or 'created'")
+    start_new_metadata_service()
+    show_epochfs("restore", "namespace", STATE_DIRECTORY / "backup").check_returncode()
+    stop_nodes(list_names("map"))
+    if not IS_CONTROL and is_restarted:
+        stop_nodes(old_names)
+        for name in old_names:
+            serve_node("metadata", name)
+    elif not IS_CONTROL:
+        signal_nodes(signal.SIGCONT, old_names)
+    # An error or a blocked call is accepted.
+    assert worker.receive_result(20) != "created", "the replaced service has confirmed a change"
