@@ -110,7 +110,8 @@ impl DataCall {
         let (call_direction, has_offset) = find_direction(system_call);
         let (segments, flags) = match signature {
             Signature::ControlBlocks => {
-                return find_submitted_operation(thread_id, system_call, direction, offset, has_append_flag);
+                let mut calls = list_submitted_operations(thread_id, system_call, direction, offset, has_append_flag)?;
+                return calls.pop().filter(|_| calls.is_empty());
             }
             _ if call_direction != direction => return None,
             Signature::Buffer => (vec![Segment { address, length: count }], 0),
@@ -218,16 +219,23 @@ impl DataCall {
     }
 }
 
-/// Returns the only operation of an `io_submit` that can have caused a request for `offset`.
+/// Returns whether `system_call` is an `io_submit` that may have an operation with `RWF_APPEND`.
+pub fn may_submit_append(thread_id: u32, system_call: SystemCall) -> bool {
+    system_call.number == libc::SYS_io_submit
+        && list_submitted_operations(thread_id, system_call, Direction::Write, 0, false)
+            .is_none_or(|calls| calls.iter().any(|call| call.is_append(false)))
+}
+
+/// Returns the operations of an `io_submit` that can have caused a request for `offset`.
 ///
 /// The kernel runs the operations one after another during the call, because the mount declines `FUSE_ASYNC_DIO`.
-fn find_submitted_operation(
+fn list_submitted_operations(
     thread_id: u32,
     system_call: SystemCall,
     direction: Direction,
     offset: u64,
     has_append_flag: bool,
-) -> Option<DataCall> {
+) -> Option<Vec<DataCall>> {
     let [_, operation_count, list_address, ..] = system_call.arguments;
     if operation_count > MAX_SEGMENT_COUNT {
         return None;
@@ -255,7 +263,7 @@ fn find_submitted_operation(
             candidates.push(call);
         }
     }
-    candidates.pop().filter(|_| candidates.is_empty())
+    Some(candidates)
 }
 
 /// Returns the `iovec` array at `address` in the memory of `thread_id`.

@@ -17,6 +17,9 @@ use crate::descriptor_info::find_descriptor;
 /// `IORING_OFF_SQES`, the offset at which a ring's submission entries are mapped.
 const ENTRIES_MAPPING_OFFSET: u64 = 0x1000_0000;
 const ENTRY_BYTES: usize = 64;
+/// The sizes of `struct io_rings`, which is one cache line, and of each `struct io_uring_cqe` after it.
+const HEADER_BYTES: u64 = 64;
+const COMPLETION_BYTES: u64 = 16;
 /// `IORING_MAX_ENTRIES`.
 const MAX_ENTRY_COUNT: u32 = 32_768;
 
@@ -93,10 +96,11 @@ fn list_submissions(thread_id: u32, direction: Direction) -> FxHashSet<Submissio
     for mapping in mappings.iter().filter(|mapping| mapping.offset == ENTRIES_MAPPING_OFFSET) {
         let (start_address, end_address) = mapping.address;
         let header = mappings.iter().find(|header| header.offset == 0 && header.inode == mapping.inode);
-        let pending_indexes =
-            header.and_then(|header| read_pending_indexes(thread_id, header.address.0)).unwrap_or_default();
         let mut entries = vec![0; (end_address - start_address) as usize];
         if read_memory(thread_id, start_address, &mut entries).is_some() {
+            let pending_indexes = header
+                .and_then(|header| read_pending_indexes(thread_id, header.address.0, entries.as_chunks().0))
+                .unwrap_or_default();
             let parse_at_index = |(index, entry)| parse_entry(entry, direction, pending_indexes.contains(&index));
             submissions.extend(entries.as_chunks().0.iter().enumerate().filter_map(parse_at_index));
         }
@@ -107,13 +111,30 @@ fn list_submissions(thread_id: u32, direction: Direction) -> FxHashSet<Submissio
 /// Returns the indexes between the head and the tail of the submission queue whose `struct io_rings` is at `address`.
 ///
 /// The kernel advances the head only after it has issued a batch. Older kernels pad the fields, which gives `None`.
-fn read_pending_indexes(thread_id: u32, address: u64) -> Option<FxHashSet<usize>> {
-    let mut words = [[0; 4]; 7];
+fn read_pending_indexes(thread_id: u32, address: u64, entries: &[[u8; ENTRY_BYTES]]) -> Option<FxHashSet<usize>> {
+    let mut words = [[0; 4]; 8];
     read_memory(thread_id, address, words.as_flattened_mut())?;
-    let [head, tail, _, _, mask, _, entry_count] = words.map(u32::from_ne_bytes);
+    let [head, tail, _, _, mask, _, entry_count, completion_count] = words.map(u32::from_ne_bytes);
     let pending_count = tail.wrapping_sub(head);
-    (mask.checked_add(1) == Some(entry_count) && pending_count <= entry_count.min(MAX_ENTRY_COUNT))
-        .then(|| (0..pending_count).map(|index| (head.wrapping_add(index) & mask) as usize).collect())
+    if mask.checked_add(1) != Some(entry_count) || entry_count > MAX_ENTRY_COUNT || pending_count > entry_count {
+        return None;
+    }
+    let index_array = read_index_array(thread_id, address, entry_count, completion_count);
+    let find_index = |position: usize| {
+        // A ring with `IORING_SETUP_NO_SQARRAY` has zeros there, like that of a program that uses only its first entry.
+        let is_unused = entries.get(position) == Some(&[0; ENTRY_BYTES]);
+        let array = index_array.as_ref().filter(|array| is_unused || array.iter().any(|index| *index != 0));
+        array.map_or(position, |array| array[position] as usize)
+    };
+    Some((0..pending_count).map(|index| find_index((head.wrapping_add(index) & mask) as usize)).collect())
+}
+
+/// Returns the index of the entry for each position of the submission queue, if the ring at `address` can have such an array.
+fn read_index_array(thread_id: u32, address: u64, entry_count: u32, completion_count: u32) -> Option<Vec<u32>> {
+    let array_offset = (HEADER_BYTES + COMPLETION_BYTES * u64::from(completion_count)).next_multiple_of(HEADER_BYTES);
+    let mut words = vec![[0; 4]; entry_count as usize];
+    read_memory(thread_id, address + array_offset, words.as_flattened_mut())?;
+    words.into_iter().map(|word| Some(u32::from_ne_bytes(word)).filter(|index| *index < entry_count)).collect()
 }
 
 /// `entry` has the layout of `struct io_uring_sqe`.

@@ -11,8 +11,10 @@ use fuser::Errno;
 use super::CallRequest;
 use crate::caller::SystemCall;
 use crate::convert_error;
+use crate::data_call::may_submit_append;
 use crate::io_uring::submissions::{find_append_flag, has_append_entry};
 use crate::split_read::split_off_chunks;
+use crate::split_write::RequestPosition;
 
 impl CallRequest {
     /// Returns whether the kernel may have taken the request's offset from its size of a shared file.
@@ -30,10 +32,9 @@ impl CallRequest {
             let open_file = self.file.clone();
             epochfs_runtime::spawn(async move { open_file.get_file().watch_size().await });
             // No barrier has ruled out the former sizes, so they would include those of all saves since the open.
-            let (thread_id, inode_id) = (self.position.thread_id, file.get_inode());
             if append_flag.is_none()
                 && self.position.offset < self.file.get_inode().kernel_size.get_lower_bound()
-                && !run_blocking(move || has_append_entry(thread_id, inode_id)).await
+                && !self.may_have_submitted_append().await
             {
                 return Ok(false);
             }
@@ -42,6 +43,18 @@ impl CallRequest {
             return Err(Errno::EINTR);
         }
         Ok(true)
+    }
+
+    /// Returns false only if the caller can be inspected, and has no asynchronous operation with `RWF_APPEND`.
+    async fn may_have_submitted_append(&self) -> bool {
+        let RequestPosition { thread_id, system_call, .. } = self.position;
+        let (state, inode_id) = (self.state.clone(), self.file.get_file().get_inode());
+        run_blocking(move || {
+            !state.inspector.can_inspect(thread_id)
+                || system_call.is_some_and(|call| may_submit_append(thread_id, call))
+                || has_append_entry(thread_id, inode_id)
+        })
+        .await
     }
 
     fn can_hide_append(&self) -> bool {

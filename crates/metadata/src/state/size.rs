@@ -130,7 +130,16 @@ impl State {
             // With the last handle, all writes were committed, and the status that outdates their timestamps was
             // removed.
             _ if !self.open_files.contains_key(&inode_id) => {}
-            SizeReport::Shared(end_offset) => merge_end_offset(&mut inode, &mut status, end_offset),
+            SizeReport::Shared(end_offset) => {
+                // The holders of claims report only their uncommitted writes, which can fill holes before committed data.
+                if self.get_size_source(inode_id, None) != SizeSource::Storage
+                    && let Body::Regular(data) = &mut inode.body
+                {
+                    data.allocated_bytes =
+                        data.allocated_bytes.saturating_add(end_offset.writes.end_offset).min(inode.size);
+                }
+                merge_end_offset(&mut inode, &mut status, end_offset);
+            }
             SizeReport::Holder(Some(commit)) => merge_commit(&mut inode, &mut status, &commit),
             SizeReport::Holder(None) => {}
         }

@@ -1,0 +1,11 @@
+# `st_blocks` omitted unsaved writes under range leases
+
+**Found by** an independent model tester.
+
+**Symptom.** Another mount had filled the hole in the first half of a file. `st_blocks` covered 4 MiB of its 8 MiB until the save.
+
+**Cause.** The service took the higher of the committed count and the end of the uncommitted writes.
+
+**Fix.** It adds them, up to the size. The result is an upper bound, and is not stored.
+
+**Test.** `tests/regressions/client/test_blocks_omit_shared_writes.py`.
