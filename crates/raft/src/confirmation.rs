@@ -77,8 +77,12 @@ impl Member {
         peers.sort_by_key(|(id, _)| silent_ids.iter().position(|silent_id| silent_id == *id));
         peers.truncate(voter_ids.len() / 2);
         let calls = peers.iter().map(|&(&member_id, peer)| async move {
-            let message =
-                Addressed { member_id, sender_address: self.options.address.clone(), request: ConfirmVote(vote) };
+            let message = Addressed {
+                member_id,
+                sender_address: self.options.address.clone(),
+                request: ConfirmVote(vote),
+                padding: bytes::Bytes::new(),
+            };
             let reply = self.endpoint.get_channel(&peer.address, CONFIRMATION_LANE).call(&message, ROUND_TIMEOUT).await;
             (!matches!(reply, Ok(Ok(true)))).then_some(member_id)
         });

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use epochfs_protocol::define_methods;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
@@ -35,6 +36,9 @@ pub(crate) struct Addressed<T> {
     pub member_id: MemberId,
     pub sender_address: String,
     pub request: T,
+    /// Makes a heartbeat or a vote fail on a path that drops only large packets.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub padding: Bytes,
 }
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]

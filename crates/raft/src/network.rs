@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use bytes::Bytes;
 use epochfs_protocol::Method;
 use epochfs_runtime::get_random_u64;
 use epochfs_transport::{Channel, Endpoint};
@@ -31,6 +32,9 @@ pub(crate) const CONFIRMATION_LANE: u8 = 3;
 /// Time that a member gets to store a request's data, and to install a snapshot for each of its chunks.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Larger than a jumbo frame. A member that cannot send its log or its replies must neither become nor stay the leader.
+static PADDING: [u8; 10 << 10] = [0; _];
+
 pub(crate) struct Network {
     pub endpoint: Endpoint,
     pub own_address: String,
@@ -41,7 +45,7 @@ pub(crate) struct Network {
 impl Network {
     fn create_peer(&self, member_id: MemberId, member: &MemberInfo, lane: u8, timeout: Duration) -> Peer {
         let channel = self.endpoint.get_channel(&member.address, lane);
-        Peer { member_id, own_address: self.own_address.clone(), channel, timeout }
+        Peer { member_id, own_address: self.own_address.clone(), channel, timeout, padding: &[] }
     }
 }
 
@@ -53,7 +57,7 @@ impl RaftNetworkFactory<TypeConfig> for Network {
     }
 
     async fn new_heartbeat_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
-        self.create_peer(member_id, member, HEARTBEAT_LANE, self.control_timeout)
+        Peer { padding: &PADDING, ..self.create_peer(member_id, member, HEARTBEAT_LANE, self.control_timeout) }
     }
 
     async fn new_snapshot_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
@@ -66,6 +70,7 @@ pub(crate) struct Peer {
     own_address: String,
     channel: Channel,
     timeout: Duration,
+    padding: &'static [u8],
 }
 
 impl Peer {
@@ -73,7 +78,20 @@ impl Peer {
     where
         Addressed<R>: Method<Response = PeerResult<T>>,
     {
-        let message = Addressed { member_id: self.member_id, sender_address: self.own_address.clone(), request };
+        self.call_with_padding(request, self.padding, timeout).await
+    }
+
+    async fn call_with_padding<R, T>(
+        &self,
+        request: R,
+        padding: &'static [u8],
+        timeout: Duration,
+    ) -> Result<T, Unreachable<TypeConfig>>
+    where
+        Addressed<R>: Method<Response = PeerResult<T>>,
+    {
+        let (sender_address, padding) = (self.own_address.clone(), Bytes::from_static(padding));
+        let message = Addressed { member_id: self.member_id, sender_address, request, padding };
         let response = self.channel.call(&message, timeout).await;
         response.map_err(|error| Unreachable::new(&error))?.map_err(|error| Unreachable::new(&error))
     }
@@ -119,7 +137,7 @@ impl RaftNetworkV2<TypeConfig> for Peer {
     }
 
     async fn vote(&mut self, request: VoteRequest<TypeConfig>, _: RPCOption) -> CallResult<VoteResponse<TypeConfig>> {
-        Ok(self.call(RequestVote { request, is_pre_vote: false }, self.timeout).await?)
+        Ok(self.call_with_padding(RequestVote { request, is_pre_vote: false }, &PADDING, self.timeout).await?)
     }
 
     async fn pre_vote(
@@ -127,7 +145,7 @@ impl RaftNetworkV2<TypeConfig> for Peer {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> CallResult<VoteResponse<TypeConfig>> {
-        Ok(self.call(RequestVote { request, is_pre_vote: true }, self.timeout).await?)
+        Ok(self.call_with_padding(RequestVote { request, is_pre_vote: true }, &PADDING, self.timeout).await?)
     }
 
     async fn transfer_leader(

@@ -44,16 +44,15 @@ def start_filtered_cluster(*options):
     wait_for_health()
 
 
-def block_links(pairs):
-    """Drops all packets of new and existing connections between the two nodes of each pair."""
+def block_links(pairs, max_packet_bytes=0):
+    """Drops all packets above `max_packet_bytes` of new and existing connections between the two nodes of each pair."""
     nodes = {node["name"]: (FIRST_GROUP_ID + index, node["address"]) for index, node in enumerate(list_nodes())}
     rules = ""
     for source, target in [*pairs, *(pair[::-1] for pair in pairs)]:
         if address := nodes[target][1]:
             for field in ("sport", "dport"):
-                rules += (
-                    f"add rule ip faults input ct mark {nodes[source][0]} tcp {field} {address.split(':')[1]} drop\n"
-                )
+                rules += f"add rule ip faults input ct mark {nodes[source][0]} tcp {field} {address.split(':')[1]} "
+                rules += f"meta length > {max_packet_bytes} drop\n"
     apply_rules(rules)
 
 
