@@ -20,6 +20,8 @@
 rollback of a failed write. It therefore does not cut a concurrent append.
 
 **Tests.** `tests/regressions/client/test_append_beside_growth.py`, and the scenario `appends_beside_size_changes`, which fails in 4 of 12 seeds without the lock.
+`test_append_order_limits.py` has the expected failures.
 
 **Cost.** Without a lease, `ftruncate` and `fallocate` take two more commits and a size query, and a growth takes one read. A mount that is
-paused in such a call blocks the file's appends. Files under range leases or an exclusive lease are not affected. Not measured.
+paused in such a call blocks the file's appends. Files under range leases or an exclusive lease send no more messages. The median of 300 growing
+`ftruncate` calls without a lease rose from 5.0 to 6.2 ms to 10.6 to 15.3 ms (three runs each, debug builds, a load average of 150 on 32 cores).
