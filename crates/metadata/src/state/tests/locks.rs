@@ -114,6 +114,8 @@ fn cycle_that_a_grant_closes_fails_only_its_newest_request() {
     };
     assert_eq!(list_failures(&fixture.state), [false; 3]);
     set_lock(&mut fixture, holder, build_lock(Unlocked, 0, 0), false).unwrap();
+    assert_eq!(list_failures(&fixture.state), [false; 3], "the clients of feature version 1 would not cancel it");
+    fixture.apply(Change::RaiseFeatureVersion(epochfs_types::FeatureVersion::V3)).unwrap();
     assert_eq!(list_failures(&fixture.state), [false, false, true]);
 }
 
