@@ -10,7 +10,8 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::{
-    AdjustRestoredFiles, AdjustedPath, FileAdjustment, FileCursor, ListFiles, MAX_PAGE_ENTRY_COUNT,
+    AdjustRestoredFiles, AdjustedPath, FileAdjustment, FileCursor, InodeId, ListFiles, MAX_LINK_COUNT,
+    MAX_PAGE_ENTRY_COUNT,
 };
 use epochfs_protocol::storage::GroupSurvey;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
@@ -91,11 +92,24 @@ impl AdminClient {
         });
         // The report goes first, because a repeated command cannot find the files that were adjusted.
         self.extend_restore_report(paths.collect()).await?;
+        reserve_quarantine_links(adjustments.iter_mut().map(|(file, adjustment)| (file.inode_id, adjustment)));
         for batch in adjustments.chunks(MAX_PAGE_ENTRY_COUNT as usize) {
             let files = batch.iter().map(|(file, adjustment)| (file.entry.clone(), *adjustment)).collect();
             self.call_metadata(&AdjustRestoredFiles { files }).await?;
         }
         Ok(())
+    }
+}
+
+/// Omits the first name of each quarantined file that has `MAX_LINK_COUNT` names, because the service adds its link first.
+fn reserve_quarantine_links<'a>(adjustments: impl Iterator<Item = (InodeId, &'a mut FileAdjustment)>) {
+    let mut files = BTreeMap::new();
+    for (inode_id, adjustment) in adjustments.filter(|(_, adjustment)| **adjustment == FileAdjustment::Quarantine) {
+        let (first_adjustment, name_count) = files.entry(inode_id).or_insert((adjustment, 0));
+        *name_count += 1;
+        if *name_count == MAX_LINK_COUNT {
+            **first_adjustment = FileAdjustment::Omit;
+        }
     }
 }
 
@@ -220,6 +234,18 @@ mod tests {
         let one_copy_deleted = [first, [None, second[0].clone()], third];
         assert_eq!(select_adjustment(&[0, 2], one_copy_deleted), Some(FileAdjustment::Quarantine));
         assert_eq!(select_adjustment(&[2], [absent.clone(), absent.clone(), absent]), Some(FileAdjustment::Omit));
+    }
+
+    #[test]
+    fn only_a_file_at_the_link_limit_loses_a_name_before_its_quarantine() {
+        for (name_count, expected_first) in
+            [(MAX_LINK_COUNT - 1, FileAdjustment::Quarantine), (MAX_LINK_COUNT, FileAdjustment::Omit)]
+        {
+            let mut adjustments = vec![FileAdjustment::Quarantine; name_count as usize];
+            reserve_quarantine_links(adjustments.iter_mut().map(|adjustment| (InodeId(2), adjustment)));
+            assert_eq!(adjustments[0], expected_first);
+            assert!(!adjustments[1..].contains(&FileAdjustment::Omit));
+        }
     }
 
     #[test]

@@ -12,6 +12,10 @@ use crate::AdminClient;
 
 /// Upper limit of the encoded size of an [`AdjustedPath`] without its path.
 const FIXED_PATH_BYTES: usize = 32;
+/// A longer path is reported without its middle, so that it fits into a page.
+const MAX_PATH_BYTES: usize = MAX_BACKUP_PART_BYTES / 2;
+/// Length of the start and of the end that are reported of such a path.
+const PATH_EXCERPT_BYTES: usize = 2048;
 
 /// The files of a backup of which the storage servers no longer have all data.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -33,7 +37,8 @@ impl AdminClient {
         Ok(pages)
     }
 
-    pub(crate) async fn extend_restore_report(&self, paths: Vec<AdjustedPath>) -> Result<()> {
+    pub(crate) async fn extend_restore_report(&self, mut paths: Vec<AdjustedPath>) -> Result<()> {
+        paths.iter_mut().for_each(shorten_path);
         let (mut page_id, mut remainder) = (get_next_page_id(&self.read_report_pages().await?), &paths[..]);
         while !remainder.is_empty() {
             let mut page_bytes = 0;
@@ -46,6 +51,15 @@ impl AdminClient {
             (page_id, remainder) = (page_id + 1, rest);
         }
         Ok(())
+    }
+}
+
+/// The inode ID keeps the lines of different files distinct.
+fn shorten_path(AdjustedPath { path, inode_id, .. }: &mut AdjustedPath) {
+    if path.len() > MAX_PATH_BYTES {
+        let middle = PATH_EXCERPT_BYTES..path.len() - PATH_EXCERPT_BYTES;
+        let marker = format!("[{} bytes of the path of inode {} are omitted]", middle.len(), inode_id.0);
+        path.splice(middle, marker.into_bytes());
     }
 }
 

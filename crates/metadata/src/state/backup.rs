@@ -49,10 +49,11 @@ impl Part {
         version.append_stored(vec![BACKUP_FORMAT_VERSION], self)
     }
 
+    /// Returns the part as a restore must propose it.
     pub fn decode(bytes: &[u8]) -> Result<Self, MetadataError> {
         let message = match bytes.split_first() {
             Some((&BACKUP_FORMAT_VERSION, rest)) => match epochfs_types::decode_stored(rest) {
-                Ok(part) => return Ok(part),
+                Ok(part) => return Ok(Self::raise_allocated_bytes(part)),
                 Err(error) => format!("the backup is damaged: {error}"),
             },
             _ => format!(
@@ -61,6 +62,17 @@ impl Part {
             ),
         };
         Err(MetadataError::Invalid(message))
+    }
+
+    /// Keeps `allocated_bytes` an upper bound, because any hole may have been written after the backup.
+    fn raise_allocated_bytes(mut self) -> Self {
+        let Content::Records(records) = &mut self.content else { return self };
+        for record in records {
+            if let Record::Inode { inode: Inode { body: Body::Regular(data), size, .. }, .. } = record {
+                data.allocated_bytes = *size;
+            }
+        }
+        self
     }
 
     /// Returns the parts of a backup without files. All such backups have one ID, so that their restore can be repeated.

@@ -1,7 +1,8 @@
 //! Creation and removal of inodes and their names.
 
 use epochfs_protocol::metadata::{
-    Attributes, EntryName, FileType, InodeId, MetadataError, NewNode, Permissions, RESERVED_ID_COUNT, User,
+    Attributes, EntryName, FileType, InodeId, MAX_LINK_COUNT, MetadataError, NewNode, Permissions, RESERVED_ID_COUNT,
+    User,
 };
 
 use super::directory::Bucket;
@@ -12,9 +13,6 @@ use super::{State, StateResult, require};
 
 pub const MODE_MASK: u16 = 0o7777;
 const SET_GROUP_ID: u16 = 0o2000;
-
-/// Upper limit of the hard links to one file, as on ext4.
-const MAX_LINK_COUNT: u32 = 65_000;
 
 fn check_new_node(node: &NewNode) -> StateResult<()> {
     match node {

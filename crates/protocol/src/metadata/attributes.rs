@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{AttributeChanges, NewTime, Permissions};
 
+/// Upper limit of the hard links to one file, as on ext4.
+pub const MAX_LINK_COUNT: u32 = 65_000;
+
 /// The name of a directory entry or an extended attribute. It need not be UTF-8.
 pub type Name = Vec<u8>;
 
