@@ -44,6 +44,11 @@ pub(crate) struct BackupSurvey {
     pub file_groups: FileGroups,
 }
 
+fn count_up_members(map: &ClusterMap, group: GroupIndex) -> usize {
+    let members = map.groups[group.to_usize()].configuration.iter().flat_map(|active| active.members);
+    members.filter_map(|member| map.servers.get(&member.server_id)).filter(|server| server.down_since.is_none()).count()
+}
+
 impl AdminClient {
     /// Returns the map, unless it is that of an emptied map service, to which all data seems deleted.
     pub(crate) async fn get_configured_map(&self) -> Result<ClusterMap> {
@@ -56,7 +61,8 @@ impl AdminClient {
         Ok(map)
     }
 
-    /// Calls `add_group` with the complete copies of each group. Returns the groups that have lost all copies instead.
+    /// Calls `add_group` with the complete copies of each group. Returns the groups that have lost all copies of some
+    /// data. Their members still serve newer tombstones, but differ in older extents, so each gets a call of its own.
     ///
     /// `get_version` returns a group's value for [`SurveyGroups::groups`]. `on_batch` runs before each batch of groups.
     pub(crate) async fn survey_groups<F: Future<Output = Result<()>>>(
@@ -69,8 +75,7 @@ impl AdminClient {
         let lost_groups: BTreeSet<_> =
             damaged_groups.filter(|row| row.down_server_names.is_empty()).map(|row| row.group).collect();
         let mut map = self.get_configured_map().await?;
-        let groups =
-            map.iter_groups().filter(|(group, row)| row.configuration.is_some() && !lost_groups.contains(group));
+        let groups = map.iter_groups().filter(|(_, row)| row.configuration.is_some());
         let build_request = |fence, groups: Vec<GroupIndex>| SurveyGroups {
             fence,
             groups: groups.into_iter().map(|group| (group, get_version(group))).collect(),
@@ -82,6 +87,13 @@ impl AdminClient {
                 let results = self.call_members(&mut map, &std::mem::take(&mut pending_groups), build_request).await?;
                 for (group, copies) in results {
                     let copies = copies.into_iter().filter_map(|(_, survey)| survey.ok());
+                    if lost_groups.contains(&group) {
+                        match Vec::from_iter(copies) {
+                            copies if copies.len() < count_up_members(&map, group) => pending_groups.push(group),
+                            copies => copies.chunks(1).for_each(|copy| add_group(group, copy)),
+                        }
+                        continue;
+                    }
                     match Vec::from_iter(copies.filter(|survey| survey.is_complete)).as_slice() {
                         [] => pending_groups.push(group),
                         complete_copies => add_group(group, complete_copies),
@@ -141,7 +153,11 @@ impl AdminClient {
     ) -> Result<FileGroups> {
         let mut file_groups = FileGroups::default();
         let add_group = |group, copies: &[GroupSurvey]| {
-            copies.iter().flat_map(|copy| &copy.files).for_each(|file| file_groups.insert(file.data_id, group));
+            copies
+                .iter()
+                .filter(|copy| copy.is_complete)
+                .flat_map(|copy| &copy.files)
+                .for_each(|file| file_groups.insert(file.data_id, group));
         };
         self.survey_groups(|_| Some(Version::MAX), on_batch, add_group).await?;
         Ok(file_groups)
