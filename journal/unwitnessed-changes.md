@@ -14,7 +14,7 @@ returned as zeros.
 **Failed attempt:** Requiring all five also covers two missing members. But with one member down, every call then waited for
 the map service, as that tester showed. That ordinary fault is far likelier, so this part was undone.
 
-**Test:** `tests/regressions/old_state/test_change_during_map_outage.py`. Its case with two missing members still fails.
+**Test:** `tests/regressions/old_state/test_change_during_map_outage.py`. Two missing members needed [another fix](member-copies-pass-as-current.md).
 
 **Cost:** A change waits for the fourth member instead of the third. While two are down, opens and changes wait for the map
 service. A leader that does not reach it for 20 s gives up its leadership. That check at first began only after the term's

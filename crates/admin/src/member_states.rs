@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, Health};
-use epochfs_protocol::namespace::{AbandonNamespace, GetNamespaceRecord};
+use epochfs_protocol::namespace::{ABANDONED_NAMESPACE_ID, AbandonNamespace, GetNamespaceRecord};
 use epochfs_protocol::raft::{ContinueWithoutMembers, GetMemberState, MemberState};
 use futures::future::join_all;
 use serde::Serialize;
@@ -96,11 +96,12 @@ impl MemberStates {
         self.states.values().any(|state| state.is_behind_witness)
     }
 
-    /// Returns the message and the remedy for members that are known to lack committed changes.
+    /// Returns the message and the remedy for members that are known or suspected to lack committed changes.
     fn describe_known_loss(&self) -> (String, String) {
         let (service, names) = (self.service, self.list_awaited_names());
         let message = format!(
-            "The {service} service waits for {}, because the running members have old disks and lack saved changes.",
+            "The {service} service waits for {}, because the running members have old disks or copies of unknown \
+             age, and may lack saved changes.",
             join_names(&names)
         );
         let remedy = format!(
@@ -256,8 +257,9 @@ impl AdminClient {
                 if answers.is_behind_witness() {
                     let (message, remedy) = answers.describe_known_loss();
                     ensure!(accepts_data_loss, "{message} {remedy}");
-                    if let Some(position) = self.call_service(Service::Map, &GetNamespaceRecord).await?.log_position {
-                        self.call_service(Service::Map, &AbandonNamespace(position)).await?;
+                    let record = self.call_service(Service::Map, &GetNamespaceRecord).await?;
+                    if record.namespace_id != Some(ABANDONED_NAMESPACE_ID) {
+                        self.call_service(Service::Map, &AbandonNamespace::from(record)).await?;
                     }
                 }
                 for (address, state) in &answers.states {

@@ -321,7 +321,7 @@ impl Service {
         self: Arc<Self>,
         request: ContinueWithoutServers,
     ) -> LeaderResponse<Result<ContinuationReport, AdminRefusal>> {
-        let has_waited = match self.skip_witnesses(&request.names).await? {
+        let has_waited = match self.skip_witnesses(&request).await? {
             Ok(has_waited) => has_waited,
             Err(refusal) => return Ok(Err(refusal)),
         };

@@ -23,8 +23,8 @@ impl Service {
         self.add_method(router, |service, request: RecordNamespacePosition| {
             service.change_namespace(NamespaceOperation::RecordPosition(request))
         });
-        self.add_method(router, |service, AbandonNamespace(position)| {
-            service.change_namespace(NamespaceOperation::Abandon(position))
+        self.add_method(router, |service, request: AbandonNamespace| {
+            service.change_namespace(NamespaceOperation::Abandon(request))
         });
     }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochfs_protocol::LeaderResponse;
-use epochfs_protocol::admin::{AdminRefusal, Diagnosis, DiagnosisKind};
+use epochfs_protocol::admin::{AdminRefusal, ContinueWithoutServers, Diagnosis, DiagnosisKind};
 use epochfs_protocol::map::{GetRevision, HEARTBEAT_INTERVAL, RegisterServer};
 use epochfs_types::REPLICA_COUNT;
 use futures::future::join_all;
@@ -64,6 +64,7 @@ impl Service {
             }
             sleep(HEARTBEAT_INTERVAL).await;
         }
+        self.node.confirm_directory().await;
         std::future::pending().await
     }
 
@@ -156,12 +157,20 @@ impl Service {
 
     /// Ends the wait for the servers `names`, and gives the detector time to mark them down. Returns whether the
     /// service has waited.
-    pub async fn skip_witnesses(&self, names: &[String]) -> LeaderResponse<Result<bool, AdminRefusal>> {
-        if let Err(refusal) = self.check_awaited_witnesses(names).await? {
+    pub async fn skip_witnesses(&self, request: &ContinueWithoutServers) -> LeaderResponse<Result<bool, AdminRefusal>> {
+        if let Err(refusal) = self.check_awaited_witnesses(&request.names).await? {
             return Ok(Err(refusal));
         }
         let awaited_names = self.list_awaited_witnesses()?;
         if !awaited_names.is_empty() {
+            if self.node.is_directory_copy() && !request.accepts_stale_data {
+                return Ok(Err(AdminRefusal(format!(
+                    "the map service has started from copies of its directories, and {} may have data under a newer \
+                     map. Start all but two storage servers, and at least three. If their disks are gone, pass \
+                     --accept-stale-data: what was saved after the copies then reads as older data or zeros.",
+                    join_names(&awaited_names)
+                ))));
+            }
             tracing::warn!(servers = ?awaited_names, "continuing without servers, as an operator has requested");
             self.is_map_confirmed.send_replace(true);
             self.wait_for_view(2 * CONTACT_TIMEOUT, |view| {

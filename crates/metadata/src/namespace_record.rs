@@ -10,7 +10,9 @@ use epochfs_map::RESTORE_MARGIN;
 use epochfs_protocol::admin::GetMap;
 use epochfs_protocol::map::HEARTBEAT_INTERVAL;
 use epochfs_protocol::metadata::ATTEMPT_TIMEOUT;
-use epochfs_protocol::namespace::{GetNamespaceRecord, NamespaceRecord, RecordNamespacePosition};
+use epochfs_protocol::namespace::{
+    ABANDONED_NAMESPACE_ID, GetNamespaceRecord, NamespaceRecord, RecordNamespacePosition,
+};
 use epochfs_protocol::{LeaderResponse, Method};
 use epochfs_raft::Witness;
 use epochfs_transport::{ServiceClient, TransportError};
@@ -170,6 +172,10 @@ impl Witness for RecordFollower {
                 }
             }
         })
+    }
+
+    fn is_recording(&self) -> bool {
+        self.record.borrow().and_then(|record| record.namespace_id).is_some_and(|id| id != ABANDONED_NAMESPACE_ID)
     }
 
     fn wait_for_restore(&self) -> BoxFuture<'_, ()> {

@@ -15,6 +15,9 @@ crate::define_methods! {
     354, Administrator: AbandonNamespace => LeaderResponse<NamespaceRecord>;
 }
 
+/// Belongs to no namespace, whose IDs are random. The map has it after [`AbandonNamespace`].
+pub const ABANDONED_NAMESPACE_ID: u64 = u64::MAX;
+
 /// Returns the record, as of a time after the request arrived.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetNamespaceRecord;
@@ -87,7 +90,18 @@ pub struct RecordNamespacePosition {
     pub is_published: bool,
 }
 
-/// Gives up the entries up to the recorded position, if it is still this one. The map then excludes every namespace
+/// Gives up the entries that the members lack, if the record still has these values. The map then excludes every namespace
 /// until a restore, because what is left of this one would repeat IDs and report live data as deleted.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct AbandonNamespace(pub LogPosition);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AbandonNamespace {
+    /// See [`NamespaceRecord::log_position`].
+    pub log_position: Option<LogPosition>,
+    /// See [`NamespaceRecord::first_unended_session_id`]. Each restore raises it.
+    pub first_unended_session_id: SessionId,
+}
+
+impl From<NamespaceRecord> for AbandonNamespace {
+    fn from(NamespaceRecord { log_position, first_unended_session_id, .. }: NamespaceRecord) -> Self {
+        Self { log_position, first_unended_session_id }
+    }
+}

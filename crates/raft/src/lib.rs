@@ -15,6 +15,7 @@ mod fence;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
 mod founding;
+mod identity_record;
 mod incarnations;
 mod log_journal;
 mod log_store;

@@ -24,7 +24,7 @@ use crate::incarnations::Incarnations;
 use crate::log_writer::{Change, ENTRIES, FENCES_RECORD, INCARNATIONS_RECORD, LogWriter, PURGED_RECORD, VOTE_RECORD};
 use crate::types::{Entry, LogId, MemberId, TypeConfig, Vote};
 
-const FILE_NAME: &str = "raft-log";
+pub(crate) const FILE_NAME: &str = "raft-log";
 const FORMAT_RECORD: &str = "format";
 const MEMBER_ID_RECORD: &str = "member_id";
 
@@ -62,6 +62,7 @@ struct Cache {
     /// A suffix of the log, which includes every entry that is not in the database yet.
     recent_entries: VecDeque<Entry>,
     recent_bytes: usize,
+    appended_bytes: u64,
     /// Set while the writer waits for the disk.
     write_start_time: Option<Instant>,
 }
@@ -113,6 +114,8 @@ pub(crate) struct LogStore {
     pub is_newly_formatted: bool,
     /// Whether this process found a valid shutdown record.
     pub was_shut_down: bool,
+    /// Whether this process has started on a copy of the directory, whose age is unknown.
+    pub is_copy: bool,
 }
 
 impl LogStore {
@@ -121,12 +124,13 @@ impl LogStore {
         let format = Format { log_version: FORMAT_VERSION, service_name: service_name.to_owned(), service_version };
         let new_member_id = get_random_u64();
         let is_in_memory = disk.is_in_memory();
-        let (database, writer, member_id, cache) = run_storage_operation(move || {
+        let (database, writer, member_id, cache, is_copy) = run_storage_operation(move || {
             let database = Arc::new(open_database(&*disk, FILE_NAME, DATABASE_CACHE_BYTES)?);
             let member_id = load_member_id(&database, &format, new_member_id)?;
+            let is_copy = crate::identity_record::is_copy(&*disk)?;
             let writer = LogWriter::open(disk, FILE_NAME, database.clone())?;
             let cache = load_cache(&database)?;
-            Ok((database, writer, member_id, Arc::new(Mutex::new(cache))))
+            Ok((database, writer, member_id, Arc::new(Mutex::new(cache)), is_copy))
         })
         .await?;
         let (changes, receiver) = mpsc::channel(MAX_QUEUED_CHANGES);
@@ -141,6 +145,7 @@ impl LogStore {
             member_id,
             is_newly_formatted: member_id == new_member_id,
             was_shut_down,
+            is_copy,
         })
     }
 
@@ -165,6 +170,11 @@ impl LogStore {
     /// Returns the ID of the last entry that was purged.
     pub fn get_last_purged(&self) -> Option<LogId> {
         self.cache.lock().last_purged
+    }
+
+    /// Returns the size of all entries that this process has appended.
+    pub fn get_appended_bytes(&self) -> u64 {
+        self.cache.lock().appended_bytes
     }
 
     pub fn set_sole_voter(&self, is_sole_voter: bool) {
@@ -396,6 +406,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
                 cache.remove_entries_from(entry.log_id.index);
                 cache.last_log_id = Some(entry.log_id);
                 cache.recent_bytes += get_entry_bytes(entry);
+                cache.appended_bytes += get_entry_bytes(entry) as u64;
                 cache.recent_entries.push_back(entry.clone());
             }
         }

@@ -136,6 +136,7 @@ impl Member {
             incarnations,
             fences: self.log.get_fences(),
             is_stalled: self.log.is_stalled(),
+            is_copy: self.log.is_copy,
         }
     }
 

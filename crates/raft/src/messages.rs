@@ -123,6 +123,9 @@ pub(crate) struct Description {
     /// Whether a write to the node's log does not complete.
     #[serde(with = "epochfs_types::since_v3")]
     pub is_stalled: bool,
+    /// Whether the node has started on a copy of its directory.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub is_copy: bool,
 }
 
 impl Description {

@@ -217,6 +217,16 @@ impl<S: StateMachine> RaftNode<S> {
         self.member.space.free_space.subscribe()
     }
 
+    /// Returns whether this member has started on a copy of its directory that was never confirmed to be current.
+    pub fn is_directory_copy(&self) -> bool {
+        self.member.log.is_copy
+    }
+
+    /// Records that the directory is current. A service with [`Options::witness`] need not call it.
+    pub async fn confirm_directory(&self) {
+        self.member.record_identity().await;
+    }
+
     /// Returns the response that directs a caller to the other members.
     pub fn get_not_leader(&self) -> NotLeader {
         self.member.get_not_leader()
@@ -330,6 +340,10 @@ async fn run_member(member: Arc<Member>) {
     member.finish_survey(&mut fenced_ids).await;
     futures::join!(member.announce_incarnation(), async {
         member.catch_up(&mut fenced_ids).await;
+        // Without a witness, the whole service can be on old disks. It then calls `RaftNode::confirm_directory`.
+        if member.options.witness.is_some() {
+            member.record_identity().await;
+        }
         member.create_service().await;
         member.maintain_members().await;
     });

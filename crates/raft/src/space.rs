@@ -31,6 +31,10 @@ const SHORT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A reclamation is followed by a pause of this multiple of its duration.
 const RECLAMATION_PAUSE_FACTOR: u32 = 4;
 
+/// The entries between two snapshots may take the free space divided by this, and at least `MIN_LOG_BYTES`.
+const LOG_SPACE_DIVISOR: u64 = 16;
+const MIN_LOG_BYTES: u64 = 4 << 20;
+
 /// States that this member is full. It expires after the silence timeout.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReportFull(pub MemberId);
@@ -73,6 +77,7 @@ impl Member {
         let mut reusable_until_bytes = 0;
         let (mut next_reclamation_time, mut reclaimed_log_id) = (Instant::now(), None);
         let mut next_purge_time = Instant::now();
+        let (mut last_snapshot_id, mut snapshot_appended_bytes) = (None, 0);
         loop {
             let (disk, file) = (self.disk.clone(), state_file.clone());
             let (space, state_bytes) = run_blocking(move || {
@@ -111,6 +116,16 @@ impl Member {
                 self.purge_log_to_snapshot().await;
                 self.request_snapshot().await;
                 next_purge_time = start_time + CHECK_INTERVAL;
+            }
+            let (snapshot_id, appended_bytes) =
+                (self.read_metrics(|metrics| metrics.snapshot), self.log.get_appended_bytes());
+            if snapshot_id != last_snapshot_id {
+                (last_snapshot_id, snapshot_appended_bytes) = (snapshot_id, appended_bytes);
+            } else if appended_bytes - snapshot_appended_bytes
+                > (available_bytes / LOG_SPACE_DIVISOR).max(MIN_LOG_BYTES)
+            {
+                self.purge_log_to_snapshot().await;
+                self.request_snapshot().await;
             }
             sleep(if is_nearly_full { SHORT_CHECK_INTERVAL } else { CHECK_INTERVAL }).await;
         }

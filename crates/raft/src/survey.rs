@@ -51,6 +51,17 @@ impl Survey {
         self.list_silent_voters(|description| description.is_recovered)
     }
 
+    /// Returns whether the missing voters and those on copies exceed a majority.
+    ///
+    /// The witness need not know of an entry that so many had, and they may all have lost it.
+    pub fn may_lack_unrecorded_entries(&self) -> bool {
+        self.get_membership().get_joint_config().iter().any(|voters| {
+            let copy_count = self.iter_answers(voters).filter(|other| other.is_copy && !other.is_recovered).count();
+            let missing_count = voters.len() - self.iter_answers(voters).count();
+            missing_count + copy_count.min(MAX_DAMAGED_COUNT) > voters.len() / 2 + 1
+        })
+    }
+
     fn list_silent_voters(&self, is_current: impl Fn(&Description) -> bool) -> BTreeSet<MemberId> {
         let (membership, missing_ids) = (self.get_membership(), self.list_missing_members());
         let is_silent =

@@ -33,6 +33,9 @@ pub trait Witness: Debug + Send + Sync {
     /// With `is_published`, the witness also passes it on to its own witnesses. That is set a few times a second at most.
     fn record_position(&self, position: LogPosition, is_published: bool) -> BoxFuture<'_, ()>;
 
+    /// Returns whether, by the last answer, the witness records positions and no operator has accepted a loss.
+    fn is_recording(&self) -> bool;
+
     /// Returns when the witness has been restored since the call, and so may have lost recorded positions.
     fn wait_for_restore(&self) -> BoxFuture<'_, ()>;
 }
@@ -69,7 +72,8 @@ fn convert_log_id(log_id: LogId) -> LogPosition {
 }
 
 impl Member {
-    /// Returns whether a committed entry is known to be in no log of `survey`, or `None` if the witness is silent.
+    /// Returns whether a committed entry is known or suspected to be in no log of `survey`, or `None` if the witness is
+    /// silent.
     pub async fn is_behind_witness(&self, survey: &Survey) -> Option<bool> {
         let Some(witness) = self.options.witness.as_ref().filter(|_| !survey.list_decisive_members().is_empty()) else {
             return Some(false);
@@ -77,7 +81,8 @@ impl Member {
         let answer = timeout(self.options.get_silence_timeout(), witness.read_position()).await.ok();
         let mut lowest_position = self.witness_state.lowest_position.lock();
         *lowest_position = answer.into_iter().chain(*lowest_position).min();
-        lowest_position.map(|position| survey.get_longest_voter_log().map(convert_log_id) < position)
+        let is_suspect = survey.may_lack_unrecorded_entries() && witness.is_recording();
+        lowest_position.map(|position| is_suspect || survey.get_longest_voter_log().map(convert_log_id) < position)
     }
 
     /// Returns when a voter beyond a majority has `log_id`, or the witness has recorded it.

@@ -69,3 +69,8 @@ def copy_directory(name):
 def restore_directory(name):
     shutil.rmtree(CLUSTER_DIRECTORY / "data" / name)
     os.rename(STATE_DIRECTORY / name, CLUSTER_DIRECTORY / "data" / name)
+
+
+def overwrite_directory(name):
+    """Like `restore_directory`, but the files keep their inodes, as in a block-level snapshot."""
+    run_program("cp", "--archive", f"{STATE_DIRECTORY / name}/.", CLUSTER_DIRECTORY / "data" / name)

@@ -21,21 +21,22 @@ from harness.cluster import (
     start_nodes,
     stop_nodes,
 )
-from harness.disks import copy_directory, detach_mount, restore_directory
-from harness.environment import IS_CONTROL, log_message
+from harness.disks import copy_directory, detach_mount, overwrite_directory, restore_directory
+from harness.environment import IS_CONTROL, STATE_DIRECTORY, log_message
 from harness.files import check_file, write_file
+from harness.operations import restore_namespace
 from harness.processes import call_with_timeout, wait_until
 
 PATH, DATA = get_mount_path(0, "file"), b"x" * 200_000
-KNOWN_ISSUE = pytest.mark.xfail(reason="a change that four of five members have does not wait for the map service")
 
 
 def is_continuation_offered(names):
     result = run_epochfs("status", "--request-timeout", "3s", check=False)
-    return f"continue-without metadata {' '.join(names)}`" in result.stdout + result.stderr
+    output = (result.stdout + result.stderr).replace(" --accept-data-loss", "")
+    return f"continue-without metadata {' '.join(names)}`" in output
 
 
-def lose_change(change, holder_count):
+def lose_change(change, holder_count, restore_copy=restore_directory):
     """Calls `change(PATH)` during the outage, and returns whether it has succeeded."""
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
     names, map_names, path = list_names("metadata"), list_names("map"), PATH
@@ -52,27 +53,50 @@ def lose_change(change, holder_count):
     stop_nodes([*names, "mount-0"])
     detach_mount(path.parent)
     for name in [] if IS_CONTROL else names[:2]:
-        restore_directory(name)
+        restore_copy(name)
 
     start_nodes(map_names)
     missing_names = names[2:holder_count]
     for name in names[:2] + names[holder_count:]:
         serve_node("metadata", name)
     wait_until(lambda: is_continuation_offered(missing_names), 90, "the advice to continue")
+    return is_saved
+
+
+def continue_or_start_members(holder_count):
+    missing_names = list_names("metadata")[2:holder_count]
     if show_epochfs("member", "continue-without", "metadata", *missing_names).returncode:
         start_nodes(missing_names)
     find_leader("metadata")
     mount_all()
-    return is_saved
 
 
-@pytest.mark.parametrize("holder_count", [3, pytest.param(4, marks=KNOWN_ISSUE)])
-def test_change_during_map_outage(holder_count):
-    is_saved = lose_change(lambda path: os.mkdir(path.with_name("directory")), holder_count)
+@pytest.mark.parametrize("holder_count", [3, 4])
+def test_change_during_map_outage(holder_count, restore_copy=restore_directory):
+    is_saved = lose_change(lambda path: os.mkdir(path.with_name("directory")), holder_count, restore_copy)
+    continue_or_start_members(holder_count)
     assert PATH.with_name("directory").exists() or not is_saved, "a directory whose mkdir has returned is missing"
+
+
+@pytest.mark.xfail(reason="such a snapshot has the same bytes as a disk that has lost power")
+def test_snapshots_hide_change_during_map_outage():
+    test_change_during_map_outage(4, overwrite_directory)
+
+
+def test_accepted_loss_of_unrecorded_deletion():
+    lose_change(os.unlink, 4)
+    arguments = ["member", "continue-without", "metadata", *list_names("metadata")[2:4], "--accept-data-loss"]
+    message = show_epochfs(*arguments).stderr
+    assert IS_CONTROL or "does not have the cluster's current namespace" in message, "the older namespace serves"
+    run_epochfs("backup", "namespace", STATE_DIRECTORY / "backup")
+    restore_namespace(STATE_DIRECTORY / "backup")
+    assert get_mount_path(0, "first").exists()
+    if PATH.exists():
+        check_file(PATH, DATA)
 
 
 def test_deletion_during_map_outage():
     lose_change(os.unlink, 3)
+    continue_or_start_members(3)
     if PATH.exists():
         check_file(PATH, DATA)

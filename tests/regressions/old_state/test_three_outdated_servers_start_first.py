@@ -6,6 +6,7 @@ members' current disks.
 
 import signal
 
+import pytest
 from harness.cluster import (
     get_mount_path,
     get_status,
@@ -19,7 +20,7 @@ from harness.cluster import (
     unmount_all,
     wait_for_health,
 )
-from harness.disks import copy_directory, restore_directory
+from harness.disks import copy_directory, overwrite_directory, restore_directory
 from harness.environment import IS_CONTROL, KIB
 from harness.files import read_file, write_file
 from harness.processes import call_with_timeout, wait_until
@@ -55,7 +56,7 @@ def serve_storage_nodes(names):
         serve_node("storage", name)
 
 
-def test_three_outdated_servers_start_first():
+def start_outdated_nodes(restore_copy):
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 16)
     member_names, outdated_names = list_names("map"), list_names("storage")[:3]
     run_epochfs("server", "set", *outdated_names, "--rack", "outdated")
@@ -72,12 +73,27 @@ def test_three_outdated_servers_start_first():
     stop_nodes(member_names, signal.SIGTERM)
     stop_nodes(AWAITED_NAMES, signal.SIGTERM)
     for name in [] if IS_CONTROL else member_names:
-        restore_directory(name)
+        restore_copy(name)
     start_nodes(member_names)
     serve_storage_nodes(outdated_names)
     wait_until(lambda: is_service_waiting() or get_status().get("health") == "degraded", 90, "a stable status")
+
+
+@pytest.mark.xfail(reason="no running node has seen anything after the snapshots")
+def test_server_continuation_from_map_snapshots():
+    start_outdated_nodes(overwrite_directory)
+    if run_epochfs("server", "continue-without", *AWAITED_NAMES, check=False).returncode or IS_CONTROL:
+        serve_storage_nodes(AWAITED_NAMES)
+    check_files()
+
+
+def test_three_outdated_servers_start_first():
+    start_outdated_nodes(restore_directory)
     if wait_until(get_status, 60, "a status")["health"] == "degraded":
         check_files()
+    if not IS_CONTROL:
+        refusal = run_epochfs("server", "continue-without", *AWAITED_NAMES, check=False).stderr
+        assert "copies of its directories" in refusal, "the service has continued from an old map"
     serve_storage_nodes(AWAITED_NAMES)
     wait_for_health()
     check_files()

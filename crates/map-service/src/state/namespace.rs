@@ -1,19 +1,18 @@
 //! Records which namespace the cluster has, and ends the sessions of its predecessors.
 
-use epochfs_protocol::namespace::{NamespaceIdentity, NamespaceRecord, RecordNamespacePosition};
-use epochfs_types::{FeatureVersion, LogPosition, SessionId};
+use epochfs_protocol::namespace::{
+    ABANDONED_NAMESPACE_ID, AbandonNamespace, NamespaceIdentity, NamespaceRecord, RecordNamespacePosition,
+};
+use epochfs_types::{FeatureVersion, SessionId};
 
 use super::{Change, MapState};
-
-/// Belongs to no namespace, whose IDs are random.
-const ABANDONED_NAMESPACE_ID: u64 = u64::MAX;
 
 #[derive(Clone, Copy, Debug)]
 pub enum NamespaceOperation {
     Register(NamespaceIdentity),
     Fence(NamespaceIdentity),
     RecordPosition(RecordNamespacePosition),
-    Abandon(LogPosition),
+    Abandon(AbandonNamespace),
 }
 
 impl MapState {
@@ -57,8 +56,8 @@ impl MapState {
                     }
                 }
             }
-            NamespaceOperation::Abandon(position) => {
-                if record.log_position == Some(position) {
+            NamespaceOperation::Abandon(request) => {
+                if request == record.into() {
                     change.use_revision();
                     (self.namespace_position, self.map.namespace_position) = (None, None);
                     self.store_namespace_id(ABANDONED_NAMESPACE_ID, change);
@@ -77,6 +76,8 @@ impl MapState {
 
 #[cfg(test)]
 mod tests {
+    use epochfs_types::LogPosition;
+
     use super::NamespaceOperation::{Abandon, Fence, RecordPosition, Register};
     use super::*;
     use crate::state::Operation;
@@ -110,7 +111,7 @@ mod tests {
         let restored = apply_operations(&mut cluster, [Fence(first), Fence(second)]);
         assert_eq!([lost, first, second].map(|identity| restored.excludes(&identity)), [true, true, false]);
         assert_eq!((restored.epoch.0, restored.log_position), (record.epoch.0 + 2, None));
-        let delayed = [Fence(first), Fence(second), Register(lost), report, Abandon(position)];
+        let delayed = [Fence(first), Fence(second), Register(lost), report, Abandon(record.into())];
         assert_eq!(apply_operations(&mut cluster, delayed), restored);
     }
 }

@@ -1,0 +1,52 @@
+//! A file with the identity of the log's file, which exposes a copy of the directory also after a crash.
+
+use std::io::{self, IoSlice};
+
+use epochfs_runtime::Disk;
+
+use crate::StateError;
+use crate::database::{has_file, run_storage_operation};
+use crate::log_store;
+use crate::member::Member;
+
+const FILE_NAME: &str = "raft-identity";
+
+fn get_log_identity(disk: &dyn Disk) -> io::Result<u128> {
+    disk.open_file(log_store::FILE_NAME)?.get_identity()
+}
+
+/// Returns 0 if no identity is recorded.
+fn read_recorded_identity(disk: &dyn Disk) -> Result<u128, StateError> {
+    if !has_file(disk, FILE_NAME)? {
+        return Ok(0);
+    }
+    let file = disk.open_file(FILE_NAME)?;
+    let bytes = file.read_to_vec(0, size_of::<u128>().min(file.get_length()? as usize))?;
+    Ok(bytes.try_into().map_or(0, u128::from_le_bytes))
+}
+
+/// Returns whether the files of `disk` are copies of those for which [`Member::record_identity`] was last called.
+pub(crate) fn is_copy(disk: &dyn Disk) -> Result<bool, StateError> {
+    let identity = get_log_identity(disk)?;
+    Ok(identity != 0 && ![0, identity].contains(&read_recorded_identity(disk)?))
+}
+
+impl Member {
+    /// Makes the directory count as the original from the next start on. Its state must be known to be current.
+    pub async fn record_identity(&self) {
+        let disk = self.disk.clone();
+        let result = run_storage_operation(move || {
+            let identity = get_log_identity(&*disk)?;
+            if identity != 0 && identity != read_recorded_identity(&*disk)? {
+                let file = disk.open_file(FILE_NAME)?;
+                file.write_at(0, &mut [IoSlice::new(&identity.to_le_bytes())])?;
+                file.sync_data()?;
+                disk.sync_directory()?;
+            }
+            Ok(())
+        });
+        if let Err(error) = result.await {
+            tracing::warn!(%error, "cannot write {FILE_NAME}");
+        }
+    }
+}
