@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use epochfs_map::ClusterMap;
+use epochfs_map::{ClusterMap, ServerState};
 use epochfs_protocol::admin::ListDamagedGroups;
 use epochfs_protocol::metadata::{FileCursor, ListFiles};
 use epochfs_protocol::storage::{GroupSurvey, SurveyGroups};
@@ -46,7 +46,10 @@ pub(crate) struct BackupSurvey {
 
 fn count_up_members(map: &ClusterMap, group: GroupIndex) -> usize {
     let members = map.groups[group.to_usize()].configuration.iter().flat_map(|active| active.members);
-    members.filter_map(|member| map.servers.get(&member.server_id)).filter(|server| server.down_since.is_none()).count()
+    members
+        .filter_map(|member| map.servers.get(&member.server_id))
+        .filter(|server| server.down_since.is_none() && server.state != ServerState::Lost)
+        .count()
 }
 
 impl AdminClient {
