@@ -186,7 +186,11 @@ impl AdminClient {
 
     /// Gives an emptied metadata service an empty namespace, in place of the lost one.
     pub async fn restore_empty_namespace(&self) -> Result<()> {
-        self.get_configured_map().await?;
+        let map = self.get_configured_map().await?;
+        ensure!(
+            map.servers.values().any(|server| server.is_in_service() && server.down_since.is_none()),
+            "no storage server is up to learn of the restore; start three, and run this command again"
+        );
         self.check_restore_releases().await?;
         self.call_metadata(&RestoreEmptyNamespace).await
     }

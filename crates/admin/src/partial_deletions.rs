@@ -70,10 +70,17 @@ impl AdminClient {
             let map = self.get_map().await?;
             let server_ids = BTreeSet::from_iter(map.groups.iter().flat_map(|row| list_holder_ids(&map, row)));
             let servers = Vec::from_iter(server_ids.iter().map(|server_id| &map.servers[server_id]));
-            let down_servers = servers.iter().filter(|server| server.down_since.is_some());
-            let down_names = Vec::from_iter(down_servers.map(|server| server.name.as_str())).join(" ");
+            // The map shows a server as down only some time after its failure.
+            let queries = servers.iter().map(|server| async {
+                match server.down_since {
+                    None => self.fetch_node_version(&server.address).await,
+                    Some(_) => None,
+                }
+            });
+            let versions = join_all(queries).await;
+            let down_servers = servers.iter().zip(&versions).filter(|(_, version)| version.is_none());
+            let down_names = Vec::from_iter(down_servers.map(|(server, _)| server.name.as_str())).join(" ");
             if down_names.is_empty() {
-                let versions = join_all(servers.iter().map(|server| self.fetch_node_version(&server.address))).await;
                 for (server, version) in servers.iter().zip(versions) {
                     ensure!(
                         version.is_none_or(|version| version >= FeatureVersion::V3),
