@@ -4,6 +4,7 @@ With CONTROL=1 the mount is in the caller's PID namespace.
 """
 
 import os
+import select
 import signal
 from pathlib import Path
 
@@ -12,14 +13,15 @@ from harness.cluster import (
     get_mount_path,
     get_pid,
     list_names,
+    run_epochfs,
     signal_nodes,
     start_cluster,
     start_nodes,
     stop_nodes,
     wait_for_health,
 )
-from harness.disks import copy_directory, restore_directory
-from harness.environment import IS_CONTROL, KIB
+from harness.disks import mount_faulty_disk, set_fault
+from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, KIB
 from harness.files import read_file
 from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
@@ -122,19 +124,34 @@ def test_append_after_a_write_from_an_older_epoch():
 
 @xfail_unless_kernel("v892")
 def test_append_after_a_lost_write():
-    """Earlier copies of the servers' directories stand for a power loss. A worker has the descriptors, because each
+    """All servers are killed before their journals have the write. A worker has the descriptors, because each
     subprocess would close them, and so save the write."""
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
+    server_names = list_names("storage")
+    directories = [f"{CLUSTER_DIRECTORY}/data/{name}" for name in server_names]
+    run_epochfs("local", "down", CLUSTER_DIRECTORY)
+    for directory in directories:
+        mount_faulty_disk(directory)
+    start_cluster()
+    wait_for_health()
+
+    def set_faults(text):
+        for directory in directories:
+            set_fault(directory, text)
+
     paths, worker = [get_mount_path(0, "log"), f"{mount_outside_pid_namespace()}/log"], Worker()
     writer, appender = (worker.evaluate_expression(f"os.open('{path}', os.O_RDWR | os.O_CREAT)") for path in paths)
     worker.evaluate_expression(f"os.write({writer}, b'saved,'), os.fsync({writer}), len(os.pread({writer}, 1, 0))")
-    for name in (server_names := list_names("storage")):
-        copy_directory(name)
-    worker.evaluate_expression(f"os.write({writer}, b'lost,')")
-    stop_nodes(server_names)
-    for name in server_names:
-        restore_directory(name)
+    process_descriptors = [os.pidfd_open(get_pid(name)) for name in server_names]
+    set_faults("w hang 0 journal")
+    assert worker.evaluate_expression(f"os.write({writer}, b'unsaved,')") == len(b"unsaved,")
+    signal_nodes(signal.SIGKILL, server_names)
+    set_faults("w eio 100 journal")
+    for descriptor in process_descriptors:
+        select.select([descriptor], [], [])
+    set_faults("")
     start_nodes(server_names)
     wait_for_health()
     assert worker.evaluate_expression(f"os.pwritev({appender}, [b'appended'], 0, os.RWF_APPEND)") == len(b"appended")
-    assert worker.evaluate_expression(f"os.pread({appender}, 100, 0).decode()") == "saved,appended"
+    text = worker.evaluate_expression(f"os.pread({appender}, 100, 0).decode()")
+    assert text in ["saved,appended", "saved,unsaved,appended"], f"the file has {text!r}"
