@@ -26,7 +26,8 @@ makes it drop the oldest beyond 256 MiB.
 - A store of the value that the page already has is invisible. It does not replace another mount's unsaved write of
   those bytes since the page's read, which is about 50 ms old at most. The whole page did replace it, so this is new, but it needs
   two mounts that write the same bytes. The last case shows it, as an expected failure.
-- A write between the comparison and the page's write is undone if it lies in one of over 8 gaps between stores.
+- A write between the comparison and the page's write is undone if it lies in one of over 8 gaps between stores. The first
+  form of `test_saved_writes_between_many_stores` hit that in 5 of 120 runs, and remains as an expected failure.
 
 **Cost.** Up to 256 MiB of memory for each mount, which is also the limit of its cached pages of files that are open for
 writing. A write of pages to a shared file takes a read and up to 9 requests instead of one.

@@ -233,6 +233,9 @@ impl MountState {
         let read = || self.read_pages_once(file, offset, length, thread_id);
         let read_id = self.reserve_page_copies(file, offset..offset + length).await;
         let chunks = file.get_inode().page_reads.run_read(offset..offset + length, read).await?;
+        if self.is_closing.load(Ordering::SeqCst) {
+            return Err(Errno::ENOTCONN);
+        }
         if let Some(read_id) = read_id {
             file.get_inode().page_copies.record_read(read_id, offset..offset + length, &chunks);
         }

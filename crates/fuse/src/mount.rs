@@ -156,6 +156,7 @@ impl Mount {
         for file in self.state.files.list_files() {
             file.get_inode().retained_writes.wait_for_tails_with_timeout(&(0..u64::MAX)).await;
         }
+        self.state.close_page_cache().await;
         result.map_err(|error| MountError::Failed(self.mount_point, error))
     }
 }

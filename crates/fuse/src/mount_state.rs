@@ -3,6 +3,7 @@
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use epochfs_client::metadata::{Attributes, FileType, InodeId, MetadataError};
@@ -54,6 +55,8 @@ pub struct MountState {
     pub inode_aliases: InodeAliases,
     pub page_cache: Arc<PageCache>,
     pub copied_reads: CopiedReads,
+    /// Whether no page may be cached any more, because the session is about to end.
+    pub is_closing: AtomicBool,
     pub path_descriptors: PathDescriptors,
     pub reducing_threads: ReducingThreads,
     pub attribute_cache: AttributeCache,
@@ -100,6 +103,7 @@ impl MountState {
             poller: Arc::new(RequestPoller::new(fuse_thread_count)),
             page_cache: Arc::default(),
             copied_reads: CopiedReads::default(),
+            is_closing: AtomicBool::new(false),
             attribute_cache: AttributeCache::default(),
         }
     }

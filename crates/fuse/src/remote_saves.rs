@@ -3,6 +3,7 @@
 //! Nothing here takes the kernel's lock of the inode: a local `fsync` holds it while it waits for the other mounts.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -115,6 +116,16 @@ impl PageReads {
 }
 
 impl MountState {
+    /// Writes and drops all pages, and fails later reads of pages. Saves do not wait for a session that has ended.
+    pub async fn close_page_cache(&self) {
+        self.is_closing.store(true, Ordering::SeqCst);
+        for file in self.files.list_inodes().into_iter().filter_map(|inode_id| self.files.find_active_file(inode_id)) {
+            if file.get_inode().kernel_size.has_cached_pages() {
+                self.drop_pages_around_reads(&file, 0..MAX_FILE_SIZE_BYTES).await;
+            }
+        }
+    }
+
     /// Drops the kernel's pages of `open_file`, and gives it the size that the client library knows.
     pub async fn apply_remote_save(self: &Arc<Self>, open_file: Arc<OpenFile>) {
         let (file, kernel_size) = (open_file.get_file(), &open_file.get_inode().kernel_size);

@@ -223,7 +223,7 @@ impl Service {
     /// Returns a delta that has only the revision, the epoch and the settings of the server's map.
     pub async fn query_empty_delta(&self, server_id: ServerId, address: &str) -> Option<MapDelta> {
         let channel = self.endpoint.new_isolated().get_channel(address, 0);
-        channel.call(&Ping { server_id }, QUERY_TIMEOUT).await.ok()?.ok()?;
+        channel.call(&Ping::new(server_id), QUERY_TIMEOUT).await.ok()?.ok()?;
         channel.call(&GetMapDelta { known_revision: Revision(u64::MAX) }, QUERY_TIMEOUT).await.ok()
     }
 }

@@ -17,7 +17,7 @@ impl Service {
     pub async fn probe_address(&self, server_id: ServerId, address: &str) -> ProbeResult {
         // A new connection shows at once whether the process has ended.
         let channel = self.endpoint.new_isolated().get_channel(address, 0);
-        match channel.call(&Ping { server_id }, PROBE_TIMEOUT).await {
+        match channel.call(&Ping::new(server_id), PROBE_TIMEOUT).await {
             Ok(Ok(_)) => ProbeResult::Answered,
             Ok(Err(_)) => ProbeResult::WrongPeer,
             Err(error) if error.is_wrong_peer() => ProbeResult::WrongPeer,

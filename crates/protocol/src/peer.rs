@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use epochfs_map::{MapDelta, Member};
 use epochfs_types::{
     Checksums, DataId, Descriptor, Epoch, Extent, Generation, GroupIndex, PayloadRanges, RequestId, Revision, ServerId,
@@ -274,7 +275,20 @@ pub enum FetchPurpose {
 pub struct Ping {
     /// The intended receiver.
     pub server_id: ServerId,
+    /// Empty, or [`JUMBO_FRAME_PADDING`].
+    #[serde(with = "epochfs_types::since_v3")]
+    pub padding: Bytes,
 }
+
+impl Ping {
+    /// Creates a ping without padding.
+    pub fn new(server_id: ServerId) -> Self {
+        Self { server_id, padding: Bytes::new() }
+    }
+}
+
+/// Makes a request fail on a path that drops only large packets.
+pub static JUMBO_FRAME_PADDING: [u8; 10 << 10] = [0; _];
 
 /// Asks a member to set space aside for a write that is larger than the sender's credit.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_protocol::Method;
+use epochfs_protocol::peer::JUMBO_FRAME_PADDING;
 use epochfs_runtime::get_random_u64;
 use epochfs_transport::{Channel, Endpoint};
 use futures::future::{BoxFuture, Either, select};
@@ -32,9 +33,6 @@ pub(crate) const CONFIRMATION_LANE: u8 = 3;
 /// Time that a member gets to store a request's data, and to install a snapshot for each of its chunks.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Larger than a jumbo frame. A member that cannot send its log or its replies must neither become nor stay the leader.
-static PADDING: [u8; 10 << 10] = [0; _];
-
 pub(crate) struct Network {
     pub endpoint: Endpoint,
     pub own_address: String,
@@ -57,7 +55,10 @@ impl RaftNetworkFactory<TypeConfig> for Network {
     }
 
     async fn new_heartbeat_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
-        Peer { padding: &PADDING, ..self.create_peer(member_id, member, HEARTBEAT_LANE, self.control_timeout) }
+        Peer {
+            padding: &JUMBO_FRAME_PADDING,
+            ..self.create_peer(member_id, member, HEARTBEAT_LANE, self.control_timeout)
+        }
     }
 
     async fn new_snapshot_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
@@ -137,7 +138,9 @@ impl RaftNetworkV2<TypeConfig> for Peer {
     }
 
     async fn vote(&mut self, request: VoteRequest<TypeConfig>, _: RPCOption) -> CallResult<VoteResponse<TypeConfig>> {
-        Ok(self.call_with_padding(RequestVote { request, is_pre_vote: false }, &PADDING, self.timeout).await?)
+        Ok(self
+            .call_with_padding(RequestVote { request, is_pre_vote: false }, &JUMBO_FRAME_PADDING, self.timeout)
+            .await?)
     }
 
     async fn pre_vote(
@@ -145,7 +148,9 @@ impl RaftNetworkV2<TypeConfig> for Peer {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> CallResult<VoteResponse<TypeConfig>> {
-        Ok(self.call_with_padding(RequestVote { request, is_pre_vote: true }, &PADDING, self.timeout).await?)
+        Ok(self
+            .call_with_padding(RequestVote { request, is_pre_vote: true }, &JUMBO_FRAME_PADDING, self.timeout)
+            .await?)
     }
 
     async fn transfer_leader(

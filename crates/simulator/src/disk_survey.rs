@@ -166,7 +166,7 @@ async fn find_registered_process(cluster: &Cluster, node: &Node, server_id: Serv
     let process = node.machine.get_process()?;
     if cluster.has_lost_copies.load(Ordering::Relaxed) {
         let channel = create_endpoint(Role::Server).get_channel(&node.machine.get_address(), 0);
-        channel.call(&Ping { server_id }, PING_TIMEOUT).await.ok()?.ok()?;
+        channel.call(&Ping::new(server_id), PING_TIMEOUT).await.ok()?.ok()?;
     }
     Some(process)
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use epochfs_map::Configuration;
 use epochfs_protocol::Method;
 use epochfs_protocol::map::{PeerFailure, PeerLatency};
-use epochfs_protocol::peer::{PeerRefusal, Ping};
+use epochfs_protocol::peer::{JUMBO_FRAME_PADDING, PeerRefusal, Ping};
 use epochfs_protocol::peer_relay::PeerRelayed;
 use epochfs_runtime::{Batcher, get_random_u64};
 use epochfs_transport::{Call, Channel, Endpoint, Payload, Reply, TransportError};
@@ -147,7 +147,8 @@ impl Peer {
 
     /// Waits for as long as the connection lasts, so that a peer that answers every ping late is not unreachable.
     async fn send_ping(self: Arc<Self>, waiters: Vec<()>) -> Vec<()> {
-        let mut call = self.control.start_call(&Ping { server_id: self.server_id }, Payload::default());
+        let ping = Ping { server_id: self.server_id, padding: JUMBO_FRAME_PADDING.as_slice().into() };
+        let mut call = self.control.start_call(&ping, Payload::default());
         let reply = loop {
             match timeout(PING_TIMEOUT, call.receive_reply()).await {
                 Ok(reply) => break reply.map(|reply| reply.response),

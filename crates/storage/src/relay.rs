@@ -33,7 +33,7 @@ impl Relay {
 
     pub async fn handle_probe_server(self: Arc<Self>, ProbeServer { server_id, .. }: ProbeServer) -> bool {
         match self.node.peers.get_peer(server_id) {
-            Some(peer) => peer.control.call(&Ping { server_id }, HOLD_TIMEOUT).await == Ok(Ok(())),
+            Some(peer) => peer.control.call(&Ping::new(server_id), HOLD_TIMEOUT).await == Ok(Ok(())),
             None => server_id == self.node.identity.server_id,
         }
     }

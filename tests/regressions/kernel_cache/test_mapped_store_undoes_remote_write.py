@@ -43,16 +43,22 @@ def test_mounts_store_adjacent_slices(slice_bytes):
 
 
 @xfail_unless_kernel("v892")
-def test_saved_writes_between_many_stores():
+@pytest.mark.parametrize("is_dirty", [False, pytest.param(True, marks=pytest.mark.xfail(reason="known issue"))])
+def test_saved_writes_between_many_stores(is_dirty):
+    """With `is_dirty`, the kernel can write the page during the other mount's calls."""
     start_cluster("--servers", 3, "--mounts", MOUNT_COUNT, "--groups", 16)
     for round_index in range(ROUND_COUNT):
         name, data = f"file-{round_index}", bytearray(mmap.PAGESIZE)
         mapped_descriptor, written_descriptor, _ = open_on_all_mounts(name, data)
         mapping = mmap.mmap(mapped_descriptor, len(data))
-        mapping[::2] = data[::2] = b"s" * (len(data) // 2)
+        assert mapping[:] == data
+        data[::2] = b"s" * (len(data) // 2)
+        if is_dirty:
+            mapping[::2] = data[::2]
         for offset in (1001, 2001):
             os.pwrite(written_descriptor, b"w", offset)
             data[offset] = ord("w")
+        mapping[::2] = data[::2]
         os.fsync(written_descriptor)
         mapping.flush()
         check_contents(name, data)

@@ -173,8 +173,13 @@ async fn serve_mount(
     };
     let client = config.connect_client(client_options, arguments.connect_timeout).await?;
     client.register_metrics(&mut registry.lock());
+    let (serving_guard, end_of_serving) = tokio::sync::oneshot::channel::<()>();
     let result = async {
-        let shutdown = listen_for_shutdown()?;
+        let first_signal = listen_for_shutdown()?;
+        let shutdown = async move {
+            first_signal.await;
+            drop(serving_guard);
+        };
         let mount = Mount::start(client.clone(), mount_point, options)?;
         tracing::info!(mount_point = %mount_point.display(), version = env!("CARGO_PKG_VERSION"), "mounted");
         if is_daemon {
@@ -182,11 +187,14 @@ async fn serve_mount(
         }
         anyhow::Ok(mount.serve_until(shutdown).await?)
     };
-    let result = result.await;
-    let second_signal = listen_for_shutdown()?;
+    let second_signal = async {
+        end_of_serving.await.ok();
+        listen_for_shutdown()?.await;
+        Err(anyhow!("interrupted before the cluster confirmed the end of the session"))
+    };
     tokio::select! {
-        close_result = client.close() => result.and(close_result.context("cannot end the session")),
-        () = second_signal => Err(anyhow!("interrupted before the cluster confirmed the end of the session")),
+        result = async { result.await.and(client.close().await.context("cannot end the session")) } => result,
+        result = second_signal => result,
     }
 }
 
