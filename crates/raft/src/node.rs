@@ -207,6 +207,16 @@ impl<S: StateMachine> RaftNode<S> {
         self.member.raft.trigger().transfer_leader(successor_id).await.is_ok()
     }
 
+    /// Asks the reachable voter with the next ID to become the leader, so that repeated transfers omit none.
+    pub async fn rotate_leadership(&self) {
+        let (own_id, membership) = (self.member.log.member_id, self.member.get_membership());
+        let voter_ids = membership.voter_ids().filter(|id| *id != own_id && self.member.is_reachable(*id));
+        if let Some(successor_id) = voter_ids.min_by_key(|id| id.wrapping_sub(own_id)) {
+            // A trigger fails only after Raft has stopped, which the node reports.
+            drop(self.member.raft.trigger().transfer_leader(successor_id).await);
+        }
+    }
+
     /// Returns whether this leader has no majority without a full member. It should then refuse to enlarge the state.
     pub fn is_full(&self) -> bool {
         self.member.is_service_full()

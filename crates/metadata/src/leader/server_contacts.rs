@@ -72,10 +72,31 @@ impl Leader {
         RoutingSources { map_addresses, storage_addresses }
     }
 
+    /// Gives up the leadership while this member needs the map service, and another one may be able to serve.
+    pub(super) async fn monitor_witness(&self) -> Infallible {
+        tokio::select! {
+            biased;
+            never = self.monitor_witness_links() => never,
+            never = self.monitor_overdue_refresh() => never,
+        }
+    }
+
+    /// A member that was not paused serves without the map service.
+    async fn monitor_overdue_refresh(&self) -> Infallible {
+        loop {
+            let was_overdue = self.service.record_follower.is_refresh_overdue();
+            tokio::time::sleep(RECONNECTION_TIMEOUT).await;
+            if was_overdue && self.service.record_follower.is_refresh_overdue() {
+                tracing::warn!("this member serves nothing, because the map service has not answered since its pause");
+                self.service.raft.rotate_leadership().await;
+            }
+        }
+    }
+
     /// Gives up the leadership while commits wait for a map service that answers only other members.
     ///
     /// The term's first commit waits too, so during an outage of the map service a successor would serve nothing.
-    pub(super) async fn monitor_witness(&self) -> Infallible {
+    async fn monitor_witness_links(&self) -> Infallible {
         let mut capacity = self.service.capacity.subscribe();
         loop {
             let wait_for_link_failure = async {

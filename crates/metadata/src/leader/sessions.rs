@@ -94,11 +94,13 @@ impl Leader {
     }
 
     pub(super) async fn run_timeouts(&self) -> RequestResult<()> {
-        let mut check_time = Instant::now();
+        let (mut check_time, mut is_overdue) = (Instant::now(), false);
         loop {
             sleep(TIMEOUT_CHECK_INTERVAL).await;
             let previous_check_time = std::mem::replace(&mut check_time, Instant::now());
-            if check_time - previous_check_time > MAX_TIMEOUT_CHECK_GAP {
+            // No client can renew its session while the refresh is overdue.
+            let was_overdue = std::mem::replace(&mut is_overdue, self.service.record_follower.is_refresh_overdue());
+            if check_time - previous_check_time > MAX_TIMEOUT_CHECK_GAP || was_overdue || is_overdue {
                 record_coverage("metadata_leader_paused");
                 self.notifier.renew_all_sessions();
             }

@@ -1,0 +1,14 @@
+# A leader that waited for the map service evicted every mount
+
+**Found by:** an independent model tester, who checked the [wait after a pause](resumed-metadata-members.md).
+
+**Symptom:** A member that had been paused, and did not reach the map service, became the leader. All calls waited although
+four members could serve, and after the session timeout every mount was evicted.
+
+**Cause:** That leader refused renewals, but kept expiring sessions and kept its leadership.
+
+**Fix:** It expires no session meanwhile, and transfers the leadership to the next member after 3 to 6 s.
+
+**Test:** `tests/regressions/services/test_overdue_leader.py`.
+
+**Cost:** If all members wait, the leadership rotates until the map service answers.
