@@ -15,4 +15,4 @@ stopped between the `close` and the unlock, it keeps the lock until it resumes o
 
 **Test.** The regression case `closed_flock`.
 
-**Cost.** A refused attempt takes two more round trips, or up to 6 s just after its holder's mount has stopped. Not measured.
+**Cost.** A refused attempt takes two more round trips, or [up to 8 s](flock-waits-for-save.md) if its holder's mount does not answer. Not measured.

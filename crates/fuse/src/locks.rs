@@ -18,6 +18,9 @@ pub const WHOLE_FILE: RangeInclusive<u64> = 0..=u64::MAX;
 const RETRY_DELAYS: [Duration; 4] =
     [Duration::from_millis(2), Duration::from_millis(8), Duration::from_millis(40), Duration::from_millis(200)];
 
+/// Longest wait of such an attempt for an unlock. The lock stays held while its description's writes cannot be saved.
+const UNLOCK_TIMEOUT: Duration = Duration::from_secs(8);
+
 /// Returns the owner of the `flock` of the open file description `handle`.
 ///
 /// The kernel's own value is derived from an address, which the next `open` can reuse before the release arrives.
@@ -81,7 +84,7 @@ async fn try_lock(file: &File, lock: Lock) -> Result<(), Error> {
         }
     }
     // The holder's mount has the release by now, but its unlock can wait for an election or a save.
-    file.wait_for_unlocks(lock).await?;
+    tokio::time::timeout(UNLOCK_TIMEOUT, file.wait_for_unlocks(lock)).await.unwrap_or(Ok(()))?;
     file.set_lock(lock, false).await
 }
 
