@@ -64,6 +64,14 @@ impl AttributeCache {
         self.looked_up_files.lock().remove(&thread_id);
     }
 
+    /// Like [`Self::forget_lookup`], unless a new query could wait for the file's writers.
+    pub fn forget_lookup_without_writers(&self, thread_id: u32) {
+        let mut files = self.looked_up_files.lock();
+        if files.get(&thread_id).is_some_and(|(attributes, _)| !attributes.has_writers) {
+            files.remove(&thread_id);
+        }
+    }
+
     pub fn has_looked_up_file(&self, inode_id: InodeId, thread_id: u32) -> bool {
         self.looked_up_files.lock().get(&thread_id).is_some_and(|(attributes, _)| attributes.inode_id == inode_id)
     }

@@ -87,7 +87,10 @@ impl Filesystem for FileSystem {
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         let (thread_id, caller) = (request.pid(), request.into());
         let query = async move |state: Arc<MountState>| {
-            if let Some(attributes) = state.find_leased_file(InodeId(inode.0), thread_id) {
+            // A cached link count is not ordered with this mount's links and removals, which could lower it to 0.
+            if state.kernel_permissions.get_max_link_count(inode) > 1 {
+                state.attribute_cache.forget_lookup_without_writers(thread_id);
+            } else if let Some(attributes) = state.find_leased_file(InodeId(inode.0), thread_id) {
                 return Ok(attributes);
             }
             if let Some(attributes) = state.prepare_create(InodeId(inode.0), caller).await {

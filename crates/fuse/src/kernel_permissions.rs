@@ -44,6 +44,8 @@ struct InodePermissions {
     change_time: SystemTime,
     /// Number of changes of `permissions`.
     change_count: u64,
+    /// The highest link count of all replies, or 0 for a directory.
+    max_link_count: u32,
     adoption: Adoption,
     /// Whether all replies have had one user and group, apart from this mount's `chown`.
     is_owner_known: bool,
@@ -55,7 +57,7 @@ const INITIAL_PERMISSIONS: Permissions = Permissions { mode: u16::MAX, user_id: 
 impl InodePermissions {
     fn new(permissions: Permissions, adoption: Adoption) -> Self {
         let (change_time, is_owner_known) = (SystemTime::UNIX_EPOCH, adoption != Adoption::Failed);
-        Self { lookup_count: 0, permissions, change_time, change_count: 0, adoption, is_owner_known }
+        Self { lookup_count: 0, permissions, change_time, change_count: 0, max_link_count: 0, adoption, is_owner_known }
     }
 
     fn record_reply(&mut self, attributes: &FileAttr, sets_permissions: bool) {
@@ -66,6 +68,9 @@ impl InodePermissions {
                 // A delayed reply can replace the confirmed permissions during a check.
                 self.adoption = if attributes.ctime < self.change_time { Adoption::Failed } else { Adoption::Pending };
             }
+        }
+        if attributes.kind != fuser::FileType::Directory {
+            self.max_link_count = self.max_link_count.max(attributes.nlink);
         }
         self.change_count += u64::from(permissions != previous);
         (self.permissions, self.change_time) = (permissions, self.change_time.max(attributes.ctime));
@@ -120,6 +125,10 @@ impl KernelPermissions {
             }
         }
         false
+    }
+
+    pub fn get_max_link_count(&self, inode: INodeNo) -> u32 {
+        self.0.lock().get(&inode).map_or(0, |inode| inode.max_link_count)
     }
 
     /// Returns the group of `directory`, if its last reply had the setgid bit.

@@ -1,4 +1,4 @@
-//! Keeps the kernel's link count of an open file from reaching 0 while the file has a name.
+//! Keeps the kernel's link count of a file from reaching 0 while the file has a name.
 //!
 //! The kernel decrements its count at the reply to an `unlink` or a replacing `rename`, even if it has already adopted
 //! the lower count from another reply. Writes then keep it from adopting a correction, and `link` fails with `ENOENT`.
@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use epochfs_client::metadata::Attributes;
+use fuser::INodeNo;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -42,17 +43,23 @@ pub struct Removals {
     /// The sender of each one is dropped after its reply.
     completions: Mutex<Vec<watch::Receiver<()>>>,
     replies: Arc<ForcedReplies>,
+    /// Those of `replies` whose callers have an ID. The wait for any other caller has a fixed length.
+    observed_replies: Arc<ForcedReplies>,
 }
 
 /// A request that can remove a name of a file.
 pub struct Removal {
     _completion: watch::Sender<()>,
     replies: Arc<ForcedReplies>,
+    observed_replies: Arc<ForcedReplies>,
 }
 
 impl Removal {
     pub fn send_reply(self, thread_id: u32, send: impl FnOnce()) {
-        self.replies.send_reply(thread_id, send);
+        self.replies.send_reply(thread_id, || match thread_id {
+            0 => send(),
+            _ => self.observed_replies.send_reply(thread_id, send),
+        });
     }
 }
 
@@ -61,19 +68,29 @@ impl Removals {
         let ((sender, receiver), mut completions) = (watch::channel(()), self.completions.lock());
         completions.retain(|completion| completion.has_changed().is_ok());
         completions.push(receiver);
-        Removal { _completion: sender, replies: self.replies.clone() }
+        Removal { _completion: sender, replies: self.replies.clone(), observed_replies: self.observed_replies.clone() }
+    }
+
+    async fn wait_for_replies(&self) {
+        let completions = self.completions.lock().clone();
+        for mut completion in completions {
+            completion.changed().await.ok();
+        }
     }
 }
 
 impl MountState {
     /// Call it before a reply with `attributes` whose request does not hold the kernel's lock of that inode.
     pub async fn order_link_count(&self, attributes: &Attributes, query_time: Instant) {
-        let Some(inode) = self.files.find_inode(attributes.inode_id) else { return };
-        if inode.link_count.exceeds_count(attributes.link_count) {
-            let completions = self.removals.completions.lock().clone();
-            for mut completion in completions {
-                completion.changed().await.ok();
+        let Some(inode) = self.files.find_inode(attributes.inode_id) else {
+            if attributes.link_count < self.kernel_permissions.get_max_link_count(INodeNo(attributes.inode_id.0)) {
+                self.removals.wait_for_replies().await;
+                self.removals.observed_replies.wait_until_applied().await;
             }
+            return;
+        };
+        if inode.link_count.exceeds_count(attributes.link_count) {
+            self.removals.wait_for_replies().await;
             self.removals.replies.wait_until_applied().await;
             inode.link_count.record_removals(attributes.link_count, query_time);
         }
