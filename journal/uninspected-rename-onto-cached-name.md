@@ -19,6 +19,7 @@ lock first. A name that the kernel has never received is therefore refused only 
 
 - Such a call can get `ESTALE` if its repetition meets a second race. With two mounts that renamed one file back and forth, that
   was 25 to 34 of about 2,200 calls, against 23 to 25 of about 3,100 before. The successes of the two directions now balance.
+- A file with several links that is renamed back within one such call [counts as linked twice](probes-refuse-other-calls.md).
 - The probe opens the directory by its handle, which needs root with `CAP_DAC_READ_SEARCH`. Other mounts keep the earlier check.
 
 **Tests.** `test_rename_succeeds_twice.py`, whose case without that capability is an expected failure, and

@@ -190,8 +190,18 @@ impl MountState {
             lookups.lock().forget_entry(&entry);
             return Ok(());
         };
-        let lookup =
-            Lookup { entry, thread_id, is_directory: found.file_type == FileType::Directory, time: request_time };
+        let lookup = Lookup {
+            entry,
+            thread_id,
+            is_directory: found.file_type == FileType::Directory,
+            request_time,
+            time: request_time,
+        };
+        let probes = &self.entry_lookups.lock_probes;
+        probes.record_use(lookup.entry.0);
+        if lookup.is_directory {
+            probes.record_use(found.inode_id);
+        }
         let sources = lookups.lock().list_sources(found.inode_id, &lookup);
         let is_refused = match self.filter_running_sources(sources, lookup.entry.0).await {
             Some(sources) => !self.are_all_linked(found, &sources, &lookup.entry).await?,
@@ -199,10 +209,11 @@ impl MountState {
         };
         let lookup = Lookup { time: Instant::now(), ..lookup };
         if is_refused {
+            self.probe_recent_directories().await;
             lookups.lock().record_refusal(&lookup);
             // Only the lookup of a cached name runs without its directory's lock, and is repeated within its call.
             if !self.predictor.may_be_cached(lookup.entry.0, &lookup.entry.1) && !epochfs_client::is_call_withdrawn() {
-                self.entry_lookups.lock_probes.record_locked_request(lookup.entry.0);
+                probes.record_locked_request(lookup.entry.0);
             }
             // The repetition then waits for a request, and rarely takes the directory's lock before a blocked probe.
             self.page_cache.invalidate_attributes(lookup.entry.0);
@@ -213,8 +224,18 @@ impl MountState {
     }
 
     async fn are_all_linked(&self, found: &Attributes, sources: &[Lookup], target: &EntryKey) -> Result<bool, Errno> {
-        for Lookup { entry: (parent_id, name), .. } in sources {
-            if !self.has_both_links(found, (*parent_id, name), (target.0, &target.1)).await? {
+        for source @ Lookup { entry: (parent_id, name), .. } in sources {
+            // The lookups can belong to different threads, whose other links keep changing the file's `st_ctime`.
+            let is_linked = match self.client.lookup(*parent_id, name).await {
+                Ok(current) => {
+                    current.inode_id == found.inode_id
+                        && found.file_type != FileType::Directory
+                        && found.link_count.max(current.link_count) > 1
+                }
+                Err(error) if matches!(error.get_errno(), libc::ENOENT | libc::ESTALE) => false,
+                Err(error) => return Err(convert_error(error)),
+            };
+            if !is_linked && self.entry_lookups.lock_probes.may_be_running(source, target.0) {
                 return Ok(false);
             }
         }

@@ -13,11 +13,12 @@ import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 from harness.io_uring import xfail_unless_kernel
+from harness.operations import mount_outside_pid_namespace
 
 
-def rename_repeatedly(index, names):
+def rename_repeatedly(index, names, get_path=get_mount_path):
     mount_index = 0 if IS_CONTROL else index // 2
-    source, target = [get_mount_path(mount_index, name) for name in names[:: 1 if index % 2 else -1]]
+    source, target = [get_path(mount_index, name) for name in names[:: 1 if index % 2 else -1]]
     results, deadline = collections.Counter(), time.monotonic() + 15
     while time.monotonic() < deadline:
         try:
@@ -46,4 +47,32 @@ def test_rename_returns_estale(names, has_hard_link):
     print(results)
     assert set(results) <= {"ok", "ENOENT"}, results
     is_held = get_mount_path(0, names[1]).exists()
-    assert sum(counts["ok"] * (1 if index % 2 else -1) for index, counts in enumerate(thread_results)) == is_held
+    assert count_net_renames(thread_results) == is_held
+
+
+def count_net_renames(thread_results):
+    return sum(counts["ok"] * (1 if index % 2 else -1) for index, counts in enumerate(thread_results))
+
+
+@pytest.mark.parametrize(
+    "has_hard_link",
+    [
+        pytest.param(False, marks=xfail_unless_kernel("v892")),
+        pytest.param(True, marks=pytest.mark.xfail(reason="known issue")),
+    ],
+)
+def test_uninspected_renames_balance(has_hard_link):
+    start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
+    mount_points = [mount_outside_pid_namespace(f"container-{index}") for index in range(2)]
+
+    def get_path(mount_index, name):
+        return f"{mount_points[mount_index]}/{name}"
+
+    os.mknod(get_path(0, "free"))
+    if has_hard_link:
+        os.link(get_path(0, "free"), get_path(0, "link"))
+    with ThreadPoolExecutor(4) as executor:
+        thread_results = list(
+            executor.map(lambda index: rename_repeatedly(index, ["free", "held"], get_path), range(4))
+        )
+    assert count_net_renames(thread_results) == os.path.exists(get_path(0, "held"))

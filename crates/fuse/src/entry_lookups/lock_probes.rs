@@ -3,10 +3,12 @@
 //! The kernel holds the locks of both directories exclusively from before the source's lookup until after the request. If
 //! anything else has had either lock since a lookup, that lookup belongs to no running `rename`.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use epochfs_client::metadata::InodeId;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use procfs::FromRead;
 use procfs::process::Stat;
@@ -22,6 +24,7 @@ use crate::thread_paths::{find_task_path, get_procfs_thread_id};
 
 /// No file has this ID, so the mount answers the lookup of its alias at once with `ENOENT`.
 const UNUSED_INODE_ID: InodeId = InodeId(0);
+const MAX_RECENT_DIRECTORY_COUNT: usize = 16;
 
 /// The mount's own lookup of a missing name, which takes its directory's lock shared.
 #[derive(Default)]
@@ -32,10 +35,11 @@ struct Probe {
 }
 
 impl Probe {
-    /// The wait for a FUSE reply is interruptible, and that for a lock is not.
+    /// The wait for a FUSE reply is interruptible, and that for a lock is not. An unknown state counts as blocked.
     fn is_blocked(&self) -> bool {
-        let read_state = || Some(Stat::from_file(find_task_path(*self.thread_id.get()?, "stat")?).ok()?.state);
-        read_state() == Some('D') && !self.has_locked.initialized()
+        let read_state = |thread_id| Some(Stat::from_file(find_task_path(thread_id, "stat")?).ok()?.state);
+        self.thread_id.get().is_some_and(|thread_id| read_state(*thread_id).is_none_or(|state| state == 'D'))
+            && !self.has_locked.initialized()
     }
 }
 
@@ -44,6 +48,8 @@ struct Tables {
     /// No `rename` that held the directory's lock at this time is between its lookups.
     release_times: FxHashMap<InodeId, Instant>,
     running_probes: FxHashMap<InodeId, Arc<Probe>>,
+    /// The directories of the last uninspected lookups, newest first.
+    recent_directory_ids: VecDeque<InodeId>,
 }
 
 #[derive(Default)]
@@ -55,13 +61,22 @@ impl LockProbes {
         self.0.lock().release_times.insert(directory_id, Instant::now());
     }
 
+    pub fn record_use(&self, directory_id: InodeId) {
+        let directory_ids = &mut self.0.lock().recent_directory_ids;
+        directory_ids.retain(|other_id| *other_id != directory_id);
+        directory_ids.push_front(directory_id);
+        directory_ids.truncate(MAX_RECENT_DIRECTORY_COUNT);
+    }
+
     pub fn forget_directory(&self, directory_id: InodeId) {
         self.0.lock().release_times.remove(&directory_id);
     }
 
-    fn may_be_running(&self, source: &Lookup, target_parent_id: InodeId) -> bool {
+    pub(super) fn may_be_running(&self, source: &Lookup, target_parent_id: InodeId) -> bool {
         let times = &self.0.lock().release_times;
-        [source.entry.0, target_parent_id].iter().all(|id| times.get(id).is_none_or(|time| *time <= source.time))
+        [source.entry.0, target_parent_id]
+            .iter()
+            .all(|id| times.get(id).is_none_or(|time| *time <= source.request_time))
     }
 }
 
@@ -72,17 +87,30 @@ impl MountState {
         mut sources: Vec<Lookup>,
         parent_id: InodeId,
     ) -> Option<Vec<Lookup>> {
-        let mut is_blocked = false;
-        loop {
-            sources.retain(|source| self.entry_lookups.lock_probes.may_be_running(source, parent_id));
-            if sources.is_empty() || is_blocked {
-                return Some(sources);
+        let may_be_running = |source: &Lookup| self.entry_lookups.lock_probes.may_be_running(source, parent_id);
+        for source in &sources {
+            for directory_id in [parent_id, source.entry.0] {
+                while may_be_running(source) && self.try_lock_directory(directory_id).await? {}
             }
-            let probe = self.find_or_start_probe(parent_id);
+        }
+        sources.retain(may_be_running);
+        Some(sources)
+    }
+
+    /// Call it before a refusal. A `rename` holds a second directory, in which its repetition must not be refused.
+    pub(super) async fn probe_recent_directories(self: &Arc<Self>) {
+        let directory_ids = self.entry_lookups.lock_probes.0.lock().recent_directory_ids.clone();
+        join_all(directory_ids.into_iter().map(|directory_id| self.try_lock_directory(directory_id))).await;
+    }
+
+    /// Returns true once a probe has had the lock, false while it is blocked, and `None` if it cannot open the directory.
+    async fn try_lock_directory(self: &Arc<Self>, directory_id: InodeId) -> Option<bool> {
+        let probe = self.find_or_start_probe(directory_id);
+        loop {
             match tokio::time::timeout(BLOCKED_CHECK_INTERVAL, probe.has_locked.wait()).await {
-                Ok(true) => {}
-                Ok(false) => return None,
-                Err(_) => is_blocked = probe.is_blocked(),
+                Ok(has_locked) => return has_locked.then_some(true),
+                Err(_) if probe.is_blocked() => return Some(false),
+                Err(_) => {}
             }
         }
     }

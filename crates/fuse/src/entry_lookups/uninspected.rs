@@ -20,6 +20,8 @@ pub struct Lookup {
     pub entry: EntryKey,
     pub thread_id: u32,
     pub is_directory: bool,
+    pub request_time: Instant,
+    /// That of the reply.
     pub time: Instant,
 }
 
