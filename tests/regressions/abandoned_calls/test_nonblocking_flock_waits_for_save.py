@@ -4,7 +4,6 @@ CONTROL=1 does not kill the holder.
 """
 
 import fcntl
-import os
 import signal
 import time
 
