@@ -103,12 +103,16 @@ impl Service {
         let id = request.0.id;
         self.change_credentials(CredentialOperation::Revoke(request.0)).await?;
         let revocation = self.get_view().state.map.credentials.get(id).and_then(|row| row.revocation);
-        // A service that waits for its servers distributes nothing, and its restore keeps the revocation.
-        if revocation.is_some() && *self.is_map_confirmed.borrow() && !self.is_state_lost() {
-            if !self.is_distribution_possible() {
+        // An emptied service distributes nothing, and its restore keeps the revocation.
+        if revocation.is_some() && self.get_view().state.map.is_in_use() {
+            _ = self.wait_for_confirmation().await;
+            if self.is_state_lost() {
+                return Err(self.node.get_not_leader());
+            }
+            if self.diagnose_awaited_witnesses()?.is_some() || !self.is_distribution_possible() {
                 return Ok(Err(AdminRefusal(
                     "the map service has recorded the revocation, but too few storage servers are up to confirm it. \
-                     Start three storage servers, and repeat the command."
+                     Start those that `epochfs status` names, and repeat the command."
                         .to_owned(),
                 )));
             }
