@@ -7,12 +7,13 @@ service then replaced no failed server, and large metadata calls blocked, withou
 
 **Cause.** Heartbeats are small and have their own connection, so they kept the followers from an election.
 
-**Fix.** Heartbeats and vote requests have 10 KiB of padding between members of this release. Detecting a stalled log instead
-would miss replies that never arrive.
+**Fix.** Between members of this release, vote requests have 10 KiB of padding, and so has one heartbeat and one append in
+each second. Padding only the heartbeats was not enough: another tester kept the leader with five `utime` calls a second. Detecting
+a stalled log instead would miss replies that never arrive.
 
-**Test.** `tests/regressions/services/test_large_packet_loss_blocks_service.py`. All four cases timed out without the fix.
+**Test.** `tests/regressions/services/test_large_packet_loss_blocks_service.py` and `test_small_commits_keep_faulty_leader.py`.
+All five cases timed out without the fix.
 
-**Limits**, from reading. Small log entries also count as heartbeats, so the election needs a pause between them, or one large
-entry. A path that drops only the large packets *toward* the leader is not detected.
+**Limit**, from reading. A path that drops only the large packets *toward* the leader is not detected.
 
-**Cost.** By calculation, each leader sends about 270 KiB/s more.
+**Cost.** By calculation, each leader sends up to 80 KiB/s more.

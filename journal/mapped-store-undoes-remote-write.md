@@ -15,19 +15,27 @@ makes it drop the oldest beyond 256 MiB.
 | Option | Result |
 |---|---|
 | Write only the changed bytes | Small integers over zeros give 512 requests and index entries for each page. Not built |
-| Omit both ends and up to 8 inner ranges, and the others only if the file differs there | Chosen |
+| Omit both ends, ranges of 128 bytes or more and up to 8 others, and the rest only if the file differs there | Chosen |
 | Lock the range from that comparison to the write | The holder of a range lock can wait for this mount's dirty page, so both would wait for 10 s. Not built |
 | Make each write wait until other mounts have dropped the page | It is exact, but costs each write a round of notifications, and waits for paused mounts. Not built |
 
 **Tests.** `tests/regressions/kernel_cache/test_mapped_store_undoes_remote_write.py`. Its five required cases failed without the fix.
+
+An independent model tester found two faults in the first version, each now with its case:
+
+| Case | Symptom | Fix |
+|---|---|---|
+| `test_locked_store_is_lost` | A store under a file lock did not replace the previous holder's unsaved write, in 24 of 30 rounds | A granted lock drops the pages |
+| `test_mapped_columns_lose_saved_rows` | One write of many pages had over 8 gaps of 4,000 bytes, and 6 of 10 files were damaged | Long gaps are always omitted |
 
 **Still open.** The kernel does not say which bytes were stored.
 
 - A store of the value that the page already has is invisible. It does not replace another mount's unsaved write of
   those bytes since the page's read, which is about 50 ms old at most. The whole page did replace it, so this is new, but it needs
   two mounts that write the same bytes. The last case shows it, as an expected failure.
-- A write between the comparison and the page's write is undone if it lies in one of over 8 gaps between stores. The first
+- A write between the comparison and the page's write is undone if it lies in one of over 8 short gaps between stores. The first
   form of `test_saved_writes_between_many_stores` hit that in 5 of 120 runs, and remains as an expected failure.
 
 **Cost.** Up to 256 MiB of memory for each mount, which is also the limit of its cached pages of files that are open for
-writing. A write of pages to a shared file takes a read and up to 9 requests instead of one.
+writing. Random loads from such a mapping of 512 MiB were therefore 220 times slower, in one run. A write of pages to a shared
+file takes a read and one request for each gap, so another mount can see a part of an aligned word.

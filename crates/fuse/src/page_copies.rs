@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use epochfs_client::metadata::InodeId;
+use epochfs_types::MAX_FILE_SIZE_BYTES;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -27,6 +28,8 @@ const MAX_COPIED_BYTES: u64 = 256 << 20;
 const MAX_OMITTED_RANGE_COUNT: usize = 8;
 /// Among more ranges than that, a shorter one probably consists of stored bytes that equal the old ones.
 const MIN_OMITTED_RANGE_BYTES: u64 = 8;
+/// A longer unchanged range is always omitted.
+const MAX_COMPARED_RANGE_BYTES: u64 = 127;
 
 struct PageCopy {
     read_id: u64,
@@ -111,6 +114,13 @@ struct ReadQueue {
 pub struct CopiedReads(Mutex<ReadQueue>);
 
 impl MountState {
+    /// Drops the pages that can get stores, if they can lack the unsaved writes of a lock's previous holder.
+    pub async fn drop_copied_pages(&self, file: &OpenFile) {
+        if file.get_file().may_have_remote_changes() && !file.get_inode().page_copies.0.lock().is_empty() {
+            self.drop_pages_around_reads(file, 0..MAX_FILE_SIZE_BYTES).await;
+        }
+    }
+
     /// Makes room for the copies of a read of the pages in `range`, and returns its ID. It returns `None` if the file has no
     /// writable descriptor: the kernel drops all pages at a later `mmap`.
     pub async fn reserve_page_copies(&self, file: &OpenFile, range: Range<u64>) -> Option<u64> {
@@ -146,7 +156,8 @@ fn partition_ranges(unchanged_ranges: Vec<Range<u64>>, range: &Range<u64>) -> (V
     inner_ranges.sort_unstable_by_key(|part| part.end - part.start);
     let short_count = inner_ranges.partition_point(|part| part.end - part.start < min_length);
     let compared_count = short_count.max(inner_ranges.len().saturating_sub(MAX_OMITTED_RANGE_COUNT));
-    omitted_ranges.extend(inner_ranges.drain(compared_count..));
+    let max_compared_count = inner_ranges.partition_point(|part| part.end - part.start <= MAX_COMPARED_RANGE_BYTES);
+    omitted_ranges.extend(inner_ranges.drain(compared_count.min(max_compared_count)..));
     (omitted_ranges, inner_ranges)
 }
 
@@ -196,5 +207,6 @@ mod tests {
         assert_eq!(count_compared(build_ranges(9, 1)), 0);
         assert_eq!(count_compared(build_ranges(21, 7)), 20);
         assert_eq!(count_compared(build_ranges(21, 8)), 12);
+        assert_eq!(count_compared(Vec::from_iter((1..20).map(|index| index * 200..index * 200 + 128))), 0);
     }
 }

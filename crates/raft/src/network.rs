@@ -17,6 +17,7 @@ use openraft::raft::{
     VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use tokio::time::Instant;
 
 use crate::database::run_storage_operation;
 use crate::messages::{Addressed, InstallSnapshot, PeerResult, RequestVote, SendChunk};
@@ -33,6 +34,9 @@ pub(crate) const CONFIRMATION_LANE: u8 = 3;
 /// Time that a member gets to store a request's data, and to install a snapshot for each of its chunks.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Time after which an append or a heartbeat is padded again. A member that cannot send large packets must not lead.
+const PADDING_INTERVAL: Duration = Duration::from_secs(1);
+
 pub(crate) struct Network {
     pub endpoint: Endpoint,
     pub own_address: String,
@@ -43,7 +47,7 @@ pub(crate) struct Network {
 impl Network {
     fn create_peer(&self, member_id: MemberId, member: &MemberInfo, lane: u8, timeout: Duration) -> Peer {
         let channel = self.endpoint.get_channel(&member.address, lane);
-        Peer { member_id, own_address: self.own_address.clone(), channel, timeout, padding: &[] }
+        Peer { member_id, own_address: self.own_address.clone(), channel, timeout, padding_time: None }
     }
 }
 
@@ -55,10 +59,7 @@ impl RaftNetworkFactory<TypeConfig> for Network {
     }
 
     async fn new_heartbeat_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
-        Peer {
-            padding: &JUMBO_FRAME_PADDING,
-            ..self.create_peer(member_id, member, HEARTBEAT_LANE, self.control_timeout)
-        }
+        self.create_peer(member_id, member, HEARTBEAT_LANE, self.control_timeout)
     }
 
     async fn new_snapshot_client(&mut self, member_id: MemberId, member: &MemberInfo) -> Peer {
@@ -71,7 +72,8 @@ pub(crate) struct Peer {
     own_address: String,
     channel: Channel,
     timeout: Duration,
-    padding: &'static [u8],
+    /// The end of the last padded append that has succeeded.
+    padding_time: Option<Instant>,
 }
 
 impl Peer {
@@ -79,7 +81,7 @@ impl Peer {
     where
         Addressed<R>: Method<Response = PeerResult<T>>,
     {
-        self.call_with_padding(request, self.padding, timeout).await
+        self.call_with_padding(request, &[], timeout).await
     }
 
     async fn call_with_padding<R, T>(
@@ -126,7 +128,12 @@ impl RaftNetworkV2<TypeConfig> for Peer {
         request: AppendEntriesRequest<TypeConfig>,
         _: RPCOption,
     ) -> CallResult<AppendResult<TypeConfig>> {
-        Ok(self.call(request, self.timeout).await?.into())
+        if self.padding_time.is_some_and(|time| time.elapsed() < PADDING_INTERVAL) {
+            return Ok(self.call(request, self.timeout).await?.into());
+        }
+        let reply = self.call_with_padding(request, &JUMBO_FRAME_PADDING, self.timeout).await?;
+        self.padding_time = Some(Instant::now());
+        Ok(reply.into())
     }
 
     fn stream_append<'s, S: Stream<Item = AppendEntriesRequest<TypeConfig>> + Send + Unpin + 'static>(

@@ -173,9 +173,15 @@ impl FileSystem {
         should_wait: bool,
         reply: ReplyEmpty,
     ) {
-        let file = self.state.files.get_file(handle);
-        let start_operation =
-            async move |interrupt| locks::set_lock(&*file?, lock, interrupt).await.map_err(convert_error);
+        let (state, file) = (self.state.clone(), self.state.files.get_file(handle));
+        let start_operation = async move |interrupt| {
+            let file = file?;
+            locks::set_lock(&file, lock, interrupt).await.map_err(convert_error)?;
+            if lock.mode != LockMode::Unlocked {
+                state.drop_copied_pages(&file).await;
+            }
+            Ok(())
+        };
         if lock.mode == LockMode::Unlocked {
             self.dispatcher.run(request, reply, start_operation(None), send_ok);
         } else {
