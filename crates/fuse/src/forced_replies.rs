@@ -29,6 +29,11 @@ impl ForcedReplies {
         self.wait_for_callers(false).await;
     }
 
+    /// Returns whether a recent caller is outside the mount's PID namespace, so that `/proc` does not show it.
+    pub fn has_unobserved_caller(&self) -> bool {
+        self.0.lock().iter().any(|(thread_id, reply_time)| *thread_id == 0 && reply_time.elapsed() < MAX_WAKE_TIME)
+    }
+
     async fn wait_for_callers(&self, accepts_page_wait: bool) {
         let replies = self.0.lock().clone();
         for reply @ (thread_id, reply_time) in replies {

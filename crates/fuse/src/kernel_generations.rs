@@ -13,6 +13,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 use crate::mount_state::MountState;
+use crate::thread_progress::MAX_WAKE_TIME;
 
 /// With this size, no read ends at the kernel's size without a request. An append still has room to send its request.
 const FENCE_SIZE_BYTES: u64 = MAX_FILE_SIZE_BYTES - (1 << 32);
@@ -61,6 +62,10 @@ impl MountState {
             let inode = self.files.find_inode(inode_id).unwrap_or_default();
             let invalidation = self.page_cache.invalidate_inodes(vec![inode_id]);
             inode.kernel_size.padding.remove_padding(FENCE_SIZE_BYTES, &inode.page_reads, invalidation).await;
+            if inode.kernel_size.seek_replies.has_unobserved_caller() {
+                // `SEEK_END` holds the inode lock until it has read the size. Another holder can wait for this fence.
+                tokio::time::timeout(MAX_WAKE_TIME, self.run_call_barrier(inode_id, inode.clone())).await.ok();
+            }
             inode.kernel_size.seek_replies.wait_until_returned().await;
             self.notify_size(inode_id, FENCE_SIZE_BYTES).await;
             self.files.detach_files(inode_id);
