@@ -1,0 +1,43 @@
+"""The mapping of a stopped and evicted mount has no old data in the clean pages between thousands of dirty ones.
+
+CONTROL=1 leaves the mount running.
+"""
+
+import mmap
+import multiprocessing
+import os
+import signal
+
+import pytest
+from harness.cluster import get_mount_path, signal_nodes, start_cluster
+from harness.environment import IS_CONTROL, MIB
+from harness.files import write_file
+
+FILE_BYTES, READ_TIMEOUT_SECONDS = 32 * MIB, 5
+READ_OFFSET = FILE_BYTES - 3 * mmap.PAGESIZE
+
+
+def run_reader(connection):
+    mapping = mmap.mmap(os.open(get_mount_path(1, "file"), os.O_RDWR), FILE_BYTES)
+    for offset in range(0, FILE_BYTES, 2 * mmap.PAGESIZE):
+        mapping[offset] = mapping[READ_OFFSET]
+    connection.send(None)
+    connection.recv()
+    connection.send(mapping[READ_OFFSET : READ_OFFSET + 4])
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_stopped_mount_drops_the_pages_between_many_dirty_ones():
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 4, "--session-timeout", "10s")
+    write_file(get_mount_path(0, "file"), b"a" * FILE_BYTES)
+    connection, reader_connection = multiprocessing.Pipe()
+    multiprocessing.Process(target=run_reader, args=(reader_connection,), daemon=True).start()
+    assert connection.poll(60), "the stores have not ended"
+    connection.recv()
+    if not IS_CONTROL:
+        signal_nodes(signal.SIGSTOP, ["mount-1"])
+    write_file(get_mount_path(0, "file"), b"bbbb", READ_OFFSET)
+    connection.send(None)
+    result = connection.recv() if connection.poll(READ_TIMEOUT_SECONDS) else None
+    signal_nodes(signal.SIGCONT, ["mount-1"])
+    assert result in (None, b"bbbb"), f"a read that started after the save returns {result}"
