@@ -10,3 +10,4 @@
 
 **Test.** `tests/regressions/io_uring/test_earlier_write_unlocks_sendfile_block.py`. It passed 37 of 38 runs. The other one ended before it
 counted mixed blocks, and its output was not kept. That cause is unknown, so the case is an expected failure.
+It passed 30 further runs on an overloaded machine.

@@ -10,3 +10,6 @@
 **Fix.** The guard also drops the pages 1 s before the lease ends. A guard that needs longer can still be late in those cases.
 
 **Cost.** A mount whose lease comes within 1 s of its end loses its cached pages.
+
+**Still open.** The guard stops splitting at 2,048 stalled notifications. Clean pages between more dirty ones stay cached while the mount
+is stopped (`page_guard_with_many_pages`, an expected failure).

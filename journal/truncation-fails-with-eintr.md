@@ -28,3 +28,5 @@ I undid it. A correct version needs the lowest size that the file has had since 
 |---|---|
 | Write the pages before the truncation, and hold page reads until it ends | The kernel does not always send a request before the `SETATTR` |
 | Return success without the confirmations | The paused mount's mapping could then read the removed bytes |
+
+`interrupted_truncation_keeps_data` requires that such calls end, take effect, and lose no store.
