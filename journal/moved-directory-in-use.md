@@ -13,6 +13,8 @@ comes before its locks. The mount then looks the new name up itself, which moves
 name is looked up. Before that lookup the path is the old one. The kernel builds both without a request, and the service does not
 know which mounts use a directory, so it cannot tell them of a move.
 
-**Tests.** `test_directory_moved_by_other_mount.py`. Its last case is an expected failure.
+An uninspected rename still gets `ESTALE`, also for a directory that is only cached.
+
+**Tests.** `test_directory_moved_by_other_mount.py`. Its last two cases are expected failures.
 
 **Cost.** Two lookups by the mount itself for such a rename. Not measured.

@@ -8,6 +8,7 @@ import os
 import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
+from harness.operations import mount_outside_pid_namespace
 
 
 def move_open_directory():
@@ -40,3 +41,13 @@ def test_moved_directory_appears_deleted():
     assert not get_mount_path(0, "first/directory").exists()
     path = os.readlink(f"/proc/self/fd/{descriptor}")
     assert path == str(get_mount_path(0, "second/directory")), f"the path of the descriptor is {path}"
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_uninspected_rename_of_moved_directory():
+    start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
+    mount_point = mount_outside_pid_namespace()
+    for name in ["first", "second", "third", "first/directory"]:
+        os.mkdir(f"{mount_point}/{name}")
+    os.rename(get_mount_path(0, "first/directory"), get_mount_path(0, "second/directory"))
+    os.rename(f"{mount_point}/second/directory", f"{mount_point}/third/directory")

@@ -62,6 +62,15 @@ def count_net_renames(thread_results):
     ],
 )
 def test_uninspected_renames_balance(has_hard_link):
+    check_uninspected_renames(has_hard_link)
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_uninspected_rename_returns_estale():
+    assert not any(counts["ESTALE"] for counts in check_uninspected_renames(False))
+
+
+def check_uninspected_renames(has_hard_link):
     start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
     mount_points = [mount_outside_pid_namespace(f"container-{index}") for index in range(2)]
 
@@ -76,3 +85,4 @@ def test_uninspected_renames_balance(has_hard_link):
             executor.map(lambda index: rename_repeatedly(index, ["free", "held"], get_path), range(4))
         )
     assert count_net_renames(thread_results) == os.path.exists(get_path(0, "held"))
+    return thread_results
