@@ -12,3 +12,6 @@ four members could serve, and after the session timeout every mount was evicted.
 **Test:** `tests/regressions/services/test_overdue_leader.py`.
 
 **Cost:** If all members wait, the leadership rotates until the map service answers.
+
+**What remains:** In 1 of 11 runs of `test_overdue_leader_transfers_leadership`, the leader logged no transfer, and the case
+failed after its 120 s. The cause is not known. That case is an expected failure.
