@@ -1,13 +1,21 @@
-# Damaged coded data outlives `discard-lost-data`
+# Damaged coded data outlived `discard-lost-data`
 
-The documents stated it. An extent with too few fragments keeps the health `unavailable`, and blocks the drains of its other
-holders, until its file is deleted or overwritten. Reads give `EIO`, and no further data is lost.
+**Found by:** reading the documents.
 
-This is not fixed, and I built no attempt. The command's record makes every older extent of a group unreadable. Three lost
-holders damage extents in most groups, so that record would also take away the intact files there. A fix needs a new kind of
-extent, which frees the fragments like a tombstone and reads as `EIO`, in the store, the log and the backfill.
+**Symptom:** After the loss of three holders, the health stayed `unavailable` and the other holders could not be drained,
+until the file was deleted or overwritten.
 
-Merely dropping such a descriptor from the live ones is smaller, and was rejected: `locate --damaged` lists only live ones, so
-the file would give `EIO` while the health is `ok` and no command names it.
+**Cause:** The command applied only to whole groups, so the primaries kept reporting the extent.
 
-`tests/regressions/restore/test_damaged_coded_data_after_discard.py` shows it, as an expected failure.
+**Fix:** The command records its epoch, and lets the lost servers leave the server table. An older extent with three such
+holders stays live, so reads give `EIO` and `locate --damaged` lists it, but it counts toward neither the health nor drains.
+This needs feature version 3.
+
+**Test:** `tests/regressions/restore/test_damaged_coded_data_after_discard.py`.
+
+**Rejected:** A group's loss record would also take away its intact files. Absence from the server table alone is no consent,
+because a restored map can lack servers.
+
+**Cost:** A drain does not copy the remaining fragments of a discarded extent.
+
+**Limit:** An extent with fewer than three lost holders, whose other fragments are corrupt or missing, is not discarded.

@@ -31,6 +31,9 @@ impl AdminClient {
     async fn verify_extents(&self, map: &ClusterMap, list: Result<Vec<CodedExtent>, String>) -> Result<u64, String> {
         let (mut result, mut coded_bytes) = (Ok(()), 0);
         for CodedExtent { descriptor, ranges, .. } in list? {
+            if map.coding.is_discarded(&descriptor, |server_id| map.servers.contains_key(server_id)) {
+                continue;
+            }
             result = result.and(self.verify_extent(map, &descriptor).await.map_err(|problem| {
                 let offset = descriptor.ranges.get_span().map_or(0, |span| span.start);
                 format!("the coded extent of data_id {} at offset {offset} {problem}", descriptor.data_id)

@@ -40,6 +40,8 @@ pub struct CodedSummary {
     /// Bytes that a repair or a drain converts.
     pub migration_bytes: u64,
     pub inactive_holder_bytes: BTreeMap<ServerId, u64>,
+    /// The groups that have a discarded extent.
+    pub discarded_groups: BTreeSet<GroupIndex>,
     // The remaining fields count only current reports.
     pub degraded_bytes: u64,
     pub max_unusable_fragment_count: u8,
@@ -139,6 +141,7 @@ impl CodedSummary {
     }
 
     fn add_sizes(&mut self, report: &CodedGroupReport) {
+        self.discarded_groups.extend(report.has_discarded_extent.then_some(report.group));
         add_bytes(&mut self.coded_bytes, report.coded_bytes);
         add_bytes(&mut self.due_bytes, report.due_bytes);
         add_bytes(&mut self.requested_bytes, report.requested_bytes);

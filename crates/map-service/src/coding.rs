@@ -43,8 +43,13 @@ impl Service {
         _: ListDamagedCodedGroups,
     ) -> LeaderResponse<Vec<GroupIndex>> {
         self.node.confirm_leadership().await?;
-        let (view, summary) = self.wait_for_coded_reports(self.get_view().state.may_lack_fragments()).await?;
-        Ok(Vec::from_iter(view.state.list_undecodable_groups(&summary, |_| true)))
+        let may_have_discarded = self.get_view().state.map.coding.discard_before_epoch.0 > 0;
+        let should_wait = may_have_discarded || self.get_view().state.may_lack_fragments();
+        let (view, summary) = self.wait_for_coded_reports(should_wait).await?;
+        let mut groups = view.state.list_undecodable_groups(&summary, |_| true);
+        groups.extend(summary.discarded_groups);
+        groups.extend(summary.unreported_groups.into_iter().filter(|_| may_have_discarded));
+        Ok(Vec::from_iter(groups))
     }
 
     /// Returns the current view and its summary. With `should_wait`, it first waits a little for missing reports.

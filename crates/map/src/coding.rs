@@ -23,6 +23,9 @@ pub struct CodingSettings {
     pub replicate_after: Duration,
     /// The epoch of the operator's last request to convert everything. It applies to extents with an older receipt.
     pub convert_before_epoch: Epoch,
+    /// The epoch in which the operator last discarded lost data. It applies to extents with an older receipt.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub discard_before_epoch: Epoch,
 }
 
 impl Default for CodingSettings {
@@ -32,6 +35,7 @@ impl Default for CodingSettings {
             was_enabled: false,
             replicate_after: Duration::from_secs(2 * 3600),
             convert_before_epoch: Epoch(0),
+            discard_before_epoch: Epoch(0),
         }
     }
 }
@@ -40,6 +44,15 @@ impl CodingSettings {
     /// Returns whether the operator has requested the conversion of the extent of `descriptor`.
     pub fn is_conversion_requested(&self, descriptor: &Descriptor) -> bool {
         descriptor.receipts.iter().any(|receipt| receipt.epoch < self.convert_before_epoch)
+    }
+
+    /// Returns whether the operator has discarded the extent of `descriptor`. It stays live, so that its reads fail.
+    ///
+    /// A lost holder counts once it has left the server table, which `discard-lost-data` permits. A later loss thus
+    /// needs another command.
+    pub fn is_discarded(&self, descriptor: &Descriptor, is_in_table: impl Fn(&ServerId) -> bool) -> bool {
+        let old_receipts = descriptor.receipts.iter().filter(|receipt| receipt.epoch < self.discard_before_epoch);
+        old_receipts.filter(|receipt| !is_in_table(&receipt.server_id)).count() > epochfs_types::PARITY_COUNT
     }
 
     /// Returns whether the commit is `replicate_after` away from `now`. A clock that was ahead cannot postpone that.

@@ -268,6 +268,9 @@ pub struct CodedGroupReport {
     pub damaged_files: Vec<DataId>,
     /// The holders that are down or cut off, of the descriptors that have more than two unusable fragments.
     pub needed_holders: Vec<ServerId>,
+    /// Whether the operator has discarded a damaged extent. The other fields omit it.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub has_discarded_extent: bool,
 }
 
 /// Sets the fields of [`CodingSettings`] that are `Some`.

@@ -37,13 +37,9 @@ fn pool_continues_correctly_after_discard_lost_data() {
     require_success("discard_after_three_losses", 2..6);
 }
 
-/// Expected failure: damaged coded data keeps the health `unavailable`. Every check before the recovery must pass.
 #[test]
 fn coded_pool_answers_correctly_after_discard_lost_data() {
-    for failure in run_campaign(CODED_DISCARD_SCENARIO, 0..2, None).failures.values() {
-        assert!(failure.contains("the phase \"migration\"") && failure.contains("DataUnreadable"), "{failure}");
-        eprintln!("expected failure: {failure}");
-    }
+    require_success(CODED_DISCARD_SCENARIO, 0..2);
 }
 
 #[test]

@@ -48,10 +48,10 @@ pub async fn locate_files(global: &GlobalArguments, arguments: LocateArguments) 
 
 pub async fn discard_lost_data(global: &GlobalArguments) -> Result<()> {
     let admin = global.create_admin_client()?;
+    let has_damaged_extents = admin.get_status().await?.coding.damaged_file_count > 0;
     let group_count = admin.discard_lost_data().await?;
-    let has_damaged_extents = group_count == 0 && admin.get_status().await?.coding.damaged_file_count > 0;
     global.print_advice(&serde_json::json!({ "group_count": group_count }), |_| match group_count {
-        0 if has_damaged_extents => "No group needs this command. Coded data with too few fragments is never discarded: \
+        0 if has_damaged_extents => "No group has lost a last copy. Coded data with too few fragments stays unreadable: \
             delete or overwrite the files that `epochfs locate --damaged` lists.".to_owned(),
         0 => "No group has data without any copy.".to_owned(),
         _ => format!(

@@ -122,8 +122,10 @@ fn holders_that_are_in_no_group_are_protected_and_their_loss_is_reported() {
     });
     kill_servers(&cluster, &names);
     cluster.run_command(&["server", "remove", "--lost", "--accept-data-loss", &names.join(",")]);
-    assert_contains(&cluster.run_command(&["discard-lost-data"]), "never discarded");
-    assert_eq!(describe_damage(), json!(["unavailable", "/coded", true, []]));
+    wait_until("the loss is reported", || describe_damage() == json!(["unavailable", "/coded", true, []]));
+    assert_contains(&cluster.run_command(&["discard-lost-data"]), "stays unreadable");
+    cluster.run_command(&["migration", "wait"]);
+    assert_eq!(describe_damage(), json!(["ok", "/coded", true, []]));
     let path = cluster.get_mount_point(1).join("coded");
     assert_eq!(std::fs::read(&path).unwrap_err().raw_os_error(), Some(libc::EIO));
     std::fs::remove_file(path).unwrap();

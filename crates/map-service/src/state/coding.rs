@@ -25,6 +25,7 @@ impl MapState {
             was_enabled: current.was_enabled || request.is_enabled == Some(true),
             replicate_after: request.replicate_after.unwrap_or(current.replicate_after),
             convert_before_epoch: if request.should_convert { change.epoch } else { current.convert_before_epoch },
+            ..current
         };
         if settings.replicate_after > MAX_DURATION {
             return Err(AdminRefusal(format!(
@@ -77,6 +78,20 @@ impl MapState {
                 change.has_server_change = true;
             }
         }
+    }
+
+    /// Lets the lost servers leave the server table, although descriptors may name them.
+    pub(super) fn discard_lost_fragments(&mut self, change: &mut Change) {
+        let lost_servers = self.iter_servers().filter(|(_, server, _)| server.state == ServerState::Lost);
+        let holders = Vec::from_iter(lost_servers.filter_map(|(id, _, record)| Some((id, record.departure_epoch?))));
+        if holders.is_empty() || self.map.feature_version < FeatureVersion::V3 {
+            return;
+        }
+        change.start_epoch(format!("discarded the fragments of {} lost servers", holders.len()));
+        self.map.coding.discard_before_epoch = change.epoch;
+        self.record_unused_holders(&holders, change);
+        self.mark_servers_changed(change);
+        self.require_new_reports(change);
     }
 
     pub(super) fn confirm_holders(&mut self, holder_epoch: Option<Epoch>) {

@@ -71,6 +71,7 @@ impl MapState {
             self.mark_servers_changed(&mut change);
             self.require_new_reports(&change);
         }
+        self.discard_lost_fragments(&mut change);
         self.commit_change(change);
         Some(groups.len() as u32)
     }

@@ -59,6 +59,10 @@ impl Replica {
         let (mut inactive_holders, mut damaged_files) = (BTreeMap::new(), BTreeSet::new());
         let mut needed_holders = BTreeSet::new();
         for &(version, ref descriptor) in descriptors.iter() {
+            if conditions.coding.is_discarded(descriptor, |server_id| conditions.servers.contains_key(server_id)) {
+                scan.report.has_discarded_extent = true;
+                continue;
+            }
             let assessment = self.assess_extent(version, descriptor, conditions);
             let (report, bytes) = (&mut scan.report, descriptor.ranges.get_payload_bytes() as u64);
             let unusable_count = assessment.count_fragments_from(FragmentHealth::Unconfirmed) as u8;
