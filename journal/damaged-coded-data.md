@@ -16,6 +16,7 @@ This needs feature version 3.
 **Rejected:** A group's loss record would also take away its intact files. Absence from the server table alone is no consent,
 because a restored map can lack servers.
 
-**Cost:** A drain does not copy the remaining fragments of a discarded extent.
+**Cost:** A drain does not copy the remaining fragments of a discarded extent. They occupy space until the file is
+deleted or overwritten.
 
 **Limit:** An extent with fewer than three lost holders, whose other fragments are corrupt or missing, is not discarded.

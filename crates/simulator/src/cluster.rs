@@ -52,6 +52,8 @@ pub struct Cluster {
     pub may_lose_data: AtomicBool,
     /// The group table after the operator's last `discard-lost-data`. It is empty before.
     pub groups_after_discard: Mutex<Vec<Group>>,
+    /// The servers whose loss preceded that command.
+    pub discarded_server_ids: Mutex<Vec<ServerId>>,
     /// Set before the first disk of a storage server is erased, rolled back or corrupted.
     pub has_lost_copies: AtomicBool,
     /// The number of times that the disks of a storage server were or will be erased, rolled back or corrupted.
@@ -82,6 +84,7 @@ impl Cluster {
             opening_clients: broadcast::Sender::new(16),
             may_lose_data: AtomicBool::new(false),
             groups_after_discard: Mutex::default(),
+            discarded_server_ids: Mutex::default(),
             has_lost_copies: AtomicBool::new(false),
             damage_count: AtomicUsize::new(0),
             has_filled_file_system: AtomicBool::new(false),
@@ -199,9 +202,15 @@ impl Cluster {
         let get_group = |offset| &groups[layout.get_group(offset, groups.len() as u32).to_usize()];
         let mut stripe_offsets =
             (layout.get_stripe_range(offsets.start).start..offsets.end).step_by(layout.stripe_size_bytes as usize);
+        let (nodes, lost_ids) = (self.list_nodes(&[NodeKind::Storage]), self.discarded_server_ids.lock());
+        let has_lost_extent = |offset| {
+            let group = layout.get_group(offset, groups.len() as u32);
+            nodes.iter().any(|node| node.has_lost_extent((group, layout.data_id), offsets.clone(), &lost_ids))
+        };
         !groups.is_empty()
             && !offsets.is_empty()
-            && stripe_offsets.any(|offset| get_group(offset).may_have_lost(layout.data_id, Version::ZERO))
+            && stripe_offsets
+                .any(|offset| get_group(offset).may_have_lost(layout.data_id, Version::ZERO) || has_lost_extent(offset))
     }
 
     /// Returns the library of the operator's commands.

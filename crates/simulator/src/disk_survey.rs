@@ -132,6 +132,12 @@ fn locate_marker(
         holder_ids.extend(descriptor.is_some().then_some(server_id));
         descriptors.extend(descriptor);
     }
+    let is_in_table = |server_id: &ServerId| map.servers.contains_key(server_id);
+    if payload_holder_ids.is_empty()
+        && descriptors.iter().any(|descriptor| map.coding.is_discarded(descriptor, is_in_table))
+    {
+        return None;
+    }
     // A server whose damage is unnoticed is assumed to have what the others have.
     if descriptors.is_empty() || !payload_holder_ids.is_empty() {
         payload_holder_ids.extend(&unknown_ids);

@@ -107,6 +107,7 @@ impl Operator {
         tracing::info!("discarded the lost data of {group_count} groups");
         let groups = cluster.fetch_map().await.groups;
         *cluster.groups_after_discard.lock() = groups;
+        cluster.discarded_server_ids.lock().extend(server_ids);
     }
 
     /// Stops up to three random servers if `ok-to-stop` approves. They restart when the result is dropped.

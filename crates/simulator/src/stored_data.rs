@@ -3,12 +3,13 @@
 //! A search of the disks shows what is synced. It cannot tell a copy from a fragment, and it finds released fragments
 //! until their space is reused. The index answers those questions.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use epochfs_runtime::MemoryDisk;
 use epochfs_storage::StoredReplica;
 use epochfs_store::Store;
-use epochfs_types::{DataId, Descriptor, FragmentKey, GroupIndex, Version};
+use epochfs_types::{DataId, Descriptor, FragmentKey, GroupIndex, PARITY_COUNT, ServerId, Version};
 use memchr::memmem::Finder;
 
 use crate::node::Node;
@@ -58,6 +59,20 @@ impl Node {
         let descriptors = self.get_store()?.lock_group(group).list_descriptors();
         descriptors.into_iter().map(|(_, descriptor)| descriptor).rfind(|descriptor| {
             descriptor.data_id == data_id && descriptor.ranges.0.iter().any(|part| part.range.contains(&offset))
+        })
+    }
+
+    /// Returns whether a read of `offsets` needs a coded extent that has more than two holders among `lost_ids`.
+    pub fn has_lost_extent(
+        &self,
+        (group, data_id): (GroupIndex, DataId),
+        offsets: Range<u64>,
+        lost_ids: &[ServerId],
+    ) -> bool {
+        let Some(store) = self.get_store() else { return false };
+        let pieces = store.lock_group(group).resolve_range(data_id, offsets);
+        pieces.iter().filter_map(|(_, extent)| extent.get_descriptor()).any(|descriptor| {
+            descriptor.receipts.iter().filter(|receipt| lost_ids.contains(&receipt.server_id)).count() > PARITY_COUNT
         })
     }
 
