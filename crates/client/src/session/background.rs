@@ -21,6 +21,8 @@ use crate::inode::Inode;
 
 /// Keeps a file that is opened and closed in quick succession elsewhere from changing its lease each time.
 const UPGRADE_DELAY: Duration = Duration::from_secs(1);
+/// Lets the writes that were queued during a pause start while the late write is still concurrent, so they are not refused.
+const LATE_GROWTH_DELAY: Duration = Duration::from_millis(500);
 const SIZE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -218,6 +220,7 @@ impl Session {
                 self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
             }
             Notification::LateGrowth { inode_id, growth, query_id } => {
+                tokio::time::sleep(LATE_GROWTH_DELAY).await;
                 self.find_inode(inode_id).inspect(|inode| inode.record_late_growth(growth));
                 self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
             }

@@ -1,0 +1,45 @@
+"""An uninspected `pwrite` of bytes that nobody else writes gets EINTR after a pause of its mount. CONTROL=1 pauses for 5 s."""
+
+import ctypes
+import errno
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from harness.cluster import get_mount_point, spawned_processes, start_cluster
+from harness.environment import IS_CONTROL, log_message
+from harness.operations import mount_outside_pid_namespace
+from harness.processes import Call
+
+RECORD_BYTES = 4096
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+def write_record(descriptor, offset):
+    """Unlike `os.pwrite`, it does not repeat the call after EINTR."""
+    count = libc.pwrite(descriptor, b"x" * RECORD_BYTES, RECORD_BYTES, ctypes.c_long(offset))
+    return count if count >= 0 else errno.errorcode[ctypes.get_errno()]
+
+
+@pytest.mark.xfail(reason="known issue if the resumed mount needs over 0.5 s to start the write")
+def test_disjoint_write_survives_pause():
+    start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
+    mount_points = [mount_outside_pid_namespace(), get_mount_point(0)]
+    parent_pid = spawned_processes["extra-mount"].pid
+    mount_pid = int(Path(f"/proc/{parent_pid}/task/{parent_pid}/children").read_text())
+    os.mknod(f"{mount_points[1]}/checkpoint")
+    descriptors = [os.open(f"{mount_point}/checkpoint", os.O_RDWR) for mount_point in mount_points]
+    time.sleep(1)
+    os.kill(mount_pid, signal.SIGSTOP)
+    calls = [Call(write_record, descriptors[1], RECORD_BYTES)]
+    time.sleep(5 if IS_CONTROL else 12)
+    calls.append(Call(write_record, descriptors[0], 0))
+    time.sleep(0.2)
+    os.kill(mount_pid, signal.SIGCONT)
+    for call in calls:
+        call.wait_for_end(20)
+    results = [call.result for call in calls]
+    log_message(f"{results=}")
+    assert results == [RECORD_BYTES] * 2
