@@ -21,11 +21,12 @@ makes it drop the oldest beyond 256 MiB.
 
 **Tests.** `tests/regressions/kernel_cache/test_mapped_store_undoes_remote_write.py`. Its five required cases failed without the fix.
 
-An independent model tester found two faults in the first version, each now with its case:
+Independent model testers found these faults in the first versions, each now with its case:
 
 | Case | Symptom | Fix |
 |---|---|---|
 | `test_locked_store_is_lost` | A store under a file lock did not replace the previous holder's unsaved write, in 24 of 30 rounds | A granted lock drops the pages |
+| `test_locked_store_beside_page_read` | The same, while the only page was being read and so had no copy | The drop depends on the descriptors, not on the copies |
 | `test_mapped_columns_lose_saved_rows` | One write of many pages had over 8 gaps of 4,000 bytes, and 6 of 10 files were damaged | Long gaps are always omitted |
 
 **Still open.** The kernel does not say which bytes were stored.
@@ -39,3 +40,5 @@ An independent model tester found two faults in the first version, each now with
 **Cost.** Up to 256 MiB of memory for each mount, which is also the limit of its cached pages of files that are open for
 writing. Random loads from such a mapping of 512 MiB were therefore 220 times slower, in one run. A write of pages to a shared
 file takes a read and one request for each gap, so another mount can see a part of an aligned word.
+With one store in every 256 bytes of 128 MiB, another mount's `fsync` took 39 s instead of 0.2 s. A lock, also a non-blocking
+one, waits for the writes of dirty pages (`test_nonblocking_lock_waits_for_storage`, an expected failure).

@@ -116,7 +116,11 @@ pub struct CopiedReads(Mutex<ReadQueue>);
 impl MountState {
     /// Drops the pages that can get stores, if they can lack the unsaved writes of a lock's previous holder.
     pub async fn drop_copied_pages(&self, file: &OpenFile) {
-        if file.get_file().may_have_remote_changes() && !file.get_inode().page_copies.0.lock().is_empty() {
+        // A page that is being read has no copy yet.
+        if file.get_file().may_have_remote_changes()
+            && file.get_inode().kernel_size.has_cached_pages()
+            && self.files.find_file(file.get_file().get_inode(), OpenFile::is_writable).is_some()
+        {
             self.drop_pages_around_reads(file, 0..MAX_FILE_SIZE_BYTES).await;
         }
     }
