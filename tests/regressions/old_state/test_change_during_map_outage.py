@@ -22,10 +22,10 @@ from harness.cluster import (
     stop_nodes,
 )
 from harness.disks import copy_directory, detach_mount, overwrite_directory, restore_directory
-from harness.environment import IS_CONTROL, STATE_DIRECTORY, log_message
+from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY, log_message
 from harness.files import check_file, write_file
 from harness.operations import restore_namespace
-from harness.processes import call_with_timeout, wait_until
+from harness.processes import call_with_timeout, run_program, wait_until
 
 PATH, DATA = get_mount_path(0, "file"), b"x" * 200_000
 
@@ -81,6 +81,16 @@ def test_change_during_map_outage(holder_count, restore_copy=restore_directory):
 @pytest.mark.xfail(reason="such a snapshot has the same bytes as a disk that has lost power")
 def test_snapshots_hide_change_during_map_outage():
     test_change_during_map_outage(4, overwrite_directory)
+
+
+def restore_with_rsync(name):
+    target = CLUSTER_DIRECTORY / "data" / name
+    run_program("rsync", "--archive", "--delete", "--checksum", f"{STATE_DIRECTORY / name}/", target)
+
+
+@pytest.mark.xfail(reason="rsync keeps the inode of an unchanged raft-log")
+def test_rsync_copy_passes_as_current():
+    test_change_during_map_outage(4, restore_with_rsync)
 
 
 def test_accepted_loss_of_unrecorded_deletion():
