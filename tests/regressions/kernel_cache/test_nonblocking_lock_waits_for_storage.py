@@ -24,5 +24,7 @@ def test_nonblocking_lock_returns():
     for pid in server_pids:
         os.kill(pid, signal.SIGSTOP)
     result = call_with_timeout(lambda: fcntl.flock(mapper, fcntl.LOCK_EX | fcntl.LOCK_NB), 15)
+    for pid in server_pids:
+        os.kill(pid, signal.SIGCONT)
     log_message(f"{result=}")
     assert result is None
