@@ -40,5 +40,5 @@ Independent model testers found these faults in the first versions, each now wit
 **Cost.** Up to 256 MiB of memory for each mount, which is also the limit of its cached pages of files that are open for
 writing. Random loads from such a mapping of 512 MiB were therefore 220 times slower, in one run. A write of pages to a shared
 file takes a read and one request for each gap, so another mount can see a part of an aligned word.
-With one store in every 256 bytes of 128 MiB, another mount's `fsync` took 39 s instead of 0.2 s. A lock, also a non-blocking
+One store in every 128 or 256 bytes took about 3 times as long to save, on a busy machine. A lock, also a non-blocking
 one, waits for the writes of dirty pages (`test_nonblocking_lock_waits_for_storage`, an expected failure).
