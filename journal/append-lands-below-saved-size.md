@@ -25,8 +25,7 @@ hole punch directly, and a read with its confirmation.
 
 **What remains**
 - An append of several pieces becomes visible piece by piece. A concurrent write into its later pieces counts as the later call, and keeps its bytes.
-- An append that has lost 16 races to plain writes while it held the append lock follows the last of them without a size query. It would
-  otherwise never finish beside a sequential writer. It then misses a write to a later stripe that came after its last query.
+- [A later fix](append-after-lost-races.md) covers an append that has lost many races.
 
 **Tests.** `tests/regressions/client/test_append_lands_below_saved_size.py`. The scenario `appends_beside_size_changes` checks that
 random calls of three clients are linearizable. It fails in 12 of 12 seeds without the token.

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_data_client::{DataError, RangeLock};
+use epochfs_data_client::{DataError, RangeLock, split_into_requests};
 use epochfs_map::Layout;
 use epochfs_protocol::metadata::{Contents, GetAppendStatus, Lease};
 use epochfs_protocol::storage::{AppendToken, Occupation};
 use epochfs_runtime::{Backoff, record_coverage};
-use epochfs_types::{DataId, FeatureVersion};
+use epochfs_types::{DataId, FeatureVersion, MAX_FILE_SIZE_BYTES};
 use parking_lot::Mutex;
 
 use super::Inode;
@@ -22,7 +22,7 @@ use crate::{Error, get_total_length};
 
 /// After this many attempts, an append waits in the queue of the append lock, which is fair.
 const MAX_UNLOCKED_ATTEMPT_COUNT: u64 = 16;
-/// After this many attempts with the lock, an append follows a sequential writer without a size query.
+/// After this many attempts with the lock, an append also locks the range at the end of the file.
 const MAX_SIZE_QUERY_COUNT: u64 = MAX_UNLOCKED_ATTEMPT_COUNT;
 const INITIAL_LOCK_CHECK_DELAY: Duration = Duration::from_millis(2);
 const MAX_LOCK_CHECK_DELAY: Duration = Duration::from_millis(50);
@@ -32,8 +32,8 @@ enum AppendOutcome {
     Written,
     /// Other appends have extended the file to at least this size, within the same stripe.
     Preceded(u64),
-    /// The same for plain writes, which can have followed a growth beyond the stripe. It has the new token.
-    PrecededByWrite(u64, AppendToken),
+    /// The same for plain writes, which can have followed a growth beyond the stripe.
+    PrecededByWrite(u64),
     NeedsSizeQuery,
 }
 
@@ -70,6 +70,7 @@ impl Inode {
     pub(super) async fn write_at_end(self: &Arc<Self>, chunks: &[Bytes], has_lock: bool) -> Result<Option<u64>, Error> {
         self.publish_shared_writes().await;
         let (mut next_attempt, mut backoff) = (None, Backoff::new(INITIAL_LOCK_CHECK_DELAY, MAX_LOCK_CHECK_DELAY));
+        let mut range_lock = None;
         for attempt_index in 0..if has_lock { u64::MAX } else { MAX_UNLOCKED_ATTEMPT_COUNT } {
             let position @ AppendPosition { contents, size, predecessors, .. } = match next_attempt.take() {
                 Some(position) => position,
@@ -103,13 +104,21 @@ impl Inode {
                 AppendOutcome::Written => return Ok(Some(size)),
                 AppendOutcome::Preceded(size) => next_attempt = Some(AppendPosition { size, ..position }),
                 // A size query takes longer than a write, so it could lose against a sequential writer each time.
-                AppendOutcome::PrecededByWrite(size, token) if attempt_index >= MAX_SIZE_QUERY_COUNT => {
-                    next_attempt = Some(AppendPosition { size, token, ..position });
+                AppendOutcome::PrecededByWrite(size) if attempt_index >= MAX_SIZE_QUERY_COUNT => {
+                    // A second lock would wait behind the writes that wait for the first.
+                    drop(range_lock.take());
+                    range_lock = Box::pin(self.lock_file_end(contents.layout, size)).await?;
                 }
                 AppendOutcome::PrecededByWrite(..) | AppendOutcome::NeedsSizeQuery => {}
             }
         }
         Ok(None)
+    }
+
+    /// Makes other clients' writes into the request-sized range from `size` wait.
+    async fn lock_file_end(&self, layout: Layout, size: u64) -> Result<Option<RangeLock>, Error> {
+        let Some(range) = split_into_requests(layout, size..MAX_FILE_SIZE_BYTES).next() else { return Ok(None) };
+        self.session.observe_result(run_until_withdrawn(self.session.writer.lock_range(layout, range)).await?).map(Some)
     }
 
     async fn query_append_position(&self) -> Result<AppendPosition, Error> {
@@ -148,7 +157,7 @@ impl Inode {
                         (size + 1..contents.layout.get_stripe_range(size).end).contains(&shared_end_offset);
                     match new_token {
                         _ if !is_in_stripe => AppendOutcome::NeedsSizeQuery,
-                        Some(token) => AppendOutcome::PrecededByWrite(shared_end_offset, token),
+                        Some(_) => AppendOutcome::PrecededByWrite(shared_end_offset),
                         None => AppendOutcome::Preceded(shared_end_offset),
                     }
                 }

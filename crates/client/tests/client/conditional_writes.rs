@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_client::{ClientOptions, File, OpenOptions};
+use futures::future::join_all;
 
 use crate::cluster::{STRIPE_BYTES, generate_data, read_all, run_with_cluster, wait_until};
 use crate::sharing::open_on_new_clients;
@@ -152,5 +153,38 @@ fn appends_finish_beside_a_sequential_writer() {
             () = write_sequentially => unreachable!(),
             () = append_records => {}
         }
+    });
+}
+
+/// A record that follows a sequential write must also follow the sparse write that had returned before that one.
+#[test]
+fn append_follows_a_sparse_write_after_many_lost_races() {
+    const SPARSE_OFFSET: u64 = 100 * STRIPE_BYTES;
+    run_with_cluster(async |cluster| {
+        let run_races = async |race_count: u64| {
+            let (path, clients) =
+                (race_count.to_string(), [cluster.connect_client().await, cluster.connect_client().await]);
+            let writer = clients[0].open_path(&path, OpenOptions::CREATE).await.unwrap();
+            let appender = clients[1].open_path(&path, OpenOptions::WRITE).await.unwrap();
+            let mut lock = writer.lock_stored_range(0..STRIPE_BYTES).await.unwrap();
+            let (result, ()) = tokio::join!(appender.append("a".into()), async {
+                for offset in 0..race_count {
+                    tokio::time::sleep(ARRIVAL_DELAY / 10).await;
+                    writer.write(offset, "w".into()).await.unwrap();
+                    // The next lock waits behind the append, which therefore gets one attempt.
+                    let (next_lock, ()) = tokio::join!(writer.lock_stored_range(0..STRIPE_BYTES), async move {
+                        tokio::time::sleep(ARRIVAL_DELAY / 10).await;
+                        drop(lock);
+                    });
+                    lock = next_lock.unwrap();
+                }
+                writer.write(SPARSE_OFFSET, "s".into()).await.unwrap();
+                writer.write(race_count, "w".into()).await.unwrap();
+                drop(lock);
+            });
+            let offset = result.unwrap();
+            assert!(offset <= race_count || offset > SPARSE_OFFSET, "the offset is {offset} after {race_count} races");
+        };
+        join_all([31, 32, 33, 60].map(run_races)).await;
     });
 }
