@@ -45,17 +45,13 @@ mount answers the killed caller once the call is *settled*, and the library's la
 
 ## What remains
 
-A dropped future cannot wait. Its request can take effect within its deadline, after a call of *another* client. No message can
-recall a request that has left, because the other client's can overtake both. A second round trip to confirm the change has the same
-window. Only a `drop` that blocks its thread until the deadline would order the two. It would stall all tasks of that thread,
-including the session's renewal, and no timeout could end a call in less than 0.5 s. It was not built.
+[A later fix](dropped-call-overtakes-other-client.md) orders a dropped future with the calls of other clients.
 
 [Killed creates](killed-create.md) and [closed locks](closed-flock-on-other-mount.md) have their own fixes.
 
 ## Tests
 
 `killed_calls` in `mount_semantics`, `cancellation` in the library's tests, and the regression cases of `abandoned_calls`.
-The expected failure for what remains is `cancelled_change_keeps_a_later_change_of_another_client`.
 
 ## Cost
 

@@ -2,13 +2,13 @@
 //!
 //! Invariant: once a withdrawn call is *settled*, each of its changes is ordered before every later call of every
 //! client, or never takes effect. Each step that changes a file or a name therefore starts with [`begin_change`], or
-//! has a deadline that it records with [`set_deadline`].
+//! has a deadline that it records with [`begin_request`].
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::metadata::InodeId;
-use epochfs_runtime::get_boot_time;
+use epochfs_runtime::{block_thread_while, get_boot_time};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -157,10 +157,21 @@ pub fn is_call_withdrawn() -> bool {
     find_current_token().is_some_and(|token| token.0.state.lock().is_withdrawn)
 }
 
-/// Records the `CLOCK_BOOTTIME` until which the current call's request can take effect.
-pub(crate) fn set_deadline(deadline: Duration) {
+/// Fails if the current call is withdrawn. Otherwise its request can take effect until the `CLOCK_BOOTTIME` `deadline`.
+pub(crate) fn begin_request(deadline: Duration) -> Result<(), Error> {
+    let Some(token) = find_current_token() else { return Ok(()) };
+    let mut state = token.0.state.lock();
+    if state.must_stop() {
+        return Err(Error::Interrupted);
+    }
+    state.deadline = deadline;
+    Ok(())
+}
+
+/// Records that the current call's request has its result.
+pub(crate) fn end_request() {
     if let Some(token) = find_current_token() {
-        token.update_state(|state| state.deadline = deadline);
+        token.update_state(|state| state.deadline = Duration::ZERO);
     }
 }
 
@@ -187,6 +198,8 @@ pub(crate) async fn run_until_withdrawn<F: Future>(future: F) -> Result<F::Outpu
 pub(crate) struct CancelledCalls(Mutex<Vec<(Option<InodeId>, CallToken)>>);
 
 /// Withdraws and records a call when it is dropped, unless `token` was taken.
+///
+/// The drop blocks while the metadata service can accept a request of the call. No message can recall that request.
 struct CancellationGuard<'a> {
     calls: &'a CancelledCalls,
     inode_id: Option<InodeId>,
@@ -197,7 +210,8 @@ impl Drop for CancellationGuard<'_> {
     fn drop(&mut self) {
         if let Some(token) = self.token.take() {
             token.withdraw_call();
-            self.calls.0.lock().push((self.inode_id, token));
+            self.calls.0.lock().push((self.inode_id, token.clone()));
+            block_thread_while(|| token.0.state.lock().deadline > get_boot_time());
         }
     }
 }

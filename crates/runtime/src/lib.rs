@@ -32,5 +32,7 @@ pub use memory_disk::{DiskFaults, MemoryDisk};
 pub use network::{Listener, Stream, connect, listen};
 pub use polling::{CONTENTION_PAUSE, expect_more_events, yield_idle_core};
 pub use read_threads::{get_read_executor, start_detached_task, start_task};
-pub use task::{Executor, Task, Workers, run_blocking, spawn, spawn_isolated, spawn_on_host, spawn_owned};
+pub use task::{
+    Executor, Task, Workers, block_thread_while, run_blocking, spawn, spawn_isolated, spawn_on_host, spawn_owned,
+};
 pub use throttled_disk::ThrottledDisk;

@@ -156,3 +156,20 @@ pub async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> T + Sen
         None => Task(tokio::task::spawn_blocking(operation)).await,
     }
 }
+
+/// Blocks the calling thread while `condition` holds, which must end without the thread's other tasks.
+///
+/// On a simulated host it returns at once, because no time passes there while the thread is blocked.
+pub fn block_thread_while(condition: impl Fn() -> bool) {
+    const CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_micros(200);
+    if get_host().is_some() || !condition() {
+        return;
+    }
+    // A worker keeps the task that it has woken last for itself. A new task passes that one to the other workers.
+    if let Ok(runtime) = Handle::try_current() {
+        runtime.spawn(async {});
+    }
+    while condition() {
+        std::thread::sleep(CHECK_INTERVAL);
+    }
+}

@@ -10,7 +10,7 @@ use epochfs_types::{FeatureVersion, RequestId};
 
 use super::{RequestGuard, Session};
 use crate::Error;
-use crate::call_token::{begin_change, run_until_withdrawn, set_deadline};
+use crate::call_token::{begin_change, begin_request, end_request, run_until_withdrawn};
 
 /// Time within which the leader must propose a change. It doubles each time that the leader has needed longer.
 const INITIAL_PROPOSAL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -102,10 +102,9 @@ impl Session {
             return self.call_metadata(&message.request).await;
         }
         let mut timeout = INITIAL_PROPOSAL_TIMEOUT;
-        while let Ok(change_guard) = begin_change() {
-            let deadline = get_boot_time() + timeout;
-            set_deadline(deadline);
-            drop(change_guard);
+        while let deadline = get_boot_time() + timeout
+            && begin_request(deadline).is_ok()
+        {
             message.deadline = self.leader_clock.lock().convert_time(deadline);
             match self.observe_result(self.run_until_ended(self.resources.attempt_metadata_call(message)).await?) {
                 Err(Error::Metadata(MetadataError::Pending)) => {}
@@ -117,7 +116,7 @@ impl Session {
                 }
                 result => {
                     if matches!(result, Ok(_) | Err(Error::Metadata(_))) {
-                        set_deadline(Duration::ZERO);
+                        end_request();
                     }
                     return result;
                 }

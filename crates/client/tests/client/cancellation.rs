@@ -154,7 +154,6 @@ async fn run_proxy(listener: Box<dyn Listener>, address: String, holds: mpsc::Un
     }
 }
 
-/// Expected failure: see the known issues in the README. It needs a commit within 0.5 s, so it is only reported.
 #[test]
 fn cancelled_change_keeps_a_later_change_of_another_client() {
     run_with_cluster(async |cluster| {
@@ -178,10 +177,27 @@ fn cancelled_change_keeps_a_later_change_of_another_client() {
             other_client.set_xattr(InodeId::ROOT, b"user.name", b"later".to_vec(), None).await.unwrap();
             drop(hold);
             wait_for_late_effects().await;
-            if other_client.get_xattr(InodeId::ROOT, b"user.name").await.unwrap() != b"later" {
-                assert!(is_cancelled, "a call that had returned replaced a later value");
-                writeln!(io::stderr(), "expected failure: a cancelled call replaced a later value").unwrap();
-            }
+            let value = other_client.get_xattr(InodeId::ROOT, b"user.name").await.unwrap();
+            assert!(value == b"later", "the value has {} bytes, and is_cancelled is {is_cancelled}", value.len());
+        }
+    });
+}
+
+/// Expected failure: see the known issues in the README. It is only reported.
+#[test]
+fn cancelled_shared_write_keeps_a_later_write_of_another_client() {
+    run_with_cluster(async |cluster| {
+        let [file, other_file] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let lock = other_file.lock_stored_range(0..5).await.unwrap();
+        tokio::time::timeout(Duration::from_millis(300), file.write(0, "early".into())).await.ok();
+        other_file.write(0, "later".into()).await.unwrap();
+        other_file.sync().await.unwrap();
+        drop(lock);
+        file.sync().await.unwrap();
+        let data = read_all(other_file).await;
+        if data != b"later" {
+            assert_eq!(data, b"early");
+            writeln!(io::stderr(), "expected failure: a cancelled write replaced a later one").unwrap();
         }
     });
 }
