@@ -1,8 +1,14 @@
-# Holes give `EIO` after `discard-lost-data`
+# Holes give `EIO` after `discard-lost-data` (open)
 
-The documents stated it. It is not fixed, and I built no attempt. Only a group records which of its stripes were written, so
-after its loss nothing tells a hole from lost data, and zeros would be a wrong answer. A fix needs a second record of each
-file's written stripes, outside its groups. Exempting the files that were never written would pass the case, and help no file
-that has any data.
+**Found by** reading the documents. `tests/regressions/restore/test_holes_fail_after_discard.py` shows it, as an expected failure.
 
-`tests/regressions/restore/test_holes_fail_after_discard.py` shows it, as an expected failure.
+**No fix is possible with what the system stores.** Take two histories of a sparse file. In both, a client saves one block in
+stripe 0. In the first it then overwrites that block, and in the second it writes a block of stripe 1. All copies of the group
+of stripe 1 are lost. Reclamation leaves the other group one extent in both histories, and the metadata service has the same size,
+times and number of written bytes. Stripe 1 must read as zeros in the first, and must not in the second.
+
+| Rejected | Why |
+|---|---|
+| Exempt the files that were never written | It would pass the case, and help no file that has any data |
+| Exempt the files that were created after the lost versions | Nothing records the highest data ID at a configuration change |
+| Record each file's written stripes in the metadata service | It is a new index of unbounded size, which each size commit would have to update |

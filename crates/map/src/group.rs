@@ -1,6 +1,6 @@
 //! One row of the group table.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochfs_types::{DataId, Epoch, Generation, Incarnation, REPLICA_COUNT, Revision, ServerId, Version};
 use serde::{Deserialize, Serialize};
@@ -65,6 +65,15 @@ pub struct FormerMember {
     pub coordinator_log_end: Option<Version>,
 }
 
+/// The versions that earlier configurations ordered after the previous range.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastRange {
+    /// The end of the range.
+    pub last_version: Version,
+    /// The servers that are known to have all of it.
+    pub holder_ids: BTreeSet<ServerId>,
+}
+
 /// An operator's decision that a group continues without the data of which no copy is left.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DataLoss {
@@ -103,6 +112,10 @@ pub struct Group {
     pub former_members: Vec<FormerMember>,
     /// The last loss, which includes all earlier ones.
     pub data_loss: Option<Box<DataLoss>>,
+    /// The versions up to the base version, in ascending order. A loss ends with the last range that has no holder.
+    /// It is empty from a release until the next activation.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub past_ranges: Vec<PastRange>,
 }
 
 impl Group {

@@ -7,7 +7,6 @@ import os
 import signal
 import time
 
-import pytest
 from harness.cluster import (
     get_json,
     get_mount_path,
@@ -24,7 +23,6 @@ from harness.operations import wait_for_command
 from harness.processes import wait_until
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_discard_removes_newer_data():
     start_cluster("--servers", 3, "--mounts", 3, "--groups", 8, "--stripe-size", "512KiB")
     lost_names = list_names("storage")

@@ -122,7 +122,7 @@ impl MapState {
             {
                 configuration.is_complete[position] = true;
                 group.changed_revision = change.use_revision();
-                self.group_records[index.to_usize()].copies.add_complete_holder(member.server_id);
+                self.group_records[index.to_usize()].copies.add_complete_holder(group, member.server_id);
                 change.groups.push(*index);
             }
         }

@@ -47,15 +47,21 @@ impl MapState {
         if request.epoch != self.map.epoch {
             return None;
         }
-        let groups = self.list_groups_with_lost_data();
-        for index in groups.iter().map(|group| group.to_usize()) {
+        let mut group_count = 0;
+        for index in self.list_groups_with_lost_data().iter().map(|group| group.to_usize()) {
             let active = self.map.groups[index].configuration.clone()?;
             let has_member = !self.list_current_disks(&active.members).is_empty();
+            let mut ranges = self.list_past_ranges(index, &active);
             let (group, record) = (&mut self.map.groups[index], &mut self.group_records[index]);
             let last_version = if has_member {
                 record_coverage("map: a group continues without its older data");
+                // Merged holder sets can be empty although every range has a holder.
+                let Some(lost_index) = ranges.iter().rposition(|range| range.holder_ids.is_empty()) else { continue };
+                let last_version = ranges[lost_index].last_version;
+                ranges.retain(|range| range.last_version > last_version);
+                group.past_ranges = ranges;
                 group.require_new_configuration(change.revision);
-                active.base_version
+                last_version
             } else {
                 // The group starts again like a new one, and its former members discard their copies.
                 record_coverage("map: a lost group starts empty");
@@ -64,15 +70,16 @@ impl MapState {
             };
             let loss = DataLoss { epoch: change.epoch, last_version, files: request.files.clone() };
             (group.data_loss, group.changed_revision) = (Some(Box::new(loss)), change.use_revision());
-            (record.copies, record.corrupt_tail_holder) = (CopyHistory::default(), None);
+            (record.copies, record.corrupt_tail_holder) = (CopyHistory::from_ranges(&group.past_ranges), None);
+            group_count += 1;
         }
-        if !groups.is_empty() {
-            change.start_epoch(format!("discarded the lost data of {} groups", groups.len()));
+        if group_count > 0 {
+            change.start_epoch(format!("discarded the lost data of {group_count} groups"));
             self.mark_servers_changed(&mut change);
             self.require_new_reports(&change);
         }
         self.discard_lost_fragments(&mut change);
         self.commit_change(change);
-        Some(groups.len() as u32)
+        Some(group_count)
     }
 }

@@ -52,12 +52,15 @@ impl MapState {
 
     fn release_former_members(&mut self, index: usize, change: &mut Change) {
         let group = &self.map.groups[index];
-        if group.former_members.is_empty() && self.group_records[index].copies == CopyHistory::default() {
+        if group.former_members.is_empty()
+            && group.past_ranges.is_empty()
+            && self.group_records[index].copies == CopyHistory::default()
+        {
             return;
         }
         if self.has_three_complete_members(group) || !is_safeguard_enabled(Safeguard::ReleaseRule) {
             let group = &mut self.map.groups[index];
-            group.former_members = Vec::new();
+            (group.former_members, group.past_ranges) = Default::default();
             group.changed_revision = change.use_revision();
             self.group_records[index].copies = CopyHistory::default();
         }

@@ -1,10 +1,10 @@
-//! Which servers are known to hold each part of a group's history. It serves reports and `ok-to-stop`, not releases.
+//! Which servers are known to hold each part of a group's history. It serves reports and discards, not releases.
 
 use std::collections::BTreeSet;
 
-use epochfs_map::{Configuration, Group, ServerState};
+use epochfs_map::{Configuration, Group, PastRange, ServerState};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use epochfs_types::{GroupIndex, ServerId, Version};
+use epochfs_types::{FeatureVersion, GroupIndex, ServerId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Change, MapState};
@@ -25,6 +25,9 @@ pub struct CopyHistory {
 impl CopyHistory {
     /// Returns what the row alone proves, for a restored map. It can understate the copies.
     pub(super) fn infer_from_row(group: &Group) -> Self {
+        if !group.past_ranges.is_empty() {
+            return Self::from_ranges(&group.past_ranges);
+        }
         let mut history = Self::default();
         let Some(active) = group.configuration.as_ref().filter(|_| !group.former_members.is_empty()) else {
             return history;
@@ -51,6 +54,12 @@ impl CopyHistory {
         history
     }
 
+    pub(super) fn from_ranges(ranges: &[PastRange]) -> Self {
+        let mut history = Self::default();
+        ranges.iter().for_each(|range| history.add_range(range.holder_ids.clone()));
+        history
+    }
+
     /// Records the range that a configuration ordered.
     fn add_range(&mut self, mut holders: BTreeSet<ServerId>) {
         if self.holder_sets.len() >= MAX_HOLDER_SETS {
@@ -63,12 +72,17 @@ impl CopyHistory {
         }
     }
 
-    pub(super) fn add_complete_holder(&mut self, server_id: ServerId) {
-        self.holder_sets.iter_mut().for_each(|set| _ = set.insert(server_id));
+    fn iter_sets<'a>(&'a mut self, group: &'a mut Group) -> impl Iterator<Item = &'a mut BTreeSet<ServerId>> {
+        self.holder_sets.iter_mut().chain(group.past_ranges.iter_mut().map(|range| &mut range.holder_ids))
     }
 
-    fn remove_holder(&mut self, server_id: ServerId) {
-        self.holder_sets.iter_mut().for_each(|set| _ = set.remove(&server_id));
+    /// Adds the server to every set, and to every past range of `group`.
+    pub(super) fn add_complete_holder(&mut self, group: &mut Group, server_id: ServerId) {
+        self.iter_sets(group).for_each(|set| _ = set.insert(server_id));
+    }
+
+    fn remove_holder(&mut self, group: &mut Group, server_id: ServerId) {
+        self.iter_sets(group).for_each(|set| _ = set.remove(&server_id));
     }
 }
 
@@ -107,19 +121,37 @@ impl MapState {
         history
     }
 
+    /// Returns the past ranges of the group `index`. If its row has none, any holder set may end at the base version.
+    pub(super) fn list_past_ranges(&self, index: usize, active: &Configuration) -> Vec<PastRange> {
+        let mut ranges = self.map.groups[index].past_ranges.clone();
+        if ranges.is_empty() {
+            let sets = self.expand_history(index, active).holder_sets.into_iter();
+            ranges.extend(sets.map(|holder_ids| PastRange { last_version: active.base_version, holder_ids }));
+        }
+        ranges
+    }
+
     /// Records the holders of the versions up to the base of `next`, which is about to replace the active configuration.
     pub(super) fn record_copies(&mut self, index: usize, next: &Configuration) {
-        let Some(active) = &self.map.groups[index].configuration else { return };
-        let mut history = self.expand_history(index, active);
+        let Some(active) = &self.map.groups[index].configuration.clone() else { return };
+        let (mut history, mut ranges) = (self.expand_history(index, active), self.list_past_ranges(index, active));
         if next.base_version > active.base_version {
-            history.add_range(self.list_trusted_members(active));
+            let holder_ids = self.list_trusted_members(active);
+            history.add_range(holder_ids.clone());
+            // An older range with these holders cannot be lost without the new one.
+            ranges.retain(|range| !holder_ids.is_subset(&range.holder_ids));
+            ranges.push(PastRange { last_version: next.base_version, holder_ids });
+        }
+        let group = &mut self.map.groups[index];
+        if self.map.feature_version >= FeatureVersion::V3 {
+            group.past_ranges = ranges;
         }
         for (member, is_complete) in next.members.iter().zip(next.is_complete) {
             if is_complete {
-                history.add_complete_holder(member.server_id);
+                history.add_complete_holder(group, member.server_id);
             } else if active.find_member(member.server_id).is_some_and(|position| active.is_complete[position]) {
                 // A complete member stays complete, unless it has restarted with an old disk.
-                history.remove_holder(member.server_id);
+                history.remove_holder(group, member.server_id);
             }
         }
         self.group_records[index].copies = history;
@@ -168,7 +200,7 @@ impl MapState {
     pub(super) fn forget_copies(&mut self, server_id: ServerId, change: &mut Change) {
         let is_lost = self.map.servers[&server_id].state == ServerState::Lost;
         for (group, record) in self.map.groups.iter_mut().zip(&mut self.group_records) {
-            record.copies.remove_holder(server_id);
+            record.copies.remove_holder(group, server_id);
             if let Some(configuration) = &mut group.configuration
                 && let Some(position) = configuration.find_member(server_id)
             {

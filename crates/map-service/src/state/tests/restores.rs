@@ -1,5 +1,8 @@
 //! What a restored state assumes about the time after its backup.
 
+use epochfs_map::ExistingFiles;
+use epochfs_protocol::admin::DiscardLostData;
+
 use super::*;
 use crate::state::Restoration;
 
@@ -23,6 +26,38 @@ fn former_member_does_not_count_for_versions_after_its_departure() {
         assert!(restored_sets.iter().any(|set| set.is_subset(&holders)), "{restored_sets:?} overstates {holders:?}");
     }
     assert!(restored.state.list_groups_with_lost_data().is_empty());
+}
+
+#[test]
+fn discard_ends_with_the_last_range_without_a_holder_also_after_a_restore() {
+    for is_restored in [false, true] {
+        let mut cluster = Cluster::new(3, 1);
+        cluster.state.map.feature_version = epochfs_types::FeatureVersion::V3;
+        // Each step replaces one of the first members, so only the oldest range is on them alone.
+        let base_versions = [0, 1, 2].map(|index| {
+            cluster.add_servers(index + 3..index + 4, index..index + 1).unwrap();
+            cluster.activate_proposals();
+            cluster.state.map.groups[0].configuration.as_ref().unwrap().base_version
+        });
+        cluster.set_liveness(&[0, 1, 2], Liveness::Down);
+        cluster
+            .change_servers((0..3).map(|index| (get_name(index), ServerChange::RemoveLastCopies)).collect())
+            .unwrap();
+        if is_restored {
+            cluster = restore_cluster(Cluster::default(), MapState::default(), &cluster);
+        }
+        for expected_count in [1, 0] {
+            let files = ExistingFiles { last_data_id: Default::default(), generations: Default::default() };
+            let outcome =
+                cluster.apply(Operation::DiscardLostData(DiscardLostData { epoch: cluster.state.map.epoch, files }));
+            assert!(
+                matches!(outcome, Outcome::LostDataDiscarded(Some(count)) if count == expected_count),
+                "{outcome:?}"
+            );
+            assert_eq!(cluster.state.map.groups[0].data_loss.as_ref().unwrap().last_version, base_versions[0]);
+            cluster.activate_proposals();
+        }
+    }
 }
 
 #[test]
