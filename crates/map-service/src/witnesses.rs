@@ -102,10 +102,11 @@ impl Service {
     /// Fails if the map is not confirmed within [`CONTACT_TIMEOUT`].
     pub async fn wait_for_confirmation(&self) -> LeaderResponse<()> {
         let mut receiver = self.is_map_confirmed.subscribe();
-        if *receiver.borrow() || !self.get_view().state.map.is_in_use() {
+        // Only a leader has applied its log. Before that, a map that is in use can look empty.
+        let is_leader = self.node.watch_leadership().borrow().is_some();
+        if *receiver.borrow() || (is_leader && !self.get_view().state.map.is_in_use()) {
             return Ok(());
         }
-        let is_leader = self.node.watch_leadership().borrow().is_some();
         let is_confirmed = is_leader && timeout(CONTACT_TIMEOUT, receiver.wait_for(|value| *value)).await.is_ok();
         is_confirmed.then_some(()).ok_or_else(|| self.node.get_not_leader())
     }
@@ -163,7 +164,7 @@ impl Service {
         }
         let awaited_names = self.list_awaited_witnesses()?;
         if !awaited_names.is_empty() {
-            if self.node.is_directory_copy() && !request.accepts_stale_data {
+            if !request.accepts_stale_data && self.node.has_directory_copy().await {
                 return Ok(Err(AdminRefusal(format!(
                     "the map service has started from copies of its directories, and {} may have data under a newer \
                      map. Start all but two storage servers, and at least three. If their disks are gone, pass \

@@ -1,6 +1,7 @@
 //! A file with the identity of the log's file, which exposes a copy of the directory also after a crash.
 
 use std::io::{self, IoSlice};
+use std::sync::Arc;
 
 use epochfs_runtime::Disk;
 
@@ -25,28 +26,55 @@ fn read_recorded_identity(disk: &dyn Disk) -> Result<u128, StateError> {
     Ok(bytes.try_into().map_or(0, u128::from_le_bytes))
 }
 
-/// Returns whether the files of `disk` are copies of those for which [`Member::record_identity`] was last called.
+/// Returns whether the files of `disk` are copies of those for which [`record_identity`] was last called.
 pub(crate) fn is_copy(disk: &dyn Disk) -> Result<bool, StateError> {
     let identity = get_log_identity(disk)?;
     Ok(identity != 0 && ![0, identity].contains(&read_recorded_identity(disk)?))
 }
 
+fn write_identity(disk: &dyn Disk) -> Result<(), StateError> {
+    let identity = get_log_identity(disk)?;
+    if identity != 0 && identity != read_recorded_identity(disk)? {
+        let file = disk.open_file(FILE_NAME)?;
+        file.write_at(0, &mut [IoSlice::new(&identity.to_le_bytes())])?;
+        file.sync_data()?;
+        disk.sync_directory()?;
+    }
+    Ok(())
+}
+
+/// Makes `disk` count as the original. A failure is only logged, because a member must start on a full disk.
+pub(crate) async fn record_identity(disk: Arc<dyn Disk>) {
+    if let Err(error) = run_storage_operation(move || write_identity(&*disk)).await {
+        tracing::warn!(%error, "cannot write {FILE_NAME}");
+    }
+}
+
 impl Member {
     /// Makes the directory count as the original from the next start on. Its state must be known to be current.
     pub async fn record_identity(&self) {
-        let disk = self.disk.clone();
-        let result = run_storage_operation(move || {
-            let identity = get_log_identity(&*disk)?;
-            if identity != 0 && identity != read_recorded_identity(&*disk)? {
-                let file = disk.open_file(FILE_NAME)?;
-                file.write_at(0, &mut [IoSlice::new(&identity.to_le_bytes())])?;
-                file.sync_data()?;
-                disk.sync_directory()?;
-            }
-            Ok(())
-        });
-        if let Err(error) = result.await {
-            tracing::warn!(%error, "cannot write {FILE_NAME}");
+        record_identity(self.disk.clone()).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use epochfs_runtime::DirectoryDisk;
+
+    use crate::log_store::LogStore;
+
+    #[tokio::test]
+    async fn copy_of_a_new_directory_does_not_pass_as_the_original() {
+        let [original, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let open_log =
+            async |path| LogStore::open(Arc::new(DirectoryDisk::open(path).unwrap()), "map", 1).await.unwrap();
+        let original_log = open_log(original.path()).await;
+        assert!(!original_log.is_copy);
+        for entry in original.path().read_dir().unwrap().map(Result::unwrap) {
+            std::fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
         }
+        assert!(open_log(copy.path()).await.is_copy);
     }
 }

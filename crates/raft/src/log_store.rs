@@ -123,7 +123,7 @@ impl LogStore {
     pub async fn open(disk: Arc<dyn Disk>, service_name: &str, service_version: u32) -> io::Result<Self> {
         let format = Format { log_version: FORMAT_VERSION, service_name: service_name.to_owned(), service_version };
         let new_member_id = get_random_u64();
-        let is_in_memory = disk.is_in_memory();
+        let (is_in_memory, identity_disk) = (disk.is_in_memory(), disk.clone());
         let (database, writer, member_id, cache, is_copy) = run_storage_operation(move || {
             let database = Arc::new(open_database(&*disk, FILE_NAME, DATABASE_CACHE_BYTES)?);
             let member_id = load_member_id(&database, &format, new_member_id)?;
@@ -133,6 +133,10 @@ impl LogStore {
             Ok((database, writer, member_id, Arc::new(Mutex::new(cache)), is_copy))
         })
         .await?;
+        if !is_copy {
+            // Without a record, a copy that is taken from now on would pass as the original.
+            crate::identity_record::record_identity(identity_disk).await;
+        }
         let (changes, receiver) = mpsc::channel(MAX_QUEUED_CHANGES);
         let (failure_sender, failure) = watch::channel(None);
         let was_shut_down = writer.has_shutdown_record;

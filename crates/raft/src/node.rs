@@ -227,9 +227,10 @@ impl<S: StateMachine> RaftNode<S> {
         self.member.space.free_space.subscribe()
     }
 
-    /// Returns whether this member has started on a copy of its directory that was never confirmed to be current.
-    pub fn is_directory_copy(&self) -> bool {
-        self.member.log.is_copy
+    /// Returns whether any reachable member has started on a copy of its directory that was not confirmed to be current.
+    pub async fn has_directory_copy(&self) -> bool {
+        let descriptions = self.member.fetch_descriptions(&self.get_not_leader().member_addresses).await;
+        self.member.log.is_copy || descriptions.iter().flatten().any(|description| description.is_copy)
     }
 
     /// Records that the directory is current. A service with [`Options::witness`] need not call it.

@@ -56,7 +56,8 @@ def serve_storage_nodes(names):
         serve_node("storage", name)
 
 
-def start_outdated_nodes(restore_copy):
+def start_outdated_nodes(restore_copy, copy_count=5):
+    """The members after the first `copy_count` keep their directories, and miss the changes after the copies."""
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 16)
     member_names, outdated_names = list_names("map"), list_names("storage")[:3]
     run_epochfs("server", "set", *outdated_names, "--rack", "outdated")
@@ -64,15 +65,15 @@ def start_outdated_nodes(restore_copy):
     run_epochfs("migration", "set", "--repair-delay", "1s")
     stop_nodes(member_names, signal.SIGTERM)
     stop_nodes(outdated_names, signal.SIGTERM)
-    for name in member_names:
+    for name in member_names[:copy_count]:
         copy_directory(name)
-    start_nodes(member_names)
+    start_nodes(member_names[:copy_count])
     run_epochfs("server", "continue-without", *outdated_names)
     write_files()
 
     stop_nodes(member_names, signal.SIGTERM)
     stop_nodes(AWAITED_NAMES, signal.SIGTERM)
-    for name in [] if IS_CONTROL else member_names:
+    for name in [] if IS_CONTROL else member_names[:copy_count]:
         restore_copy(name)
     start_nodes(member_names)
     serve_storage_nodes(outdated_names)
@@ -87,13 +88,14 @@ def test_server_continuation_from_map_snapshots():
     check_files()
 
 
-def test_three_outdated_servers_start_first():
-    start_outdated_nodes(restore_directory)
+@pytest.mark.parametrize("copy_count", [3, 5])
+def test_three_outdated_servers_start_first(copy_count):
+    start_outdated_nodes(restore_directory, copy_count)
     if wait_until(get_status, 60, "a status")["health"] == "degraded":
         check_files()
     if not IS_CONTROL:
         refusal = run_epochfs("server", "continue-without", *AWAITED_NAMES, check=False).stderr
-        assert "copies of its directories" in refusal, "the service has continued from an old map"
+        assert "copies of its directories" in refusal, f"the service has not refused its old map: {refusal!r}"
     serve_storage_nodes(AWAITED_NAMES)
     wait_for_health()
     check_files()
