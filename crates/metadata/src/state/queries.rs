@@ -172,14 +172,19 @@ impl State {
         let entries =
             self.scan_entries(cursor.directory_id, cursor.cookie, InodeId(u64::MAX), MAX_PAGE_ENTRY_COUNT as usize)?;
         let mut page = FilePage { files: Vec::new(), next_cursor: None };
-        let (mut directory_path, mut path_bytes) = (Vec::new(), 0);
+        let (mut directory_path, mut path_bytes) = (None, 0);
         for scanned in entries {
             if page.next_cursor.is_none_or(|cursor| cursor.directory_id != scanned.directory_id) {
-                directory_path = self.build_directory_path(scanned.directory_id)?;
+                directory_path = None;
             }
             page.next_cursor = Some(FileCursor { directory_id: scanned.directory_id, cookie: scanned.cookie });
             let (inode_id, inode) = (scanned.entry.inode_id, self.get_inode(scanned.entry.inode_id)?);
             if let Body::Regular(data) = inode.body {
+                // Only paths that count in `path_bytes` are built, so that its limit bounds the time for a page.
+                let directory_path = match &directory_path {
+                    Some(path) => path,
+                    None => &*directory_path.insert(self.build_directory_path(scanned.directory_id)?),
+                };
                 let path = [&directory_path[..], &scanned.entry.name].join(&b'/');
                 path_bytes += path.len();
                 page.files.push(ListedFile {
