@@ -46,9 +46,12 @@ pub async fn change_attributes(
         }
         // Setting the size has set the modification time.
         changes.modification_time.take_if(|time| *time == NewTime::Now);
-        if changes == AttributeChanges::default() {
-            return client.get_attributes(inode_id).await;
-        }
+        let attributes = match changes == AttributeChanges::default() {
+            true => client.get_attributes(inode_id).await?,
+            false => caller.set_attributes(client, inode_id, changes).await?,
+        };
+        size_change.finish_truncation(state, size, &attributes).await;
+        return Ok(attributes);
     }
     caller.set_attributes(client, inode_id, changes).await
 }

@@ -71,7 +71,11 @@ impl MountState {
             }
             reply.attributes.size = size;
             kernel_size.record_reply(size);
+            let reduction = kernel_size
+                .may_clear_pages(size)
+                .then(|| open_file.get_inode().begin_forced_reduction(size, thread_id));
             kernel_size.forced_replies.send_reply(thread_id, || send(reply));
+            reduction.map(epochfs_runtime::spawn);
         });
     }
 }

@@ -23,6 +23,7 @@ use crate::forced_replies::ForcedReplies;
 use crate::kernel_calls::start_kernel_call;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
+use crate::page_clearing::PageClearing;
 use crate::page_padding::PagePadding;
 
 pub const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_millis(1);
@@ -49,6 +50,7 @@ pub struct KernelSize {
     /// The replies to `SEEK_END`, which returns the size that the kernel has when its caller runs again.
     pub seek_replies: ForcedReplies,
     pub padding: PagePadding,
+    pub clearing: PageClearing,
     /// The thread and the system call number of the last truncation.
     pub last_truncation: Mutex<Option<(u32, i64)>>,
 }
@@ -77,6 +79,11 @@ impl KernelSize {
     /// Returns whether the kernel's size can be above `size`.
     pub fn may_exceed(&self, size: u64) -> bool {
         self.get_upper_bound() > size || self.is_initial_size_unknown.load(Ordering::SeqCst)
+    }
+
+    /// Returns whether a reply with `size` can make the kernel clear or discard cached pages.
+    pub fn may_clear_pages(&self, size: u64) -> bool {
+        self.has_cached_pages() && self.may_exceed(size)
     }
 
     pub fn record_unknown_initial_size(&self) {
@@ -150,16 +157,31 @@ impl MountState {
 
     /// Like [`Self::raise_kernel_size`], for a caller that has dropped the pages since the file has had `size`.
     ///
-    /// It waits for no page, and returns the result of [`Self::notify_size`].
+    /// It returns the result of [`Self::notify_size`].
     pub async fn send_size(&self, file: &File, kernel_size: &KernelSize, size: u64) -> Option<JoinHandle<()>> {
+        loop {
+            if let Some(notification) = self.try_send_size(file, kernel_size, size).await {
+                self.drop_clearable_pages(file.get_inode(), &kernel_size.clearing, size.min(file.get_known_size()))
+                    .await;
+                return notification;
+            }
+            kernel_size.clearing.wait_for_reductions(size).await;
+        }
+    }
+
+    /// Like [`Self::send_size`], but it waits for no page. It returns `None` if a reduction must end first.
+    async fn try_send_size(&self, file: &File, kernel_size: &KernelSize, size: u64) -> Option<Option<JoinHandle<()>>> {
         let _raise_guard = kernel_size.raise_lock.read().await;
         kernel_size.forced_replies.wait_until_applied().await;
         // A truncation may have finished meanwhile.
         let size = size.min(file.get_known_size());
+        if kernel_size.clearing.blocks_growth(size) {
+            return None;
+        }
         kernel_size.record_pending_growth(size);
         let notification = self.notify_size(file.get_inode(), size).await;
         kernel_size.record_applied_growth(size);
-        notification
+        Some(notification)
     }
 
     /// Raises the kernel's size of `inode_id` to at least `size`.
@@ -189,6 +211,7 @@ impl MountState {
             let start_offset = range.start.min(kernel_size.get_lower_bound());
             let invalidation = self.drop_pages_around_reads(file, start_offset..range.end);
             kernel_size.padding.remove_padding(range.end, &file.get_inode().page_reads, invalidation).await;
+            kernel_size.clearing.prepare_locked_growth(range.end).await;
         }
     }
 
@@ -237,7 +260,13 @@ impl MountState {
             return Err(Errno::ENOTCONN);
         }
         if let Some(read_id) = read_id {
-            file.get_inode().page_copies.record_read(read_id, offset..offset + length, &chunks);
+            let (copies, kernel_size) = (&file.get_inode().page_copies, &file.get_inode().kernel_size);
+            copies.record_read(read_id, offset..offset + length, &chunks);
+            kernel_size.clearing.list_reduction_sizes().into_iter().for_each(|size| copies.record_clearing(size));
+            let size = kernel_size.get_lower_bound();
+            if (offset..offset + get_total_length(&chunks)).contains(&size) {
+                kernel_size.clearing.record_clearable_offset(size);
+            }
         }
         Ok(chunks)
     }
@@ -267,7 +296,7 @@ impl MountState {
                 && (offset..size).contains(&kernel_size.get_lower_bound())
                 && !kernel_size.padding.has_other_readers(thread_id)
             {
-                self.send_size(file, kernel_size, size).await;
+                self.try_send_size(file, kernel_size, size).await;
             }
         }
         let chunks = self.read_within_kernel_size(open_file, offset, length, thread_id).await?;

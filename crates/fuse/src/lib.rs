@@ -45,6 +45,7 @@ mod name_prediction;
 mod open_file;
 mod open_inode;
 mod page_cache;
+mod page_clearing;
 mod page_copies;
 mod page_guard;
 mod page_padding;

@@ -40,7 +40,7 @@ impl MountState {
             self.check_moved_directory(caller.thread_id, attributes.inode_id, entry).await?;
         }
         self.order_link_count(&attributes, query_time).await;
-        self.lower_size_of_cached_file(attributes.inode_id).await;
+        self.lower_size_of_cached_file(attributes.inode_id, attributes.size).await;
         self.raise_size_of_cached_file(&attributes).await;
         self.predictor.record_kernel_entry(parent_id, name);
         Ok(self.publish_attributes(&attributes))

@@ -174,6 +174,7 @@ impl MountState {
         let open_count = self.files.count_files(inode_id);
         if let Some(attributes) = self.attribute_cache.find_attributes(inode_id, open_count, thread_id, &self.inspector)
             && self.files.find_file(inode_id, |file| file.get_file().get_stable_size() > attributes.size).is_none()
+            && !self.files.find_inode(inode_id).is_some_and(|inode| inode.kernel_size.may_clear_pages(attributes.size))
         {
             return Ok(KernelAttributes::without_lifetime(&attributes));
         }
@@ -186,11 +187,12 @@ impl MountState {
         };
         if !self.reducing_threads.contains_thread(thread_id) {
             self.order_link_count(&attributes, query_time).await;
-            self.lower_size_of_cached_file(inode_id).await;
+            self.lower_size_of_cached_file(inode_id, attributes.size).await;
             self.raise_size_of_open_file(inode_id, attributes.size).await;
         } else if let Some(inode) = self.files.find_inode(inode_id) {
             // The file may have grown again, and the kernel's last page must be dropped before it learns of that.
             let size = attributes.size.min(inode.kernel_size.get_upper_bound());
+            inode.record_reducing_reply(size);
             return Ok(self.publish_attributes(&Attributes { size, ..attributes }));
         }
         Ok(self.publish_attributes(&attributes))

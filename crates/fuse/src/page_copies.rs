@@ -3,7 +3,7 @@
 //! The kernel writes whole pages, whose other bytes can predate another mount's write. The mount therefore keeps a copy
 //! of each page that can get stores. The kernel does not report reclaimed pages, so the mount drops the oldest itself.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
@@ -34,6 +34,8 @@ const MAX_COMPARED_RANGE_BYTES: u64 = 127;
 struct PageCopy {
     read_id: u64,
     data: Vec<u8>,
+    /// The indexes from which the kernel may have cleared the page since its read.
+    clearing_indexes: BTreeSet<usize>,
 }
 
 /// The cached pages of one inode at their last read or write, by offset.
@@ -49,9 +51,36 @@ impl PageCopies {
         for (offset, page) in range.step_by(page_size()).zip(data.chunks(page_size())) {
             // The read of a killed caller gets its reply early, and can end after a later read of its pages.
             if copies.get(&offset).is_none_or(|copy| copy.read_id < read_id) {
-                copies.insert(offset, PageCopy { read_id, data: page.to_vec() });
+                copies.insert(offset, PageCopy { read_id, data: page.to_vec(), clearing_indexes: BTreeSet::new() });
             }
         }
+    }
+
+    /// Records that the kernel can clear the cached page of `offset` from there on.
+    pub fn record_clearing(&self, offset: u64) {
+        let index = offset as usize % page_size();
+        if let Some(copy) = self.0.lock().get_mut(&(offset - index as u64))
+            && index > 0
+            && copy.data[index..].iter().any(|byte| *byte != 0)
+        {
+            copy.clearing_indexes.insert(index);
+        }
+    }
+
+    /// Clears each copy where the kernel has cleared its page in `pages`, which start at `offset`, so that those zeros do not
+    /// count as stores. It returns false if the kernel cannot have cleared data in these pages.
+    pub fn apply_clearings(&self, offset: u64, pages: &[u8]) -> bool {
+        let mut may_be_cleared = false;
+        for (page_offset, copy) in self.0.lock().range_mut(offset..offset + pages.len() as u64) {
+            let page = &pages[(page_offset - offset) as usize..];
+            for index in copy.clearing_indexes.range(..page.len()) {
+                may_be_cleared = true;
+                if copy.data.iter().zip(page).skip(*index).all(|(old, new)| *old == 0 || old != new) {
+                    copy.data[*index..].fill(0);
+                }
+            }
+        }
+        may_be_cleared
     }
 
     /// Records that the file has the changes in `pages`, which start at `offset`.
@@ -201,6 +230,18 @@ mod tests {
         copies.record_write(0, b"aXc\0Y");
         assert_eq!(copies.list_unchanged_ranges(0, b"abc\0Y"), [0..1, 2..5]);
         assert_eq!(copies.list_unchanged_ranges(page_size() as u64, b"\0"), []);
+    }
+
+    #[test]
+    fn zeros_count_as_stores_unless_the_kernel_has_cleared_the_rest_of_the_page() {
+        let copies = PageCopies::default();
+        copies.record_read(1, 0..page_size() as u64, &["abcd".into()]);
+        assert!(!copies.apply_clearings(0, b"Xb\0\0"));
+        copies.record_clearing(2);
+        assert!(copies.apply_clearings(0, b"Xb\0d"));
+        assert_eq!(copies.list_unchanged_ranges(0, b"Xb\0d"), [1..2, 3..4]);
+        assert!(copies.apply_clearings(0, b"aX\0\0"));
+        assert_eq!(copies.list_unchanged_ranges(0, b"aX\0\0"), [0..1, 2..4]);
     }
 
     #[test]

@@ -168,7 +168,7 @@ impl OpenFile {
             let (_guard, parts) = inode.page_order.begin_page_write(range.clone()).await;
             let (file, mut parts) = (self.get_file(), RangeSet::from_iter(parts));
             let lease_hold = file.hold_exclusive_lease().filter(|_| !file.may_have_remote_changes());
-            if lease_hold.is_none() {
+            if inode.page_copies.apply_clearings(offset, &pages) || lease_hold.is_none() {
                 self.list_omitted_ranges(offset, &pages).await.into_iter().for_each(|range| parts.remove(range));
             }
             let write_part = |part: Range<u64>| {
@@ -180,6 +180,8 @@ impl OpenFile {
                 results.into_iter().collect::<Result<(), _>>().map_err(convert_error)?;
             }
             inode.page_copies.record_write(offset, &pages);
+            // A write that ends inside a page ends at the kernel's size.
+            inode.page_copies.record_clearing(range.end);
             Ok(())
         };
         write.await.inspect_err(|errno| inode.retained_writes.record_loss(*errno))

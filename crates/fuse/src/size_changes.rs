@@ -6,8 +6,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
-use epochfs_client::metadata::InodeId;
+use epochfs_client::metadata::{Attributes, InodeId};
 use epochfs_client::{ChangeGuard, Error, File, prevent_withdrawal};
 use fuser::{Errno, FallocateFlags};
 use tokio::sync::{Notify, watch};
@@ -17,11 +18,16 @@ use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::remote_saves::STALL_TIME;
 
+/// Replaces [`STALL_TIME`] for a file that no other mount writes.
+const LEASED_STALL_TIME: Duration = Duration::from_millis(10);
+
 #[derive(Default)]
 struct ChangeState {
     interrupt: Notify,
     /// Whether a truncation has been applied, and waits only for the other mounts.
     is_applied: AtomicBool,
+    /// Whether pages that the truncation has removed can still be cached.
+    has_removed_pages: AtomicBool,
     /// Whether no page may be cached, because the kernel can get an error for a truncation that takes effect.
     blocks_page_reads: bool,
 }
@@ -40,18 +46,29 @@ impl SizeChange<'_> {
     /// applied. The announcement then continues.
     pub async fn truncate_file(&self, state: &MountState, file: &File, size: u64) -> Result<(), Error> {
         file.set_size_unannounced(size).await?;
-        let has_shared_pages = !self.state.blocks_page_reads && !file.is_cacheable();
-        let Some(open_file) = state.files.find_active_file(file.get_inode()).filter(|_| has_shared_pages) else {
+        let Some(open_file) = state.files.find_active_file(file.get_inode()).filter(|_| !self.state.blocks_page_reads)
+        else {
             return self.announce_size(file).await;
         };
+        // Both steps can wait for a dirty page, which the kernel writes only after the reply.
+        let timeout = if file.is_cacheable() { LEASED_STALL_TIME } else { STALL_TIME };
+        tokio::time::timeout(timeout, open_file.get_inode().kernel_size.clearing.prepare_locked_growth(size))
+            .await
+            .ok();
         // The kernel discards only the pages beyond the size in the reply, which includes other mounts' later growth.
-        let is_stalled =
-            tokio::time::timeout(STALL_TIME, state.discard_truncated_pages(&open_file, size)).await.is_err();
-        self.announce_size(file).await?;
-        if is_stalled && file.get_size().await? > size {
+        let is_stalled = tokio::time::timeout(timeout, state.discard_truncated_pages(&open_file, size)).await.is_err();
+        self.state.has_removed_pages.store(is_stalled, Ordering::SeqCst);
+        self.announce_size(file).await
+    }
+
+    /// Drops the remaining pages that the truncation to `size` has removed, if the kernel keeps them at a reply with `attributes`.
+    pub async fn finish_truncation(&self, state: &MountState, size: u64, attributes: &Attributes) {
+        if self.state.has_removed_pages.load(Ordering::SeqCst)
+            && let Some(open_file) = state.files.find_active_file(attributes.inode_id)
+            && attributes.size.max(open_file.get_file().get_known_size()) > size
+        {
             state.drop_clean_pages(&open_file, size).await;
         }
-        Ok(())
     }
 
     /// Like [`Self::truncate_file`], but it never shrinks `file`.
@@ -143,6 +160,7 @@ impl MountState {
         }
         if !keeps_size {
             file.allocate(start, end - start).await.map_err(convert_error)?;
+            open_file.get_inode().kernel_size.clearing.prepare_locked_growth(end).await;
             open_file.get_inode().kernel_size.record_growth(end);
             open_file.sync_size_change().await.map_err(convert_error)?;
         }

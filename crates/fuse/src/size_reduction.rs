@@ -79,22 +79,31 @@ impl MountState {
 
     /// Like [`Self::lower_kernel_size`], but it does not wait for this mount's change of the size, which may wait for
     /// other mounts. After a failure, or until it ends, each read that depends on the size lowers it too.
-    pub async fn lower_size_unless_changing(self: &Arc<Self>, open_file: &Arc<OpenFile>) {
+    ///
+    /// It returns false after a failure.
+    pub async fn lower_size_unless_changing(self: &Arc<Self>, open_file: &Arc<OpenFile>) -> bool {
         let file = open_file.get_file();
         if file.get_known_size() < open_file.get_inode().kernel_size.get_upper_bound() {
             let (state, open_file) = (self.clone(), open_file.clone());
             tokio::select! {
-                _ = epochfs_runtime::spawn(async move { state.lower_kernel_size(&open_file, 0).await }) => {}
+                result = epochfs_runtime::spawn(async move { state.lower_kernel_size(&open_file, 0).await }) => {
+                    return matches!(result, Ok(Ok(())));
+                }
                 () = self.size_changes.wait_for_state(file.get_inode(), true) => {}
             }
         }
+        true
     }
 
-    /// Call it before a reply with attributes, whose lower size would make the kernel clear a part of a cached page.
-    pub async fn lower_size_of_cached_file(self: &Arc<Self>, inode_id: InodeId) {
+    /// Call it before a reply with attributes, whose lower `size` would make the kernel clear a part of a cached page.
+    pub async fn lower_size_of_cached_file(self: &Arc<Self>, inode_id: InodeId, size: u64) {
         let file = self.files.find_active_file(inode_id);
         if let Some(file) = file.filter(|file| file.get_inode().kernel_size.has_cached_pages()) {
-            tokio::time::timeout(REPLY_DELAY_LIMIT, self.lower_size_unless_changing(&file)).await.ok();
+            let result = tokio::time::timeout(REPLY_DELAY_LIMIT, self.lower_size_unless_changing(&file)).await;
+            // The kernel then ignores the reply. Only the end of the mount's own `statx` is known.
+            if result != Ok(false) && size < file.get_inode().kernel_size.get_upper_bound() {
+                self.page_cache.invalidate_attributes(inode_id);
+            }
         }
     }
 
@@ -171,7 +180,11 @@ impl MountState {
                 blocked_attempt_count = 0;
             }
             let (state, inode) = (self.clone(), inode.clone());
-            let mut adoption = start_kernel_call(move || state.reducing_threads.adopt_current_size(&inode));
+            let reduction_guard = open_file.get_inode().begin_reduction(file.get_known_size(), false);
+            let mut adoption = start_kernel_call(move || {
+                let _reduction_guard = reduction_guard;
+                state.reducing_threads.adopt_current_size(&inode)
+            });
             // The `statx` that lowers the size then waits for the pages beyond it, which a read may have locked.
             while !is_lowered() {
                 match tokio::time::timeout(BLOCKED_CHECK_INTERVAL, &mut adoption).await {
