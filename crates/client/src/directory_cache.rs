@@ -190,8 +190,10 @@ impl DirectoryCache {
     }
 
     fn record_change(&mut self, inode_id: InodeId) {
-        self.change_count += 1;
-        self.last_changes.insert(inode_id.0 as usize % CHANGE_SLOT_COUNT, self.change_count);
+        if is_safeguard_enabled(Safeguard::OutdatedGrantCheck) {
+            self.change_count += 1;
+            self.last_changes.insert(inode_id.0 as usize % CHANGE_SLOT_COUNT, self.change_count);
+        }
     }
 
     fn insert_directory(&mut self, start: QueryStart, LeasedDirectory { attributes, entries }: LeasedDirectory) {

@@ -137,6 +137,8 @@ pub enum Safeguard {
     MutationPin,
     /// A client does not use its lease on a directory during its own mutation of it.
     CacheSuspension,
+    /// A client ignores a grant that can predate its own change.
+    OutdatedGrantCheck,
     /// A file that leaves a directory is not deleted until the retention leases of that have ended.
     FileRetention,
     /// A client gets the handles of its open files before it confirms the recall of a directory.

@@ -39,6 +39,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::LeaderGracePeriod,
     Safeguard::MutationPin,
     Safeguard::CacheSuspension,
+    Safeguard::OutdatedGrantCheck,
     Safeguard::FileRetention,
     Safeguard::DeferredOpenRecall,
     Safeguard::PredecessorCheck,

@@ -1,5 +1,6 @@
 //! A machine that runs one epochfs program, and restarts it as a service manager would.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use epochfs_client::{Client, ClientOptions};
 use epochfs_protocol::Role;
 use epochfs_transport::NodeResources;
+use epochfs_types::GroupIndex;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -51,8 +53,8 @@ pub struct Node {
     pub machine: Arc<Machine>,
     /// Set while a disk returns errors.
     pub has_failing_disk: AtomicBool,
-    /// Set when the reads of a disk first fail.
-    pub has_had_read_errors: AtomicBool,
+    /// The groups whose newest payloads a start of a storage server could not verify, because of disk errors.
+    pub unverified_groups: Mutex<BTreeSet<GroupIndex>>,
     /// Set when stored bytes were changed. If the program then exits, the operator erases its disks.
     pub has_corrupt_disk: AtomicBool,
     /// Set when a storage server has the capacity [`LARGE_CAPACITY_BYTES`].
@@ -89,7 +91,7 @@ impl Node {
             failure_domain: format!("rack-{}", cluster.settings.domain_count.map_or(index, |count| index % count)),
             machine: Machine::new(&cluster.world, &kind.get_name(index), disk_count),
             has_failing_disk: AtomicBool::new(false),
-            has_had_read_errors: AtomicBool::new(false),
+            unverified_groups: Mutex::default(),
             has_corrupt_disk: AtomicBool::new(false),
             is_enlarged: AtomicBool::new(index < cluster.settings.enlarged_server_count),
             opened_store: Mutex::default(),
@@ -248,6 +250,9 @@ impl Node {
                 let disks = self.machine.get_disks();
                 let result = epochfs_storage::run_with_store_observer(options, resources, |store| {
                     *self.opened_store.lock() = Some(OpenedStore { store: store.clone(), disks });
+                    if process.has_seen_disk_error() {
+                        self.unverified_groups.lock().extend(store.list_groups_with_missing_extents());
+                    }
                 });
                 describe_exit(result.await)
             }

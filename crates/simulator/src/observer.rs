@@ -33,7 +33,7 @@ pub async fn observe_maps(cluster: Arc<Cluster>) {
         check_succession(&previous_map, &map);
         if !cluster.has_lost_copies.load(Ordering::Relaxed) {
             for ((index, group), old_group) in map.iter_groups().zip(&previous_map.groups) {
-                check_release(index, old_group, group, |member| may_lack_payloads(&cluster, &map, member));
+                check_release(index, old_group, group, |member| may_lack_payloads(&cluster, &map, index, member));
             }
         }
         if map.epoch > previous_map.epoch {
@@ -59,10 +59,9 @@ fn get_configuration(group: &Group) -> Option<(Epoch, [Member; REPLICA_COUNT])> 
     group.configuration.as_ref().map(|configuration| (configuration.epoch, configuration.members))
 }
 
-/// Returns whether `member` may have restarted during read errors, and so have failed to verify its newest payloads.
-fn may_lack_payloads(cluster: &Cluster, map: &ClusterMap, member: Member) -> bool {
-    cluster.find_server(map, member.server_id).is_some_and(|node| node.has_had_read_errors.load(Ordering::Relaxed))
-        && cluster.world.get_coverage_count("store_payloads_missing") > 0
+/// Returns whether `member` has started during disk errors, and has then failed to verify payloads of the group `index`.
+fn may_lack_payloads(cluster: &Cluster, map: &ClusterMap, index: GroupIndex, member: Member) -> bool {
+    cluster.find_server(map, member.server_id).is_some_and(|node| node.unverified_groups.lock().contains(&index))
 }
 
 /// Promise 5: while no disk is lost, the map keeps every former member until three members are complete.

@@ -50,7 +50,9 @@ use self::coded::restores::{map_restore_during_a_drain, namespace_restore_after_
 use self::coded::writes::{
     coded_writes_after_truncations, eviction_during_puts, fallback_after_a_lost_reply, width_changes_during_writes,
 };
-use self::directory_leases::{directory_leases_during_faults, paused_directory_lease_holders, quick_metadata_restarts};
+use self::directory_leases::{
+    directory_leases_during_faults, grant_after_an_own_removal, paused_directory_lease_holders, quick_metadata_restarts,
+};
 use self::fetches::{repair_of_a_corrupt_block, stalled_backfill_replies};
 use self::invalidations::{changes_of_a_file_without_a_handle, saves_beside_external_caches};
 use self::leases::{evicted_write_at_an_isolated_primary, eviction_of_a_waiting_open, size_during_a_lease_handover};
@@ -213,6 +215,7 @@ define_scenarios! {
     },
     directory_leases_during_faults: directory_leases::adjust_settings,
     paused_directory_lease_holders: directory_leases::adjust_settings,
+    grant_after_an_own_removal: directory_leases::adjust_settings,
     quick_metadata_restarts: |settings| {
         directory_leases::adjust_settings(settings);
         (settings.service_member_count, settings.actor_counts.directories) = (1, 2);

@@ -166,6 +166,7 @@ fn missing_rules_of_read_leases_on_directories_are_detected() {
     for safeguard in [DirectoryRecall, DirectoryLeaseExpiry, MutationPin, CacheSuspension] {
         require_detection(safeguard, "directory_leases_during_faults");
     }
+    require_detection(Safeguard::OutdatedGrantCheck, "grant_after_an_own_removal");
     require_detection(Safeguard::LeaderGracePeriod, "quick_metadata_restarts");
 }
 

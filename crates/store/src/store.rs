@@ -137,6 +137,11 @@ impl<M: GroupMetadata> Store<M> {
         std::mem::take(&mut self.shared.watermarks.missing_extents.lock())
     }
 
+    /// Returns the group of each extent that [`Self::take_missing_extents`] would return.
+    pub fn list_groups_with_missing_extents(&self) -> Vec<GroupIndex> {
+        self.shared.watermarks.missing_extents.lock().iter().map(|(group, _)| *group).collect()
+    }
+
     /// Records that all extents of [`Self::take_missing_extents`] were stored again or removed.
     pub async fn finish_repair(&self) -> Result<(), StoreError> {
         self.sync_all().await?;

@@ -65,7 +65,6 @@ impl Injector {
         tracing::info!("{name} on {disk:?}");
         world.record_coverage(name);
         disk.set_faults(faults);
-        node.has_had_read_errors.fetch_or(faults.fail_reads, Ordering::Relaxed);
         if faults == DiskFaults::default() {
             if node.kind == NodeKind::Storage {
                 self.cluster.has_filled_file_system.store(true, Ordering::Relaxed);

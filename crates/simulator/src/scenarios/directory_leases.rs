@@ -1,11 +1,12 @@
 //! Holders of directory leases are paused and cut off, and the metadata leader changes.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_client::OpenOptions;
 use epochfs_client::metadata::{AttributeChanges, DIRECTORY_LEASE_TIME, InodeId};
-use futures::future::join;
+use futures::future::{join, maybe_done};
 use tokio::time::{Instant, sleep};
 
 use super::{FAULT_PERIOD, run_without_error};
@@ -107,4 +108,26 @@ pub(super) async fn quick_metadata_restarts(injector: Arc<Injector>) {
         let file = run_without_error(&reader, |client| async move { client.get_attributes(file_id).await }).await;
         assert_eq!(file.group_id, group_id, "stale namespace: a lease has outlived its leader");
     }
+}
+
+/// A client removes a name after the service has answered its lookup, and before it polls that lookup again.
+pub(super) async fn grant_after_an_own_removal(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    let [creator, remover] = cluster.world.take_items(cluster.list_nodes(&[NodeKind::Client]));
+    let (directory_id, _) = fill_directory(&creator, "/outdated").await;
+    run_without_error(&remover, |client| async move {
+        for name in (1..=FILE_COUNT).map(|index| index.to_string()) {
+            // A recent change keeps the service from granting a lease.
+            sleep(2 * DIRECTORY_LEASE_TIME).await;
+            let mut early_lookup = pin!(maybe_done(client.lookup(directory_id, name.as_bytes())));
+            _ = futures::poll!(&mut early_lookup);
+            sleep(DIRECTORY_LEASE_TIME / 4).await;
+            client.unlink(directory_id, name.as_bytes()).await?;
+            early_lookup.await;
+            let result = client.lookup(directory_id, name.as_bytes()).await.map_err(|error| error.get_errno());
+            assert_eq!(result, Err(libc::ENOENT), "stale namespace: a grant has restored the removed name {name}");
+        }
+        Ok(())
+    })
+    .await;
 }
