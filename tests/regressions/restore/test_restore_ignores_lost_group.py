@@ -5,10 +5,19 @@ A file that was shrunk after the backup is not listed, and reads as zeros. With 
 
 import os
 
-from harness.cluster import get_json, get_mount_path, list_names, run_epochfs, show_epochfs, start_cluster, stop_nodes
-from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, KIB, STATE_DIRECTORY, log_message
+from harness.cluster import (
+    get_json,
+    get_mount_path,
+    list_names,
+    mount_all,
+    run_epochfs,
+    start_cluster,
+    stop_nodes,
+    unmount_all,
+)
+from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, KIB, STATE_DIRECTORY
 from harness.files import write_file
-from harness.operations import restore_namespace, wait_for_command
+from harness.operations import reset_service, wait_for_command
 from harness.processes import call_with_timeout, wait_until
 
 
@@ -33,8 +42,13 @@ def test_restore_ignores_lost_group():
     else:
         run_epochfs("migration", "resume")
         run_epochfs("migration", "wait")
-    restore_namespace(backup_path)
-    show_epochfs("locate", "--damaged")
-    result = call_with_timeout(lambda: read_tail(path), 15)
-    log_message("result of the read:", repr(result)[:60])
-    assert result != bytes(64 * KIB), "the restored file has zeros in place of discarded data"
+    unmount_all()
+    reset_service("metadata")
+    output = run_epochfs("restore", "namespace", backup_path).stdout
+    assert f"/file ({64 * KIB} bytes)" in output, f"the restore does not list the shortened file: {output}"
+    mount_all()
+    assert os.stat(path).st_size == 64 * KIB
+    output = run_epochfs("locate", "--damaged").stdout
+    assert ("/file" in output) != IS_CONTROL, output
+    result = call_with_timeout(lambda: read_tail(path), 60)
+    assert result == b"", f"a read of the discarded range has the result {result!r:.60}"
