@@ -48,7 +48,8 @@ use self::coded::reads::{
 };
 use self::coded::restores::{map_restore_during_a_drain, namespace_restore_after_a_deletion};
 use self::coded::writes::{
-    coded_writes_after_truncations, eviction_during_puts, fallback_after_a_lost_reply, width_changes_during_writes,
+    coded_writes_after_truncations, eviction_during_puts, fallback_after_a_lost_reply, puts_during_a_pending_eviction,
+    width_changes_during_writes,
 };
 use self::directory_leases::{
     directory_leases_during_faults, grant_after_an_own_removal, paused_directory_lease_holders, quick_metadata_restarts,
@@ -78,8 +79,9 @@ use self::size_changes::appends_beside_size_changes;
 use self::stores::{
     checkpoint_that_fills_the_pool, coded_data_that_fills_the_pool, corrupting_link,
     corrupting_link as corrupting_link_with_coding, externally_filled_server, failure_in_a_pool_full_of_fragments,
-    failure_in_a_well_filled_pool, failure_in_a_well_filled_pool as failure_in_a_small_idle_pool, hung_disk,
-    unequal_servers, use_fillable_pool, use_large_pool,
+    failure_in_a_small_used_pool, failure_in_a_well_filled_pool,
+    failure_in_a_well_filled_pool as failure_in_a_small_idle_pool, hung_disk, unequal_servers, use_fillable_pool,
+    use_large_pool,
 };
 use self::trims::{shrinks_of_a_shared_file, trims_after_a_client_crash};
 use crate::cluster::Cluster;
@@ -163,6 +165,11 @@ define_scenarios! {
         use_fillable_pool(settings);
         (settings.server_count, settings.migration.repair_delay) = (4, Some(Duration::ZERO));
         settings.actor_counts = Default::default();
+    },
+    failure_in_a_small_used_pool: |settings| {
+        use_fillable_pool(settings);
+        (settings.server_count, settings.migration.repair_delay) = (4, Some(Duration::ZERO));
+        settings.session_timeout = Duration::from_secs(60);
     },
     failure_in_a_well_filled_pool: |settings| {
         use_fillable_pool(settings);
@@ -303,10 +310,8 @@ define_scenarios! {
         // The restore would undo the markers that are saved after the backup.
         settings.actor_counts.markers = 0;
     },
-    eviction_during_puts: |settings| {
-        coded::use_idle_pool(settings);
-        settings.coding_intervals.inventory_interval = Duration::from_secs(10);
-    },
+    eviction_during_puts: coded::writes::use_frequent_inventories,
+    puts_during_a_pending_eviction: coded::writes::use_frequent_inventories,
     fallback_after_a_lost_reply: coded::use_idle_pool,
     width_changes_during_writes: coded::use_idle_pool,
     coded_writes_after_truncations: coded::use_idle_pool,

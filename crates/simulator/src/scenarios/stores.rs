@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochfs_client::{Error, OpenOptions};
 use epochfs_protocol::admin::{DiagnosisKind, Health};
 use epochfs_runtime::spawn_owned;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::coded::set_migration_paused;
@@ -183,6 +183,15 @@ pub(super) async fn checkpoint_that_fills_the_pool(injector: Arc<Injector>) {
 
 /// A server fails, and the others cannot hold its data. Repair stops before writes fail.
 pub(super) async fn failure_in_a_well_filled_pool(injector: Arc<Injector>) {
+    check_write_reserve(&injector, &[]).await;
+}
+
+/// The workloads can write more than repair leaves on small servers, so they are paused while it runs.
+pub(super) async fn failure_in_a_small_used_pool(injector: Arc<Injector>) {
+    check_write_reserve(&injector, &injector.cluster.list_nodes(&[NodeKind::Client])).await;
+}
+
+async fn check_write_reserve(injector: &Injector, paused_nodes: &[Arc<Node>]) {
     let cluster = &injector.cluster;
     sleep(WARM_UP_TIME).await;
     save_file(cluster, "/archive", count_available_chunks(cluster, 76).await).await;
@@ -190,7 +199,8 @@ pub(super) async fn failure_in_a_well_filled_pool(injector: Arc<Injector>) {
     let _hold = node.hold_restart();
     cluster.permit_error(libc::EIO);
     node.machine.lose_power();
-    sleep(2 * REPORT_TIME).await;
+    let pauses = paused_nodes.iter().map(|node| injector.pause_node(node, 2 * REPORT_TIME));
+    join(join_all(pauses), sleep(2 * REPORT_TIME)).await;
     require_diagnosis(cluster, DiagnosisKind::MigrationStalled, "Repair leaves space").await;
     save_file(cluster, "/next", 1).await;
     remove_file(cluster, "/archive").await;

@@ -11,16 +11,22 @@ use futures::future::join;
 use tokio::time::sleep;
 
 use super::{
-    MESSAGE_DELAY, REACTION_TIME, STRIPE_BYTES, check_range, generate_data, get_primary, list_members, save_range,
-    set_migration_paused, start_drain, wait_for_liveness, wait_until,
+    MESSAGE_DELAY, REACTION_TIME, RELEASE_AGE, STRIPE_BYTES, check_range, generate_data, get_primary, list_members,
+    read_range, save_range, set_migration_paused, start_drain, wait_for_liveness, wait_until,
 };
 use crate::cluster::{ATTEMPT_TIMEOUT, Cluster};
 use crate::faults::Injector;
 use crate::node::{Node, NodeKind};
 use crate::scenarios::run_without_error;
+use crate::settings::Settings;
 use crate::stored_data::ByteAddress;
 
 const PATH: &str = "/coded";
+
+pub fn use_frequent_inventories(settings: &mut Settings) {
+    super::use_idle_pool(settings);
+    settings.coding_intervals.inventory_interval = Duration::from_secs(10);
+}
 
 async fn list_other_servers(cluster: &Cluster) -> Vec<Arc<Node>> {
     let (mut nodes, members) = (cluster.list_nodes(&[NodeKind::Storage]), list_members(cluster).await);
@@ -30,8 +36,19 @@ async fn list_other_servers(cluster: &Cluster) -> Vec<Arc<Node>> {
 
 /// A client is evicted when only some of its puts have arrived. The old bytes stay, and the fragments are released.
 pub async fn eviction_during_puts(injector: Arc<Injector>) {
+    evict_during_puts(&injector, true).await;
+}
+
+/// The client resumes while its eviction can still be pending. Its write is committed, or its fragments are released.
+pub async fn puts_during_a_pending_eviction(injector: Arc<Injector>) {
+    evict_during_puts(&injector, false).await;
+}
+
+/// With `waits_for_epoch`, the writer stays paused until the servers have the map that ends its session.
+async fn evict_during_puts(injector: &Injector, waits_for_epoch: bool) {
     let (cluster, writer) = (&injector.cluster, injector.cluster.draw_node(&[NodeKind::Client]));
-    let (old_data, new_data) = (generate_data(cluster, 900), generate_data(cluster, 100_000).into());
+    let (old_data, new_data) = (generate_data(cluster, 900), generate_data(cluster, 100_000));
+    let new_prefix = new_data[..old_data.len()].to_vec();
     // With a map from before the last server was added, the writer would not use the blocked servers as holders.
     // Its own write gets it the current map, once the servers have that.
     sleep(REACTION_TIME).await;
@@ -46,7 +63,7 @@ pub async fn eviction_during_puts(injector: Arc<Injector>) {
     let has_fragments = |nodes: &[Arc<Node>]| nodes.iter().any(|node| node.has_fragments(GroupIndex(0)));
     let write = writer.run_client(|client| async move {
         let file = client.open_path(PATH, OpenOptions::CREATE).await?;
-        file.write(0, new_data).await.and(file.close().await)
+        file.write(0, new_data.into()).await.and(file.close().await)
     });
     let evict_writer = async {
         sleep(MESSAGE_DELAY).await;
@@ -61,7 +78,7 @@ pub async fn eviction_during_puts(injector: Arc<Injector>) {
         // The remaining puts and the commit are valid until the servers have the map that ends the session.
         let process = writer.machine.get_process().expect("the client does not crash");
         process.pause();
-        while cluster.fetch_map().await.epoch == previous_epoch {
+        while waits_for_epoch && cluster.fetch_map().await.epoch == previous_epoch {
             sleep(MESSAGE_DELAY).await;
         }
         sleep(REACTION_TIME).await;
@@ -70,6 +87,11 @@ pub async fn eviction_during_puts(injector: Arc<Injector>) {
     let ((), result) =
         join(injector.block_messages(std::slice::from_ref(&writer), blocked_nodes, evict_writer), write).await;
     assert!(result.expect("the client does not crash").is_err(), "the write of an evicted client was saved");
+    if !waits_for_epoch && read_range(cluster, PATH, 0, old_data.len() as u64).await.as_ref() == Ok(&new_prefix) {
+        cluster.world.record_coverage("scenario: commit before the end of an eviction");
+        sleep(4 * RELEASE_AGE).await;
+        return check_range(cluster, PATH, 0, &new_prefix).await;
+    }
     while has_fragments(&servers) || cluster.fetch_status().await.coding.fragment_bytes > 0 {
         sleep(MESSAGE_DELAY).await;
     }
