@@ -40,7 +40,7 @@ impl Backup {
     fn create(cluster: &TestCluster, name: &str, subdirectory: impl AsRef<Path>) -> Self {
         let directory = cluster.get_node(name).directory.join(subdirectory);
         let copy = cluster.get_directory().join(format!("{name}.old"));
-        cluster.send_signal(name, Signal::STOP);
+        cluster.pause_node(name);
         expect_success(Command::new("cp").arg("-a").arg(&directory).arg(&copy));
         cluster.send_signal(name, Signal::CONT);
         Self { directory, copy }
@@ -130,9 +130,8 @@ fn data_that_two_old_disks_may_lack_is_listed_and_fails_after_the_loss_of_the_th
     assert_eq!(error.raw_os_error(), Some(libc::EIO));
 }
 
-/// Overwrites a file of which only `storage-2` is a complete member, kills all servers, and gives the other two members
-/// their disks from before. Returns the old and the new data.
-fn crash_with_incomplete_members(cluster: &TestCluster) -> [Vec<u8>; 2] {
+/// Saves a file, and makes `storage-2` its only complete member, beside `storage-3` and `storage-4`. Returns the data.
+fn add_incomplete_members(cluster: &TestCluster) -> Vec<u8> {
     for _ in 0..3 {
         cluster.run_local("add-server", &[]);
     }
@@ -145,6 +144,20 @@ fn crash_with_incomplete_members(cluster: &TestCluster) -> [Vec<u8>; 2] {
     wait_for_proposals(cluster);
     // A save in every group makes the new members sync its configuration, which their copies must have.
     fs::write(cluster.get_mount_point(0).join("other"), generate_random_bytes(16 * MIB)).unwrap();
+    old_data
+}
+
+/// Kills `storage-0` to `storage-4`. Stopping all first prevents a configuration change between the crashes.
+fn crash_five_servers(cluster: &TestCluster) {
+    let names = [0, 1, 2, 3, 4].map(|index| format!("storage-{index}"));
+    names.iter().for_each(|name| cluster.send_signal(name, Signal::STOP));
+    names.iter().for_each(|name| cluster.kill_node(name));
+}
+
+/// Overwrites a file of which only `storage-2` is a complete member, kills all servers, and gives the other two members
+/// their disks from before. Returns the old and the new data.
+fn crash_with_incomplete_members(cluster: &TestCluster) -> [Vec<u8>; 2] {
+    let old_data = add_incomplete_members(cluster);
     // The map service would replace a server that is paused for a slow copy, or that crashes first.
     let map_members = Vec::from_iter(cluster.list_nodes().into_iter().filter(|node| node.name.starts_with("map-")));
     map_members.iter().for_each(|node| cluster.send_signal(&node.name, Signal::STOP));
@@ -152,9 +165,7 @@ fn crash_with_incomplete_members(cluster: &TestCluster) -> [Vec<u8>; 2] {
     // The second overwrite tells every member that the first is durable, so that `storage-2` reclaims `old_data`.
     overwrite_file(cluster, MIB);
     let new_data = overwrite_file(cluster, MIB);
-    let names = [0, 1, 2, 3, 4].map(|index| format!("storage-{index}"));
-    names.iter().for_each(|name| cluster.send_signal(name, Signal::STOP));
-    names.iter().for_each(|name| cluster.kill_node(name));
+    crash_five_servers(cluster);
     backups.into_iter().for_each(Backup::restore_directory);
     map_members.iter().for_each(|node| cluster.send_signal(&node.name, Signal::CONT));
     [old_data, new_data]
@@ -192,6 +203,32 @@ fn continuation_from_incomplete_members_accepts_writes_once_the_skipped_member_i
     cluster.run_command(&["server", "remove", "--lost", "--accept-data-loss", "storage-2"]);
     check_file(&cluster, &old_data);
     check_file(&cluster, &overwrite_file(&cluster, MIB));
+}
+
+/// The map service runs, and gives the groups of a paused member back to the draining servers before the overwrite.
+#[test]
+fn old_disks_of_incomplete_members_wait_for_the_servers_that_replaced_one() {
+    let cluster = start_three_servers(&[]);
+    add_incomplete_members(&cluster);
+    let backups = ["storage-3", "storage-4"].map(|name| Backup::create(&cluster, name, ""));
+    cluster.pause_node("storage-4");
+    overwrite_file(&cluster, 16 * MIB);
+    let new_data = overwrite_file(&cluster, 16 * MIB);
+    crash_five_servers(&cluster);
+    backups.into_iter().for_each(Backup::restore_directory);
+    cluster.run_local("start", &["storage-3", "storage-4"]);
+    wait_until("the status names storage-2 and a draining server", || {
+        let prefix = "epochfs server continue-without storage-";
+        let is_command = |text: &str| text.strip_prefix(prefix).is_some_and(|names| names.contains(" storage-2"));
+        cluster.run_command(&["status"]).split('`').any(is_command)
+    });
+    assert_eq!(cluster.get_status()["health"], "unavailable");
+    let refusal = cluster.run_refused(&["server", "continue-without", "storage-0", "storage-1", "storage-2"]);
+    assert_contains(&refusal, "may lack saved writes");
+    cluster.run_local("start", &["storage-0", "storage-1", "storage-2"]);
+    check_file(&cluster, &new_data);
+    cluster.run_command(&["migration", "resume"]);
+    verify_copies(&cluster);
 }
 
 #[test]

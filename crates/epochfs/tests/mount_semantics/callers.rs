@@ -83,6 +83,8 @@ pub struct WrappedMounts {
     pub processes: Vec<ChildGuard>,
     mount_points: [PathBuf; 2],
     can_trace_callers: bool,
+    /// The most repetitions that one write has needed after `EINTR` or a short count.
+    max_repetition_count: AtomicUsize,
     pub cluster: TestCluster,
 }
 
@@ -105,7 +107,7 @@ impl WrappedMounts {
         };
         let processes = mount_points.iter().map(start_mount).collect();
         let can_trace_callers = ![WITHOUT_PTRACE, IN_PID_NAMESPACE].contains(&wrapper);
-        Self { processes, mount_points, can_trace_callers, cluster }
+        Self { processes, mount_points, can_trace_callers, max_repetition_count: AtomicUsize::new(0), cluster }
     }
 
     pub fn open_file(&self, mount_index: usize, name: &str, flags: i32) -> File {
@@ -140,7 +142,8 @@ impl WrappedMounts {
             let mut storage = vec![value as u8; length + 2 * PAGE_BYTES];
             let (data, mut count) = (align_buffer(&mut storage, 16, length), 0);
             // A write at the kernel's size stops before another mount's data, and its repetition does not.
-            for _ in 0..if may_look_like_append { MAX_CALL_COUNT } else { 1 } {
+            for call_index in 0..if may_look_like_append { MAX_CALL_COUNT } else { 1 } {
+                self.max_repetition_count.fetch_max(call_index, Ordering::Relaxed);
                 assert!(count % BLOCK_BYTES == 0, "count {count} in {name}");
                 match write_call(file, &data[count..], count as u64) {
                     result if may_look_like_append && result == -i64::from(libc::EINTR) => {}
@@ -300,6 +303,10 @@ impl WrappedMounts {
                 self.check_blocks_never_mix(call, libc::O_DSYNC, 2);
                 self.check_appends_are_whole(call);
             }
+        }
+        // Expected failure: see the known issues in the README. It needs a race, so it is only reported.
+        if let count @ 1.. = self.max_repetition_count.load(Ordering::Relaxed) {
+            writeln!(std::io::stderr(), "expected failure: an uninspected write needed {count} repetitions").unwrap();
         }
     }
 

@@ -66,7 +66,7 @@ fn mount_that_is_killed_while_a_notification_waits_for_a_page_ends_its_calls() {
     let reader = directory.open_file(0, "file");
     let mapping = crate::file_operations::map_file(&reader);
     // The mount then learns of the save only after the page fault has locked the page.
-    cluster.send_signal("mount-0", Signal::STOP);
+    cluster.pause_node("mount-0");
     writer.write_all_at(b" and new", 3).unwrap();
     let _closing_thread = std::thread::spawn(move || drop(writer));
     crate::saved_reads::wait_for_blocked_save(&cluster);

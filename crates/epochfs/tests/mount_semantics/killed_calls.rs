@@ -32,15 +32,15 @@ fn kill_metadata_members(cluster: &TestCluster) -> Vec<String> {
     members.inspect(|node| kill_member(node.pid.unwrap()).unwrap()).map(|node| node.name).collect()
 }
 
-/// Starts a process that runs `statement` in the directory `name` of mount 0, once it has read a line.
-fn start_process(directory: &SharedDirectory, name: &str, statement: &str) -> Child {
-    // The loop keeps the lease of the directory, so that the lookups of `statement` need no request.
+/// Starts a process that runs `statement` in the directory `name` of mount 0, once it can read a line. Until then it
+/// repeats `idle_statement`.
+fn start_process(directory: &SharedDirectory, name: &str, idle_statement: &str, statement: &str) -> Child {
     let program = format!(
         "import os, select
 descriptor = os.open('file', os.O_RDWR)
 print(flush=True)
 while not select.select([0], [], [], 0.1)[0]:
-    os.stat('file'), os.stat('other'), os.listdir()
+    {idle_statement}
 {statement}"
     );
     let mut command = Command::new("python3");
@@ -58,7 +58,8 @@ fn killed_calls_keep_what_another_mount_saves_afterwards() {
     let mut children = Vec::from_iter(STATEMENTS.iter().enumerate().map(|(index, statement)| {
         fs::create_dir(get_path(index, "")).unwrap();
         ["file", "other"].into_iter().for_each(|name| fs::write(get_path(index, name), "old").unwrap());
-        start_process(&directory, &index.to_string(), statement)
+        // It keeps the lease of the directory, so that the lookups of `statement` need no request.
+        start_process(&directory, &index.to_string(), "os.stat('file'), os.stat('other'), os.listdir()", statement)
     }));
     let readers = Vec::from_iter((0..STATEMENTS.len()).map(|index| fs::File::open(get_path(index, "file")).unwrap()));
     std::thread::sleep(Duration::from_secs(1));
@@ -69,7 +70,7 @@ fn killed_calls_keep_what_another_mount_saves_afterwards() {
     wait_until("the processes have ended", || children.iter_mut().all(|child| child.try_wait().unwrap().is_some()));
 
     // Mount 0 can repeat its requests only after mount 1 has saved.
-    cluster.send_signal("mount-0", Signal::STOP);
+    cluster.pause_node("mount-0");
     member_names.iter().for_each(|name| _ = cluster.run_local("start", &[name]));
     for index in 0..STATEMENTS.len() {
         fs::write(get_path(index, "new"), "saved").unwrap();
@@ -93,9 +94,10 @@ fn write_to_a_shared_file_does_not_take_effect_after_the_end_of_its_process() {
     let reader = ["other", "file"].map(|name| directory.open_file(1, name));
     reader[1].set_len(10).unwrap();
     let _reader = fs::File::open(directory.get_path(1, "file")).unwrap();
-    let mut child = start_process(&directory, "", "os.pwrite(descriptor, b'killed', 0)");
+    // A `stat` of the shared file would wait for the paused servers, and keep the process from its write.
+    let mut child = start_process(&directory, "", "pass", "os.pwrite(descriptor, b'killed', 0)");
     let servers = Vec::from_iter(cluster.list_nodes().into_iter().filter(|node| node.name.starts_with("storage")));
-    servers.iter().for_each(|node| cluster.send_signal(&node.name, Signal::STOP));
+    servers.iter().for_each(|node| cluster.pause_node(&node.name));
     child.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
     wait_until("the process waits in pwrite", || {
         let call = fs::read_to_string(format!("/proc/{}/syscall", child.id())).unwrap();

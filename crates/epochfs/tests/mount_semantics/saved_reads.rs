@@ -183,10 +183,11 @@ fn save_waits_for_a_stopped_mount_whose_next_read_includes_it() {
     let [stopped_reader, reader] = [1, 2].map(|index| File::open(directory.get_path(index, "file")).unwrap());
     assert_eq!(read_with_sendfile(&stopped_reader, 0), b"ol");
     for data in [b"new".as_slice(), b"newest"] {
-        cluster.send_signal("mount-1", Signal::STOP);
+        cluster.pause_node("mount-1");
         std::thread::scope(|scope| {
             let saving_thread = scope.spawn(|| save_data(data));
             wait_for_blocked_save(&cluster);
+            wait_until("the running mount has the data", || read_with_sendfile(&reader, 0) == data);
             let has_save_returned = saving_thread.is_finished();
             cluster.send_signal("mount-1", Signal::CONT);
             assert!(!has_save_returned, "the save has returned without the stopped mount's confirmation");

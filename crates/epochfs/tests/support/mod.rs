@@ -82,6 +82,17 @@ impl TestCluster {
         self.cluster.find_process(name).unwrap().expect("the node has ended").send_signal(signal).unwrap();
     }
 
+    /// Sends SIGSTOP, and waits until it has stopped every thread.
+    pub fn pause_node(&self, name: &str) {
+        let pid = self.cluster.find_process(name).unwrap().expect("the node has ended").get_pid();
+        self.send_signal(name, Signal::STOP);
+        // A thread of a mount can wait in the kernel for the stopped mount itself.
+        let states = if name.starts_with("mount-") { "TZD" } else { "TZ" };
+        wait_until("all threads of the node have stopped", || {
+            list_thread_states(pid).iter().all(|state| states.contains(*state))
+        });
+    }
+
     /// Sends SIGKILL, and waits until the node has ended.
     pub fn kill_node(&self, name: &str) {
         self.cluster.find_process(name).unwrap().expect("the node has ended").kill_and_wait().unwrap();
@@ -162,6 +173,12 @@ impl Drop for TestCluster {
             assert!(!log.contains(" panicked at ") || std::thread::panicking(), "{} has panicked:\n{log}", node.name);
         }
     }
+}
+
+fn list_thread_states(pid: i32) -> Vec<char> {
+    let entries = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let records = entries.filter_map(|entry| std::fs::read_to_string(entry.path().join("stat")).ok());
+    records.filter_map(|record| record.rsplit_once(") ")?.1.chars().next()).collect()
 }
 
 /// A child process that is killed when this value is dropped.
