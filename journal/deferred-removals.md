@@ -19,8 +19,8 @@ that code; the unit tests of the lease table and of the state do. The exhaustion
 
 **Tests.** `directory_leases::removals_survive_the_crash_of_their_mount`. The simulator's directory workload no longer
 excuses an undone removal, and `paused_directory_lease_holders` requires that a listing does not wait for the paused client.
-Without deferred removals, a grant can follow the reply to a later mutation only through a race of threads, which the
-simulator lacks. Its switch for that check is gone; a unit test of the directory cache covers the check.
+Without deferred removals, a grant can follow the reply to a later mutation only if its call is polled late, which the
+workloads never do. The scenario `grant_after_an_own_removal` does, and fails in 6 of 6 seeds without `OutdatedGrantCheck`.
 
 **The request bound.** `directory_leases` required fewer than N requests for listing and removing N files. No fix can keep that
 bound: an `unlink` that survives its mount's crash has left the mount before it returns, and the test's next one starts only then.

@@ -12,3 +12,7 @@ ends the session, so the write could still be committed.
 also requires that the blocked servers have no fragment.
 
 **Test.** Seeds 0 to 399 pass. With the fixed pause, 318 and 320 failed.
+
+**The fixed pause** is now the scenario `puts_during_a_pending_eviction`. `EvictClient` only refuses renewals, so the writer can commit until the map
+ends its session. Its `close` then fails, and the file has the new bytes, whose fragments must stay. In seeds 0 to 399 the scenario
+passes, and 3 seeds commit. With the assertion that all fragments are released, 3 of those 400 seeds wait forever.

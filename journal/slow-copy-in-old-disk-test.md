@@ -7,4 +7,6 @@
   script that forces the long pause gives this result; CI's own interleaving is not confirmed.
 - **Fix:** the set-up pauses the map service from its first copy until its crash, so that no copy is too slow. The
   assertions and timeouts are unchanged. A first fix repeated the set-up on a new cluster instead.
+- **Test of that interleaving:** `old_disks_of_incomplete_members_wait_for_the_servers_that_replaced_one` keeps the map service
+  running and the server paused. It requires the longer list, a refusal to continue without them, and the saved data afterwards.
 - **Cost:** none in the product.
