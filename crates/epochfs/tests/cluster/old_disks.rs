@@ -147,6 +147,11 @@ fn add_incomplete_members(cluster: &TestCluster) -> Vec<u8> {
     old_data
 }
 
+fn signal_map_members(cluster: &TestCluster, signal: Signal) {
+    let members = cluster.list_nodes().into_iter().filter(|node| node.name.starts_with("map-"));
+    members.for_each(|node| cluster.send_signal(&node.name, signal));
+}
+
 /// Kills `storage-0` to `storage-4`. Stopping all first prevents a configuration change between the crashes.
 fn crash_five_servers(cluster: &TestCluster) {
     let names = [0, 1, 2, 3, 4].map(|index| format!("storage-{index}"));
@@ -159,15 +164,14 @@ fn crash_five_servers(cluster: &TestCluster) {
 fn crash_with_incomplete_members(cluster: &TestCluster) -> [Vec<u8>; 2] {
     let old_data = add_incomplete_members(cluster);
     // The map service would replace a server that is paused for a slow copy, or that crashes first.
-    let map_members = Vec::from_iter(cluster.list_nodes().into_iter().filter(|node| node.name.starts_with("map-")));
-    map_members.iter().for_each(|node| cluster.send_signal(&node.name, Signal::STOP));
+    signal_map_members(cluster, Signal::STOP);
     let backups = ["storage-3", "storage-4"].map(|name| Backup::create(cluster, name, ""));
     // The second overwrite tells every member that the first is durable, so that `storage-2` reclaims `old_data`.
     overwrite_file(cluster, MIB);
     let new_data = overwrite_file(cluster, MIB);
     crash_five_servers(cluster);
     backups.into_iter().for_each(Backup::restore_directory);
-    map_members.iter().for_each(|node| cluster.send_signal(&node.name, Signal::CONT));
+    signal_map_members(cluster, Signal::CONT);
     [old_data, new_data]
 }
 
@@ -210,8 +214,10 @@ fn continuation_from_incomplete_members_accepts_writes_once_the_skipped_member_i
 fn old_disks_of_incomplete_members_wait_for_the_servers_that_replaced_one() {
     let cluster = start_three_servers(&[]);
     add_incomplete_members(&cluster);
+    signal_map_members(&cluster, Signal::STOP);
     let backups = ["storage-3", "storage-4"].map(|name| Backup::create(&cluster, name, ""));
     cluster.pause_node("storage-4");
+    signal_map_members(&cluster, Signal::CONT);
     overwrite_file(&cluster, 16 * MIB);
     let new_data = overwrite_file(&cluster, 16 * MIB);
     crash_five_servers(&cluster);
