@@ -306,7 +306,8 @@ impl WrappedMounts {
         }
         // Expected failure: see the known issues in the README. It needs a race, so it is only reported.
         if let count @ 1.. = self.max_repetition_count.load(Ordering::Relaxed) {
-            writeln!(std::io::stderr(), "expected failure: an uninspected write needed {count} repetitions").unwrap();
+            writeln!(std::io::stderr(), "expected failure: an uninspected write needed {count} repetitions")
+                .expect("stderr is open");
         }
     }
 
