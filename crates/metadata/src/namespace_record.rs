@@ -26,7 +26,7 @@ use crate::replica::Replica;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Time after which a refresh counts as failed, although it continues.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
-/// Only a pause of this process makes the last refresh older than this. A restore of the namespace takes longer.
+/// Time for which a confirmation of the namespace is valid. A restore waits longer than this after its fence.
 const MAX_REFRESH_AGE: Duration = Duration::from_secs(20);
 
 /// Returns whether a restore of the map lies between `earlier` and `later`.
@@ -41,6 +41,8 @@ pub struct RecordFollower {
     pub record: watch::Sender<Option<NamespaceRecord>>,
     /// The start of the last refresh that has succeeded or timed out.
     refresh_time: watch::Sender<Instant>,
+    /// The start of the last query whose answers would have shown a restore of the namespace.
+    confirmation_time: watch::Sender<Option<Instant>>,
     has_exclusion: AtomicBool,
 }
 
@@ -51,6 +53,7 @@ impl RecordFollower {
             replica,
             record: watch::Sender::new(None),
             refresh_time: watch::Sender::new(Instant::now()),
+            confirmation_time: watch::Sender::new(None),
             has_exclusion: AtomicBool::new(false),
         }
     }
@@ -65,9 +68,29 @@ impl RecordFollower {
         record.is_some_and(|record| record.excludes(&self.replica.read_state().get_identity()))
     }
 
-    /// Returns whether this process has resumed from a pause, and has yet to ask whether its namespace is replaced.
+    /// Returns whether a restore of the namespace may have finished without this member's knowledge.
     pub fn is_refresh_overdue(&self) -> bool {
-        self.refresh_time.borrow().elapsed() > MAX_REFRESH_AGE
+        // Before version 3, the map service's leader may never answer, so only a pause of this process counts.
+        self.is_confirmation_older(MAX_REFRESH_AGE)
+            && (self.has_version_3() || self.refresh_time.borrow().elapsed() > MAX_REFRESH_AGE)
+    }
+
+    /// Returns whether the storage servers must confirm the namespace, because the map service does not.
+    pub fn needs_server_confirmation(&self) -> bool {
+        self.is_confirmation_older(REFRESH_TIMEOUT) && self.has_version_3()
+    }
+
+    /// Records that a query from `start_time` has shown whether the namespace is replaced.
+    pub fn record_confirmation(&self, start_time: Instant) {
+        self.confirmation_time.send_modify(|time| *time = Some(start_time).max(*time));
+    }
+
+    fn is_confirmation_older(&self, max_age: Duration) -> bool {
+        self.confirmation_time.borrow().is_none_or(|time| time.elapsed() > max_age)
+    }
+
+    fn has_version_3(&self) -> bool {
+        *self.replica.feature_version.borrow() >= FeatureVersion::V3
     }
 
     /// Returns when [`Self::is_refresh_overdue`] is false, and the namespace is not known to be replaced.
@@ -124,16 +147,19 @@ impl RecordFollower {
         loop {
             let (start_time, mut fetch) = (Instant::now(), std::pin::pin!(self.fetch_record()));
             let mut attempt_time = start_time;
-            while tokio::time::timeout(REFRESH_TIMEOUT, &mut fetch).await.is_err() {
-                // After a pause only an answer counts. Before version 3, the map service's leader may never send one.
-                if !self.is_refresh_overdue() || *self.replica.feature_version.borrow() < FeatureVersion::V3 {
-                    self.refresh_time.send_replace(attempt_time);
-                }
-                attempt_time = Instant::now();
-            }
+            let record = loop {
+                match tokio::time::timeout(REFRESH_TIMEOUT, &mut fetch).await {
+                    Ok(record) => break record,
+                    Err(_) => self.refresh_time.send_replace(std::mem::replace(&mut attempt_time, Instant::now())),
+                };
+            };
             self.has_exclusion.store(self.is_namespace_replaced(), Ordering::SeqCst);
             self.refresh_time.send_modify(|time| *time = start_time.max(*time));
-            if start_time.elapsed() < MAX_REFRESH_AGE {
+            // An emptied map service knows of no restore. An unused namespace asks again before its first session.
+            if record.has_servers || self.replica.read_state().get_identity().is_unused {
+                self.record_confirmation(start_time);
+            }
+            if start_time.elapsed() < REFRESH_TIMEOUT {
                 tokio::time::sleep(REFRESH_INTERVAL).await;
             }
         }
@@ -161,7 +187,7 @@ impl Witness for RecordFollower {
     fn record_position(&self, position: LogPosition, is_published: bool) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             // Earlier versions of the map cannot store it.
-            if *self.replica.feature_version.borrow() >= FeatureVersion::V3 {
+            if self.has_version_3() {
                 let identity = self.replica.read_state().get_identity();
                 let request = RecordNamespacePosition { identity, position, is_published };
                 // A permanent refusal stops the member through its other calls.

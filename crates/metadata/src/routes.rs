@@ -284,9 +284,12 @@ impl Routes<'_> {
         M: Method<Response = LeaderResponse<T>>,
     {
         let (service, durations) = (self.service.clone(), self.service.metrics.get_request_durations(name));
+        // Announcements lead to a confirmation, and an operator must be able to back up any namespace.
+        let needs_confirmation = M::ID != AnnounceServer::ID && M::ROLE != Role::Administrator;
         self.router.add_synchronous_handler(move |request: Request<M>, responder| {
+            let is_overdue = needs_confirmation && service.record_follower.is_refresh_overdue();
             let leader = service.leader.read().clone();
-            let Some(leader) = leader.filter(|_| !service.record_follower.is_refresh_overdue()) else {
+            let Some(leader) = leader.filter(|_| !is_overdue) else {
                 return responder.send(&Err(service.raft.get_not_leader()));
             };
             expect_more_events();

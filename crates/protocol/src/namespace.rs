@@ -2,6 +2,7 @@
 //!
 //! A metadata service cannot tell from its own state that it has been emptied, or that a restore has replaced it.
 
+use epochfs_map::ClusterMap;
 use epochfs_types::{Epoch, FeatureVersion, LogPosition, Revision, SessionId};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,7 @@ crate::define_methods! {
     352, Server: FenceNamespace => LeaderResponse<NamespaceRecord>;
     353, Server: RecordNamespacePosition => LeaderResponse<NamespaceRecord>;
     354, Administrator: AbandonNamespace => LeaderResponse<NamespaceRecord>;
+    355, Server: GetServerNamespaceRecord => NamespaceRecord;
 }
 
 /// Belongs to no namespace, whose IDs are random. The map has it after [`AbandonNamespace`].
@@ -21,6 +23,10 @@ pub const ABANDONED_NAMESPACE_ID: u64 = u64::MAX;
 /// Returns the record, as of a time after the request arrived.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetNamespaceRecord;
+
+/// Returns [`NamespaceRecord::from_map`] of a storage server's map.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetServerNamespaceRecord;
 
 /// What the map service knows about the namespace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +54,22 @@ pub struct NamespaceRecord {
 }
 
 impl NamespaceRecord {
+    /// Returns the record as far as `map` has it.
+    pub fn from_map(map: &ClusterMap) -> Self {
+        Self {
+            revision: map.revision,
+            epoch: map.epoch,
+            feature_version: map.feature_version,
+            has_servers: !map.servers.is_empty(),
+            has_history: !map.ended_sessions.is_empty(),
+            namespace_id: map.namespace_id,
+            first_unended_session_id: SessionId(map.ended_sessions.get(&0).map_or(0, |range| range.end)),
+            last_ended_session_id: SessionId(map.ended_sessions.last().map_or(0, |range| range.end - 1)),
+            log_position: map.namespace_position,
+            is_unconfirmed: false,
+        }
+    }
+
     /// Returns whether the cluster has another namespace than that of `identity`, or a later restore of it.
     pub fn excludes(&self, identity: &NamespaceIdentity) -> bool {
         match self.namespace_id {

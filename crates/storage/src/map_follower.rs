@@ -8,6 +8,7 @@ use std::time::Duration;
 use epochfs_map::{ClusterMap, CodingSettings, Group, MapDelta, MigrationSettings, RoutingDelta};
 use epochfs_protocol::map::WatchMap;
 use epochfs_protocol::metadata::RESTORE_ID_MARGIN;
+use epochfs_protocol::namespace::{GetServerNamespaceRecord, NamespaceRecord};
 use epochfs_protocol::peer::GetMapDelta;
 use epochfs_runtime::{get_random_u64, record_coverage};
 use epochfs_types::{Epoch, FeatureVersion, GroupIndex, Revision, ServerId, SessionId};
@@ -209,6 +210,10 @@ impl MapUpdater {
 
     pub async fn handle_get_map_delta(self: Arc<Self>, request: GetMapDelta) -> MapDelta {
         self.node.follower.state.lock().map.compute_delta(request.known_revision)
+    }
+
+    pub async fn handle_get_namespace_record(self: Arc<Self>, _: GetServerNamespaceRecord) -> NamespaceRecord {
+        NamespaceRecord::from_map(&self.node.follower.state.lock().map)
     }
 
     /// Saves and applies `delta`. A map that does not have this process changes neither the saved map nor the groups.

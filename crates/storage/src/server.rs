@@ -182,6 +182,7 @@ impl Server {
         routes.add_method(&self.space, Space::handle_has_descriptor);
         routes.add_method(&self.node, Node::handle_ping);
         routes.add_method(&self.map_updater, MapUpdater::handle_get_map_delta);
+        routes.add_method(&self.map_updater, MapUpdater::handle_get_namespace_record);
         self.relay.add_peer_handlers(&mut routes.router);
         routes.use_read_threads::<Read>();
         routes.use_read_threads::<ReadFragment>();

@@ -20,9 +20,8 @@ from harness.cluster import (
 )
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY
 from harness.files import write_file
+from harness.links import block_links, start_filtered_cluster
 from harness.processes import Worker
-
-KNOWN_ISSUE = pytest.mark.xfail(reason="a used namespace serves while the map service is silent")
 
 
 def start_new_metadata_service(name="new-metadata", address="127.0.0.1:7200"):
@@ -34,7 +33,7 @@ def start_new_metadata_service(name="new-metadata", address="127.0.0.1:7200"):
     serve_node("metadata", name)
 
 
-@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_resumed_metadata_members(is_restarted):
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
     write_file(get_mount_path(0, "file"), b"data")
@@ -53,3 +52,17 @@ def test_resumed_metadata_members(is_restarted):
         signal_nodes(signal.SIGCONT, old_names)
     # An error or a blocked call is accepted.
     assert worker.receive_result(20) != "created", "the replaced service has confirmed a change"
+
+
+@pytest.mark.parametrize("peer_roles", [["map"], ["map", "storage"]], ids="-".join)
+def test_disconnected_metadata_members(peer_roles):
+    """The replaced members keep running. With CONTROL=1, their links work."""
+    start_filtered_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
+    write_file(get_mount_path(0, "file"), b"data")
+    run_epochfs("backup", "namespace", STATE_DIRECTORY / "backup")
+    if not IS_CONTROL:
+        block_links([(name, peer) for peer in list_names(*peer_roles) for name in list_names("metadata")])
+    start_new_metadata_service()
+    show_epochfs("restore", "namespace", STATE_DIRECTORY / "backup").check_returncode()
+    result = Worker().evaluate_expression(f"os.mkdir('{get_mount_path(0, 'directory')}') or 'created'", 15)
+    assert result != "created", "the replaced service has confirmed a change"

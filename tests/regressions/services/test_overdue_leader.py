@@ -6,7 +6,6 @@ With CONTROL=1, no member is paused.
 import signal
 import time
 
-import pytest
 from harness.cluster import (
     find_leader_of_complete_service,
     get_mount_path,
@@ -39,13 +38,22 @@ def test_overdue_leader_evicts_no_mount():
     descriptor = writer.evaluate_expression(f"os.open('{get_mount_path(0, 'file')}', os.O_RDWR | os.O_CREAT)")
     expression = f"os.write({descriptor}, b'saved'), os.fsync({descriptor})"
     assert writer.evaluate_expression(expression) == (5, None)
+    signal_nodes(signal.SIGSTOP, list_names("storage"))
     pause_during_outage(list_names("metadata"))
     time.sleep(32)
+    signal_nodes(signal.SIGCONT, list_names("storage"))
     start_nodes(list_names("map"))
     assert (result := writer.evaluate_expression(expression, 90)) == (5, None), f"the save gives {result}"
 
 
-@pytest.mark.xfail(reason="known issue")
+def test_storage_servers_confirm_namespace():
+    start_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
+    names, worker = list_names("metadata"), Worker()
+    pause_during_outage(names)
+    result = worker.evaluate_expression(f"os.mkdir('{get_mount_path(0, 'first')}')", 90)
+    assert result is None, f"after the pause, mkdir gives {result}"
+
+
 def test_overdue_leader_transfers_leadership():
     start_filtered_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
     leader = find_leader_of_complete_service("metadata")

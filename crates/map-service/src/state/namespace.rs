@@ -3,7 +3,7 @@
 use epochfs_protocol::namespace::{
     ABANDONED_NAMESPACE_ID, AbandonNamespace, NamespaceIdentity, NamespaceRecord, RecordNamespacePosition,
 };
-use epochfs_types::{FeatureVersion, SessionId};
+use epochfs_types::FeatureVersion;
 
 use super::{Change, MapState};
 
@@ -17,19 +17,12 @@ pub enum NamespaceOperation {
 
 impl MapState {
     pub fn create_namespace_record(&self) -> NamespaceRecord {
-        let map = &self.map;
+        let record = NamespaceRecord::from_map(&self.map);
         let has_data = self.server_records.values().any(|record| record.statistics.stored_bytes > 0);
         NamespaceRecord {
-            revision: map.revision,
-            epoch: map.epoch,
-            feature_version: map.feature_version,
-            has_servers: !map.servers.is_empty(),
-            has_history: has_data || !map.ended_sessions.is_empty(),
-            namespace_id: map.namespace_id,
-            first_unended_session_id: SessionId(map.ended_sessions.get(&0).map_or(0, |range| range.end)),
-            last_ended_session_id: SessionId(map.ended_sessions.last().map_or(0, |range| range.end - 1)),
-            log_position: self.namespace_position.max(map.namespace_position),
-            is_unconfirmed: false,
+            has_history: has_data || record.has_history,
+            log_position: self.namespace_position.max(record.log_position),
+            ..record
         }
     }
 
@@ -76,7 +69,7 @@ impl MapState {
 
 #[cfg(test)]
 mod tests {
-    use epochfs_types::LogPosition;
+    use epochfs_types::{LogPosition, SessionId};
 
     use super::NamespaceOperation::{Abandon, Fence, RecordPosition, Register};
     use super::*;

@@ -5,6 +5,7 @@
 
 mod awaited_reports;
 mod backup;
+mod confirmation;
 mod data_loss;
 mod directory_leases;
 mod identity;

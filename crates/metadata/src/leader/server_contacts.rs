@@ -78,18 +78,7 @@ impl Leader {
             biased;
             never = self.monitor_witness_links() => never,
             never = self.monitor_overdue_refresh() => never,
-        }
-    }
-
-    /// A member that was not paused serves without the map service.
-    async fn monitor_overdue_refresh(&self) -> Infallible {
-        loop {
-            let was_overdue = self.service.record_follower.is_refresh_overdue();
-            tokio::time::sleep(RECONNECTION_TIMEOUT).await;
-            if was_overdue && self.service.record_follower.is_refresh_overdue() {
-                tracing::warn!("this member serves nothing, because the map service has not answered since its pause");
-                self.service.raft.rotate_leadership().await;
-            }
+            never = self.confirm_through_servers() => never,
         }
     }
 
