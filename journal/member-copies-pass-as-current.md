@@ -20,7 +20,3 @@ which lists the files whose data is gone. The second needs `--accept-stale-data`
 **What remains:** Block-level snapshots, and copies that overwrite the files in place, equal a disk that lost power, and no
 running node has seen anything later. Refusing them means refusing every continuation. Each file above has an expected
 failure for that. `--accept-stale-data` lists no files, because the old map does not say which groups have changed.
-
-An independent model tester showed that `rsync` into the existing directory passes too, if `raft-log` itself is unchanged.
-Recording the identity of `raft-log.commit-count` as well should expose it; that is not tried yet.
-`test_rsync_copy_passes_as_current` is its expected failure.

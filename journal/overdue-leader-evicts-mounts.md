@@ -14,4 +14,5 @@ four members could serve, and after the session timeout every mount was evicted.
 **Cost:** If all members wait, the leadership rotates until the map service answers.
 
 **What remains:** In 1 of 11 runs of `test_overdue_leader_transfers_leadership`, the leader logged no transfer, and the case
-failed after its 120 s. The cause is not known. That case is an expected failure.
+failed after its 120 s. The cause is not known. It did not recur in 16 further runs. A paused member now
+[asks the storage servers](replaced-metadata-members-keep-serving.md), so the case no longer depends on a transfer.

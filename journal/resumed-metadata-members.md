@@ -12,7 +12,4 @@ answered. A restore waits longer than that after its fence. Before feature versi
 
 **Test:** `tests/regressions/restore/test_resumed_metadata_members.py`.
 
-**Cost:** If all members are paused during an outage of the map service, all calls wait for its end.
-
-**What remains:** Replaced members that restart, or keep running, without reaching the map service still serve their mounts.
-They cannot tell that from an outage of the map service, during which they must serve. That case is expected to fail.
+That covered only a pause. [A later fix](replaced-metadata-members-keep-serving.md) covers restarts and failed links.

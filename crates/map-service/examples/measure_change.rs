@@ -68,6 +68,7 @@ async fn start_server(service: ServiceClient, index: u64) -> Result<Box<dyn List
         written_bytes: 0,
         peer_latencies: Vec::new(),
         stall: None,
+        saved_revision: None,
     };
     spawn(async move {
         while service.call_leader(&heartbeat, TIMEOUT).await.is_ok() {

@@ -51,7 +51,8 @@ impl Observations {
     pub fn record_heartbeat(&mut self, state: &MapState, heartbeat: Heartbeat) {
         if state.is_current(heartbeat.member) {
             if heartbeat.revision <= self.offers.published_revision {
-                let report = ReportedRevision { revision: heartbeat.revision, time: Instant::now() };
+                let revision = heartbeat.saved_revision.unwrap_or(heartbeat.revision).min(heartbeat.revision);
+                let report = ReportedRevision { revision, time: Instant::now() };
                 self.reported_revisions.insert(heartbeat.member.server_id, report);
             }
             self.traffic.record_statistics(heartbeat.member, heartbeat.statistics);

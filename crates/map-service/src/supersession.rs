@@ -26,6 +26,7 @@ const MAX_QUERIED_SERVER_COUNT: usize = 16;
 /// A storage server's last heartbeat with a revision that this service has published.
 #[derive(Clone, Copy)]
 pub struct ReportedRevision {
+    /// The revision that the server has saved.
     pub revision: Revision,
     pub time: Instant,
 }

@@ -181,6 +181,12 @@ pub struct MapDelta {
 }
 
 impl ClusterMap {
+    /// Returns whether the server `name` is removed, and has a revoked credential. Any valid one is then its successor's.
+    pub fn is_removal_finished(&self, name: &str) -> bool {
+        self.servers.values().all(|server| server.name != name || server.state == ServerState::Lost)
+            && self.credentials.iter().any(|(_, row)| row.name == name && row.revocation.is_some())
+    }
+
     /// Returns the map of a delta from revision 0.
     pub fn from_delta(delta: MapDelta) -> Self {
         let mut map = Self::default();

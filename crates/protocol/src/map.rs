@@ -117,6 +117,9 @@ pub struct Heartbeat {
     /// Work of the sender's store that has made no progress since the last heartbeat.
     #[serde(with = "epochfs_types::since_v2")]
     pub stall: Option<StoreStall>,
+    /// The revision that the sender's disk has. Earlier releases save no map.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub saved_revision: Option<Revision>,
 }
 
 /// A period in which a store cannot complete a disk operation or a commit.

@@ -12,6 +12,7 @@ use epochfs_runtime::{Disk, DiskFile, record_coverage};
 use crate::StateError;
 use crate::database::{decode_record, encode_record};
 
+pub(crate) const FILE_SUFFIX: &str = ".commit-count";
 /// A count and its checksum.
 const FILE_BYTES: usize = 12;
 
@@ -22,7 +23,7 @@ pub(crate) struct CommitCounter {
 impl CommitCounter {
     /// Opens the counter of the log `name`, which has `commit_count` commits. Fails if it lacks a counted one.
     pub fn open(disk: &dyn Disk, name: &str, commit_count: u64) -> Result<Self, StateError> {
-        let file = disk.open_file(&format!("{name}.commit-count"))?;
+        let file = disk.open_file(&format!("{name}{FILE_SUFFIX}"))?;
         disk.sync_directory()?;
         let bytes = file.read_to_vec(0, FILE_BYTES.min(file.get_length()? as usize))?;
         let expected_count = decode_record(&bytes).map_or(0, u64::from_le_bytes);

@@ -12,7 +12,7 @@ use crate::backend::Backend;
 use crate::{StateError, Table};
 
 /// Holds the named records of this crate, in each database.
-const RECORDS: Table = Table::new("raft");
+pub(crate) const RECORDS: Table = Table::new("raft");
 
 pub(crate) fn has_file(disk: &dyn Disk, name: &str) -> io::Result<bool> {
     Ok(disk.list_files()?.iter().any(|file_name| file_name == name))

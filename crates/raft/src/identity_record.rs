@@ -1,4 +1,4 @@
-//! A file with the identity of the log's file, which exposes a copy of the directory also after a crash.
+//! A file with the identity of the log's files, which exposes a copy of the directory also after a crash.
 
 use std::io::{self, IoSlice};
 use std::sync::Arc;
@@ -7,13 +7,19 @@ use epochfs_runtime::Disk;
 
 use crate::StateError;
 use crate::database::{has_file, run_storage_operation};
-use crate::log_store;
 use crate::member::Member;
+use crate::{commit_counter, log_journal, log_store};
 
 const FILE_NAME: &str = "raft-identity";
 
+/// Combines the identities of all files of the log, because `rsync` replaces only those that have changed.
 fn get_log_identity(disk: &dyn Disk) -> io::Result<u128> {
-    disk.open_file(log_store::FILE_NAME)?.get_identity()
+    /// Makes the result depend on the order of the identities.
+    const MULTIPLIER: u128 = 0x9e37_79b9_7f4a_7c15;
+    ["", log_journal::FILE_SUFFIX, commit_counter::FILE_SUFFIX].iter().try_fold(0, |identity: u128, suffix| {
+        let file = disk.open_file(&format!("{}{suffix}", log_store::FILE_NAME))?;
+        Ok(identity.wrapping_mul(MULTIPLIER).wrapping_add(file.get_identity()?))
+    })
 }
 
 /// Returns 0 if no identity is recorded.

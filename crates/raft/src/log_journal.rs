@@ -12,6 +12,7 @@ use crate::StateError;
 use crate::database::{decode_record, encode_record};
 use crate::types::Entry;
 
+pub(crate) const FILE_SUFFIX: &str = ".journal";
 /// The file is overwritten in place, so that a sync changes no metadata of the file system.
 const FILE_BYTES: usize = 1 << 20;
 /// Records share no page, so that a torn write cannot damage an earlier one.
@@ -30,7 +31,7 @@ pub(crate) struct LogJournal {
 impl LogJournal {
     /// Opens the journal of the database `name`, which has `commit_count` commits, and adds its own to that count.
     pub fn open(disk: &dyn Disk, name: &str, commit_count: &mut u64) -> Result<Self, StateError> {
-        let file = disk.open_file(&format!("{name}.journal"))?;
+        let file = disk.open_file(&format!("{name}{FILE_SUFFIX}"))?;
         file.reload_from_disk()?;
         let bytes = file.read_to_vec(0, FILE_BYTES.min(file.get_length()? as usize))?;
         let mut journal = Self { file, end_offset: 0, entries: Vec::new() };

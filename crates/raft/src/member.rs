@@ -29,6 +29,7 @@ use crate::recovery::Recovery;
 use crate::reserve::DiskWithReserve;
 use crate::snapshot::IncomingSnapshot;
 use crate::space::{ReportFull, SpaceState};
+use crate::state_store::StateStore;
 use crate::types::{Raft, RaftMetrics, Snapshot, TypeConfig, Vote};
 use crate::witness::WitnessState;
 
@@ -40,6 +41,7 @@ pub(crate) struct Member {
     pub service_name: &'static str,
     pub raft: Raft,
     pub log: LogStore,
+    pub store: StateStore,
     pub disk: Arc<DiskWithReserve>,
     pub space: SpaceState,
     pub endpoint: Endpoint,
@@ -212,10 +214,16 @@ impl Member {
     ) -> PeerResult<AppendReply> {
         let AppendEntriesRequest { vote, prev_log_id, ref entries, .. } = message.request;
         self.check_leader_log(vote, prev_log_id.into_iter().chain(entries.iter().map(|entry| entry.log_id)))?;
+        let has_entries = !entries.is_empty();
         let handler = async { self.raft.append_entries(message.request).await.map_err(PeerError::from_failure) };
         match self.run_unless_fenced(vote, &message.sender_address, handler).await {
             // A leader steps down only for a higher vote. This one names no member, which could take it for its own.
             Err(PeerError::Fenced) => Ok(AppendReply::HigherVote(Vote::new(vote.leader_id.term.saturating_add(1), 0))),
+            Ok(Ok(log_id)) if has_entries => {
+                // A transfer that its sender has given up would keep the state database from reusing pages.
+                drop(self.incoming_snapshot.try_lock().map(|mut snapshot| snapshot.take()));
+                Ok(AppendReply::Accepted(log_id))
+            }
             result => result.map(Into::into),
         }
     }
@@ -240,9 +248,12 @@ impl Member {
             0 => None,
             _ => Some(take_transfer(&mut incoming_snapshot, message.transfer_id, message.chunk_index)?),
         };
-        let disk = self.disk.clone();
+        // An earlier transfer must free its space first.
+        *incoming_snapshot = None;
+        let (disk, store) = (self.disk.clone(), self.store.clone());
         let result = run_storage_operation(move || {
-            let mut snapshot = snapshot.map_or_else(|| IncomingSnapshot::create(&*disk, message.transfer_id), Ok)?;
+            let create_snapshot = || IncomingSnapshot::create(&*disk, message.transfer_id, store.open_view()?);
+            let mut snapshot = snapshot.map_or_else(create_snapshot, Ok)?;
             snapshot.add_chunk(&message.chunk)?;
             Ok(snapshot)
         });

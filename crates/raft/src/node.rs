@@ -285,7 +285,7 @@ async fn start_member(
         control_timeout: options.get_silence_timeout() / 2,
     };
     let config = options.to_config().validate().map_err(|error| RaftError::Stopped(error.to_string()))?;
-    let raft = Raft::new(log.member_id, Arc::new(config), network, log.clone(), store).await;
+    let raft = Raft::new(log.member_id, Arc::new(config), network, log.clone(), store.clone()).await;
     let raft = raft.map_err(|error| RaftError::Stopped(error.to_string()))?;
     check_directory_owner(&raft, log.member_id, &options).await?;
     let recovery = if log.is_newly_formatted { Recovery::Finished } else { Recovery::Surveying };
@@ -299,6 +299,7 @@ async fn start_member(
         witness_state: Default::default(),
         failure: watch::Sender::new(None),
         log,
+        store,
         disk,
         space: Default::default(),
         endpoint,

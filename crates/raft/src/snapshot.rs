@@ -1,20 +1,27 @@
 //! Copies a state database in chunks, so that memory use does not depend on the size of the state.
+//!
+//! The receiver stores only the differences from its own state, so it needs no room for a second copy.
 
 use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use epochfs_runtime::Disk;
-use redb::{Database, Durability, ReadTransaction, ReadableDatabase, ReadableTable, TableHandle, WriteTransaction};
+use redb::{
+    Database, Durability, ReadTransaction, ReadableDatabase, ReadableTable, StorageError, TableError, TableHandle,
+    WriteTransaction,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::database::{create_database, remove_if_present};
+use crate::database::{RECORDS, create_database, remove_if_present};
 use crate::state_store::read_snapshot_meta;
 use crate::types::SnapshotMeta;
 use crate::{StateError, Table};
 
 const INCOMING_FILE_NAME: &str = "raft-incoming-snapshot";
 const INCOMING_CACHE_BYTES: usize = 32 << 20;
+/// Followed by a table's name, it names the table of the incoming file whose rows are the key ranges to remove.
+const REMOVED_TABLE_PREFIX: &str = "raft-removed/";
 /// A chunk ends with the row that reaches this size.
 const CHUNK_BYTES: usize = 1 << 20;
 
@@ -25,16 +32,120 @@ pub(crate) struct Chunk {
     rows: Vec<(Bytes, Bytes)>,
 }
 
-impl Chunk {
-    fn write_to(&self, transaction: &WriteTransaction) -> Result<(), StateError> {
-        if self.table_name.is_empty() {
+/// The keys of one table after `previous_key`, up to the last of `rows`. Without rows, it extends to the table's end.
+struct KeyRange<'a> {
+    table_name: &'a str,
+    previous_key: Option<&'a [u8]>,
+    rows: &'a [(Bytes, Bytes)],
+}
+
+enum Difference<'a> {
+    Row {
+        key: &'a [u8],
+        value: &'a [u8],
+    },
+    /// See [`remove_rows`].
+    Removal {
+        start_key: &'a [u8],
+        end_key: &'a [u8],
+    },
+}
+
+/// Removes the rows from `start_key` that precede `end_key`. An empty `end_key` means the table's end.
+fn remove_rows(table: &mut redb::Table<&[u8], &[u8]>, start_key: &[u8], end_key: &[u8]) -> Result<(), StorageError> {
+    let end = if end_key.is_empty() { Bound::Unbounded } else { Bound::Excluded(end_key) };
+    loop {
+        let rows = table.range((Bound::Included(start_key), end))?;
+        let Some(key) = rows.map(|row| row.map(|(key, _)| key.value().to_vec())).next() else { return Ok(()) };
+        table.remove(&key?[..])?;
+    }
+}
+
+impl KeyRange<'_> {
+    /// Calls `visit` with each change that the range needs in `base`. Its time depends only on the number of `rows`.
+    fn visit_differences(
+        &self,
+        base: &ReadTransaction,
+        mut visit: impl FnMut(Difference) -> Result<(), StorageError>,
+    ) -> Result<(), StateError> {
+        let mut rows = self.rows.iter().map(|(key, value)| (&key[..], &value[..])).peekable();
+        match base.open_table(Table::new(self.table_name)) {
+            Err(TableError::TableDoesNotExist(_)) => {}
+            table => {
+                let (table, start) = (table?, self.previous_key.map_or(Bound::Unbounded, Bound::Excluded));
+                let end = self.rows.last().map_or(Bound::Unbounded, |(key, _)| Bound::Included(&key[..]));
+                let mut base_rows = table.range((start, end))?;
+                while let Some((base_key, base_value)) = base_rows.next().transpose()? {
+                    let start_key = base_key.value();
+                    while let Some((key, value)) = rows.next_if(|(key, _)| *key < start_key) {
+                        visit(Difference::Row { key, value })?;
+                    }
+                    match rows.next_if(|(key, _)| *key == start_key) {
+                        Some((_, value)) if value == base_value.value() => {}
+                        Some((key, value)) => visit(Difference::Row { key, value })?,
+                        None => {
+                            let next_key = rows.peek().map(|(key, _)| *key);
+                            visit(Difference::Removal { start_key, end_key: next_key.unwrap_or_default() })?;
+                            let Some(next_key) = next_key else { break };
+                            base_rows = table.range((Bound::Included(next_key), end))?;
+                        }
+                    }
+                }
+            }
+        }
+        Ok(rows.try_for_each(|(key, value)| visit(Difference::Row { key, value }))?)
+    }
+
+    /// Replaces the range in `transaction`, which has started from `base`.
+    fn apply_differences(&self, base: &ReadTransaction, transaction: &WriteTransaction) -> Result<(), StateError> {
+        let mut table = transaction.open_table(Table::new(self.table_name))?;
+        self.visit_differences(base, |difference| match difference {
+            Difference::Row { key, value } => table.insert(key, value).map(drop),
+            Difference::Removal { start_key, end_key } => remove_rows(&mut table, start_key, end_key),
+        })
+    }
+
+    /// Adds the differences from `base` to `transaction`, which belongs to the incoming file.
+    fn store_differences(&self, base: &ReadTransaction, transaction: &WriteTransaction) -> Result<(), StateError> {
+        let mut table = transaction.open_table(Table::new(self.table_name))?;
+        let mut removed_keys =
+            transaction.open_table(Table::new(&format!("{REMOVED_TABLE_PREFIX}{}", self.table_name)))?;
+        // `StateView::read_meta` reads only the incoming file.
+        if self.table_name == RECORDS.name() {
+            self.rows.iter().try_for_each(|(key, value)| table.insert(&key[..], &value[..]).map(drop))?;
+        }
+        self.visit_differences(base, |difference| match difference {
+            Difference::Row { key, value } => table.insert(key, value).map(drop),
+            Difference::Removal { start_key, end_key } => removed_keys.insert(start_key, end_key).map(drop),
+        })
+    }
+}
+
+/// Converts consecutive chunks to ranges that cover all keys of their tables.
+#[derive(Default)]
+struct RangeCursor {
+    /// The table of the last chunk, and its last key so far.
+    position: Option<(String, Option<Bytes>)>,
+}
+
+impl RangeCursor {
+    /// Calls `visit` with the ranges up to the end of `chunk`, which is `None` after the last one.
+    fn visit_ranges(
+        &mut self,
+        chunk: Option<&Chunk>,
+        visit: impl Fn(KeyRange) -> Result<(), StateError>,
+    ) -> Result<(), StateError> {
+        let next_name = chunk.map(|chunk| &chunk.table_name);
+        if let Some((table_name, last_key)) = &self.position.take_if(|(name, _)| Some(&*name) != next_name) {
+            visit(KeyRange { table_name, previous_key: last_key.as_deref(), rows: &[] })?;
+        }
+        let Some(Chunk { table_name, rows }) = chunk else { return Ok(()) };
+        if table_name.is_empty() {
             return Err("a snapshot chunk has an empty table_name".into());
         }
-        let mut table = transaction.open_table(Table::new(&self.table_name))?;
-        for (key, value) in &self.rows {
-            table.insert(&key[..], &value[..])?;
-        }
-        Ok(())
+        let (_, last_key) = self.position.get_or_insert_with(|| (table_name.clone(), None));
+        let Some((key, _)) = rows.last() else { return Ok(()) };
+        visit(KeyRange { table_name, previous_key: last_key.replace(key.clone()).as_deref(), rows })
     }
 }
 
@@ -46,13 +157,15 @@ pub(crate) struct StateView {
     unread_table_names: Vec<String>,
     /// The last key that was read from the last of `unread_table_names`.
     last_key: Option<Bytes>,
+    /// For a received snapshot, the receiver's earlier state. `transaction` then has only the differences from it.
+    base: Option<Box<Self>>,
 }
 
 impl StateView {
     pub fn new(database: Arc<Database>) -> Result<Self, StateError> {
         let transaction = database.begin_read()?;
         let unread_table_names = transaction.list_tables()?.map(|table| table.name().to_owned()).collect();
-        Ok(Self { transaction, _database: database, unread_table_names, last_key: None })
+        Ok(Self { transaction, _database: database, unread_table_names, last_key: None, base: None })
     }
 
     pub fn read_meta(&self) -> Result<SnapshotMeta, StateError> {
@@ -81,44 +194,140 @@ impl StateView {
         Ok(Some(chunk))
     }
 
-    /// Replaces the contents of `database`, atomically and durably.
-    pub fn copy_to(mut self, database: &Database) -> Result<(), StateError> {
+    /// Replaces the contents of `database`, atomically and durably. It writes only the rows that differ.
+    pub fn copy_to(self, database: &Database) -> Result<(), StateError> {
         let transaction = database.begin_write()?;
-        for table in transaction.list_tables()?.collect::<Vec<_>>() {
+        self.write_to(&database.begin_read()?, &transaction)?;
+        Ok(transaction.commit()?)
+    }
+
+    /// Replaces the contents of `transaction`, which has started from `current`.
+    fn write_to(mut self, current: &ReadTransaction, transaction: &WriteTransaction) -> Result<(), StateError> {
+        let table_names = self.unread_table_names.clone();
+        if let Some(base) = self.base.take() {
+            // The receiver may have applied entries during the transfer.
+            base.write_to(current, transaction)?;
+            while let Some(Chunk { table_name, rows }) = self.read_chunk()? {
+                let removal_target = table_name.strip_prefix(REMOVED_TABLE_PREFIX);
+                let mut table = transaction.open_table(Table::new(removal_target.unwrap_or(&table_name)))?;
+                for (key, value) in rows {
+                    match removal_target {
+                        Some(_) => remove_rows(&mut table, &key, &value)?,
+                        None => drop(table.insert(&key[..], &value[..])?),
+                    }
+                }
+            }
+        } else {
+            let mut cursor = RangeCursor::default();
+            let apply_range = |range: KeyRange| range.apply_differences(current, transaction);
+            while let Some(chunk) = self.read_chunk()? {
+                cursor.visit_ranges(Some(&chunk), apply_range)?;
+            }
+            cursor.visit_ranges(None, apply_range)?;
+        }
+        let is_obsolete = |table: &redb::UntypedTableHandle| !table_names.iter().any(|name| name == table.name());
+        for table in Vec::from_iter(transaction.list_tables()?.filter(is_obsolete)) {
             transaction.delete_table(table)?;
         }
-        while let Some(chunk) = self.read_chunk()? {
-            chunk.write_to(&transaction)?;
-        }
-        Ok(transaction.commit()?)
+        Ok(())
     }
 }
 
 /// A snapshot that is being received into a temporary file.
 pub(crate) struct IncomingSnapshot {
     database: Database,
+    /// Keeps the state database from reusing pages.
+    base: StateView,
+    cursor: RangeCursor,
     pub transfer_id: u64,
     pub chunk_count: u64,
 }
 
 impl IncomingSnapshot {
-    pub fn create(disk: &dyn Disk, transfer_id: u64) -> Result<Self, StateError> {
+    pub fn create(disk: &dyn Disk, transfer_id: u64, base: StateView) -> Result<Self, StateError> {
         let database = create_database(disk, INCOMING_FILE_NAME, INCOMING_CACHE_BYTES)?;
         // The file remains usable while it is open, and its space is freed when the transfer ends in any way.
         remove_if_present(disk, INCOMING_FILE_NAME)?;
-        Ok(Self { database, transfer_id, chunk_count: 0 })
+        Ok(Self { database, base, cursor: RangeCursor::default(), transfer_id, chunk_count: 0 })
     }
 
     pub fn add_chunk(&mut self, chunk: &Chunk) -> Result<(), StateError> {
-        let mut transaction = self.database.begin_write()?;
-        transaction.set_durability(Durability::None)?;
-        chunk.write_to(&transaction)?;
-        transaction.commit()?;
+        self.store_ranges(Some(chunk))?;
         self.chunk_count += 1;
         Ok(())
     }
 
-    pub fn into_view(self) -> Result<StateView, StateError> {
-        StateView::new(Arc::new(self.database))
+    fn store_ranges(&mut self, chunk: Option<&Chunk>) -> Result<(), StateError> {
+        let mut transaction = self.database.begin_write()?;
+        transaction.set_durability(Durability::None)?;
+        self.cursor.visit_ranges(chunk, |range| range.store_differences(&self.base.transaction, &transaction))?;
+        Ok(transaction.commit()?)
+    }
+
+    pub fn into_view(mut self) -> Result<StateView, StateError> {
+        self.store_ranges(None)?;
+        Ok(StateView { base: Some(Box::new(self.base)), ..StateView::new(Arc::new(self.database))? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use epochfs_runtime::DirectoryDisk;
+    use epochfs_types::compute_checksum;
+
+    use super::*;
+
+    /// Changes, adds and removes tables and rows, as a function of `seed`. A full table has several chunks.
+    fn change_rows(database: &Database, seed: u8) {
+        let choose_action = |table_index, key| compute_checksum(&[seed, table_index, key]) % 1009 % 5;
+        let transaction = database.begin_write().unwrap();
+        for (table_index, table) in (0..).zip(["a", "b", "raft", "z"].map(Table::new)) {
+            let table_action = choose_action(table_index, u8::MAX);
+            if table_action < 2 {
+                transaction.delete_table(table).unwrap();
+            }
+            let Some(mut table) = (table_action > 0).then(|| transaction.open_table(table).unwrap()) else { continue };
+            for key in (0..40).filter(|_| table_action > 1) {
+                match choose_action(table_index, key) {
+                    0 => drop(table.remove(&[key][..]).unwrap()),
+                    1 => drop(table.insert(&[key][..], &[seed][..]).unwrap()),
+                    2 => drop(table.insert(&[key][..], &vec![key; CHUNK_BYTES / 5][..]).unwrap()),
+                    _ => {}
+                }
+            }
+        }
+        transaction.commit().unwrap();
+    }
+
+    fn read_tables(database: &Arc<Database>) -> BTreeMap<String, Vec<(Bytes, u32)>> {
+        let (mut view, mut tables) = (StateView::new(database.clone()).unwrap(), BTreeMap::<_, Vec<_>>::new());
+        while let Some(Chunk { table_name, rows }) = view.read_chunk().unwrap() {
+            let checksums = rows.into_iter().map(|(key, value)| (key, compute_checksum(&value)));
+            tables.entry(table_name).or_default().extend(checksums);
+        }
+        tables
+    }
+
+    #[test]
+    fn installed_state_equals_the_senders_also_if_the_receiver_changes_meanwhile() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = DirectoryDisk::open(directory.path()).unwrap();
+        let [sender, receiver] =
+            ["sender", "receiver"].map(|name| Arc::new(create_database(&disk, name, INCOMING_CACHE_BYTES).unwrap()));
+        for seed in 0..24 {
+            change_rows(&sender, seed);
+            let mut view = StateView::new(sender.clone()).unwrap();
+            let mut incoming = IncomingSnapshot::create(&disk, 1, StateView::new(receiver.clone()).unwrap()).unwrap();
+            while let Some(chunk) = view.read_chunk().unwrap() {
+                incoming.add_chunk(&chunk).unwrap();
+            }
+            if seed % 2 == 1 {
+                change_rows(&receiver, 100 + seed);
+            }
+            incoming.into_view().unwrap().copy_to(&receiver).unwrap();
+            assert_eq!(read_tables(&receiver), read_tables(&sender), "seed is {seed}");
+        }
     }
 }

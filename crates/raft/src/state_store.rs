@@ -190,8 +190,13 @@ impl StateStore {
         Ok(())
     }
 
+    /// Returns a view of the stored state, which can lack the last applied entries.
+    pub fn open_view(&self) -> Result<StateView, StateError> {
+        StateView::new(self.database.clone())
+    }
+
     fn read_snapshot(&self) -> Result<Snapshot, StateError> {
-        let view = StateView::new(self.database.clone())?;
+        let view = self.open_view()?;
         Ok(Snapshot { meta: view.read_meta()?, snapshot: view })
     }
 }

@@ -102,6 +102,7 @@ impl HeartbeatSender {
             written_bytes: self.node.pacer.get_written_bytes(),
             peer_latencies,
             stall,
+            saved_revision: Some(self.node.map_saver.get_saved_revision()),
         }
     }
 }

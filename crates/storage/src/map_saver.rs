@@ -41,6 +41,10 @@ impl MapSaver {
         read(&self.map.lock())
     }
 
+    pub fn get_saved_revision(&self) -> Revision {
+        self.progress.borrow().saved_revision
+    }
+
     /// Starts to save `delta`. Returns whether it has changed the map.
     pub fn add_delta(&self, delta: MapDelta) -> bool {
         let is_applied = self.map.lock().apply_delta(delta);

@@ -1,4 +1,4 @@
-"""A follower that misses 300 large changes needs a snapshot, for which its disk has no room. It exits at each start.
+"""A follower that misses 300 large changes needs a snapshot, and has less free space than its state.
 
 With CONTROL=1, the follower is not paused.
 """
@@ -7,11 +7,11 @@ import os
 import signal
 import time
 
-import pytest
 from harness.cluster import (
     find_leader,
     get_mount_path,
     get_pid,
+    list_members,
     list_names,
     read_log,
     serve_node,
@@ -24,7 +24,7 @@ from harness.cluster import (
 from harness.disks import get_free_bytes, mount_small_file_system
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, MIB, log_message
 from harness.files import write_file
-from harness.processes import run_program, start_process
+from harness.processes import run_program, start_process, wait_until
 
 
 def create_files(worker_index):
@@ -35,7 +35,6 @@ def create_files(worker_index):
             os.setxattr(path, f"user.{index}", os.urandom(3000))
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_short_outage_ends_member():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
     stop_nodes(names := list_names("metadata"), signal.SIGTERM)
@@ -66,3 +65,8 @@ def test_short_outage_ends_member():
         time.sleep(12)
         log_message("PID after a restart:", get_pid(follower))
     assert not has_exited, read_log(follower)[-130:]
+
+    def is_follower_current():
+        return any(row["name"] == follower and row["missing_entry_count"] == 0 for row in list_members("metadata"))
+
+    wait_until(is_follower_current, 90, f"the snapshot of {follower}")

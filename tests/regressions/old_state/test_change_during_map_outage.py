@@ -88,7 +88,6 @@ def restore_with_rsync(name):
     run_program("rsync", "--archive", "--delete", "--checksum", f"{STATE_DIRECTORY / name}/", target)
 
 
-@pytest.mark.xfail(reason="rsync keeps the inode of an unchanged raft-log")
 def test_rsync_copy_passes_as_current():
     test_change_during_map_outage(4, restore_with_rsync)
 

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use epochfs_admin::{AdminClient, CredentialListing};
+use epochfs_admin::{AdminClient, CredentialListing, Service};
 use epochfs_config::{ADMIN_CONFIG_NAME, Config};
 use epochfs_map::{ClusterMap, CredentialKind};
 use epochfs_protocol::Role;
-use epochfs_protocol::credentials::CredentialDescription;
-use epochfs_types::FeatureVersion;
+use epochfs_protocol::credentials::{CredentialDescription, RevokeCredential};
+use epochfs_types::{CredentialId, FeatureVersion};
 use serde_json::{Value, json};
 
 use crate::arguments::GlobalArguments;
@@ -170,10 +170,16 @@ pub async fn finish_server_removal(
         let has_name = |other_name: &String, kind| other_name == name && kind == CredentialKind::Storage;
         let rows = map.credentials.iter();
         let rows = rows.filter(|(_, row)| has_name(&row.name, row.kind) || row.server_ids.iter().any(is_holder));
+        let is_repeated = previous_map.is_removal_finished(name);
+        let rows = rows.filter(|(_, row)| !is_repeated || row.revocation.is_some());
         let mut ids = BTreeSet::from_iter(rows.map(|(id, _)| id));
         for description in files.values().filter(|description| has_name(&description.name, description.kind)) {
             // A map that waits for a restore has no row for any credential.
-            if map.is_in_use() && ids.insert(description.id) && map.credentials.get(description.id).is_none() {
+            if map.is_in_use()
+                && !is_repeated
+                && ids.insert(description.id)
+                && map.credentials.get(description.id).is_none()
+            {
                 admin.revoke_credential(description.clone()).await?;
             }
         }
@@ -185,6 +191,10 @@ pub async fn finish_server_removal(
         }
         for id in ids {
             match map.credentials.get(id).filter(|row| row.revocation.is_none()) {
+                None if !confirm_revocation(&admin, &map, id).await? => print_message(format_args!(
+                    "warning: too few storage servers are up to confirm the revocation of the credential of {name}. \
+                     Start or add servers, and run `epochfs credential revoke {id}`"
+                )),
                 None => print_message(format_args!("The credential {id} of {name} is revoked.")),
                 Some(_) => print_message(format_args!(
                     "warning: the credential of {name} stays valid, because another node shares it. Give that node its \
@@ -194,6 +204,13 @@ pub async fn finish_server_removal(
         }
     }
     Ok(())
+}
+
+/// Waits until no restore can undo the revocation of `id` in `map`. Returns false if too few servers are up.
+async fn confirm_revocation(admin: &AdminClient, map: &ClusterMap, id: CredentialId) -> Result<bool> {
+    let Some(row) = map.credentials.get(id).filter(|_| map.is_in_use()) else { return Ok(true) };
+    let request = RevokeCredential(CredentialDescription { id, name: row.name.clone(), kind: row.kind });
+    Ok(admin.call_service(Service::Map, &request).await?.is_ok())
 }
 
 fn convert_listing(CredentialListing { description, revocation_time, path }: &CredentialListing) -> Value {

@@ -101,7 +101,7 @@ impl MapState {
         let removals = changes.iter().filter(|(_, kind)| {
             matches!(kind, ServerChange::Remove | ServerChange::RemoveLost | ServerChange::RemoveLastCopies)
         });
-        for (name, _) in removals {
+        for (name, _) in removals.filter(|(name, _)| !previous.map.is_removal_finished(name)) {
             let server_id = previous.find_server(name);
             let ids = self.list_credential_ids(|row| {
                 let is_held =
