@@ -11,5 +11,4 @@
 
 **Cost.** A mount whose lease comes within 1 s of its end loses its cached pages.
 
-**Still open.** The guard stops splitting at 2,048 stalled notifications. Clean pages between more dirty ones stay cached while the mount
-is stopped (`page_guard_with_many_pages`, an expected failure).
+[A later fix](page-guard-limits.md) covers more pages.

@@ -37,7 +37,4 @@ Each mount has one more process.
 ## What remains
 
 - No process runs while the whole machine or control group is frozen. After it resumes, a mapping can be read before the guard runs.
-- A notification waits at each page that is dirty or being read. The guard splits the range around those, up to 2,048 of them.
-- Until a stopped or cut-off mount learns of its eviction, its kernel ends a read at the old size without a request
-  (`stopped_mount_keeps_old_size`, an expected failure). The only fence is a huge size, which the mount sends once it knows.
-  The guard cannot tell an eviction from a pause or an outage, after which appends would take their offsets from that size.
+- The guard has [limits](page-guard-limits.md), and [keeps the old size](stopped-mount-keeps-old-size.md).

@@ -281,10 +281,11 @@ impl MountState {
         let (file, kernel_size) = (open_file.get_file(), &open_file.get_inode().kernel_size);
         let end_offset = offset + length;
         kernel_size.page_read_end_offset.fetch_max(end_offset, Ordering::SeqCst);
-        open_file.get_inode().guard_slot.get_or_init(|| {
+        let guard_slot = open_file.get_inode().guard_slot.get_or_init(|| {
             self.files.record_first_page_read(file.get_inode());
             self.guard_table.insert_inode(file.get_inode())
         });
+        guard_slot.record_read(offset..end_offset);
         self.size_changes.wait_until_readable(file.get_inode()).await;
         let was_cacheable = file.is_cacheable();
         file.watch_data().await.map_err(convert_error)?;

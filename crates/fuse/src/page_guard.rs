@@ -3,7 +3,11 @@
 //! The kernel serves cached pages without a request, and saves stop waiting for a session at its eviction. The mount
 //! cannot drop the pages itself while it is stopped.
 //!
-//! Invariant: before a page is cached, the shared table has its inode, and a deadline that has not been handled.
+//! Invariant: before a page is cached, the shared table has its inode and its offset, and counts its read.
+
+mod page_dropper;
+mod schedule;
+mod thread_limit;
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -11,39 +15,34 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, RawFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use epochfs_client::metadata::InodeId;
 use epochfs_runtime::get_boot_time;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::MemfdFlags;
+use rustix::param::page_size;
 
-use crate::kernel_calls::start_kernel_call;
-use crate::kernel_size::BLOCKED_CHECK_INTERVAL;
+use self::page_dropper::PageDropper;
+use self::schedule::{CacheStatus, DropSchedule};
 
 /// Longest time between two reads, and between two updates, of the deadline.
 pub const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// Dropping takes time, and the session can end at the deadline, so the pages are also dropped this long before it.
-const EARLY_DROP_TIME: Duration = Duration::from_secs(1);
-/// Time after which a notification is assumed to wait for a page that is dirty or being read.
-const STALL_TIME: Duration = Duration::from_millis(20);
 /// Number of parts into which the range of a stalled notification is split.
 const PART_COUNT: u64 = 16;
-/// Upper limit of the stalled notifications that splitting causes. Each one occupies a thread.
-const MAX_STALLED_COUNT: usize = 2048;
-const FUSE_NOTIFY_INVAL_INODE: u32 = 2;
-const SLOT_BYTES: u64 = 8;
+const SLOT_BYTES: u64 = 16;
 
 #[derive(Default)]
 struct Slots {
     deadline: Duration,
+    read_page_count: u64,
     last_index: u64,
     free_indexes: Vec<u64>,
 }
 
-/// The mount's side of a memory file. Slot 0 has the deadline in nanoseconds of `CLOCK_BOOTTIME`. Each other slot has
-/// 0, or the ID of an inode with cached pages.
+/// The mount's side of a memory file. Slot 0 has the deadline in nanoseconds of `CLOCK_BOOTTIME`, and the number of pages
+/// that were read. Each other slot has zeros, or the ID of an inode and the end offset of its cached pages.
 pub struct GuardTable {
     file: File,
     slots: Mutex<Slots>,
@@ -53,11 +52,27 @@ pub struct GuardTable {
 pub struct GuardSlot {
     table: Arc<GuardTable>,
     index: u64,
+    /// Its lock follows that of the table.
+    end_offset: Mutex<u64>,
+}
+
+impl GuardSlot {
+    /// Call it at the start of each read of `range` into the page cache.
+    pub fn record_read(&self, range: Range<u64>) {
+        let (mut slots, mut end_offset) = (self.table.slots.lock(), self.end_offset.lock());
+        if range.end > *end_offset {
+            *end_offset = range.end;
+            self.table.write_field(self.index, 1, range.end);
+        }
+        slots.read_page_count += (range.end - range.start).div_ceil(page_size() as u64);
+        self.table.write_field(0, 1, slots.read_page_count);
+    }
 }
 
 impl Drop for GuardSlot {
     fn drop(&mut self) {
-        self.table.write_slot(self.index, 0);
+        self.table.write_field(self.index, 1, 0);
+        self.table.write_field(self.index, 0, 0);
         self.table.slots.lock().free_indexes.push(self.index);
     }
 }
@@ -77,8 +92,8 @@ impl GuardTable {
         let slots = &mut *self.slots.lock();
         let index = slots.free_indexes.pop().unwrap_or(slots.last_index + 1);
         slots.last_index = slots.last_index.max(index);
-        self.write_slot(index, inode_id.0);
-        GuardSlot { table: self.clone(), index }
+        self.write_field(index, 0, inode_id.0);
+        GuardSlot { table: self.clone(), index, end_offset: Mutex::new(0) }
     }
 
     /// Records that the session's lease lasts at least until `deadline`, which is a value of `CLOCK_BOOTTIME`.
@@ -86,12 +101,12 @@ impl GuardTable {
         let mut slots = self.slots.lock();
         if deadline > slots.deadline {
             slots.deadline = deadline;
-            self.write_slot(0, deadline.as_nanos() as u64);
+            self.write_field(0, 0, deadline.as_nanos() as u64);
         }
     }
 
-    fn write_slot(&self, index: u64, value: u64) {
-        if let Err(error) = self.file.write_all_at(&value.to_ne_bytes(), index * SLOT_BYTES) {
+    fn write_field(&self, index: u64, field_index: u64, value: u64) {
+        if let Err(error) = self.file.write_all_at(&value.to_ne_bytes(), index * SLOT_BYTES + field_index * 8) {
             tracing::warn!(index, %error, "cannot update the table of the page guard");
         }
     }
@@ -105,22 +120,18 @@ impl GuardTable {
 #[allow(unsafe_code)]
 pub unsafe fn run_page_guard(device: RawFd, table: RawFd) -> io::Result<()> {
     // SAFETY: the caller passes the ownership.
-    let (device, table) = unsafe { (Arc::new(File::from_raw_fd(device)), File::from_raw_fd(table)) };
-    let (mut handled_deadline, mut early_handled_deadline) = (Duration::ZERO, Duration::ZERO);
+    let (mut dropper, table) = unsafe { (PageDropper::new(File::from_raw_fd(device)), File::from_raw_fd(table)) };
+    let mut schedule = DropSchedule::default();
     loop {
-        let deadline = Duration::from_nanos(read_slots(&table, 0..1)?[0]);
-        if deadline < get_boot_time() + EARLY_DROP_TIME
-            && std::mem::replace(&mut early_handled_deadline, deadline) != deadline
-        {
-            drop_all_pages(&device, &table)?;
-            continue;
+        let (now, (status, files)) = (get_boot_time(), read_table(&table)?);
+        if schedule.is_drop_due(status, now) && dropper.drop_pages(&files) {
+            schedule.record_drop(status, now);
         }
-        let remaining_time = deadline.checked_sub(get_boot_time());
-        if remaining_time.is_none() && std::mem::replace(&mut handled_deadline, deadline) != deadline {
-            drop_all_pages(&device, &table)?;
-        }
-        if wait_for_input_end(remaining_time.unwrap_or(Duration::MAX).min(DEADLINE_CHECK_INTERVAL))? {
-            drop_all_pages(&device, &table)?;
+        let timeout =
+            if now < status.deadline { status.deadline.saturating_sub(get_boot_time()) } else { Duration::MAX };
+        if wait_for_input_end(timeout.min(DEADLINE_CHECK_INTERVAL))? {
+            // The stalled notifications continue after the abort.
+            dropper.drop_pages(&read_table(&table)?.1);
             return io::stdout().write_all(b"1\n");
         }
     }
@@ -133,52 +144,27 @@ fn wait_for_input_end(timeout: Duration) -> io::Result<bool> {
     Ok(rustix::io::retry_on_intr(poll_input)? > 0)
 }
 
-fn read_slots(table: &File, indexes: Range<u64>) -> io::Result<Vec<u64>> {
-    let mut data = vec![0; ((indexes.end - indexes.start) * SLOT_BYTES) as usize];
-    table.read_exact_at(&mut data, indexes.start * SLOT_BYTES)?;
-    Ok(data.as_chunks().0.iter().map(|bytes| u64::from_ne_bytes(*bytes)).collect())
+/// Returns the status, and the inode ID and the end offset of each file with cached pages.
+fn read_table(table: &File) -> io::Result<(CacheStatus, Vec<[u64; 2]>)> {
+    // The files are read last, so that they include each read that is counted.
+    let [deadline_nanoseconds, read_page_count] = read_slots(table, 0..1)?[0];
+    let mut files = read_slots(table, 1..table.metadata()?.len() / SLOT_BYTES)?;
+    files.retain(|fields| !fields.contains(&0));
+    let page_counts = files.iter().map(|[_, end_offset]| end_offset.div_ceil(page_size() as u64));
+    let (deadline, max_page_count) =
+        (Duration::from_nanos(deadline_nanoseconds), page_counts.fold(0, u64::saturating_add));
+    Ok((CacheStatus { deadline, read_page_count, max_page_count }, files))
 }
 
-/// The kernel drops pages in ascending order, and waits at each one that needs a reply of the mount. The range of a
-/// stalled notification is therefore split, until only such pages remain.
-fn drop_all_pages(device: &Arc<File>, table: &File) -> io::Result<()> {
-    let page_bytes = rustix::param::page_size() as u64;
-    let inode_ids = read_slots(table, 1..table.metadata()?.len() / SLOT_BYTES)?.into_iter().filter(|id| *id != 0);
-    let mut ranges = Vec::from_iter(inode_ids.map(|inode_id| (inode_id, 0..i64::MAX as u64 / page_bytes)));
-    let mut stalled_count = 0;
-    while !ranges.is_empty() {
-        let mut notifications = Vec::from_iter(ranges.drain(..).map(|(inode_id, pages)| {
-            let message = encode_invalidation(inode_id, pages.start * page_bytes..pages.end * page_bytes);
-            let device = device.clone();
-            // It fails if the kernel has forgotten the inode.
-            (inode_id, pages, start_kernel_call(move || drop((&*device).write(&message))))
-        }));
-        let mut progress_time = Instant::now();
-        while !notifications.is_empty() && progress_time.elapsed() < STALL_TIME {
-            std::thread::sleep(BLOCKED_CHECK_INTERVAL);
-            if notifications.extract_if(.., |(.., notification)| notification.is_finished()).count() > 0 {
-                progress_time = Instant::now();
-            }
-        }
-        stalled_count += notifications.len();
-        for (inode_id, pages, _) in notifications.into_iter().filter(|(_, pages, _)| pages.end - pages.start > 1) {
-            ranges.extend(split_page_range(pages).map(|part| (inode_id, part)));
-        }
-        ranges.truncate(MAX_STALLED_COUNT.saturating_sub(stalled_count));
-    }
-    Ok(())
+fn read_slots(table: &File, indexes: Range<u64>) -> io::Result<Vec<[u64; 2]>> {
+    let mut data = vec![[[0; 8]; 2]; (indexes.end - indexes.start) as usize];
+    table.read_exact_at(data.as_flattened_mut().as_flattened_mut(), indexes.start * SLOT_BYTES)?;
+    Ok(data.into_iter().map(|fields| fields.map(u64::from_ne_bytes)).collect())
 }
 
 /// Splits the page indexes `pages` of a stalled notification into at most `PART_COUNT` parts.
 pub fn split_page_range(pages: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    let part_length = (pages.end - pages.start).div_ceil(PART_COUNT);
+    // With a power, the last split is a full one, so the fewest notifications stall at the same page.
+    let part_length = PART_COUNT.pow((pages.end - pages.start - 1).max(1).ilog(PART_COUNT));
     pages.clone().step_by(part_length as usize).map(move |start| start..pages.end.min(start + part_length))
-}
-
-/// Returns the `fuse_out_header` and `fuse_notify_inval_inode_out` that drop the pages in `range`.
-fn encode_invalidation(inode_id: u64, range: Range<u64>) -> Vec<u8> {
-    let (message_length, request_id) = (40u32, 0u64);
-    let header = [message_length, FUSE_NOTIFY_INVAL_INODE].map(u32::to_ne_bytes);
-    let body = [request_id, inode_id, range.start, range.end - range.start].map(u64::to_ne_bytes);
-    [header.as_flattened(), body.as_flattened()].concat()
 }

@@ -6,6 +6,7 @@ CONTROL=1 leaves the mount running.
 import mmap
 import multiprocessing
 import os
+import resource
 import signal
 
 import pytest
@@ -26,9 +27,8 @@ def run_reader(connection):
     connection.send(mapping[READ_OFFSET : READ_OFFSET + 4])
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_stopped_mount_drops_the_pages_between_many_dirty_ones():
-    start_cluster("--servers", 3, "--mounts", 2, "--groups", 4, "--session-timeout", "10s")
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 4, "--session-timeout", "40s")
     write_file(get_mount_path(0, "file"), b"a" * FILE_BYTES)
     connection, reader_connection = multiprocessing.Pipe()
     multiprocessing.Process(target=run_reader, args=(reader_connection,), daemon=True).start()
@@ -41,3 +41,10 @@ def test_stopped_mount_drops_the_pages_between_many_dirty_ones():
     result = connection.recv() if connection.poll(READ_TIMEOUT_SECONDS) else None
     signal_nodes(signal.SIGCONT, ["mount-1"])
     assert result in (None, b"bbbb"), f"a read that started after the save returns {result}"
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_stopped_mount_has_more_dirty_pages_than_the_guard_has_threads():
+    """The guard uses a quarter of this limit, which is half the number of dirty pages."""
+    resource.setrlimit(resource.RLIMIT_NPROC, (8192, 8192))
+    test_stopped_mount_drops_the_pages_between_many_dirty_ones()
