@@ -11,7 +11,6 @@ mount's save. After `umount -f`, it does so without a limit.
 
 **Test.** `tests/regressions/eviction/test_ended_mount_serves_old_pages.py`.
 
-**Still open.** `umount -f` aborts the connection without a request, and the kernel accepts no notification afterwards. No
-other call removes a page from another process's mapping. That case is an expected failure.
+`umount -f` has [its own fix](forced-unmount-keeps-pages.md).
 
 **Cost.** The shutdown waits for the drop, and for the cluster if there are dirty pages. A second signal ends it.

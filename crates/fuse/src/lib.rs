@@ -6,6 +6,7 @@
 //! - A FUSE thread never waits for the cluster, so a blocked request does not delay others.
 //! - This is the only crate that depends on `fuser`.
 
+mod aborted_connection;
 mod access_checks;
 mod append_offsets;
 mod attribute_cache;

@@ -11,6 +11,7 @@ use epochfs_runtime::{Task, spawn_owned};
 use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use tokio::sync::oneshot;
 
+use crate::aborted_connection::drop_pages_through_processes;
 use crate::file_system::FileSystem;
 use crate::io_uring::probe::run_probe;
 use crate::kernel_settings::is_supported_release;
@@ -150,7 +151,14 @@ impl Mount {
     /// in use. All returned writes have then been passed to the client: close it to save them.
     pub async fn serve_until(mut self, shutdown: impl Future<Output = ()>) -> Result<(), MountError> {
         let result = tokio::select! {
-            result = &mut self.session_result => result.unwrap_or_else(|error| Err(io::Error::other(error))),
+            result = &mut self.session_result => {
+                if let Some(device) = self.state.path_descriptors.get_device()
+                    && self.state.files.list_files().iter().any(|file| file.get_inode().kernel_size.has_cached_pages())
+                {
+                    epochfs_runtime::run_blocking(move || drop_pages_through_processes(device)).await;
+                }
+                result.unwrap_or_else(|error| Err(io::Error::other(error)))
+            }
             () = shutdown => epochfs_runtime::run_blocking(move || self.unmounter.unmount()).await,
         };
         for file in self.state.files.list_files() {

@@ -33,7 +33,7 @@ def read_through_pipe(fill_pipe):
 @xfail_unless_kernel("v892")
 @pytest.mark.parametrize(
     ("action", "file_bytes"),
-    [("sigterm", 512 * MIB), pytest.param("force", MIB, marks=pytest.mark.xfail(reason="known issue"))],
+    [("sigterm", 512 * MIB), ("force", MIB)],
 )
 def test_ended_mount_serves_no_old_pages(action, file_bytes):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
@@ -57,3 +57,21 @@ def test_ended_mount_serves_no_old_pages(action, file_bytes):
         time.sleep(0.001)
     log_message(f"{action=}, {file_bytes=}, {stale_seconds=}, {results=}")
     assert stale_seconds is None, f"the old byte was returned {stale_seconds:.3f} s after the save"
+
+
+@xfail_unless_kernel("v892")
+@pytest.mark.parametrize("mapping_count", [1, pytest.param(2, marks=pytest.mark.xfail(reason="known issue"))])
+def test_forced_unmount_drops_pages_without_a_descriptor(mapping_count):
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
+    write_file(get_mount_path(1, "file"), b"a" * MIB)
+    libc, descriptor = ctypes.CDLL(None), os.open(get_mount_path(0, "file"), os.O_RDONLY)
+    libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
+    arguments = (None, ctypes.c_size_t(MIB), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+    pointers = [libc.mmap(*arguments) for _ in range(mapping_count)]
+    os.close(descriptor)
+    assert all(pointer[:MIB] == b"a" * MIB for pointer in pointers)
+    if not IS_CONTROL:
+        libc.umount2(get_mount_point(0).encode(), MNT_FORCE)
+    write_file(get_mount_path(1, "file"), b"b")
+    result = read_through_pipe(lambda pipe: os.write(pipe, pointers[0].contents))
+    assert result != b"a", f"a read that started after the save returns {result}"
