@@ -16,9 +16,7 @@
 | Query the size at the first write after each fault | A plain write of a checkpoint would get `EINTR` whenever another rank was extending the file |
 | Ask the leader for late writes before each possible append | It adds a round trip to each sequential write |
 
-**Regression.** An independent model tester found that a plain write at the former end got `EINTR` if it had been queued during the pause.
-The watcher now records and confirms a late write 0.5 s after the notification, so queued writes start while that one is still concurrent.
-A slower mount still refuses them, because they can be appends: `test_disjoint_write_fails_after_pause.py` is an expected failure.
+**Regression.** A plain write that was queued during the pause [got `EINTR`](queued-write-fails-after-pause.md).
 
 **What remains.** Only `O_APPEND` is ordered with a *concurrent* truncation, growth or write to a later range. For `RWF_APPEND`, the
 same request can be a `pwrite`, which must succeed at its offset. An open also still returns after 10 s if a writer has not confirmed the watch.

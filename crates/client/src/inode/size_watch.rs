@@ -8,12 +8,19 @@ use std::time::Duration;
 use epochfs_protocol::metadata::{AnnounceChanges, AnnounceLateGrowth, Growth, Lease};
 use epochfs_runtime::{get_random_u64, spawn};
 use epochfs_types::Epoch;
+use tokio::time::Instant;
 
 use super::Inode;
 use crate::Error;
 
 /// The other clients' caches can be waiting for the caller, so a call waits for them for at most this long.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The part of that time for which a write waits for the clients that do not watch the size.
+///
+/// A watching client measures the rest itself, so a pause does not count. The writes that were queued meanwhile then
+/// start while the late write is still concurrent, and are not refused.
+const LATE_ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(3);
+const LATE_GROWTH_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// It is reset at the client's last close of the file.
 #[derive(Default)]
@@ -28,6 +35,12 @@ pub(super) struct SizeWatch {
     confirmed_growth: Option<Growth>,
     /// The end of the writes that may have returned before the external cache had their size.
     late_growth: Option<Growth>,
+    /// The highest growth of other clients that the external cache has.
+    applied_growth: Option<Growth>,
+}
+
+fn covers_growth(known_growth: Option<Growth>, growth: Growth) -> bool {
+    known_growth.is_some_and(|known| known == growth.merge(known_growth) && !growth.conflicts_with(known))
 }
 
 impl Inode {
@@ -39,9 +52,27 @@ impl Inode {
         self.state.lock().invalidation.size_watch.is_watched_elsewhere = is_watched_elsewhere;
     }
 
-    pub fn record_late_growth(&self, growth: Growth) {
+    pub fn record_applied_growth(&self, growth: Option<Growth>) {
         let watch = &mut self.state.lock().invalidation.size_watch;
-        watch.late_growth = Some(Growth { epoch: Epoch(0), ..growth }.merge(watch.late_growth));
+        watch.applied_growth = growth.map(|growth| growth.merge(watch.applied_growth)).or(watch.applied_growth);
+    }
+
+    /// Waits until the external cache has `growth`, or else makes the possible appends below it fail.
+    pub async fn settle_late_growth(&self, growth: Growth) {
+        let late_growth = Growth { epoch: Epoch(0), ..growth };
+        let deadline = Instant::now() + CONFIRMATION_TIMEOUT - LATE_ANNOUNCEMENT_DELAY;
+        let try_settle = || {
+            let watch = &mut self.state.lock().invalidation.size_watch;
+            if covers_growth(watch.applied_growth, growth) {
+                return true;
+            } else if Instant::now() >= deadline {
+                watch.late_growth = Some(late_growth.merge(watch.late_growth));
+            }
+            covers_growth(watch.late_growth, late_growth)
+        };
+        while !try_settle() {
+            tokio::time::sleep(LATE_GROWTH_CHECK_INTERVAL).await;
+        }
     }
 
     /// Returns whether the external cache can have had the size `offset` after another client's later write had returned.
@@ -105,9 +136,7 @@ impl Inode {
             if !watch.is_watched_elsewhere || state.lease == Lease::Exclusive {
                 return false;
             }
-            let covers_growth =
-                |confirmed| confirmed == growth.merge(Some(confirmed)) && !growth.conflicts_with(confirmed);
-            if watch.confirmed_growth.is_some_and(covers_growth) {
+            if covers_growth(watch.confirmed_growth, growth) {
                 return true;
             }
             // One announcement then covers all writes within the saved size.
@@ -124,7 +153,7 @@ impl Inode {
             }
         });
         let late_announcement = async {
-            tokio::time::sleep(CONFIRMATION_TIMEOUT).await;
+            tokio::time::sleep(LATE_ANNOUNCEMENT_DELAY).await;
             let request = AnnounceLateGrowth { session_id: self.session.id, inode_id: self.id, growth };
             self.session.call_metadata(&request).await
         };

@@ -21,8 +21,6 @@ use crate::inode::Inode;
 
 /// Keeps a file that is opened and closed in quick succession elsewhere from changing its lease each time.
 const UPGRADE_DELAY: Duration = Duration::from_secs(1);
-/// Lets the writes that were queued during a pause start while the late write is still concurrent, so they are not refused.
-const LATE_GROWTH_DELAY: Duration = Duration::from_millis(500);
 const SIZE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -201,6 +199,7 @@ impl Session {
                     inode.record_size_watchers(is_size_watched);
                     inode.refresh_watched_size(growth, needs_size_query).await;
                     inode.invalidate_external_cache(size, growth).await;
+                    inode.record_applied_growth(growth);
                     written_size = Some(inode.get_written_size());
                 }
                 let session_id = self.id;
@@ -220,8 +219,9 @@ impl Session {
                 self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
             }
             Notification::LateGrowth { inode_id, growth, query_id } => {
-                tokio::time::sleep(LATE_GROWTH_DELAY).await;
-                self.find_inode(inode_id).inspect(|inode| inode.record_late_growth(growth));
+                if let Some(inode) = self.find_inode(inode_id) {
+                    inode.settle_late_growth(growth).await;
+                }
                 self.call_metadata(&ReportSize { query_id, uncommitted: None }).await
             }
             // `apply_directory_recalls` has handled it.
