@@ -45,3 +45,4 @@ The test is `tests/regressions/client/test_mtime_stays_at_earlier_write.py`.
 
 Two writes of different mounts are ordered by their timestamps. If they are closer than both a round trip and the error of the mounts' clocks, or the service's
 clock steps between them, `st_mtime` can stay at the earlier one. An exact order would need a message per write.
+The expected failure is `mtime_with_unsynchronized_clocks`.

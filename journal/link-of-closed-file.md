@@ -12,6 +12,6 @@ several links, `GETATTR` no longer takes the shortcuts through the lookup's resu
 count of 1 left 1% of the calls failing. The mount cannot see when a caller outside its PID namespace has applied a reply, so the race is
 only narrower for such callers.
 
-**Test.** The regression case `link_of_closed_file_returns_enoent`.
+**Test.** The regression case `link_of_closed_file_returns_enoent`. Its uninspected form is an expected failure.
 
 **Cost.** One more query for each `stat` or `open` of a file with several links. Not measured.

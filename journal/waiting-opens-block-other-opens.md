@@ -9,6 +9,6 @@
 **Fix.** From feature version 3, a session has 8,192 slots. A mutation of any kind that has been in flight for 0.5 s exchanges its
 kind's permit for one of 7,168 others. That limit remains, because a server stops reading a connection at 16,384 unanswered requests.
 
-**Test.** The regression case `blocked_opens`.
+**Test.** The regression case `blocked_opens`. The library test `open_returns_beside_8000_waiting_opens` is an expected failure.
 
 **Cost.** One timer for each mutation, and up to 8 times as many slot rows for a session whose requests have waited. Not measured.

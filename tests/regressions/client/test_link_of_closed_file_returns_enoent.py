@@ -9,8 +9,10 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness.cluster import get_mount_point, start_cluster
 from harness.environment import IS_CONTROL, log_message
+from harness.operations import mount_outside_pid_namespace
 
 DURATION_SECONDS, JOB_COUNT = 8, 3
 
@@ -32,7 +34,19 @@ def run_job(root, job_index):
 
 def test_link_of_closed_file_returns_enoent():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
-    root = get_mount_point(0)
+    check_links(get_mount_point(0))
+
+
+@pytest.mark.xfail(reason="known issue")
+def test_uninspected_link_of_closed_file_returns_enoent():
+    start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
+    root = mount_outside_pid_namespace()
+    # The race needs a caller that waits for a processor after its reply.
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    check_links(root)
+
+
+def check_links(root):
     os.mknod(f"{root}/cached")
     if IS_CONTROL:
         os.link(f"{root}/cached", f"{root}/permanent")
