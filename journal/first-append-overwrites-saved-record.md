@@ -14,4 +14,4 @@ So does such an AIO operation, and any caller that cannot be inspected and has i
 **Test.** `tests/regressions/io_uring/test_first_append_overwrites_saved_record.py`.
 
 **Cost.** One more search of the caller's rings for each open of a shared file, at most. The first write through such an inherited
-descriptor gets `EINTR` if it replaces data that another mount has appended since the open.
+descriptor [could get `EINTR`](inherited-write-returns-eintr.md) if it replaces data that another mount has appended since the open.

@@ -13,5 +13,4 @@ For a caller outside the mount's PID namespace, that first fix waited only 100 m
 
 Both waits end after 10 s, because another holder of that lock can wait for the fence. An eviction can take that much longer.
 
-An independent model tester found that this wait also delays the extending writes of other mounts by 10 s.
-`tests/regressions/eviction/test_seek_delays_eviction.py` shows that, as an expected failure.
+That wait also [delayed other mounts](seek-delays-eviction.md).

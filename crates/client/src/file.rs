@@ -192,6 +192,11 @@ impl File {
         Ok(self.session_handle.session.get_lease_deadline())
     }
 
+    /// Waits until the session in which the file was opened has ended.
+    pub async fn wait_for_session_end(&self) {
+        self.session_handle.session.run_until_ended(std::future::pending::<()>()).await.ok();
+    }
+
     /// Returns whether no other client can change the file before [`crate::Client::subscribe_lease_losses`] reports it.
     pub fn is_cacheable(&self) -> bool {
         self.inode.get_lease() >= Lease::Read && self.session_handle.session.is_valid()

@@ -88,10 +88,11 @@ impl OpenInode {
 }
 
 impl MountState {
-    /// Keeps the kernel's size of a writable file current from now on, if `thread_id` cannot be inspected.
+    /// Keeps the kernel's size of a writable file current from now on, if `thread_id` cannot be inspected, or can pass
+    /// its descriptor to a process outside the mount's PID namespace.
     pub async fn watch_size_for_caller(&self, new_file: &mut NewFile, thread_id: u32) -> Result<(), Errno> {
         let NewFile { file, is_writable, kernel_size } = new_file;
-        if *is_writable && !self.inspector.can_inspect(thread_id) {
+        if *is_writable && (self.inspector.has_foreign_callers() || !self.inspector.can_inspect(thread_id)) {
             file.watch_size().await.map_err(convert_error)?;
             *kernel_size = file.get_known_size();
             let inode = self.files.find_inode(file.get_inode()).unwrap_or_default();

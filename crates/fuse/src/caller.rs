@@ -7,6 +7,7 @@ use std::hash::{Hash, Hasher};
 use std::io::IoSliceMut;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
@@ -162,11 +163,28 @@ pub struct CallInspector {
     memory_read_permits: Semaphore,
     /// Opening the file costs several times as much as reading it.
     files_by_thread_id: Mutex<FxHashMap<u32, Arc<File>>>,
+    has_foreign_callers: AtomicBool,
 }
 
 impl CallInspector {
     pub fn new(fuse_thread_count: usize) -> Self {
-        Self { memory_read_permits: Semaphore::new(fuse_thread_count - 1), files_by_thread_id: Mutex::default() }
+        Self {
+            memory_read_permits: Semaphore::new(fuse_thread_count - 1),
+            files_by_thread_id: Mutex::default(),
+            has_foreign_callers: AtomicBool::new(false),
+        }
+    }
+
+    /// Records the sender of a request that the kernel sends only for a process.
+    pub fn record_caller(&self, thread_id: u32) {
+        if thread_id == 0 {
+            self.has_foreign_callers.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns whether a process outside the mount's PID namespace has used the mount.
+    pub fn has_foreign_callers(&self) -> bool {
+        self.has_foreign_callers.load(Ordering::Relaxed)
     }
 
     /// Returns a guard for an inspection on a FUSE thread, or `None` if it `reads_memory` and could block the last one.

@@ -69,6 +69,7 @@ impl Filesystem for FileSystem {
             };
             return self.run(request, reply, async move |state| state.lookup_alias(inode_id), send);
         }
+        self.state.inspector.record_caller(request.pid());
         let caller = request.into();
         let operation = async move |state: Arc<MountState>, EntryName { parent_id, name }| {
             state.lookup(parent_id, &name, caller).await
@@ -86,6 +87,7 @@ impl Filesystem for FileSystem {
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         let (thread_id, caller) = (request.pid(), request.into());
+        self.state.inspector.record_caller(thread_id);
         let query = async move |state: Arc<MountState>| {
             // A cached link count is not ordered with this mount's links and removals, which could lower it to 0.
             if state.kernel_permissions.get_max_link_count(inode) > 1 {
@@ -96,11 +98,18 @@ impl Filesystem for FileSystem {
             if let Some(attributes) = state.prepare_create(InodeId(inode.0), caller).await {
                 return Ok(attributes);
             }
-            let attributes = state.get_attributes(InodeId(inode.0), thread_id).await?;
+            let query = state.get_attributes(InodeId(inode.0), thread_id);
             // With direct I/O, only `SEEK_END` names the handle of a regular file.
-            if let Some(Ok(file)) = handle.map(|handle| state.files.get_file(handle)) {
-                state.lower_kernel_size(&file, thread_id).await?;
-            }
+            let Some(Ok(file)) = handle.map(|handle| state.files.get_file(handle)) else {
+                return query.await.or_else(|errno| state.find_link_source(inode, thread_id, errno));
+            };
+            // A query in a new session would hold the inode lock, and wait for the eviction, whose fence needs that lock.
+            let attributes = tokio::select! {
+                biased;
+                () = file.get_file().wait_for_session_end() => return Err(Errno::EIO),
+                result = query => result?,
+            };
+            state.lower_kernel_size(&file, thread_id).await?;
             Ok(attributes)
         };
         let operation = async move |state: Arc<MountState>| {

@@ -127,6 +127,10 @@ impl KernelPermissions {
         false
     }
 
+    pub fn find_permissions(&self, inode: INodeNo) -> Option<Permissions> {
+        self.0.lock().get(&inode).map(|inode| inode.permissions).filter(|found| *found != INITIAL_PERMISSIONS)
+    }
+
     pub fn get_max_link_count(&self, inode: INodeNo) -> u32 {
         self.0.lock().get(&inode).map_or(0, |inode| inode.max_link_count)
     }

@@ -9,11 +9,14 @@ use std::time::{Duration, Instant};
 
 use epochfs_client::metadata::{Attributes, FileType, InodeId, MetadataError, Permissions};
 use epochfs_client::{Error, File, OpenOptions};
+use fuser::{Errno, FileAttr, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use crate::call_barrier::build_alias_attributes;
 use crate::caller::{CallInspector, SystemCall};
 use crate::mount_state::MountState;
+use crate::replies::KernelAttributes;
 
 /// Interval at which a pin that its call has not used, as in `stat`, checks whether the call has ended.
 const PIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -145,6 +148,19 @@ impl MountState {
             }
             self.repeated_calls.remove_entries(key, pin_time);
         });
+    }
+
+    /// Replaces the `errno` of a query of a deleted file with its last permissions, if a `link` checks its source.
+    ///
+    /// The kernel would turn the error into `EPERM`. The request for the link fails instead, and the kernel repeats the call.
+    pub fn find_link_source(&self, inode: INodeNo, thread_id: u32, errno: Errno) -> Result<KernelAttributes, Errno> {
+        let is_link =
+            errno == Errno::ESTALE && self.inspector.find_system_call(thread_id).is_some_and(SystemCall::is_link);
+        let Permissions { mode, user_id, group_id } =
+            self.kernel_permissions.find_permissions(inode).filter(|_| is_link).ok_or(errno)?;
+        let attributes =
+            FileAttr { perm: mode, uid: user_id, gid: group_id, ..build_alias_attributes(InodeId(inode.0), 0) };
+        Ok(KernelAttributes { attributes, lifetime: Duration::ZERO })
     }
 
     /// Returns a link's target. A link never changes, so a pinned target is current.

@@ -11,7 +11,9 @@ import time
 
 import pytest
 from harness.cluster import get_mount_path, spawned_processes, start_cluster
+from harness.disks import list_fuse_mounts
 from harness.environment import IS_CONTROL, log_message
+from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 from harness.processes import start_process
 
@@ -29,15 +31,30 @@ def open_in_mount_namespace(path):
     return socket.recv_fds(receiver, 1, 1)[1][0]
 
 
+@xfail_unless_kernel("v892")
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_inherited_descriptor_writes_header(is_saved):
+    check_header_write(is_saved, has_earlier_call=True)
+
+
 @pytest.mark.xfail(reason="known issue")
-def test_inherited_descriptor_writes_header():
+def test_descriptor_from_before_the_first_uninspected_call():
+    # Unlike `ismount`, this check sends no request to the mount.
+    os.path.ismount = lambda path: path in list_fuse_mounts()
+    check_header_write(is_saved=True, has_earlier_call=False)
+
+
+def check_header_write(is_saved, has_earlier_call):
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     path = f"{mount_outside_pid_namespace()}/file"
+    if has_earlier_call:
+        assert not os.path.exists(path)
     other_descriptor = os.open(get_mount_path(0, "file"), os.O_RDWR | os.O_CREAT)
     descriptor = os.open(path, os.O_RDWR) if IS_CONTROL else open_in_mount_namespace(path)
     os.pwrite(other_descriptor, b"a" * 8192, 0)
-    os.fsync(other_descriptor)
+    if is_saved:
+        os.fsync(other_descriptor)
     time.sleep(2)
     count = libc.pwrite(descriptor, b"header", 6, ctypes.c_long(0))
     log_message(count, errno.errorcode.get(ctypes.get_errno()))
-    assert count == 6
+    assert count == 6, f"the write returns {count}"
