@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use epochfs_client::metadata::{Lock, LockKind, LockMode};
+use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::cluster::{read_all, run_with_cluster};
@@ -39,8 +40,11 @@ fn cancelled_request_leaves_no_lock() {
         assert_eq!(files[1].test_lock(EXCLUSIVE).await, Ok(Some(EXCLUSIVE)));
         assert!(tokio::time::timeout(Duration::from_millis(100), files[1].set_lock(EXCLUSIVE, true)).await.is_err());
         files[0].set_lock(UNLOCKED, false).await.unwrap();
-        // This one is cancelled although it is granted.
-        assert!(futures::poll!(Box::pin(files[1].set_lock(EXCLUSIVE, true))).is_pending());
+        // This one is cancelled although it is granted. Its task can finish during the first poll.
+        while let Some(result) = files[1].set_lock(EXCLUSIVE, true).now_or_never() {
+            result.unwrap();
+            files[1].set_lock(UNLOCKED, false).await.unwrap();
+        }
         // A later request of the client waits until the cancellations are complete.
         files[1].set_lock(Lock { first_offset: 100, last_offset: 100, ..EXCLUSIVE }, false).await.unwrap();
         assert_eq!(files[0].test_lock(EXCLUSIVE).await, Ok(None));
