@@ -18,6 +18,11 @@ pub trait ExternalCache: Send + Sync {
         Box::pin(async { false })
     }
 
+    /// Passes the file's unwritten changes to the client, before that returns its exclusive lease. The default does nothing.
+    fn write_dirty_data(&self, _: InodeId) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
     /// Stops all use of the file's data and size, because its session has ended and no invalidation will follow.
     ///
     /// The default does nothing, which suits a cache that checks [`crate::File::is_active`] at each use.

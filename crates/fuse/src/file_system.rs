@@ -381,7 +381,8 @@ impl Filesystem for FileSystem {
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        self.run_on_file(request, reply, handle, async move |file| file.flush(owner).await, send_ok);
+        let state = self.state.clone();
+        self.run_on_file(request, reply, handle, async move |file| file.flush(&state, owner).await, send_ok);
     }
 
     fn release(
@@ -401,7 +402,7 @@ impl Filesystem for FileSystem {
             // The kernel discards the error of a release.
             let log_error =
                 |errno: &Errno| tracing::warn!(inode = inode.0, ?errno, "cannot save or unlock a closed file");
-            file.release().await.inspect_err(log_error).map(|()| file)
+            file.release(&state).await.inspect_err(log_error).map(|()| file)
         };
         self.run(request, reply, operation, |reply, file| {
             reply.ok();

@@ -111,6 +111,12 @@ impl FileTable {
         }
     }
 
+    /// Returns the inodes of which a process can have a page in a shared, writable mapping.
+    pub fn list_mapped_inodes(&self) -> Vec<InodeId> {
+        let inode_ids = Vec::from_iter(self.entries.read().mapped_inode_ids.iter().copied());
+        inode_ids.into_iter().filter(|inode_id| self.find_file(*inode_id, OpenFile::is_writable).is_some()).collect()
+    }
+
     /// Returns false if no process can have a page of a shared, writable mapping.
     pub fn may_have_writable_pages(&self) -> bool {
         !self.entries.read().mapped_inode_ids.is_empty()

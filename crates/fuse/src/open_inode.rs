@@ -36,6 +36,8 @@ pub struct OpenInode {
     pub range_lock_owners: Mutex<FxHashMap<u64, FileHandle>>,
     /// Held during the flush of an owner, and the release of a descriptor, that is in `range_lock_owners`.
     pub range_release_mutex: tokio::sync::Mutex<()>,
+    /// Whether any descriptor has requested an exclusive lock.
+    pub was_locked: AtomicBool,
     pub retained_writes: RetainedWrites,
     pub append_offsets: AppendOffsets,
     pub call_barrier: CallBarrier,

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
+use epochfs_client::RangeLock;
 use epochfs_client::metadata::InodeId;
-use epochfs_types::MAX_FILE_SIZE_BYTES;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -30,6 +31,8 @@ const MAX_OMITTED_RANGE_COUNT: usize = 8;
 const MIN_OMITTED_RANGE_BYTES: u64 = 8;
 /// A longer unchanged range is always omitted.
 const MAX_COMPARED_RANGE_BYTES: u64 = 127;
+/// The holder of a range lock can be a synchronous write, whose save waits for this mount's dirty pages.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct PageCopy {
     read_id: u64,
@@ -143,17 +146,6 @@ struct ReadQueue {
 pub struct CopiedReads(Mutex<ReadQueue>);
 
 impl MountState {
-    /// Drops the pages that can get stores, if they can lack the unsaved writes of a lock's previous holder.
-    pub async fn drop_copied_pages(&self, file: &OpenFile) {
-        // A page that is being read has no copy yet.
-        if file.get_file().may_have_remote_changes()
-            && file.get_inode().kernel_size.has_cached_pages()
-            && self.files.find_file(file.get_file().get_inode(), OpenFile::is_writable).is_some()
-        {
-            self.drop_pages_around_reads(file, 0..MAX_FILE_SIZE_BYTES).await;
-        }
-    }
-
     /// Makes room for the copies of a read of the pages in `range`, and returns its ID. It returns `None` if the file has no
     /// writable descriptor: the kernel drops all pages at a later `mmap`.
     pub async fn reserve_page_copies(&self, file: &OpenFile, range: Range<u64>) -> Option<u64> {
@@ -196,13 +188,32 @@ fn partition_ranges(unchanged_ranges: Vec<Range<u64>>, range: &Range<u64>) -> (V
 
 impl OpenFile {
     /// Returns the ranges of the dirty `pages` at `offset` that have no store, and whose write can undo another mount's.
-    pub async fn list_omitted_ranges(&self, offset: u64, pages: &[u8]) -> Vec<Range<u64>> {
+    ///
+    /// The lock must be held until the other bytes are written. `pages` must fit in one [`RangeLock`].
+    pub async fn list_omitted_ranges(
+        &self,
+        offset: u64,
+        pages: &[u8],
+        has_exclusive_lease: bool,
+    ) -> (Vec<Range<u64>>, Option<RangeLock>) {
         let unchanged_ranges = self.get_inode().page_copies.list_unchanged_ranges(offset, pages);
-        let end_offset = offset + pages.len() as u64;
+        let (file, end_offset) = (self.get_file(), offset + pages.len() as u64);
         let (mut omitted_ranges, mut compared_ranges) = partition_ranges(unchanged_ranges, &(offset..end_offset));
-        // If the file is unreadable, only the changed bytes are written.
+        // Writes of pages pass other mounts' locks, so each needs its own to stay out of their comparisons.
+        let needs_lock =
+            file.has_range_locks() && !has_exclusive_lease && omitted_ranges.first() != Some(&(offset..end_offset));
+        let mut lock = None;
+        if needs_lock {
+            lock = tokio::time::timeout(LOCK_TIMEOUT, file.lock_stored_range(offset..end_offset))
+                .await
+                .ok()
+                .and_then(Result::ok);
+        }
+        // Without the lock, or if the file is unreadable, only the changed bytes are written.
         if !compared_ranges.is_empty()
-            && let Ok(chunks) = self.get_file().read_pages(offset, pages.len() as u64).await
+            && lock.is_some() == needs_lock
+            && let Ok(chunks) = file.read_pages(offset, pages.len() as u64).await
+            && lock.as_ref().is_none_or(RangeLock::is_valid)
         {
             let current_data = chunks.concat();
             compared_ranges.retain(|range| {
@@ -213,7 +224,7 @@ impl OpenFile {
             omitted_ranges.extend(Some(truncated_range).filter(|range| !range.is_empty()));
         }
         omitted_ranges.extend(compared_ranges);
-        omitted_ranges
+        (omitted_ranges, lock)
     }
 }
 

@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochfs_types::MAX_FILE_SIZE_BYTES;
+use epochfs_types::{MAX_EXTENT_BYTES, MAX_FILE_SIZE_BYTES};
 use fuser::Errno;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -166,18 +166,14 @@ impl OpenFile {
             inode.retained_writes.wait_for_tails_with_timeout(&range).await;
             self.check_lost_tails()?;
             let (_guard, parts) = inode.page_order.begin_page_write(range.clone()).await;
-            let (file, mut parts) = (self.get_file(), RangeSet::from_iter(parts));
-            let lease_hold = file.hold_exclusive_lease().filter(|_| !file.may_have_remote_changes());
-            if inode.page_copies.apply_clearings(offset, &pages) || lease_hold.is_none() {
-                self.list_omitted_ranges(offset, &pages).await.into_iter().for_each(|range| parts.remove(range));
-            }
-            let write_part = |part: Range<u64>| {
-                let data = pages.slice((part.start - offset) as usize..(part.end - offset) as usize);
-                file.write_within_size(part.start, data)
-            };
-            for batch in Vec::from_iter(parts).chunks(MAX_CONCURRENT_PART_COUNT) {
-                let results = join_all(batch.iter().cloned().map(write_part)).await;
-                results.into_iter().collect::<Result<(), _>>().map_err(convert_error)?;
+            let (parts, layout, mut piece_offset) = (RangeSet::from_iter(parts), self.get_file().get_layout(), offset);
+            while piece_offset < range.end {
+                let stripe = layout.get_stripe_range(piece_offset);
+                let window_end = stripe.start + (piece_offset - stripe.start + 1).next_multiple_of(MAX_EXTENT_BYTES);
+                let end_offset = window_end.min(stripe.end).min(range.end);
+                let piece = pages.slice((piece_offset - offset) as usize..(end_offset - offset) as usize);
+                self.write_page_parts(piece_offset, piece, &parts).await?;
+                piece_offset = end_offset;
             }
             inode.page_copies.record_write(offset, &pages);
             // A write that ends inside a page ends at the kernel's size.
@@ -185,6 +181,28 @@ impl OpenFile {
             Ok(())
         };
         write.await.inspect_err(|errno| inode.retained_writes.record_loss(*errno))
+    }
+
+    /// Writes the stores in `pages`, which start at `offset`, that lie in `allowed_ranges`.
+    async fn write_page_parts(&self, offset: u64, pages: Bytes, allowed_ranges: &RangeSet<u64>) -> Result<(), Errno> {
+        let (file, range) = (self.get_file(), offset..offset + pages.len() as u64);
+        let mut parts = allowed_ranges & &RangeSet::from_iter([range]);
+        let (lease_hold, mut _lock) = (file.hold_exclusive_lease(), None);
+        let may_be_cleared = self.get_inode().page_copies.apply_clearings(offset, &pages);
+        if may_be_cleared || lease_hold.is_none() || file.may_have_remote_changes() {
+            let omitted_ranges;
+            (omitted_ranges, _lock) = self.list_omitted_ranges(offset, &pages, lease_hold.is_some()).await;
+            omitted_ranges.into_iter().for_each(|range| parts.remove(range));
+        }
+        let write_part = |part: Range<u64>| {
+            let data = pages.slice((part.start - offset) as usize..(part.end - offset) as usize);
+            file.write_within_size(part.start, data)
+        };
+        for batch in Vec::from_iter(parts).chunks(MAX_CONCURRENT_PART_COUNT) {
+            let results = join_all(batch.iter().cloned().map(write_part)).await;
+            results.into_iter().collect::<Result<(), _>>().map_err(convert_error)?;
+        }
+        Ok(())
     }
 }
 

@@ -49,6 +49,20 @@ impl ExternalCache for KernelCache {
         })
     }
 
+    fn write_dirty_data(&self, inode_id: InodeId) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            if let Some(state) = self.0.upgrade().filter(|state| state.files.list_mapped_inodes().contains(&inode_id))
+                && let Some(file) = state.files.find_active_file(inode_id)
+            {
+                // A truncation blocks the writes of pages, and can wait for the lease.
+                tokio::select! {
+                    () = state.drop_pages_around_reads(&file, 0..MAX_FILE_SIZE_BYTES) => {}
+                    () = state.size_changes.wait_for_state(inode_id, true) => {}
+                }
+            }
+        })
+    }
+
     fn discard_file(&self, inode_id: InodeId) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             if let Some(state) = self.0.upgrade() {
@@ -124,6 +138,18 @@ impl MountState {
                 self.drop_pages_around_reads(&file, 0..MAX_FILE_SIZE_BYTES).await;
             }
         }
+    }
+
+    /// Writes and drops the pages of shared files that can get stores. A lock on one file can protect any other.
+    pub async fn drop_shared_writable_pages(&self) {
+        let drop_pages = async |inode_id| {
+            if let Some(file) = self.files.find_active_file(inode_id)
+                && file.get_file().hold_exclusive_lease().is_none()
+            {
+                self.drop_pages_around_reads(&file, 0..MAX_FILE_SIZE_BYTES).await;
+            }
+        };
+        join_all(self.files.list_mapped_inodes().into_iter().map(drop_pages)).await;
     }
 
     /// Drops the kernel's pages of `open_file`, and gives it the size that the client library knows.

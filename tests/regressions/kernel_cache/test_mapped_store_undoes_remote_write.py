@@ -43,7 +43,7 @@ def test_mounts_store_adjacent_slices(slice_bytes):
 
 
 @xfail_unless_kernel("v892")
-@pytest.mark.parametrize("is_dirty", [False, pytest.param(True, marks=pytest.mark.xfail(reason="known issue"))])
+@pytest.mark.parametrize("is_dirty", [False, True])
 def test_saved_writes_between_many_stores(is_dirty):
     """With `is_dirty`, the kernel can write the page during the other mount's calls."""
     start_cluster("--servers", 3, "--mounts", MOUNT_COUNT, "--groups", 16)

@@ -153,6 +153,9 @@ impl Inode {
         record_coverage("lease: returned");
         // The guard must not be held during a request, which can wait for the return of another handle's lease.
         let recall_guard = if lease == Lease::Exclusive { self.wait_for_lease_holds().await } else { None };
+        if let Some(cache) = self.session.resources.external_cache.get().filter(|_| lease == Lease::Exclusive) {
+            cache.write_dirty_data(self.id).await;
+        }
         let lease_guard = self.lease_lock.write().await;
         let build_return = |commit| Operation::ReturnLease { inode_id: self.id, handle_id, commit };
         if lease == Lease::Range {

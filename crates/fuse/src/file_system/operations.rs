@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use epochfs_client::Error;
@@ -176,9 +177,14 @@ impl FileSystem {
         let (state, file) = (self.state.clone(), self.state.files.get_file(handle));
         let start_operation = async move |interrupt| {
             let file = file?;
+            // The next holder's writes must follow the stores under this lock. A shared request can be a downgrade.
+            if lock.mode != LockMode::Exclusive && file.get_inode().was_locked.load(Ordering::SeqCst) {
+                state.drop_shared_writable_pages().await;
+            }
+            file.get_inode().was_locked.fetch_or(lock.mode == LockMode::Exclusive, Ordering::SeqCst);
             locks::set_lock(&file, lock, interrupt).await.map_err(convert_error)?;
             if lock.mode != LockMode::Unlocked {
-                state.drop_copied_pages(&file).await;
+                state.drop_shared_writable_pages().await;
             }
             Ok(())
         };
