@@ -10,4 +10,4 @@ ended with that page.
 **Failed attempt.** Dropping the last page before each attempt to lower the size, and two similar changes, still left 1 of 1,209 rounds
 with zeros while random threads of the mount were paused.
 
-**Test.** That case. Its variant with stores keeps the page's lock busy.
+**Test.** That case. Its variant with stores keeps the page's lock busy, and failed in 2 of 3 runs without the fix.
