@@ -16,7 +16,4 @@ This needs feature version 3.
 **Rejected:** A group's loss record would also take away its intact files. Absence from the server table alone is no consent,
 because a restored map can lack servers.
 
-**Cost:** A drain does not copy the remaining fragments of a discarded extent. They occupy space until the file is
-deleted or overwritten.
-
-**Limit:** An extent with fewer than three lost holders, whose other fragments are corrupt or missing, is not discarded.
+**Limits:** [corrupt-coded-data.md](corrupt-coded-data.md) covers corrupt fragments, and the space of the remaining ones.

@@ -7,7 +7,7 @@ use std::path::{Component, Path};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use epochfs_map::{ClusterMap, ExistingFiles, Layout};
+use epochfs_map::{ClusterMap, ExistingFiles, Layout, ServerState};
 use epochfs_protocol::admin::{DiscardLostData, ListCorruptData, ListDamagedGroups};
 use epochfs_protocol::coding::ListDamagedCodedGroups;
 use epochfs_protocol::metadata::{FileCursor, InodeId, ListFiles, PrepareDataLoss, ResolvePath};
@@ -218,8 +218,34 @@ impl AdminClient {
         Ok(coded_damage)
     }
 
+    /// Returns [`DiscardLostData::damaged_extents`]. It omits the groups that no primary lists.
+    async fn list_discardable_extents(&self) -> Result<Vec<(GroupIndex, Version)>> {
+        let (map, mut extents) = (self.get_map().await?, Vec::new());
+        if map.feature_version < FeatureVersion::V3 || !map.coding.was_enabled {
+            return Ok(extents);
+        }
+        let mut groups = BTreeSet::from_iter(self.call_service(Service::Map, &ListDamagedCodedGroups).await?);
+        for damaged in self.call_service(Service::Map, &ListDamagedGroups).await? {
+            groups.remove(&damaged.group);
+        }
+        let add_extent = |DegradedExtent { extent, lost_count, .. }| {
+            let (group, receipts) = (extent.descriptor.group, extent.descriptor.receipts.iter());
+            let holders = receipts.map(|receipt| map.servers.get(&receipt.server_id));
+            if lost_count > PARITY_COUNT
+                && holders.filter(|row| row.is_none_or(|row| row.state == ServerState::Lost)).count() <= PARITY_COUNT
+                && !map.groups[group.to_usize()].discarded_versions.contains(&extent.version)
+                && extents.len() < DiscardLostData::MAX_EXTENT_COUNT
+            {
+                extents.push((group, extent.version));
+            }
+        };
+        self.find_degraded_extents(Vec::from_iter(groups), add_extent).await?;
+        Ok(extents)
+    }
+
     /// Lets the groups that have lost the last copy of some data continue, and returns their number.
     pub async fn discard_lost_data(&self) -> Result<u32> {
+        let damaged_extents = self.list_discardable_extents().await?;
         loop {
             let epoch = self.get_status().await?.epoch;
             let files = self.call_metadata(&PrepareDataLoss).await?;
@@ -229,7 +255,8 @@ impl AdminClient {
                  or evict their clients, which `epochfs client list` shows",
                 ExistingFiles::MAX_GENERATION_COUNT
             );
-            if let Some(group_count) = self.call_service(Service::Map, &DiscardLostData { epoch, files }).await? {
+            let request = DiscardLostData { epoch, files, damaged_extents: damaged_extents.clone() };
+            if let Some(group_count) = self.call_service(Service::Map, &request).await? {
                 return Ok(group_count);
             }
         }

@@ -30,8 +30,10 @@ impl AdminClient {
     /// Continues after a problem, because each failed read makes its holder report the fragment for repair.
     async fn verify_extents(&self, map: &ClusterMap, list: Result<Vec<CodedExtent>, String>) -> Result<u64, String> {
         let (mut result, mut coded_bytes) = (Ok(()), 0);
-        for CodedExtent { descriptor, ranges, .. } in list? {
-            if map.coding.is_discarded(&descriptor, |server_id| map.servers.contains_key(server_id)) {
+        for CodedExtent { version, descriptor, ranges } in list? {
+            if map.coding.is_discarded(&descriptor, |server_id| map.servers.contains_key(server_id))
+                || map.groups[descriptor.group.to_usize()].discarded_versions.contains(&version)
+            {
                 continue;
             }
             result = result.and(self.verify_extent(map, &descriptor).await.map_err(|problem| {

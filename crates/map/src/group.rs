@@ -116,6 +116,9 @@ pub struct Group {
     /// It is empty from a release until the next activation.
     #[serde(with = "epochfs_types::since_v3")]
     pub past_ranges: Vec<PastRange>,
+    /// The coded extents that the operator has discarded, other than those with too many lost holders.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub discarded_versions: BTreeSet<Version>,
 }
 
 impl Group {

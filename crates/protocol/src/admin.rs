@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use epochfs_map::{ExistingFiles, MapDelta, MigrationSettings, Server};
-use epochfs_types::{Epoch, FeatureVersion, GroupIndex, Revision, ServerId};
+use epochfs_types::{Epoch, FeatureVersion, GroupIndex, Revision, ServerId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::LeaderResponse;
@@ -469,6 +469,14 @@ pub struct DiscardLostData {
     pub epoch: Epoch,
     /// The reply of the metadata service to `PrepareDataLoss`.
     pub files: ExistingFiles,
+    /// Coded extents that have too few valid fragments, although at most two of their holders are lost.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub damaged_extents: Vec<(GroupIndex, Version)>,
+}
+
+impl DiscardLostData {
+    /// Upper limit of the length of `damaged_extents`. Further extents need another request.
+    pub const MAX_EXTENT_COUNT: usize = 16_384;
 }
 
 /// Returns the map service's state, in a versioned encoding.

@@ -57,6 +57,8 @@ struct ExtentState {
     evidence: BTreeMap<usize, (Incarnation, Evidence)>,
     /// Whether the extent was still live after a check of the gaps and of the file's existence.
     is_damage_confirmed: bool,
+    /// Whether the extent is discarded, and its fragments yield none of the blocks for which it is the newest.
+    is_wholly_unreadable: bool,
     failed_conversion_count: u32,
     last_failure_time: Duration,
 }

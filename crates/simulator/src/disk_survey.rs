@@ -8,7 +8,7 @@ use std::time::Duration;
 use epochfs_map::{ClusterMap, Server};
 use epochfs_protocol::Role;
 use epochfs_protocol::peer::Ping;
-use epochfs_types::{Descriptor, GroupIndex, REPLICA_COUNT, ServerId, Version};
+use epochfs_types::{Descriptor, GroupIndex, PARITY_COUNT, REPLICA_COUNT, ServerId, Version};
 use futures::future::join_all;
 use memchr::memmem::Finder;
 
@@ -68,7 +68,9 @@ impl DiskSurvey {
             let may_have_unnoticed_damage = is_unconfirmed || node.has_corrupt_disk.load(Ordering::Relaxed);
             (server_id, ServerContents { marker_ids: search_markers(&node), node, may_have_unnoticed_damage })
         }));
-        let markers = Vec::from_iter(markers.iter().filter_map(|marker| locate_marker(&map, &contents, marker)));
+        let lost_ids = cluster.discarded_server_ids.lock().clone();
+        let markers =
+            Vec::from_iter(markers.iter().filter_map(|marker| locate_marker(&map, &contents, &lost_ids, marker)));
         (answer, (cluster.fetch_map().await.revision == map.revision).then_some(Self { map, markers }))
     }
 
@@ -101,10 +103,11 @@ impl MarkerCopies {
     }
 }
 
-/// Returns `None` if the operator has discarded `marker`.
+/// Returns `None` if the operator has discarded `marker`, after the loss of `lost_ids`.
 fn locate_marker(
     map: &ClusterMap,
     contents: &BTreeMap<ServerId, ServerContents>,
+    lost_ids: &[ServerId],
     marker: &Marker,
 ) -> Option<MarkerCopies> {
     let (group, data_id) = (marker.layout.get_group(marker.offset, map.groups.len() as u32), marker.layout.data_id);
@@ -132,9 +135,11 @@ fn locate_marker(
         holder_ids.extend(descriptor.is_some().then_some(server_id));
         descriptors.extend(descriptor);
     }
-    let is_in_table = |server_id: &ServerId| map.servers.contains_key(server_id);
+    let count_lost_holders = |descriptor: &Descriptor| {
+        descriptor.receipts.iter().filter(|receipt| lost_ids.contains(&receipt.server_id)).count()
+    };
     if payload_holder_ids.is_empty()
-        && descriptors.iter().any(|descriptor| map.coding.is_discarded(descriptor, is_in_table))
+        && descriptors.iter().any(|descriptor| count_lost_holders(descriptor) > PARITY_COUNT)
     {
         return None;
     }

@@ -103,11 +103,11 @@ impl Operator {
             sleep(POLL_INTERVAL).await;
         }
         sleep(cluster.world.draw_duration(10_000)).await;
+        cluster.discarded_server_ids.lock().extend(server_ids);
         let group_count = cluster.create_admin_client().discard_lost_data().await.expect("the services are up");
         tracing::info!("discarded the lost data of {group_count} groups");
         let groups = cluster.fetch_map().await.groups;
         *cluster.groups_after_discard.lock() = groups;
-        cluster.discarded_server_ids.lock().extend(server_ids);
     }
 
     /// Stops up to three random servers if `ok-to-stop` approves. They restart when the result is dropped.

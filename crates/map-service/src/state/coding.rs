@@ -6,7 +6,7 @@ use epochfs_map::{CodingSettings, ServerState};
 use epochfs_protocol::admin::AdminRefusal;
 use epochfs_protocol::coding::SetCoding;
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::{Epoch, FeatureVersion, GroupIndex, MAX_WIDTH, PARITY_COUNT, ServerId};
+use epochfs_types::{Epoch, FeatureVersion, GroupIndex, MAX_WIDTH, PARITY_COUNT, ServerId, Version};
 
 use super::{Change, MAX_DURATION, MapState};
 use crate::coded_reports::CodedSummary;
@@ -80,14 +80,24 @@ impl MapState {
         }
     }
 
-    /// Lets the lost servers leave the server table, although descriptors may name them.
-    pub(super) fn discard_lost_fragments(&mut self, change: &mut Change) {
+    /// Discards `extents`, and lets the lost servers leave the server table, although descriptors may name them.
+    pub(super) fn discard_lost_fragments(&mut self, extents: &[(GroupIndex, Version)], change: &mut Change) {
         let lost_servers = self.iter_servers().filter(|(_, server, _)| server.state == ServerState::Lost);
         let holders = Vec::from_iter(lost_servers.filter_map(|(id, _, record)| Some((id, record.departure_epoch?))));
-        if holders.is_empty() || self.map.feature_version < FeatureVersion::V3 {
+        if (holders.is_empty() && extents.is_empty()) || self.map.feature_version < FeatureVersion::V3 {
             return;
         }
-        change.start_epoch(format!("discarded the fragments of {} lost servers", holders.len()));
+        change.start_epoch(format!(
+            "discarded the fragments of {} lost servers, and {} coded extents",
+            holders.len(),
+            extents.len()
+        ));
+        for (group, version) in extents {
+            if let Some(row) = self.map.groups.get_mut(group.to_usize()) {
+                row.discarded_versions.insert(*version);
+                row.changed_revision = change.use_revision();
+            }
+        }
         self.map.coding.discard_before_epoch = change.epoch;
         self.record_unused_holders(&holders, change);
         self.mark_servers_changed(change);

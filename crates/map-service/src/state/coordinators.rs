@@ -147,6 +147,13 @@ impl MapState {
         self.list_current_disks(&Vec::from_iter(members.filter(|member| self.is_up(*member)))).is_empty()
     }
 
+    /// Returns the members that are up, if the group waits because none of them has a current disk.
+    pub(crate) fn list_old_disk_members(&self, group_index: usize) -> Vec<ServerId> {
+        let is_waiting = self.is_waiting(group_index) && self.has_only_old_disks(group_index);
+        let members = self.map.groups[group_index].configuration.iter().flat_map(|active| active.members);
+        members.filter(|member| is_waiting && self.is_up(*member)).map(|member| member.server_id).collect()
+    }
+
     /// Makes the members that are up the candidates of each group that waits only for the servers in `request`.
     pub(super) fn continue_without_servers(
         &mut self,

@@ -78,7 +78,7 @@ impl MapState {
             self.mark_servers_changed(&mut change);
             self.require_new_reports(&change);
         }
-        self.discard_lost_fragments(&mut change);
+        self.discard_lost_fragments(&request.damaged_extents, &mut change);
         self.commit_change(change);
         Some(group_count)
     }

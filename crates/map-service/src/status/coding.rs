@@ -90,7 +90,9 @@ fn diagnose_blocked_drains(state: &MapState, coded: &CodedSummary) -> Option<Dia
     (!server_names.is_empty()).then(|| Diagnosis {
         kind: DiagnosisKind::DrainBlocked,
         message: format!("The drain of {} waits for groups that have damaged coded data.", join_names(&server_names)),
-        remedy: "Recover or delete the files that `epochfs locate --damaged` lists.".to_owned(),
+        remedy:
+            "Recover or delete the files that `epochfs locate --damaged` lists, or run `epochfs discard-lost-data`."
+                .to_owned(),
         server_names,
     })
 }

@@ -108,9 +108,17 @@ fn diagnose_unreadable_data(state: &MapState, status: &Status) -> Option<Diagnos
     });
     let group_count = Some(groups.len()).filter(|count| *count > 0)?;
     let lost_count = groups.iter().filter(|group| group.down_server_names.is_empty()).count();
+    let old_disk_ids =
+        BTreeSet::from_iter(groups.iter().flat_map(|entry| state.list_old_disk_members(entry.group.to_usize())));
     let server_names =
         Vec::from_iter(BTreeSet::from_iter(groups.into_iter().flat_map(|group| group.down_server_names)));
     let remedy = match server_names.is_empty() {
+        true if !old_disk_ids.is_empty() => format!(
+            "List the affected files with `epochfs locate --damaged`. To use the possibly outdated data on old or copied \
+             disks, run `epochfs server continue-without {} --accept-stale-data`. To give it up, run \
+             `epochfs discard-lost-data`.",
+            join_arguments(&state.list_server_names(&old_disk_ids))
+        ),
         true => {
             "List the affected files with `epochfs locate --damaged`, then run `epochfs discard-lost-data`.".to_owned()
         }
@@ -121,7 +129,8 @@ fn diagnose_unreadable_data(state: &MapState, status: &Status) -> Option<Diagnos
             join_arguments(&server_names)
         ),
     };
-    let message = format!("{group_count} groups have unreadable data; in {lost_count} of them no copy is left.");
+    let message =
+        format!("{group_count} groups have unreadable data; in {lost_count} of them no current copy is left.");
     Some(Diagnosis { kind: DiagnosisKind::DataUnreadable, server_names, message, remedy })
 }
 

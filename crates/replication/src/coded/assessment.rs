@@ -72,6 +72,8 @@ pub struct Assessment {
     pub blocks_write: bool,
     /// Whether it lacks fragments, and that cannot be explained by a record in a gap or by the file's deletion.
     pub is_damaged: bool,
+    /// Whether the operator has discarded it. Only its readable blocks are then converted.
+    pub is_discarded: bool,
     /// `None` if it is not due for conversion.
     pub reason: Option<ConversionReason>,
     /// The time after which the passage of time alone may change `reason`.
@@ -125,7 +127,12 @@ impl Replica {
         let space_need = space_needs.filter(|(_, expiry)| *expiry > uptime).max();
         let blocks_write = space_need.is_some_and(|(need, _)| *need == SpaceNeed::BlockedWrite);
 
-        let reason = if remaining_delay.is_zero() && unusable.len() >= PARITY_COUNT {
+        let is_discarded = self.row.discarded_versions.contains(&version)
+            || coding.is_discarded(descriptor, |server_id| servers.contains_key(server_id));
+
+        let reason = if is_discarded && !blocks_write {
+            Some(ConversionReason::Degraded)
+        } else if remaining_delay.is_zero() && unusable.len() >= PARITY_COUNT {
             Some(ConversionReason::NoRedundancy)
         } else if blocks_write {
             Some(ConversionReason::BlockedWrite)
@@ -146,8 +153,15 @@ impl Replica {
             durations.into_iter().filter(|duration| !duration.is_zero()).min().unwrap_or(Duration::MAX);
 
         let fragments = results.into_iter().map(|(health, _)| health).collect();
-        let mut assessment =
-            Assessment { fragments, has_shared_domain, blocks_write, is_damaged: false, reason, valid_duration };
+        let mut assessment = Assessment {
+            fragments,
+            has_shared_domain,
+            blocks_write,
+            is_damaged: false,
+            is_discarded,
+            reason,
+            valid_duration,
+        };
         assessment.is_damaged = self.check_damage(version, &assessment);
         assessment
     }

@@ -40,6 +40,9 @@ impl Replica {
         let mut unnamed_entries = BTreeMap::from_iter(entries.iter().map(|entry| (entry.key, entry)));
         let mut answer = InventoryAnswer::default();
         for (version, descriptor) in descriptors.iter() {
+            if !self.needs_fragments(*version) {
+                continue;
+            }
             for (key, receipt) in
                 descriptor.iter_fragments().filter(|(_, receipt)| receipt.server_id == holder.server_id)
             {
@@ -63,6 +66,17 @@ impl Replica {
             }
         }
         answer
+    }
+
+    /// Returns whether a read or a conversion may use a fragment of the live extent with `version`.
+    pub fn needs_fragments(&self, version: Version) -> bool {
+        self.coded.extents.get(&version).is_none_or(|state| !state.is_wholly_unreadable)
+    }
+
+    /// Records that the discarded extent with `version` has no readable block left, which releases its fragments.
+    pub fn record_unreadable_extent(&mut self, version: Version) {
+        record_coverage("conversion: no readable block left");
+        self.coded.extents.entry(version).or_default().is_wholly_unreadable = true;
     }
 
     /// Records what a holder's `incarnation` has said about fragment `index` of `version`. Returns whether that is new.

@@ -59,12 +59,30 @@ impl Replica {
         let (mut inactive_holders, mut damaged_files) = (BTreeMap::new(), BTreeSet::new());
         let mut needed_holders = BTreeSet::new();
         for &(version, ref descriptor) in descriptors.iter() {
-            if conditions.coding.is_discarded(descriptor, |server_id| conditions.servers.contains_key(server_id)) {
-                scan.report.has_discarded_extent = true;
-                continue;
-            }
             let assessment = self.assess_extent(version, descriptor, conditions);
             let (report, bytes) = (&mut scan.report, descriptor.ranges.get_payload_bytes() as u64);
+            let create_conversion =
+                |reason| DueConversion { reason, data_id: descriptor.data_id, version, group, bytes };
+            let retry_delay = self.get_retry_time(version, &assessment).saturating_sub(conditions.uptime);
+            if !retry_delay.is_zero() {
+                scan.valid_duration = scan.valid_duration.min(retry_delay);
+            }
+            if assessment.is_discarded {
+                report.has_discarded_extent = true;
+                if self.needs_fragments(version) {
+                    scan.conversions.extend(assessment.reason.filter(|_| retry_delay.is_zero()).map(create_conversion));
+                    for receipt in &descriptor.receipts {
+                        if conditions
+                            .servers
+                            .get(&receipt.server_id)
+                            .is_some_and(|row| row.state == ServerState::Draining)
+                        {
+                            *inactive_holders.entry(receipt.server_id).or_default() += bytes;
+                        }
+                    }
+                }
+                continue;
+            }
             let unusable_count = assessment.count_fragments_from(FragmentHealth::Unconfirmed) as u8;
             report.coded_bytes += bytes;
             report.due_bytes += bytes * u64::from(assessment.reason.is_some());
@@ -86,12 +104,8 @@ impl Replica {
                 scan.unconfirmed_holders.extend((*health == FragmentHealth::Unconfirmed).then_some(receipt.server_id));
             }
             scan.valid_duration = scan.valid_duration.min(assessment.valid_duration);
-            let retry_time = self.get_retry_time(version, &assessment);
-            if retry_time > conditions.uptime {
-                scan.valid_duration = scan.valid_duration.min(retry_time - conditions.uptime);
-            } else if let Some(reason) = assessment.reason.filter(|_| assessment.may_decode() || !assessment.is_damaged)
-            {
-                scan.conversions.push(DueConversion { reason, data_id: descriptor.data_id, version, group, bytes });
+            if retry_delay.is_zero() && (assessment.may_decode() || !assessment.is_damaged) {
+                scan.conversions.extend(assessment.reason.map(create_conversion));
             }
         }
         scan.report.needed_holders = needed_holders.into_iter().collect();

@@ -105,7 +105,7 @@ impl Converter {
 
     async fn convert_extent(&self, job: &Job) -> Result<(), Interruption> {
         let assessment = self.assess_job(job)?;
-        if assessment.lacks_fragments() && !assessment.is_damaged {
+        if assessment.lacks_fragments() && !assessment.is_damaged && !assessment.is_discarded {
             return self.confirm_damage(job).await;
         }
         let purpose = self.wait_for_start(job).await?;
@@ -117,12 +117,24 @@ impl Converter {
         }
         let (node, transfer_source, was_busy) = (&*self.node, &*self.transfer_source, AtomicBool::new(false));
         let source = HolderSource { node, transfer_source, version, descriptor, health, purpose, was_busy };
+        let fetch = async {
+            match assessment.is_discarded {
+                true => Box::pin(source.fetch_readable_blocks(ranges)).await,
+                false => source.fetch_ranges(ranges).await,
+            }
+        };
         let decoded = tokio::select! {
             biased;
-            result = source.fetch_ranges(ranges) => result?,
+            result = fetch => result?,
             () = self.wait_for_outdated_fetch(job, purpose) => return Err(Interruption::Cancelled),
         };
-        for ranges in decoded.split_into_records(MAX_RECORD_BYTES) {
+        let records = decoded.split_into_records(MAX_RECORD_BYTES);
+        if records.is_empty() && assessment.is_discarded {
+            let mut locked = self.node.groups.lock_in_phase(job.group, job.phase).ok_or(Interruption::Cancelled)?;
+            locked.record_unreadable_extent(version);
+            return Ok(());
+        }
+        for ranges in records {
             self.save_record(job, &decoded, &ranges).await?;
         }
         record_coverage(match assessment.reason {
@@ -205,7 +217,7 @@ impl Converter {
             || self.describe_work(job, 0).is_ok_and(|(fetch, settings)| !self.node.pacer.is_urgent(&fetch, &settings));
         loop {
             sleep(POLL_INTERVAL).await;
-            if !self.assess_job(job).is_ok_and(|assessment| assessment.may_decode())
+            if !self.assess_job(job).is_ok_and(|assessment| assessment.may_decode() || assessment.is_discarded)
                 || (purpose == FetchPurpose::PacedBackfill && !may_yield())
             {
                 return;

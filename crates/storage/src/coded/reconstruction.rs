@@ -11,7 +11,7 @@ use epochfs_protocol::coding::{FetchFragment, FetchedFragment};
 use epochfs_protocol::peer::{FetchPurpose, PeerRefusal};
 use epochfs_replication::FragmentHealth;
 use epochfs_transport::{Payload, Reply};
-use epochfs_types::{Checksums, Descriptor, PayloadRanges, Version};
+use epochfs_types::{Checksums, Descriptor, PayloadRanges, Version, split_into_blocks};
 
 use crate::node::{DISK_CALL_TIMEOUT, Node};
 use crate::record_content::RecordContent;
@@ -41,16 +41,36 @@ pub struct HolderSource<'a> {
 impl HolderSource<'_> {
     /// Returns the bytes at the file offsets `ranges`, verified with the descriptor's checksums.
     pub async fn fetch_ranges(&self, ranges: Vec<Range<u64>>) -> Result<DecodedRanges, Interruption> {
-        let Descriptor { group, data_id, .. } = self.descriptor;
-        let range_chunks = decode_ranges(self.descriptor, &ranges, self).await.map_err(|error| {
-            if self.was_busy.load(Ordering::Relaxed) {
-                return Interruption::Cancelled;
-            }
-            let cause = format_args!("group {group}, data ID {data_id}: {error}");
-            self.node.groups.failure_log.log_failure("convert a coded extent", cause);
-            Interruption::Failed
-        })?;
+        let range_chunks =
+            decode_ranges(self.descriptor, &ranges, self).await.map_err(|error| self.report_failure(error))?;
         Ok(DecodedRanges { ranges, payloads: range_chunks.iter().map(|chunks| concatenate_chunks(chunks)).collect() })
+    }
+
+    /// Like [`Self::fetch_ranges`], but omits each block that cannot be decoded although all holders have answered.
+    pub async fn fetch_readable_blocks(&self, ranges: Vec<Range<u64>>) -> Result<DecodedRanges, Interruption> {
+        let mut decoded = DecodedRanges { ranges: Vec::new(), payloads: Vec::new() };
+        let source = DiscardedSource { holders: self, has_silent_holder: AtomicBool::new(false) };
+        for block in ranges.into_iter().flat_map(split_into_blocks) {
+            match decode_ranges(self.descriptor, std::slice::from_ref(&block), &source).await {
+                Ok(range_chunks) => {
+                    decoded.ranges.push(block);
+                    decoded.payloads.push(concatenate_chunks(&range_chunks[0]));
+                }
+                Err(CodedReadError::Unreadable) if !source.has_silent_holder.load(Ordering::Relaxed) => {}
+                Err(error) => return Err(self.report_failure(error)),
+            }
+        }
+        Ok(decoded)
+    }
+
+    fn report_failure(&self, error: CodedReadError) -> Interruption {
+        if self.was_busy.load(Ordering::Relaxed) {
+            return Interruption::Cancelled;
+        }
+        let Descriptor { group, data_id, .. } = self.descriptor;
+        let cause = format_args!("group {group}, data ID {data_id}: {error}");
+        self.node.groups.failure_log.log_failure("convert a coded extent", cause);
+        Interruption::Failed
     }
 
     /// The error is `None` if the holder does not reply.
@@ -86,6 +106,30 @@ impl FragmentSource for HolderSource<'_> {
 
     fn should_avoid(&self, index: usize) -> bool {
         self.health[index] > FragmentHealth::Unconfirmed
+    }
+}
+
+/// The holders of a discarded extent. Those that are out of service have no fragment.
+struct DiscardedSource<'a> {
+    holders: &'a HolderSource<'a>,
+    has_silent_holder: AtomicBool,
+}
+
+impl FragmentSource for DiscardedSource<'_> {
+    async fn read_part(&self, index: usize, range: Range<usize>) -> Result<(Bytes, Checksums), CodedReadError> {
+        let HolderSource { node, descriptor, health, .. } = self.holders;
+        let server_id = descriptor.receipts[index].server_id;
+        let is_in_service = node.follower.get_view().servers.get(&server_id).is_some_and(|row| row.is_in_service());
+        if !is_in_service || health[index] == FragmentHealth::Missing {
+            return Err(CodedReadError::Unreadable);
+        }
+        let result = self.holders.read_part(index, range).await;
+        self.has_silent_holder.fetch_or(matches!(result, Err(CodedReadError::Unreachable)), Ordering::Relaxed);
+        result
+    }
+
+    fn should_avoid(&self, index: usize) -> bool {
+        self.holders.should_avoid(index)
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::coding::{CodedGroupReport, RequestInventory};
-use epochfs_replication::{Conditions, LiveDescriptors, Phase};
+use epochfs_replication::{Conditions, Phase};
 use epochfs_runtime::{Safeguard, Task, is_safeguard_enabled, record_coverage, spawn, spawn_owned};
 use epochfs_types::{Descriptor, FeatureVersion, GroupIndex, ServerId, Version, VersionRange};
 use tokio::sync::Semaphore;
@@ -196,6 +196,7 @@ impl Tracker {
             return None;
         };
         let scan = locked.scan_descriptors((group, view.epoch), &descriptors, &get_conditions(&node, &view));
+        let descriptors = Vec::from_iter(descriptors.iter().filter(|entry| locked.needs_fragments(entry.0)).cloned());
         drop(locked);
         self.set_pull_phase(group, None);
         self.converter.set_due_conversions(group, scan.conversions);
@@ -208,14 +209,17 @@ impl Tracker {
         if fingerprint.1 > 0 {
             let max_age = if scan.unconfirmed_holders.is_empty() { MAX_SCAN_AGE } else { CONFIRMATION_INTERVAL };
             let (expiry, report) = (Instant::now() + scan.valid_duration.min(max_age), scan.report.clone());
-            self.scanned_groups
-                .insert(group, ScannedGroup { fingerprint, view, expiry, descriptors: descriptors.to_vec(), report });
+            self.scanned_groups.insert(group, ScannedGroup { fingerprint, view, expiry, descriptors, report });
         }
         Some(scan.report)
     }
 
     /// Holders follow the deletion log themselves, so a deleted file needs no inventory.
-    fn collect_releasable_groups(&mut self, previous: &[(Version, Arc<Descriptor>)], current: &LiveDescriptors) {
+    fn collect_releasable_groups(
+        &mut self,
+        previous: &[(Version, Arc<Descriptor>)],
+        current: &[(Version, Arc<Descriptor>)],
+    ) {
         for (version, descriptor) in previous {
             if current.binary_search_by_key(version, |entry| entry.0).is_err()
                 && !self.deleter.is_recently_deleted(descriptor.data_id)

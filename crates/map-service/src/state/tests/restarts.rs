@@ -145,6 +145,15 @@ fn known_old_disks_are_reported_before_and_after_a_continuation() {
 }
 
 #[test]
+fn status_offers_a_continuation_if_all_members_have_old_disks() {
+    let (mut cluster, members) = create_stopped_cluster();
+    members.into_iter().for_each(|index| cluster.start_server_on_old_disk(index));
+    let remedy = cluster.find_continuation_remedy();
+    assert!(remedy.as_ref().is_some_and(|remedy| remedy.contains("--accept-stale-data")), "{remedy:?}");
+    assert_eq!(cluster.request_continuation(&members, true).continued_group_count, 1);
+}
+
+#[test]
 fn old_disks_and_copies_coordinate_only_if_the_operator_accepts_stale_data() {
     for start_server in [Cluster::start_server_on_old_disk, Cluster::start_server_on_copy] {
         let (mut cluster, [first, second, third]) = create_stopped_cluster();

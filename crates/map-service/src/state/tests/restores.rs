@@ -48,8 +48,11 @@ fn discard_ends_with_the_last_range_without_a_holder_also_after_a_restore() {
         }
         for expected_count in [1, 0] {
             let files = ExistingFiles { last_data_id: Default::default(), generations: Default::default() };
-            let outcome =
-                cluster.apply(Operation::DiscardLostData(DiscardLostData { epoch: cluster.state.map.epoch, files }));
+            let outcome = cluster.apply(Operation::DiscardLostData(DiscardLostData {
+                epoch: cluster.state.map.epoch,
+                files,
+                damaged_extents: Vec::new(),
+            }));
             assert!(
                 matches!(outcome, Outcome::LostDataDiscarded(Some(count)) if count == expected_count),
                 "{outcome:?}"
