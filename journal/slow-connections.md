@@ -37,4 +37,10 @@ once took 4.0 s against 3.2 s.
 - That a credit which false alarms can use up is enough. One 4 MiB trial left a debt for 30 s.
 
 Replicated writes still repeat more than they need to: a trial carries its payload even if the primary has ordered the write.
-Connections that carry reads are not replaced.
+
+## Reads
+
+Connections that carried reads were never replaced, as the developers had noted. A read without a reply for 2 s now makes later
+reads of that server use a new connection. The existing hedges then finish the reads on the old one. A comparison with the other
+connections would miss the case in which all are slow. A busy pool costs each client at most one handshake in 2 s.
+`test_reads_stay_on_slow_connection.py` shows it.

@@ -3,6 +3,7 @@
 //! After packet losses, TCP can stay at a small fraction of the available rate. See `journal/slow-connections.md`.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,7 +25,7 @@ use crate::error::Failure;
 use crate::lane::{Lane, RequestStage};
 use crate::link::LinkCall;
 use crate::link_monitor::LinkMonitor;
-use crate::load::{LaneKind, ServerLoad};
+use crate::load::{LaneKind, LaneReservation, ServerLoad};
 use crate::routing::Routing;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
@@ -39,6 +40,8 @@ const TRIAL_CREDIT_DIVISOR: u64 = 64;
 const MAX_TRIAL_CREDIT_BYTES: u64 = 1 << 20;
 /// While a client waits only for retired connections and gets no reply, each check adds this credit, without a limit.
 const STALLED_CREDIT_BYTES: u64 = 128 << 10;
+/// Time without the reply to a read, after which later reads use a new connection.
+const SLOW_READ_TIME: Duration = Duration::from_secs(2);
 
 /// The lanes of one client.
 pub(crate) struct LaneMonitor {
@@ -50,6 +53,7 @@ pub(crate) struct LaneMonitor {
     backlog_grew: Notify,
     /// Payload bytes since the last check.
     answered_bytes: AtomicU64,
+    last_read_retirement_time: Mutex<Option<Instant>>,
 }
 
 type Loads = [(ServerId, Arc<ServerLoad>)];
@@ -77,8 +81,8 @@ impl TrialCredit {
 
 impl LaneMonitor {
     pub fn new(endpoint: Endpoint, routing: Arc<Routing>, links: Arc<LinkMonitor>) -> Self {
-        let (loads, backlog_grew, answered_bytes) = Default::default();
-        Self { endpoint, routing, links, loads, backlog_grew, answered_bytes }
+        let (loads, backlog_grew, answered_bytes, last_read_retirement_time) = Default::default();
+        Self { endpoint, routing, links, loads, backlog_grew, answered_bytes, last_read_retirement_time }
     }
 
     pub fn get_load(&self, server_id: ServerId) -> Arc<ServerLoad> {
@@ -106,6 +110,23 @@ impl LaneMonitor {
                     self.retire_connection(server_id, lane, now);
                     *next_retirement_time = now + MIN_RETIREMENT_INTERVAL;
                 }
+            }
+        }
+    }
+
+    /// Runs beside a read, and retires its connection if the reply is late. No read is repeated.
+    ///
+    /// The server may be merely busy, so a client retires at most one such connection in [`SLOW_READ_TIME`].
+    pub async fn monitor_read(&self, server_id: ServerId, reservation: &LaneReservation) -> Infallible {
+        loop {
+            sleep(SLOW_READ_TIME).await;
+            let (mut last_time, now) = (self.last_read_retirement_time.lock(), Instant::now());
+            if last_time.is_none_or(|time| now >= time + SLOW_READ_TIME)
+                && reservation.is_in_current_backlog()
+                && self.links.get_link(server_id).get_relay_id().is_none()
+            {
+                self.retire_connection(server_id, reservation.lane, now);
+                *last_time = Some(now);
             }
         }
     }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::Instant;
 
-use crate::lane::{Lane, RequestStage};
+use crate::lane::{Lane, MIN_BACKLOG_BYTES, RequestStage};
 
 /// Upper limit of the connections to one server that carry writes.
 const WRITE_LANE_COUNT: u8 = 4;
@@ -172,6 +172,12 @@ impl ServerLoad {
 }
 
 impl LaneReservation {
+    /// Returns whether the request is on the lane's current connection, and that has at least [`MIN_BACKLOG_BYTES`].
+    pub fn is_in_current_backlog(&self) -> bool {
+        let lane = &self.load.lanes.lock()[usize::from(self.lane)];
+        self.request_index >= lane.get_repeated_indexes().end && lane.get_current_backlog_bytes() >= MIN_BACKLOG_BYTES
+    }
+
     /// Waits until the request has a later stage than `stage`, and returns it.
     pub async fn wait_for_next_stage(&self, stage: RequestStage) -> RequestStage {
         let get_stage = |indexes: &[Range<u64>; LANE_COUNT]| {

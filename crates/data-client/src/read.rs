@@ -303,7 +303,8 @@ impl StorageClient {
         let load = self.get_load(destination.server_id);
         let reservation = load.reserve_lane(LaneKind::Read, length);
         let mut call = self.start_read_call(destination, &reservation, &request)?;
-        let Reply { response, payload } = self.receive_reply(&mut call, REPLY_TIMEOUT).await?;
+        let Reply { response, payload } =
+            self.receive_read_reply(destination.server_id, &reservation, &mut call).await?;
         load.record_backfill_state(response.is_backfilling);
         if omit_payload {
             return Ok(Selection { response, pieces: Vec::new() });
@@ -313,6 +314,19 @@ impl StorageClient {
             tracing::warn!(server_id = %destination.server_id, offset, length, "a read does not match its checksums");
             Failure::Refused(Refusal::ChecksumMismatch)
         })
+    }
+
+    async fn receive_read_reply<T, M: Relayable<Response = Result<T, Refusal>>>(
+        &self,
+        server_id: ServerId,
+        reservation: &LaneReservation,
+        call: &mut LinkCall<M>,
+    ) -> Result<Reply<T>, Failure> {
+        tokio::select! {
+            biased;
+            reply = self.receive_reply(call, REPLY_TIMEOUT) => reply,
+            never = self.shared.lanes.monitor_read(server_id, reservation) => match never {},
+        }
     }
 
     fn start_read_call<M: Relayable>(

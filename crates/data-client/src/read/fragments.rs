@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::decoding::{FragmentSource, decode_ranges, reject_descriptor};
 use super::history::MIN_HEDGE_DELAY;
-use crate::client::{Destination, REPLY_TIMEOUT};
+use crate::client::Destination;
 use crate::error::Failure;
 use crate::load::LaneKind;
 use crate::{CodedReadError, DataError, StorageClient};
@@ -103,7 +103,7 @@ impl FragmentSource for Holders<'_> {
             let request = ReadFragment { fence: destination.build_fence(session_id), key, offset, length };
             let call = client.start_read_call(destination, &reservation, &request);
             drop(map);
-            match async { client.receive_reply(&mut call?, REPLY_TIMEOUT).await }.await {
+            match async { client.receive_read_reply(receipt.server_id, &reservation, &mut call?).await }.await {
                 Ok(Reply { response: checksums, payload: data }) if data.len() == range.len() => {
                     load.record_fragment_reply();
                     client.shared.fragment_reads.lock().record_latency(start_time.elapsed());
