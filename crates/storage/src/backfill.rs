@@ -3,7 +3,7 @@
 //! A round lists the oldest missing extents of every incomplete group, and copies them in order of priority and age.
 //! All progress is in the replicas, so a round can be abandoned at any point.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,17 +65,21 @@ impl Job {
 fn get_priority(row: &Group, view: &View, own_id: ServerId, gaps: &VersionSet) -> Option<Priority> {
     let complete_ids = row.iter_holders().filter(|(_, is_complete)| *is_complete).map(|(server_id, _)| server_id);
     let priority = select_priority(&list_copies(complete_ids, view));
-    // A former member is complete only up to its last version.
+    let holder_sets = list_holder_sets(row, own_id, gaps).into_iter();
+    let priorities = holder_sets.filter_map(|server_ids| select_priority(&list_copies(server_ids.into_iter(), view)));
+    priorities.filter(|priority| *priority < Priority::Migration).chain(priority).min()
+}
+
+/// Returns the holders of each range of versions that `own_id` is not known to have.
+fn list_holder_sets(row: &Group, own_id: ServerId, gaps: &VersionSet) -> Vec<BTreeSet<ServerId>> {
+    let mut sets = Vec::from_iter(row.past_ranges.iter().map(|range| range.holder_ids.clone()));
+    sets.retain(|server_ids| !server_ids.contains(&own_id));
+    // Before feature version 3, the row shows only that a former member lacks what follows its last version.
     let last_missing_version = gaps.iter().last().map_or(Version::ZERO, |gap| gap.until);
-    if row.former_members.iter().all(|former| former.last_version >= last_missing_version) {
-        return priority;
+    if row.former_members.iter().any(|former| former.last_version < last_missing_version) {
+        sets.push(list_possible_holders(row, last_missing_version).filter(|server_id| *server_id != own_id).collect());
     }
-    let recent_ids = list_possible_holders(row, last_missing_version).filter(|server_id| *server_id != own_id);
-    let recent_priority = select_priority(&list_copies(recent_ids, view));
-    match recent_priority {
-        Some(Priority::LastCopy | Priority::Repair) => priority.into_iter().chain(recent_priority).min(),
-        _ => priority,
-    }
+    sets
 }
 
 /// Returns the members and former members that had not left the group at `version`, whether complete or not.
@@ -165,10 +169,13 @@ struct Round {
 
 impl Round {
     fn is_over(&self, view: &View, priority: Priority) -> bool {
-        let is_paused = view.migration.is_paused && priority == Priority::Migration;
+        // The end of an excluded server's repair delay can turn a migration into a repair.
+        let may_delay_repair = view.migration.max_bytes_per_second.is_some()
+            && view.servers.values().any(|server| server.state == ServerState::Active && server.exclusion.is_some());
+        let is_throttled = (view.migration.is_paused || may_delay_repair) && priority == Priority::Migration;
         let duration = self.start_time.elapsed();
         (view.epoch > self.epoch && duration > self.min_duration)
-            || ((self.has_delayed_repair || is_paused) && duration > ROUND_INTERVAL)
+            || ((self.has_delayed_repair || is_throttled) && duration > ROUND_INTERVAL)
     }
 }
 
