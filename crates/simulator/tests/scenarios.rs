@@ -5,8 +5,6 @@ use std::ops::Range;
 use epochfs_runtime::Safeguard;
 use epochfs_simulator::{Campaign, SCENARIOS, Summary, find_scenario, run_scenario};
 
-const CODED_DISCARD_SCENARIO: &str = "discard_after_three_losses_with_coding";
-
 fn run_campaign(scenario_name: &str, seeds: Range<u64>, disabled_safeguard: Option<Safeguard>) -> Summary {
     let scenario = find_scenario(scenario_name).unwrap();
     Campaign { scenario, seeds, disabled_safeguard, max_failure_count: 1, thread_count: 2 }.run(|_| {})
@@ -25,7 +23,7 @@ fn random_faults_break_no_promise() {
 
 #[test]
 fn directed_scenarios_break_no_promise() {
-    for scenario in SCENARIOS[1..].iter().filter(|scenario| scenario.name != CODED_DISCARD_SCENARIO) {
+    for scenario in &SCENARIOS[1..] {
         let is_expensive = scenario.name == "changes_of_a_full_size_map";
         require_success(scenario.name, if is_expensive { 0..1 } else { 0..2 });
     }
@@ -37,13 +35,10 @@ fn pool_continues_correctly_after_discard_lost_data() {
     require_success("discard_after_three_losses", 2..6);
 }
 
-/// Expected failure: a discarded extent keeps its other fragments, for whose release some seeds wait.
+/// Only a quarter of the seeds wait for the release of all fragments, so two are too few.
 #[test]
 fn coded_pool_answers_correctly_after_discard_lost_data() {
-    for failure in run_campaign(CODED_DISCARD_SCENARIO, 0..2, None).failures.values() {
-        assert!(failure.contains("the phase \"conversion\""), "{failure}");
-        eprintln!("expected failure: {failure}");
-    }
+    require_success("discard_after_three_losses_with_coding", 2..8);
 }
 
 #[test]
