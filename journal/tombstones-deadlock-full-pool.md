@@ -15,3 +15,12 @@ fix admitted such hole punches too, and a second tester repeated the deadlock wi
 **Cost:** In that state, a hole punch gets `ENOSPC`, and any other truncation waits until files are deleted.
 
 **Limit:** Only the primary checks. From reading, a much fuller member that cannot be replaced still stores its tombstones.
+
+**The wait is open** (`test_truncation_waits_in_full_pool`). It ends with a deletion, so it is better than the deadlock. These
+designs were rejected without being built:
+
+| Design | Why |
+|---|---|
+| Skip the groups that store nothing of the file | Another client that still has the old size would find the old generation there, and read zeros beyond the end |
+| Fail the call when a group refuses | The size is already committed, and other groups have discarded their bytes |
+| The leader refuses first, if the tombstones exceed the available space | It could refuse the retry of a truncation that has taken effect. Concurrent truncations would still pass |
