@@ -17,6 +17,7 @@ use futures::{StreamExt, stream};
 use tokio::time::Instant;
 
 use crate::admission::MIN_CONCURRENT_WRITES;
+use crate::coded::inventory::InventorySender;
 use crate::fair_queue::Origin;
 use crate::node::Node;
 use crate::read_budget::ReadBudget;
@@ -34,6 +35,7 @@ const MAX_CONCURRENT_CHECKS: usize = 8;
 pub struct Holder {
     node: Arc<Node>,
     space: Arc<Space>,
+    inventories: Arc<InventorySender>,
     /// Shared with the reads of extents.
     read_budget: Arc<ReadBudget>,
     /// The fragments whose payloads are not synced yet.
@@ -44,6 +46,7 @@ impl Holder {
     pub fn new(
         node: &Arc<Node>,
         space: &Arc<Space>,
+        inventories: &Arc<InventorySender>,
         read_budget: Arc<ReadBudget>,
         sync_latency: Duration,
     ) -> Arc<Self> {
@@ -51,6 +54,7 @@ impl Holder {
         Arc::new(Self {
             node: node.clone(),
             space: space.clone(),
+            inventories: inventories.clone(),
             read_budget,
             put_window: Window::new(MIN_CONCURRENT_WRITES.max(MIN_PUTS_PER_DIRECTORY * directory_count), sync_latency),
         })
@@ -130,7 +134,9 @@ impl Holder {
         }
         let fragment = store.write_fragment(checksums, payload).await.map_err(convert_store_error)?;
         permit.finish(MAX_PUT_QUEUE_DELAY);
-        store.commit_fragment(key, fragment).await.map_err(convert_store_error)
+        store.commit_fragment(key, fragment).await.map_err(convert_store_error)?;
+        self.inventories.check_new_fragment(&key);
+        Ok(())
     }
 
     pub async fn handle_read_fragment(

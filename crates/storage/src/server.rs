@@ -88,7 +88,8 @@ impl Server {
         let confirmer = Confirmer::new(&node);
         let range_locks = RangeLocks::new(&node);
         let reader = Reader::new(&node, &fetcher, &repairer, &confirmer, &range_locks, read_budget.clone());
-        let holder = Holder::new(&node, &space, read_budget.clone(), sync_latency);
+        let inventories = InventorySender::new(&node, &space, &deleter, options.coding_intervals);
+        let holder = Holder::new(&node, &space, &inventories, read_budget.clone(), sync_latency);
         let writer = Writer::new(
             &node,
             &space,
@@ -103,7 +104,6 @@ impl Server {
         let coordinator = Coordinator::new(&node, &repairer, &stager);
         let backfill = Backfill::new(&node, &space, &fetcher, &repairer);
         let lister = DescriptorLister::new(&node, &fetcher);
-        let inventories = InventorySender::new(&node, &space, options.coding_intervals);
         let converter = Converter::new(&node, &replicator, &deleter, &fetcher, &transfer_source, budget_bytes / 2);
         let tracker = Tracker::new(&node, &deleter, &fetcher, &converter, &inventories);
         let scrubber = Scrubber::new(&node, &deleter, &repairer);

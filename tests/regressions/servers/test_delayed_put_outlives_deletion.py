@@ -3,7 +3,6 @@
 import os
 import time
 
-import pytest
 from harness.cluster import get_mount_path, get_status
 from harness.environment import IS_CONTROL, MIB, log_message
 from harness.files import write_file
@@ -15,7 +14,6 @@ def get_fragment_bytes():
     return sum(server["coding"]["fragment_bytes"] for server in get_status()["servers"])
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_delayed_put_outlives_deletion():
     start_filtered_cluster("--servers", 6, "--mounts", 1, "--groups", 256)
     path = get_mount_path(0, "checkpoint")

@@ -2,7 +2,6 @@
 
 import os
 
-import pytest
 from harness.cluster import get_mount_path, get_status, run_epochfs, start_cluster
 from harness.environment import IS_CONTROL, MIB, log_message
 from harness.files import write_file
@@ -14,7 +13,6 @@ def get_used_bytes():
     return server["stored_bytes"] + server["coding"]["fragment_bytes"]
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_drained_server_keeps_fragments():
     start_cluster("--servers", 7, "--mounts", 1, "--groups", 256, "--capacity", "2GiB")
     if IS_CONTROL:

@@ -8,13 +8,14 @@ use epochfs_protocol::coding::{InventoryEntry, RequestInventory, SpaceNeed, Subm
 use epochfs_protocol::peer::PeerRefusal;
 use epochfs_runtime::{Batcher, Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_store::FragmentInfo;
-use epochfs_types::{GroupIndex, ServerId};
+use epochfs_types::{FragmentKey, GroupIndex, ServerId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::CodingIntervals;
 use super::release::handle_submit_inventory;
+use crate::deletion::Deleter;
 use crate::node::{CALL_TIMEOUT, Node};
 use crate::space::Space;
 
@@ -27,15 +28,23 @@ const MAX_BATCH_ENTRIES: usize = 16_384;
 pub struct InventorySender {
     node: Arc<Node>,
     space: Arc<Space>,
+    deleter: Arc<Deleter>,
     intervals: CodingIntervals,
     due_times: Mutex<BTreeMap<GroupIndex, Instant>>,
     requested: Notify,
 }
 
 impl InventorySender {
-    pub fn new(node: &Arc<Node>, space: &Arc<Space>, intervals: CodingIntervals) -> Arc<Self> {
+    pub fn new(node: &Arc<Node>, space: &Arc<Space>, deleter: &Arc<Deleter>, intervals: CodingIntervals) -> Arc<Self> {
         let (due_times, requested) = Default::default();
-        Arc::new(Self { node: node.clone(), space: space.clone(), intervals, due_times, requested })
+        Arc::new(Self {
+            node: node.clone(),
+            space: space.clone(),
+            deleter: deleter.clone(),
+            intervals,
+            due_times,
+            requested,
+        })
     }
 
     pub async fn handle_request_inventory(self: Arc<Self>, request: RequestInventory) -> Result<(), PeerRefusal> {
@@ -43,6 +52,17 @@ impl InventorySender {
         self.schedule_groups(request.groups, Duration::ZERO);
         self.requested.notify_one();
         Ok(())
+    }
+
+    /// Offers a stored fragment at once if its file's deletion has preceded it.
+    pub fn check_new_fragment(&self, key: &FragmentKey) {
+        if self.deleter.is_recently_deleted(key.data_id) {
+            self.schedule_groups([key.group], Duration::ZERO);
+        }
+    }
+
+    fn is_in_service(&self) -> bool {
+        self.node.follower.get_view().servers.get(&self.node.identity.server_id).is_some_and(|row| row.is_in_service())
     }
 
     /// Makes the inventories of `groups` due after at most `delay`.
@@ -102,6 +122,8 @@ impl InventorySender {
             _ if need > sent_need => Duration::ZERO,
             Some(SpaceNeed::BlockedWrite) => POLL_INTERVAL,
             Some(SpaceNeed::RefusedPuts) => self.intervals.request_interval,
+            // No primary asks for an inventory if its predecessor has converted the extent.
+            None if !self.is_in_service() => self.intervals.request_interval,
             None => self.intervals.inventory_interval,
         }
     }
@@ -154,12 +176,14 @@ impl InventorySender {
         let (holder, space_need) = (self.node.identity, self.space.get_fragment_space_need());
         let view = self.node.follower.get_view().clone();
         // A release fences its write, which may still be committed with a spare while this holder is draining.
-        let offers_all =
-            space_need.is_some() || view.servers.get(&holder.server_id).is_none_or(|row| !row.is_in_service());
+        let offers_all = space_need.is_some() || !self.is_in_service();
         let create_entry = |FragmentInfo { key, is_corrupt, put_time, .. }| InventoryEntry {
             key,
             is_corrupt,
-            is_offered: offers_all || is_corrupt || put_time.elapsed() >= self.intervals.release_age,
+            is_offered: offers_all
+                || is_corrupt
+                || put_time.elapsed() >= self.intervals.release_age
+                || self.deleter.is_recently_deleted(key.data_id),
         };
         let (mut groups, mut entry_count) = (Vec::new(), 0);
         while let Some(group) = remaining_groups.pop_if(|_| entry_count < MAX_BATCH_ENTRIES) {
