@@ -11,7 +11,10 @@ A `mkdir` of their old mount succeeded, and the restored namespace lacked it.
 map service is silent or empty, it asks a majority of the storage servers that have copies. A leader without either
 transfers the leadership after 10 s. Operators' requests, such as a backup, need no confirmation. It needs feature version 3.
 
-Members that were paused during an outage of the map service therefore serve again before its end.
+A renewal also shortens the lease by the age of the confirmation. Without that, an old mount read its cache for up to 18 s
+after the restore.
+
+Members that were paused during an outage of the map service now serve again before its end.
 
 **Test:** `tests/regressions/restore/test_resumed_metadata_members.py`, and `test_storage_servers_confirm_namespace`.
 

@@ -108,7 +108,7 @@ impl Session {
             reserved_ids: tokio::sync::Mutex::default(),
             inodes: Mutex::default(),
         });
-        session.record_renewal(sent_at, Duration::ZERO, service_time);
+        session.record_renewal(sent_at, Duration::ZERO, service_time, Duration::ZERO);
         Ok(SessionHandle::start(session, cursor))
     }
 
@@ -175,10 +175,12 @@ impl Session {
         (sent_at, wall_sent_at): (Duration, SystemTime),
         wait_time: Duration,
         service_time: Timestamp,
+        lease_reduction: Duration,
     ) {
         let mut clock = self.clock.lock();
         clock.record_renewal(sent_at, wait_time, service_time, get_boot_time());
         clock.record_wall_time(wall_sent_at);
+        clock.shorten_validity(lease_reduction);
         clock.adopt_wall_time(get_wall_time().into(), get_boot_time());
         drop(clock);
         self.renewed.notify_waiters();

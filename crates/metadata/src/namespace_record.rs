@@ -85,6 +85,12 @@ impl RecordFollower {
         self.confirmation_time.send_modify(|time| *time = Some(start_time).max(*time));
     }
 
+    /// Returns the time since the start of the last confirmation, if the feature version needs one.
+    pub fn get_confirmation_age(&self) -> Option<Duration> {
+        let confirmation_time = *self.confirmation_time.borrow();
+        confirmation_time.filter(|_| self.has_version_3()).map(|time| time.elapsed())
+    }
+
     fn is_confirmation_older(&self, max_age: Duration) -> bool {
         self.confirmation_time.borrow().is_none_or(|time| time.elapsed() > max_age)
     }

@@ -112,6 +112,10 @@ pub trait DiskFile: Send + Sync + std::fmt::Debug {
     fn get_identity(&self) -> io::Result<u128> {
         Ok(0)
     }
+    /// Returns whether the last write precedes the file's creation, as in a copy that has kept the original's time.
+    fn is_written_before_creation(&self) -> io::Result<bool> {
+        Ok(false)
+    }
 }
 
 /// A [`Disk`] in a directory of the local file system.
@@ -262,6 +266,11 @@ impl DiskFile for LocalFile {
         // Inode numbers are reused, and some file systems store no creation time.
         let creation_time = metadata.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
         Ok(creation_time.unwrap_or_default().as_nanos() << u64::BITS | u128::from(metadata.ino()))
+    }
+
+    fn is_written_before_creation(&self) -> io::Result<bool> {
+        let metadata = self.file.metadata()?;
+        Ok(Some(metadata.modified()?) < metadata.created().ok())
     }
 
     fn get_length(&self) -> io::Result<u64> {

@@ -39,6 +39,16 @@ pub fn read_map(disk: &dyn Disk) -> io::Result<SavedMap> {
     Ok(saved)
 }
 
+/// Makes the file count as a copy if the journal is one. `rsync` replaces only the files that have changed.
+pub fn record_copied_journal(disk: &dyn Disk) -> io::Result<()> {
+    if epochfs_store::has_copied_journal(disk)? && disk.list_files()?.iter().any(|name| name == FILE_NAME) {
+        let file = disk.open_file(FILE_NAME)?;
+        file.write_at(0, &mut [IoSlice::new(&(!file.get_identity()?).to_le_bytes())])?;
+        file.sync_data()?;
+    }
+    Ok(())
+}
+
 fn take_delta(bytes: &mut &[u8]) -> Option<MapDelta> {
     let (length, rest) = bytes.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use epochfs_map::{ClusterMap, MapDelta};
 use epochfs_protocol::map::{RegisterServer, Registration, RegistrationRefusal, WatchMap};
-use epochfs_runtime::{get_random_u64, limit_spare_buffers, record_coverage, spawn_isolated, spawn_owned};
+use epochfs_runtime::{
+    get_random_u64, limit_spare_buffers, record_coverage, run_blocking, spawn_isolated, spawn_owned,
+};
 use epochfs_store::Store;
 use epochfs_transport::{NodeResources, ServerOptions, ServiceClient};
 use epochfs_types::{ClusterId, FeatureVersion, Incarnation, Revision, ServerId};
@@ -14,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::group::{Groups, StoredReplica};
-use crate::map_file::SavedMap;
+use crate::map_file::{SavedMap, record_copied_journal};
 use crate::map_follower::MapFollower;
 use crate::map_offer::{load_saved_map, offer_current_map, offer_saved_map};
 use crate::map_saver::MapSaver;
@@ -90,6 +92,10 @@ async fn run_server(
 ) -> Result<Infallible, Error> {
     let NodeResources { endpoint, listener, disks, registry } = resources;
     let mount_points = disks.iter().filter_map(|disk| Some((disk.get_name(), disk.get_mount_point()?))).collect();
+    let first_disk = disks.first().cloned();
+    if let Some(Err(error)) = run_blocking(move || first_disk.map(|disk| record_copied_journal(&*disk))).await {
+        tracing::warn!(%error, "cannot check whether the journal is a copy");
+    }
     let store = Store::open(disks.clone(), options.store.clone()).await?;
     observe_store(&store);
     let (mut record, has_stopped_cleanly) = ServerRecord::load(&store, endpoint.get_credentials().get_cluster_id())?;

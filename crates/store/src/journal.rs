@@ -30,6 +30,14 @@ pub(crate) fn parse_file_name(name: &str) -> Option<u64> {
     name.strip_prefix(NAME_PREFIX)?.parse().ok().filter(|&number| get_file_name(number) == name)
 }
 
+/// Returns whether the last journal file of `disk` is a copy. Opening the store changes the result.
+pub fn has_copied_journal(disk: &dyn Disk) -> std::io::Result<bool> {
+    match disk.list_files()?.iter().filter_map(|name| parse_file_name(name)).max() {
+        Some(number) => disk.open_file(&get_file_name(number))?.is_written_before_creation(),
+        None => Ok(false),
+    }
+}
+
 fn get_preallocation_bytes(journal_bytes: u64) -> u64 {
     (journal_bytes / 4).min(MAX_PREALLOCATION_BYTES)
 }

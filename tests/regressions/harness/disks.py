@@ -74,3 +74,9 @@ def restore_directory(name):
 def overwrite_directory(name):
     """Like `restore_directory`, but the files keep their inodes, as in a block-level snapshot."""
     run_program("cp", "--archive", f"{STATE_DIRECTORY / name}/.", CLUSTER_DIRECTORY / "data" / name)
+
+
+def restore_with_rsync(name):
+    """Like `restore_directory`, but the files that have not changed keep their inodes."""
+    target = CLUSTER_DIRECTORY / "data" / name
+    run_program("rsync", "--archive", "--delete", "--checksum", f"{STATE_DIRECTORY / name}/", target)

@@ -21,11 +21,11 @@ from harness.cluster import (
     start_nodes,
     stop_nodes,
 )
-from harness.disks import copy_directory, detach_mount, overwrite_directory, restore_directory
-from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY, log_message
+from harness.disks import copy_directory, detach_mount, overwrite_directory, restore_directory, restore_with_rsync
+from harness.environment import IS_CONTROL, STATE_DIRECTORY, log_message
 from harness.files import check_file, write_file
 from harness.operations import restore_namespace
-from harness.processes import call_with_timeout, run_program, wait_until
+from harness.processes import call_with_timeout, wait_until
 
 PATH, DATA = get_mount_path(0, "file"), b"x" * 200_000
 
@@ -81,11 +81,6 @@ def test_change_during_map_outage(holder_count, restore_copy=restore_directory):
 @pytest.mark.xfail(reason="such a snapshot has the same bytes as a disk that has lost power")
 def test_snapshots_hide_change_during_map_outage():
     test_change_during_map_outage(4, overwrite_directory)
-
-
-def restore_with_rsync(name):
-    target = CLUSTER_DIRECTORY / "data" / name
-    run_program("rsync", "--archive", "--delete", "--checksum", f"{STATE_DIRECTORY / name}/", target)
 
 
 def test_rsync_copy_passes_as_current():

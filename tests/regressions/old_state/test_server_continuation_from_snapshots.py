@@ -18,6 +18,7 @@ from harness.cluster import (
     stop_nodes,
     wait_for_health,
 )
+from harness.disks import copy_directory, restore_with_rsync
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, KIB
 from harness.files import read_file, write_file
 from harness.processes import call_with_timeout, poll_until
@@ -31,6 +32,16 @@ def continue_without_server(name):
     """Returns whether the file is readable after the command."""
     run_epochfs("server", "continue-without", name, check=False)
     return isinstance(call_with_timeout(lambda: read_file(get_mount_path(1, "file")), 3), bytes)
+
+
+def check_continuation(names, new_data, timeout=40):
+    start_nodes(list_names("map"))
+    for name in names[:2]:
+        serve_node("storage", name)
+    poll_until(lambda: continue_without_server(names[2]), timeout)
+    result = call_with_timeout(lambda: read_file(get_mount_path(1, "file")), 10)
+    is_outdated = isinstance(result, bytes) and result != new_data
+    assert not is_outdated, f"saved data reads as {result[:8]} without an error"
 
 
 @pytest.mark.xfail(reason="such a snapshot has the same bytes as a disk that has lost power")
@@ -51,10 +62,20 @@ def test_server_continuation_from_snapshots():
     stop_nodes(names)
     for name in [] if IS_CONTROL else names[:2]:
         run_in_data_directory(f"umount {name} && mount -o loop {name}.snapshot {name}")
-    start_nodes(list_names("map"))
+    check_continuation(names, new_data)
+
+
+def test_server_continuation_from_rsync_copies():
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
+    names, new_data = list_names("storage"), b"b" * 64 * KIB
+    wait_for_health()
+    write_file(get_mount_path(0, "file"), b"a" * 64 * KIB)
+    stop_nodes(list_names("map"), signal.SIGTERM)
     for name in names[:2]:
-        serve_node("storage", name)
-    poll_until(lambda: continue_without_server(names[2]), 40)
-    result = call_with_timeout(lambda: read_file(get_mount_path(1, "file")), 10)
-    is_outdated = isinstance(result, bytes) and result != new_data
-    assert not is_outdated, f"saved data reads as {result[:8]} without an error"
+        copy_directory(name)
+    write_file(get_mount_path(0, "file"), new_data)
+    signal_nodes(signal.SIGSTOP, names)
+    stop_nodes(names)
+    for name in [] if IS_CONTROL else names[:2]:
+        restore_with_rsync(name)
+    check_continuation(names, new_data, 20)

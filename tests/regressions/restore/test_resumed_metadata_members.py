@@ -16,6 +16,7 @@ from harness.cluster import (
     show_epochfs,
     signal_nodes,
     start_cluster,
+    start_nodes,
     stop_nodes,
 )
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY
@@ -27,7 +28,7 @@ from harness.processes import Worker
 def start_new_metadata_service(name="new-metadata", address="127.0.0.1:7200"):
     options = ["--metadata", f"{name}={address}", "--data-directory", CLUSTER_DIRECTORY / "data"]
     run_epochfs("init", CLUSTER_DIRECTORY, *options)
-    for path in (CLUSTER_DIRECTORY / "admin.toml", CLUSTER_DIRECTORY / f"{name}.toml"):
+    for path in [CLUSTER_DIRECTORY / f"{file_name}.toml" for file_name in ("admin", "client", name)]:
         line = f"metadata_addresses = {json.dumps([address])}"
         path.write_text(re.sub(r"(?m)^metadata_addresses = .*", line, path.read_text()))
     serve_node("metadata", name)
@@ -66,3 +67,25 @@ def test_disconnected_metadata_members(peer_roles):
     show_epochfs("restore", "namespace", STATE_DIRECTORY / "backup").check_returncode()
     result = Worker().evaluate_expression(f"os.mkdir('{get_mount_path(0, 'directory')}') or 'created'", 15)
     assert result != "created", "the replaced service has confirmed a change"
+
+
+def test_disconnected_members_renew_leases():
+    """Their mount reads its cache after another one has saved newer data. With CONTROL=1, the links work."""
+    start_filtered_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
+    write_file(get_mount_path(0, "file"), b"old")
+    stop_nodes(["mount-0"], signal.SIGTERM)
+    run_epochfs("backup", "namespace", STATE_DIRECTORY / "backup")
+    reader = Worker()
+    descriptor = reader.evaluate_expression(f"os.open('{get_mount_path(1, 'file')}', os.O_RDONLY)")
+    read_expression = f"os.pread({descriptor}, 3, 0)"
+    assert (result := reader.evaluate_expression(read_expression)) == b"old", f"the first read gives {result}"
+    pairs = [(name, peer) for peer in list_names("map", "storage") for name in [*list_names("metadata"), "mount-1"]]
+    start_new_metadata_service()
+    if not IS_CONTROL:
+        block_links(pairs)
+    show_epochfs("restore", "namespace", STATE_DIRECTORY / "backup").check_returncode()
+    start_nodes(["mount-0"])
+    write_file(get_mount_path(0, "file"), b"new")
+    # An error or a blocked call is accepted.
+    result = reader.evaluate_expression(read_expression, 5)
+    assert result != b"old", "mount-1 has returned data that is older than a saved write"

@@ -89,7 +89,12 @@ impl Session {
             let Ok(result) = self.run_until_ended(self.resources.call_metadata(&request)).await else { break };
             match self.observe_result(result) {
                 Ok(renewal) => {
-                    self.record_renewal((sent_at, wall_sent_at), renewal.wait_time, renewal.service_time);
+                    self.record_renewal(
+                        (sent_at, wall_sent_at),
+                        renewal.wait_time,
+                        renewal.service_time,
+                        renewal.lease_reduction,
+                    );
                     if cursor.leader_id != renewal.cursor.leader_id {
                         self.repeat_invalidations();
                     }

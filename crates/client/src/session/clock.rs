@@ -51,6 +51,12 @@ impl SessionClock {
         self.wall_valid_until = sent_at + self.timeout;
     }
 
+    /// Ends the validity of the last renewal earlier by `reduction`.
+    pub fn shorten_validity(&mut self, reduction: Duration) {
+        self.valid_until = self.valid_until.saturating_sub(reduction);
+        self.wall_valid_until -= reduction.min(self.timeout);
+    }
+
     /// Follows the wall clock if the renewals agree with it. Otherwise the estimate lags by the delay of their replies.
     ///
     /// `wall_time` must have been read before `now`.

@@ -147,6 +147,12 @@ impl Leader {
         self.propose_small(Change::RestorePart(Box::new(part))).await.map(drop)
     }
 
+    /// Returns by how much a lease from now on would outlast a restore that has followed the last confirmation.
+    pub(super) fn compute_lease_reduction(confirmation_age: Duration, session_timeout: Duration) -> Duration {
+        (confirmation_age + session_timeout.min(MAX_LEASE_TIME))
+            .saturating_sub(REPLACEMENT_DETECTION_TIME + MAX_LEASE_TIME)
+    }
+
     /// Ends the earlier sessions. Returns the time at which this leader first did so, or `None` outside of a restore.
     async fn fence_predecessor(&self) -> RequestResult<Option<Instant>> {
         // No session opens during a restore, so every repetition has the same identity.

@@ -50,6 +50,8 @@ impl Leader {
         let start_time = Instant::now();
         // Any later leader starts its timeouts after this confirmation, and so after the client sent the request.
         self.confirm_leadership().await?;
+        // A later confirmation can be one that shows a restore.
+        let confirmation_age = self.service.record_follower.get_confirmation_age().unwrap_or_default();
         self.check_not_suspended()?;
         let session_timeout = self.notifier.renew_session(session_id, cursor, rates)?;
         self.record_supported_version(session_id, supported_version);
@@ -70,6 +72,7 @@ impl Leader {
             wait_time,
             minimum_epoch,
             feature_version: self.get_feature_version(),
+            lease_reduction: Self::compute_lease_reduction(confirmation_age, session_timeout),
         })
     }
 

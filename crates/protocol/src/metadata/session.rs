@@ -88,6 +88,9 @@ pub struct SessionRenewal {
     /// The cluster's feature version.
     #[serde(with = "epochfs_types::since_v2")]
     pub feature_version: FeatureVersion,
+    /// The client's cache is valid for this much less than usual, so that it expires before any restore finishes.
+    #[serde(with = "epochfs_types::since_v3")]
+    pub lease_reduction: Duration,
 }
 
 /// A request of the service to a client.
