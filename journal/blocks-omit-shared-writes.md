@@ -9,3 +9,5 @@
 **Fix.** It adds them, up to the size. The result is an upper bound, and is not stored.
 
 **Test.** `tests/regressions/client/test_blocks_omit_shared_writes.py`.
+
+**Cost.** Until the save, `st_blocks` counts overwritten bytes twice, up to the size.

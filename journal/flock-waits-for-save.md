@@ -9,3 +9,5 @@
 **Fix.** It waits for at most 8 s, and then fails with `EAGAIN`: the lock is still held for the unsaved writes.
 
 **Test.** The regression case `nonblocking_flock_waits_for_save`.
+
+**Cost.** None: the call used to wait longer.

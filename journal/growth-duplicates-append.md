@@ -11,3 +11,5 @@ pieces had survived.
 [waits for the append lock](append-beside-growth.md), which an append of several pieces holds.
 
 **Test.** `tests/regressions/client/test_growth_duplicates_append.py`, and `truncation_waits_for_the_last_piece_of_an_append`.
+
+**Cost.** A truncation waits for a running append of several pieces.

@@ -11,3 +11,5 @@ has only the start and the end of a path of over 512 KiB, and its inode ID.
 
 **Tests.** The regression case `one_file_blocks_restore` for the path, and `only_a_file_at_the_link_limit_loses_a_name_before_its_quarantine`.
 The tester's case with 65,000 real links passed once. It is not kept, because it took over 5 minutes on a busy machine.
+
+**Cost.** The report omits the middle of such a path.

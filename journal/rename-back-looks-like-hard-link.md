@@ -15,3 +15,5 @@ A file with several links still met that race, because the lookup of a repeated 
 therefore looks up both names again. Each rename raises a file's `st_ctime`, so two results with the earlier time belong to one state.
 
 **Test.** `rename_returns_estale`, with and without a hard link.
+
+**Cost.** Two more lookups for a rename whose names lead to one inode.

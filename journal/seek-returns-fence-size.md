@@ -11,6 +11,6 @@ callers have run.
 For a caller outside the mount's PID namespace, that first fix waited only 100 ms (`uninspected_seek_returns_fence_size`).
 `SEEK_END` holds the inode lock until it has read the size, so the fence now also waits for a call barrier.
 
-Both waits end after 10 s, because another holder of that lock can wait for the fence. An eviction can take that much longer.
+Both waits end after 10 s, because another holder of that lock can wait for the fence. The cost is that an eviction can take that much longer.
 
 That wait also [delayed other mounts](seek-delays-eviction.md).

@@ -156,7 +156,7 @@ impl AdminClient {
             let page = self.call_service(Service::Metadata, &ListFiles { cursor }).await??;
             next_cursor = page.next_cursor;
             for listed in page.files {
-                let path = String::from_utf8_lossy(&listed.path).into_owned();
+                let path = format_path(&listed.path);
                 let mut file = DamagedFile {
                     path,
                     size_bytes: listed.size,
@@ -261,6 +261,11 @@ impl AdminClient {
             }
         }
     }
+}
+
+/// Escapes a `path` that is not UTF-8, because replacement characters would merge names that differ only in invalid bytes.
+pub(crate) fn format_path(path: &[u8]) -> String {
+    String::from_utf8(path.to_vec()).unwrap_or_else(|_| path.escape_ascii().to_string())
 }
 
 fn split_path(path: &Path) -> Result<Vec<Vec<u8>>> {

@@ -9,6 +9,7 @@ use epochfs_protocol::metadata::{
 use serde::Serialize;
 
 use crate::AdminClient;
+use crate::files::format_path;
 
 /// Upper limit of the encoded size of an [`AdjustedPath`] without its path.
 const FIXED_PATH_BYTES: usize = 32;
@@ -73,8 +74,7 @@ impl MissingDataReport {
         let lines = pages.iter().flat_map(|page| page.paths.iter().map(move |line| (&line.path, (line, page))));
         let mut report = Self::default();
         for (line, page) in BTreeMap::from_iter(lines).into_values() {
-            // Replacement characters would merge names that differ only in invalid bytes.
-            let path = String::from_utf8(line.path.clone()).unwrap_or_else(|_| line.path.escape_ascii().to_string());
+            let path = format_path(&line.path);
             match line.adjustment {
                 FileAdjustment::Remove | FileAdjustment::Omit => report.omitted_paths.push(path),
                 FileAdjustment::LimitSize(size) => drop(report.shortened_sizes.insert(path, size)),
