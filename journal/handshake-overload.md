@@ -22,3 +22,18 @@ clients after 20 and 40 s of one run, at a load average of 200 to 700.
 **Tests.** `time_before_the_first_poll_counts_as_waiting`, and the expected failure `slow_server_keeps_connecting_clients`.
 
 **Cost.** A server with no free turn closes a connection sooner, and its client retries.
+
+## A second attempt, not kept
+
+The server emptied the kernel's accept queue without yielding, and had fewer turns too. Each figure is the number of clients in the
+first and second 15 s of one run.
+
+| Turns | 100 ms for a handshake | Fast handshakes, beside a task that blocks the thread for 20 ms at a time |
+|---|---|---|
+| 32 | 79, 25 | All 3,000 in the first |
+| 16 | 96, 86 | All 3,000 in the first |
+| 8 | 123, 116 | 1,634, 1,366 |
+| 4 | 126, 126 | 376, 733 |
+
+Few turns end the collapse, but slow down a server that is merely busy. With 16 turns, 40 further clients took 3 to 26 s in 20 runs,
+against 53 s in one unchanged run, so the collapse only became milder. The number of turns would have to follow the duration of a step.
