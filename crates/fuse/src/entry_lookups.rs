@@ -18,6 +18,7 @@ use self::lock_probes::LockProbes;
 use self::uninspected::{EntryKey, Lookup, UninspectedLookups};
 use crate::caller::SystemCall;
 use crate::convert_error;
+use crate::kernel_size::BLOCKED_CHECK_INTERVAL;
 use crate::mount_state::MountState;
 
 /// The table drops the entries of threads that were idle for `IDLE_TIMEOUT` at each power of two from this count on.
@@ -25,6 +26,8 @@ const MIN_PRUNED_THREAD_COUNT: usize = 1024;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The kernel repeats a failed lookup of an entry that it had cached, before it repeats the call.
 const MAX_REFUSAL_COUNT: u8 = 2;
+/// For how long an uninspected lookup of a file that keeps moving waits for the next move.
+const REMOVAL_TIMEOUT: Duration = Duration::from_millis(250);
 
 struct Lookups {
     system_call: SystemCall,
@@ -207,10 +210,17 @@ impl MountState {
             Some(sources) => !self.are_all_linked(found, &sources, &lookup.entry).await?,
             None => self.has_left_last_entry(found.inode_id, &lookup).await,
         };
+        if is_refused
+            && lookups.lock().is_contended(found.inode_id, found.change_time, request_time)
+            && self.wait_for_removal(&lookup.entry).await
+        {
+            lookups.lock().forget_entry(&lookup.entry);
+            return Err(Errno::ENOENT);
+        }
         let lookup = Lookup { time: Instant::now(), ..lookup };
         if is_refused {
             self.probe_recent_directories().await;
-            lookups.lock().record_refusal(&lookup);
+            lookups.lock().record_refusal(found.inode_id, found.change_time, &lookup);
             // Only the lookup of a cached name runs without its directory's lock, and is repeated within its call.
             if !self.predictor.may_be_cached(lookup.entry.0, &lookup.entry.1) && !epochfs_client::is_call_withdrawn() {
                 probes.record_locked_request(lookup.entry.0);
@@ -221,6 +231,18 @@ impl MountState {
         }
         lookups.lock().record_lookup(found.inode_id, lookup);
         Ok(())
+    }
+
+    /// Returns true as soon as `entry` is absent. `ENOENT` is then a correct result for any call, and needs no repetition.
+    async fn wait_for_removal(&self, (parent_id, name): &EntryKey) -> bool {
+        let deadline = Instant::now() + REMOVAL_TIMEOUT;
+        while Instant::now() < deadline {
+            if let Err(error) = self.client.lookup(*parent_id, name).await {
+                return error.get_errno() == libc::ENOENT;
+            }
+            tokio::time::sleep(BLOCKED_CHECK_INTERVAL).await;
+        }
+        false
     }
 
     async fn are_all_linked(&self, found: &Attributes, sources: &[Lookup], target: &EntryKey) -> Result<bool, Errno> {

@@ -4,11 +4,14 @@
 
 use std::time::{Duration, Instant};
 
-use epochfs_client::metadata::{InodeId, Name};
+use epochfs_client::metadata::{InodeId, Name, Timestamp};
 use rustc_hash::FxHashMap;
 
 /// For how long the lookup of a target is expected after that of a source.
 const TARGET_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// For how long the repetition of a refused call is expected.
+const REPETITION_TIMEOUT: Duration = Duration::from_secs(2);
 
 const MAX_EARLIER_LOOKUP_COUNT: usize = 8;
 
@@ -35,6 +38,8 @@ pub struct UninspectedLookups {
     cached_entries: FxHashMap<EntryKey, InodeId>,
     /// The kernel repeats a call only once, so the lookups before the last refusal cause no other.
     refusal_time: Option<Instant>,
+    /// The time of each inode's last refusal, and its `st_ctime` then.
+    refusals: FxHashMap<InodeId, (Instant, Timestamp)>,
 }
 
 impl Lookup {
@@ -56,8 +61,16 @@ impl UninspectedLookups {
         (source.may_precede(lookup) && Some(source.time) > self.refusal_time).then(|| source.entry.clone())
     }
 
+    /// Returns whether `inode_id` has changed again since a refusal, whose call the kernel may be repeating.
+    pub fn is_contended(&self, inode_id: InodeId, change_time: Timestamp, time: Instant) -> bool {
+        self.refusals
+            .get(&inode_id)
+            .is_some_and(|refusal| time < refusal.0 + REPETITION_TIMEOUT && refusal.1 != change_time)
+    }
+
     /// After the refusal of a cached entry, the kernel repeats only the lookup, which must be refused too.
-    pub fn record_refusal(&mut self, lookup: &Lookup) {
+    pub fn record_refusal(&mut self, inode_id: InodeId, change_time: Timestamp, lookup: &Lookup) {
+        self.refusals.insert(inode_id, (lookup.time, change_time));
         if self.cached_entries.remove(&lookup.entry).is_none() {
             self.refusal_time = self.refusal_time.max(Some(lookup.time));
         }
@@ -88,6 +101,7 @@ impl UninspectedLookups {
 
     pub fn forget_inode(&mut self, inode_id: InodeId) {
         self.earlier_lookups.remove(&inode_id);
+        self.refusals.remove(&inode_id);
         self.remove_last_lookup(inode_id);
     }
 
