@@ -8,6 +8,7 @@
 
 **Fix.** The kernel drops the pages of a file with direct I/O at each `mmap`, without a request. Before it ends its session, the mount duplicates
 the processes' descriptors of its files with `pidfd_getfd`, and maps each once. It also applies `MADV_PAGEOUT` to their mappings.
+The first version failed 2 of 20 runs: between the abort and that step, the mount confirmed a save whose notification had failed. Such a confirmation now waits.
 
 **Tests.** `ended_mount_serves_no_old_pages` and `forced_unmount_drops_pages_without_a_descriptor`.
 

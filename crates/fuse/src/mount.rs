@@ -161,6 +161,7 @@ impl Mount {
             }
             () = shutdown => epochfs_runtime::run_blocking(move || self.unmounter.unmount()).await,
         };
+        self.state.page_cache.final_drop.set(()).ok();
         for file in self.state.files.list_files() {
             file.get_inode().retained_writes.wait_for_tails_with_timeout(&(0..u64::MAX)).await;
         }

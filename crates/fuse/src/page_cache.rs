@@ -14,7 +14,8 @@ use epochfs_client::metadata::{InodeId, Name};
 use fuser::{INodeNo, Notifier};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use tokio::sync::Notify;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use tokio::sync::{Notify, SetOnce};
 
 use crate::kernel_calls::{run_kernel_call, start_kernel_call};
 
@@ -30,6 +31,8 @@ pub struct PageCache {
     running_inodes: Mutex<FxHashSet<InodeId>>,
     has_stale_inodes: Notify,
     connection: OnceLock<(Notifier, OwnedFd)>,
+    /// Set once the mount has dropped the pages that it can reach after the end of the connection.
+    pub final_drop: SetOnce<()>,
 }
 
 impl PageCache {
@@ -40,6 +43,19 @@ impl PageCache {
 
     fn get_connection(&self) -> &(Notifier, OwnedFd) {
         self.connection.get().expect("the connection is set before the first request")
+    }
+
+    /// Waits for `final_drop` if the connection has been aborted, so that the notifications may have had no effect.
+    pub async fn wait_if_aborted(&self) {
+        let poll_device = || {
+            rustix::event::poll(
+                &mut [PollFd::new(&self.get_connection().1, PollFlags::ERR)],
+                Some(&Timespec::default()),
+            )
+        };
+        if rustix::io::retry_on_intr(poll_device).is_ok_and(|count| count > 0) {
+            self.final_drop.wait().await;
+        }
     }
 
     /// Raises the kernel's size of a file to at least `size`. It blocks while the last page is locked.

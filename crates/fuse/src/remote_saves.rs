@@ -38,6 +38,7 @@ impl ExternalCache for KernelCache {
                     state.notify_size(inode_id, size).await;
                 }
             }
+            state.page_cache.wait_if_aborted().await;
         })
     }
 
