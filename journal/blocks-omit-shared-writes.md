@@ -8,6 +8,10 @@
 
 **Fix.** It adds them, up to the size. The result is an upper bound, and is not stored.
 
-**Test.** `tests/regressions/client/test_blocks_omit_shared_writes.py`.
+Another model tester found the same for unbuffered writes, which the first fix had left out.
+
+**Tests.** `blocks_omit_shared_writes` and `blocks_omit_unbuffered_writes` in `tests/regressions/client`.
+
+**Cost.** While a sparse file is shared, `st_blocks` can count its saved writes twice.
 
 **Cost.** Until the save, `st_blocks` counts overwritten bytes twice, up to the size.

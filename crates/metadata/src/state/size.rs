@@ -131,10 +131,8 @@ impl State {
             // removed.
             _ if !self.open_files.contains_key(&inode_id) => {}
             SizeReport::Shared(end_offset) => {
-                // The holders of claims report only their uncommitted writes, which can fill holes before committed data.
-                if self.get_size_source(inode_id, None) != SizeSource::Storage
-                    && let Body::Regular(data) = &mut inode.body
-                {
+                // Uncommitted writes can fill holes before committed data.
+                if let Body::Regular(data) = &mut inode.body {
                     data.allocated_bytes =
                         data.allocated_bytes.saturating_add(end_offset.writes.end_offset).min(inode.size);
                 }
