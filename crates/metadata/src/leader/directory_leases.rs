@@ -1,12 +1,14 @@
 //! Grants directory leases, and makes requests wait for their recall. [`LeaseTable`] has the rules.
 
+use std::time::Duration;
+
 use epochfs_protocol::metadata::{
-    Attributes, ConfirmRecalls, EntryName, FileType, InodeId, LeaseGrant, LeasedDirectory, LeasedEntry, MetadataError,
-    Mutate, Name, Operation, ReadDirectory, RecallCursor,
+    Access, Attributes, ConfirmRecalls, EntryName, FileType, InodeId, LeaseGrant, LeasedDirectory, LeasedEntry,
+    MetadataError, Mutate, Name, Operation, ReadDirectory, RecallCursor,
 };
 use epochfs_runtime::record_coverage;
-use epochfs_types::{FeatureVersion, SessionId};
-use tokio::time::timeout_at;
+use epochfs_types::{BLOCK_SIZE_BYTES, FeatureVersion, SessionId};
+use tokio::time::{timeout, timeout_at};
 
 use super::lease_table::{Conflict, LeaseTable, Ticket};
 use super::{Leader, RequestResult};
@@ -14,6 +16,10 @@ use crate::state::{State, StateResult, Topic, split_failure};
 
 /// A session that fills a directory gets up to this many entries with its lease, so that it knows the missing names.
 const INITIAL_ENTRY_COUNT: u32 = 16;
+/// Interval at which a waiting open checks whether a retention lease has ended.
+const RETENTION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Upper limit of the entries that a new leader reads for the retention leases, before it serves requests.
+const MAX_RESTORED_ENTRY_COUNT: u64 = 1 << 18;
 
 /// What a query has read.
 pub enum LeaseScope {
@@ -75,7 +81,10 @@ impl Leader {
     /// Returns what keeps `request` from being proposed.
     pub(super) fn find_conflict(&self, request: &Mutate, guard: &TicketGuard) -> Option<Conflict> {
         match (&guard.1, &request.operation) {
-            (Some(ticket), _) => self.notifier.update_leases(|table, now| table.find_conflict(ticket, now)),
+            (Some(ticket), _) => {
+                let conflict = self.notifier.update_leases(|table, now| table.find_conflict(ticket, now));
+                conflict.or_else(|| self.find_deferred_opens(request))
+            }
             (
                 None,
                 Operation::Open { inode_id, .. }
@@ -87,6 +96,35 @@ impl Leader {
         }
     }
 
+    /// Returns a conflict if `request` opens a file for writing that another session can have open without a handle.
+    ///
+    /// No save would wait for that session, whose kernel keeps the file's size and pages beyond the read lease.
+    fn find_deferred_opens(&self, request: &Mutate) -> Option<Conflict> {
+        let (inode_id, name) = match &request.operation {
+            Operation::Open { inode_id, access } if *access != Access::Read => (*inode_id, None),
+            Operation::OpenEntry { entry, access, .. } if *access != Access::Read => {
+                (entry.parent_id, Some(&entry.name))
+            }
+            _ => return None,
+        };
+        let (directory_id, reader_ids) =
+            self.notifier.update_leases(|table, _| table.list_unconfirmed_readers(inode_id));
+        let may_be_open = |state: &State| {
+            let is_holder =
+                |id: &SessionId| *id != request.session_id && state.holds_retention_lease(directory_id, *id);
+            if state.get_feature_version() < FeatureVersion::V3 || !reader_ids.iter().any(is_holder) {
+                return Ok(false);
+            }
+            let file =
+                name.map_or_else(|| state.get_committed_attributes(inode_id), |name| state.lookup(inode_id, name));
+            // The first writer has already waited, and the repetition of its request must return its lease.
+            Ok(split_failure(file)?.is_ok_and(|file| file.size <= BLOCK_SIZE_BYTES && !file.has_writers))
+        };
+        // After an error, the proposal fails too.
+        let has_conflict = !reader_ids.is_empty() && self.read_state(may_be_open).unwrap_or(false);
+        has_conflict.then_some(Conflict::DeferredOpens(directory_id))
+    }
+
     /// Repeats `attempt` whenever its conflict may have ended, until it has none.
     pub(super) async fn resolve_conflicts<T>(&self, attempt: impl Fn() -> Result<T, Conflict>) -> T {
         let mut result = attempt();
@@ -95,12 +133,16 @@ impl Leader {
                 Ok(value) => return value,
                 Err(conflict) => conflict,
             };
-            let (Conflict::Readers(inode_id, _) | Conflict::Removals(inode_id)) = conflict;
+            let (Conflict::Readers(inode_id, _) | Conflict::Removals(inode_id) | Conflict::DeferredOpens(inode_id)) =
+                conflict;
             let topics = [Topic::Directory(inode_id)];
             let find_progress = || Some(attempt()).filter(|result| result.as_ref().err() != Some(&conflict));
             let progress = self.notifier.topics.wait_until(&topics, find_progress);
             result = match conflict {
                 Conflict::Readers(_, deadline) => timeout_at(deadline, progress).await.unwrap_or_else(|_| attempt()),
+                Conflict::DeferredOpens(_) => {
+                    timeout(RETENTION_CHECK_INTERVAL, progress).await.unwrap_or_else(|_| attempt())
+                }
                 Conflict::Removals(_) => {
                     record_coverage("lease: waited for deferred removals");
                     progress.await
@@ -233,13 +275,30 @@ impl Leader {
         Ok(candidates)
     }
 
-    /// Records the files whose removal the holders of an earlier leader's leases may have deferred.
+    /// Records the files whose removal or open the holders of an earlier leader's leases may have deferred.
     pub(super) fn load_removable_files(&self) -> RequestResult<()> {
         self.read_state(|state| {
             for (directory_id, holder_id) in state.list_removal_leases() {
                 let inode_ids = state.list_entry_inodes(directory_id)?;
                 self.notifier.update_leases(|table, _| {
                     table.set_removal_holder(directory_id, Some(holder_id));
+                    inode_ids.into_iter().for_each(|inode_id| _ = table.cover_file(directory_id, inode_id));
+                });
+            }
+            let (mut last_directory_id, mut remaining_count) = (None, MAX_RESTORED_ENTRY_COUNT);
+            for (directory_id, holder_id) in
+                state.iter_retention_leases().filter(|(_, id)| state.check_session(*id).is_ok())
+            {
+                let mut inode_ids = Vec::new();
+                if last_directory_id.replace(directory_id) != Some(directory_id)
+                    && split_failure(state.get_committed_attributes(directory_id))?
+                        .is_ok_and(|directory| directory.size <= remaining_count)
+                {
+                    inode_ids = state.list_entry_inodes(directory_id)?;
+                    remaining_count = remaining_count.saturating_sub(inode_ids.len() as u64);
+                }
+                self.notifier.update_leases(|table, now| {
+                    table.restore_reader(holder_id, directory_id, now);
                     inode_ids.into_iter().for_each(|inode_id| _ = table.cover_file(directory_id, inode_id));
                 });
             }

@@ -32,6 +32,12 @@ struct SessionLeases {
     unconfirmed_ids: VecDeque<InodeId>,
 }
 
+impl SessionLeases {
+    fn new(now: Instant) -> Self {
+        Self { expiry_time: now, recall_count: 0, unconfirmed_ids: VecDeque::new() }
+    }
+}
+
 #[derive(Default)]
 struct DirectoryLeases {
     reader_ids: BTreeSet<SessionId>,
@@ -39,6 +45,8 @@ struct DirectoryLeases {
     recalls: BTreeMap<SessionId, (u64, Instant)>,
     /// The latest of those times.
     recall_deadline: Option<Instant>,
+    /// The sequence number of each session's unconfirmed recall, also after its lease has expired.
+    unconfirmed_readers: BTreeMap<SessionId, u64>,
     removal_holder_id: Option<SessionId>,
     is_removal_lease_recalled: bool,
     /// The files whose attributes a lease has covered.
@@ -75,6 +83,8 @@ pub enum Conflict {
     Readers(InodeId, Instant),
     /// Another session has the removal lease of the directory.
     Removals(InodeId),
+    /// Another session can have a file of the directory open without a handle.
+    DeferredOpens(InodeId),
 }
 
 pub struct LeaseTable {
@@ -103,8 +113,7 @@ impl LeaseTable {
 
     /// Extends the session's read leases, and returns a grant without directories.
     pub fn renew_leases(&mut self, session_id: SessionId, now: Instant) -> LeaseGrant {
-        let new_session = SessionLeases { expiry_time: now, recall_count: 0, unconfirmed_ids: VecDeque::new() };
-        let session = self.sessions.entry(session_id).or_insert(new_session);
+        let session = self.sessions.entry(session_id).or_insert_with(|| SessionLeases::new(now));
         session.expiry_time = now + DIRECTORY_LEASE_TIME;
         let skipped_count = session.unconfirmed_ids.len().saturating_sub(MAX_REPLY_RECALL_COUNT);
         LeaseGrant {
@@ -227,6 +236,7 @@ impl LeaseTable {
             let Some(session) = self.sessions.get_mut(&session_id) else { continue };
             session.recall_count += 1;
             session.unconfirmed_ids.push_back(inode_id);
+            directory.unconfirmed_readers.insert(session_id, session.recall_count);
             if now < session.expiry_time {
                 directory.recalls.insert(session_id, (session.recall_count, session.expiry_time));
                 directory.recall_deadline = directory.recall_deadline.max(Some(session.expiry_time));
@@ -242,9 +252,13 @@ impl LeaseTable {
         };
         let remaining_count = session.recall_count.saturating_sub(cursor.sequence) as usize;
         for inode_id in session.unconfirmed_ids.drain(..session.unconfirmed_ids.len().saturating_sub(remaining_count)) {
-            if let Some(DirectoryLeases { recalls, .. }) = self.directories.get_mut(&inode_id)
-                && recalls.get(&session_id).is_some_and(|(sequence, _)| *sequence <= cursor.sequence)
-            {
+            let Some(DirectoryLeases { recalls, unconfirmed_readers, .. }) = self.directories.get_mut(&inode_id) else {
+                continue;
+            };
+            if unconfirmed_readers.get(&session_id).is_some_and(|sequence| *sequence <= cursor.sequence) {
+                unconfirmed_readers.remove(&session_id);
+            }
+            if recalls.get(&session_id).is_some_and(|(sequence, _)| *sequence <= cursor.sequence) {
                 recalls.remove(&session_id);
                 self.events.extend(recalls.is_empty().then_some(Event::Changed(Topic::Directory(inode_id))));
             }
@@ -279,6 +293,19 @@ impl LeaseTable {
         Some(Conflict::Removals(inode_id))
     }
 
+    /// Returns the directory whose leases cover `file_id`, and the sessions that have not confirmed its recall.
+    pub fn list_unconfirmed_readers(&self, file_id: InodeId) -> (InodeId, Vec<SessionId>) {
+        let directory_id = self.get_covering_id(file_id);
+        let directory = self.directories.get(&directory_id);
+        (directory_id, directory.iter().flat_map(|directory| directory.unconfirmed_readers.keys().copied()).collect())
+    }
+
+    /// Records that a session can have files of `directory_id` open under an earlier leader's read lease.
+    pub fn restore_reader(&mut self, session_id: SessionId, directory_id: InodeId, now: Instant) {
+        self.sessions.entry(session_id).or_insert_with(|| SessionLeases::new(now));
+        self.directories.entry(directory_id).or_default().reader_ids.insert(session_id);
+    }
+
     /// Follows the replicated state.
     pub fn set_removal_holder(&mut self, directory_id: InodeId, holder_id: Option<SessionId>) {
         let directory = self.directories.entry(directory_id).or_default();
@@ -297,7 +324,10 @@ impl LeaseTable {
         let (is_full, mut idle_ids) = (self.is_full(), Vec::new());
         self.directories.retain(|directory_id, directory| {
             directory.recalls.retain(|_, (_, expiry_time)| now < *expiry_time);
-            if directory.removal_holder_id.is_some() || !directory.recalls.is_empty() {
+            if directory.removal_holder_id.is_some()
+                || !directory.recalls.is_empty()
+                || !directory.unconfirmed_readers.is_empty()
+            {
                 return true;
             }
             if directory.reader_ids.is_empty() {

@@ -41,6 +41,15 @@ impl State {
         self.retention.leases.range(get_pairs(directory_id)).next().is_some()
     }
 
+    pub fn holds_retention_lease(&self, directory_id: InodeId, session_id: SessionId) -> bool {
+        self.retention.leases.contains(&(directory_id.0, session_id.0))
+    }
+
+    /// Returns the directory and the holder of each retention lease, ordered by the directory.
+    pub fn iter_retention_leases(&self) -> impl Iterator<Item = (InodeId, SessionId)> {
+        self.retention.leases.iter().map(|&(directory_id, session_id)| (InodeId(directory_id), SessionId(session_id)))
+    }
+
     pub(super) fn is_retained(&self, inode_id: InodeId) -> bool {
         self.retention.files.range(get_pairs(inode_id)).next().is_some()
     }

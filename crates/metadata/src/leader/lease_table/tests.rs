@@ -74,6 +74,10 @@ fn removal_lease_covers_its_files_and_does_not_expire() {
 fn idle_directory_is_recalled_and_forgotten() {
     let (mut table, now) = create_table();
     (0..2).for_each(|_| table.sweep_directories(now + IDLE_TIMEOUT));
+    let grant = table.renew_leases(READER, now + IDLE_TIMEOUT);
+    assert_eq!(grant.recalled_ids, [DIRECTORY]);
+    assert_eq!(table.list_unconfirmed_readers(FILE), (DIRECTORY, vec![READER]));
+    table.confirm_recalls(READER, grant.cursor);
+    table.sweep_directories(now + IDLE_TIMEOUT);
     assert!(table.directories.is_empty() && table.parent_ids.is_empty());
-    assert_eq!(table.renew_leases(READER, now + IDLE_TIMEOUT).recalled_ids, [DIRECTORY]);
 }

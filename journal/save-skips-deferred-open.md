@@ -1,0 +1,20 @@
+# A save did not wait for a paused mount that had just opened a small file
+
+**Found by** an independent model tester.
+
+**Symptom.** A mount was paused for 3 s, within 20 ms after an open. Another mount saved the file. `sendfile` on the first then returned the old bytes, or none.
+
+**Cause.** Such an open has no handle yet. The writer waited only until the directory's read lease expired, but the kernel keeps its size and pages.
+
+**Fix.** From feature version 3, an open of a small file for writing waits while another session holds the directory's retention lease and has not
+confirmed its recall. That session confirms only when its files have handles. A new leader takes each such holder for a reader, and reads the directory's entries.
+
+Giving each of the mount's opens a handle would also work, at one commit for each small file that is read.
+
+**Test.** `save_skips_deferred_open`, also with a change of the leader.
+
+**Cost.** A mount that stops while it reads a directory's small files blocks their writers until it resumes or is evicted, instead of 0.5 s.
+A new leader reads up to 262,144 entries before it serves requests. Not measured.
+
+**What remains.** The leader finds the directory through the file's last leased name. It can miss a file that gets a name in another directory during the
+pause (`save_after_a_move_skips_deferred_open`, an expected failure), or that lies beyond that number of entries at a change of the leader.
