@@ -3,11 +3,13 @@
 CONTROL=1 leaves the mount running.
 """
 
+import fcntl
 import mmap
 import multiprocessing
 import os
 import resource
 import signal
+from pathlib import Path
 
 import pytest
 from harness.cluster import get_mount_path, signal_nodes, start_cluster
@@ -16,6 +18,27 @@ from harness.files import write_file
 
 FILE_BYTES, READ_TIMEOUT_SECONDS = 32 * MIB, 5
 READ_OFFSET = FILE_BYTES - 3 * mmap.PAGESIZE
+MIN_TASK_LIMIT = 30_000
+
+
+def read_task_limit():
+    paths = [Path("/proc/sys/kernel/pid_max"), Path("/proc/sys/kernel/threads-max")]
+    for line in Path("/proc/self/cgroup").read_text().splitlines():
+        _, controllers, group = line.split(":", 2)
+        directories = Path(f"/sys/fs/cgroup/{controllers}{group}/pids.max").parents
+        paths += [directory / "pids.max" for directory in directories]
+    texts = [path.read_text().strip() for path in paths if path.exists()]
+    return min(int(text) for text in [*texts, str(resource.getrlimit(resource.RLIMIT_NPROC)[0])] if text.isdigit())
+
+
+@pytest.fixture(autouse=True)
+def reserve_threads():
+    """The guard uses about 5,000 threads, which other cases must not lack. Only one of these cases runs at a time."""
+    if (task_limit := read_task_limit()) < MIN_TASK_LIMIT:
+        pytest.skip(f"the task limit is {task_limit}, and the case needs {MIN_TASK_LIMIT}")
+    with open(__file__) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
 
 
 def run_reader(connection):
