@@ -18,6 +18,9 @@
 
 **What remains.** The mount applies an uninspected `ftruncate` to at least the file's size like `fallocate`, because it can be the kernel's
 rollback of a failed write. It therefore does not cut a concurrent append.
+Two attempts made it an ordinary truncation if its size exceeded the kernel's. With the mount's bound of that size, the test still failed. With a query of
+the kernel's size, it failed in 4 of 6 runs, for a reason that was not found. Both were undone, because a misjudged rollback would cut saved records.
+An uninspected `RWF_APPEND` [cannot be ordered](rwf-append-after-faults.md) with a growth.
 
 **Tests.** `tests/regressions/client/test_append_beside_growth.py`, and the scenario `appends_beside_size_changes`, which fails in 4 of 12 seeds without the lock.
 `test_append_order_limits.py` has the expected failures.
