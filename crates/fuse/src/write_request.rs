@@ -113,6 +113,8 @@ impl WriteRequest {
         let write = async move {
             let end_offset = match work {
                 RemainingWork::WritePages(file, pages) => {
+                    // The request names the thread that has started the writeback, but has other processes' stores too.
+                    let _change_guard = epochfs_client::prevent_withdrawal();
                     let end_offset = offset + pages.len() as u64;
                     file.write_pages(offset, pages).await.map(|()| end_offset)
                 }
