@@ -50,8 +50,8 @@ def run_reader(connection):
     connection.send(mapping[READ_OFFSET : READ_OFFSET + 4])
 
 
-def test_stopped_mount_drops_the_pages_between_many_dirty_ones():
-    start_cluster("--servers", 3, "--mounts", 2, "--groups", 4, "--session-timeout", "40s")
+def check_read_after_save(session_timeout):
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 4, "--session-timeout", session_timeout)
     write_file(get_mount_path(0, "file"), b"a" * FILE_BYTES)
     connection, reader_connection = multiprocessing.Pipe()
     multiprocessing.Process(target=run_reader, args=(reader_connection,), daemon=True).start()
@@ -66,8 +66,17 @@ def test_stopped_mount_drops_the_pages_between_many_dirty_ones():
     assert result in (None, b"bbbb"), f"a read that started after the save returns {result}"
 
 
+def test_stopped_mount_drops_the_pages_between_many_dirty_ones():
+    check_read_after_save("40s")
+
+
+@pytest.mark.xfail(reason="known issue on an overloaded machine")
+def test_guard_passes_many_dirty_pages_before_a_short_timeout():
+    check_read_after_save("10s")
+
+
 @pytest.mark.xfail(reason="known issue")
 def test_stopped_mount_has_more_dirty_pages_than_the_guard_has_threads():
     """The guard uses a quarter of this limit, which is half the number of dirty pages."""
     resource.setrlimit(resource.RLIMIT_NPROC, (8192, 8192))
-    test_stopped_mount_drops_the_pages_between_many_dirty_ones()
+    check_read_after_save("40s")
