@@ -17,6 +17,7 @@ The reply to a truncation also includes each lower size that the mount has confi
 
 ## What remains
 
-`sendfile` can get `EIO` for a page that the other mount is removing. If the mount cannot inspect the truncating thread,
+`sendfile` can get `EIO` for a page that the other mount is removing (`sendfile_fails_for_removed_page`, an expected failure). A short reply
+would give it zeros instead, because the kernel adopts no size then. If the mount cannot inspect the truncating thread,
 the read fails as before.
 So it does beside a local `fallocate` (`fallocate_beside_truncation`, an expected failure).
