@@ -1,6 +1,7 @@
 """Programs, threads and child processes with bounded waits."""
 
 import ast
+import contextlib
 import errno
 import multiprocessing
 import os
@@ -9,6 +10,7 @@ import sys
 import tempfile
 import threading
 import time
+from pathlib import Path
 
 from harness.environment import SetupError
 
@@ -24,9 +26,9 @@ def poll_until(predicate, timeout, interval=0.2):
     return result
 
 
-def wait_until(predicate, timeout, description):
+def wait_until(predicate, timeout, description, interval=0.1):
     """Returns the first true result of `predicate`, or raises SetupError."""
-    if not (result := poll_until(predicate, timeout, 0.1)):
+    if not (result := poll_until(predicate, timeout, interval)):
         raise SetupError(f"timeout of {timeout} s while waiting for {description}")
     return result
 
@@ -60,6 +62,14 @@ def is_running(pid):
             return file.read().rsplit(")", 1)[1].split()[0] != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
     except OSError:
         return False
+
+
+def is_stopped(pid):
+    """Returns whether SIGSTOP has taken effect. A thread that waits in the kernel stops when its call returns."""
+    states = set()
+    with contextlib.suppress(OSError):
+        states = {path.read_text().rsplit(")", 1)[1].split()[0] for path in Path(f"/proc/{pid}/task").glob("*/stat")}
+    return "T" in states and "R" not in states
 
 
 class Call(threading.Thread):
