@@ -94,8 +94,8 @@ impl Detector {
         self.servers[server_id].liveness == Liveness::Partitioned
     }
 
-    /// Returns a small set of servers that includes one of each pair whose servers are both usable after `verdicts`.
-    fn cover_pairs(&self, verdicts: &Verdicts, pairs: Vec<Pair>) -> Vec<ServerId> {
+    /// Returns each server's partners in those of `pairs` whose servers are both usable after `verdicts`.
+    fn collect_partners(&self, verdicts: &Verdicts, pairs: Vec<Pair>) -> BTreeMap<ServerId, BTreeSet<ServerId>> {
         let is_usable = |server_id: &ServerId| {
             let evidence = self.servers.get(server_id);
             evidence.is_some_and(|evidence| verdicts.get(server_id).unwrap_or(&evidence.liveness).is_usable())
@@ -105,11 +105,25 @@ impl Detector {
             partners.entry(sender_id).or_default().insert(receiver_id);
             partners.entry(receiver_id).or_default().insert(sender_id);
         }
-        let mut server_ids = Vec::new();
+        partners
+    }
+
+    /// Returns a small set of servers that includes one of each pair whose servers are both usable after `verdicts`.
+    ///
+    /// The pairs of one faulty server reach a timeout one at a time, so the ranks also count those outside `pairs`.
+    /// Lasting failures outrank an earlier verdict, which may have been based on a single pair.
+    fn cover_pairs(&self, verdicts: &Verdicts, pairs: Vec<Pair>) -> Vec<ServerId> {
+        let [lasting_partners, current_partners] = [PARTITION_TIMEOUT, Duration::ZERO]
+            .map(|duration| self.collect_partners(verdicts, self.list_pairs_unreachable_for(duration)));
+        let get_rank = |(id, uncovered_ids): (&ServerId, &BTreeSet<ServerId>)| {
+            let [lasting_count, current_count] =
+                [&lasting_partners, &current_partners].map(|partners| partners.get(id).map_or(0, BTreeSet::len));
+            (lasting_count, self.servers[id].liveness != Liveness::Healthy, uncovered_ids.len(), current_count, *id)
+        };
+        let (mut partners, mut server_ids) = (self.collect_partners(verdicts, pairs), Vec::new());
         loop {
             let candidates = partners.iter().filter(|(_, partner_ids)| !partner_ids.is_empty());
-            let ranks = candidates.map(|(id, ids)| (self.servers[id].liveness != Liveness::Healthy, ids.len(), *id));
-            let Some((.., server_id)) = ranks.max() else { return server_ids };
+            let Some((.., server_id)) = candidates.map(get_rank).max() else { return server_ids };
             for partner_id in partners.remove(&server_id).unwrap_or_default() {
                 partners.entry(partner_id).and_modify(|partner_ids| _ = partner_ids.remove(&server_id));
             }

@@ -205,6 +205,21 @@ fn server_that_rejects_records_is_excluded_instead_of_their_sender() {
 }
 
 #[test]
+fn server_whose_links_fail_in_turn_ends_as_the_only_partitioned_one() {
+    for interval_milliseconds in [500, 3000] {
+        let (mut leader, mut faults) = (Leader::new(), Faults::default());
+        for index in 1..5 {
+            faults.broken_links.push([0, index]);
+            leader.run(interval_milliseconds, &faults);
+        }
+        leader.run(30_000, &faults);
+        let servers =
+            leader.cluster.state.iter_servers().filter(|(.., record)| record.liveness == Liveness::Partitioned);
+        assert_eq!(Vec::from_iter(servers.map(|(server_id, ..)| server_id.0)), [0], "{interval_milliseconds} ms apart");
+    }
+}
+
+#[test]
 fn many_unreachable_pairs_are_taken_for_overload_at_first() {
     let verdicts = Leader::new().run(20_000, &Faults { broken_links: vec![[0, 1], [2, 3]], ..Faults::default() });
     assert_eq!(verdicts, [(1, Liveness::Partitioned, 15_300), (3, Liveness::Partitioned, 15_300)]);
