@@ -297,7 +297,7 @@ impl Service {
         }
         self.node.confirm_leadership().await?;
         // In a rolling restart, the previous server has stopped just before this request. The detector must notice.
-        tokio::time::sleep(2 * SILENT_TIME).await;
+        self.wait_for_silence_detection().await?;
         self.node.confirm_leadership().await?;
         // While a group recovers, it may be unable to report, and no running server may stop in any case.
         let is_recovered =
@@ -305,6 +305,17 @@ impl Service {
         let (view, coded) = self.wait_for_coded_reports(is_recovered(&self.get_view().state)).await?;
         let silent_ids = self.access_observations(|observations| observations.detector.list_silent_servers())?;
         Ok(run_blocking(move || status::check_stop(&view.state, &names, &silent_ids, &coded)).await)
+    }
+
+    /// Waits until the detector lists each server that has stopped by now. Its clock lags while the leader is slow.
+    async fn wait_for_silence_detection(&self) -> LeaderResponse<()> {
+        let get_time = || self.access_observations(|observations| observations.detector.get_time());
+        let end_time = get_time()? + SILENT_TIME * 3 / 2;
+        tokio::time::sleep(2 * SILENT_TIME).await;
+        while get_time()? < end_time {
+            tokio::time::sleep(SILENT_TIME / 4).await;
+        }
+        Ok(())
     }
 
     async fn set_migration(

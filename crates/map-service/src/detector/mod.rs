@@ -146,6 +146,11 @@ impl Detector {
         self.revision_times.overdue_revision
     }
 
+    /// Returns the detector's clock, which only [`Self::evaluate`] advances.
+    pub fn get_time(&self) -> Duration {
+        self.now
+    }
+
     /// Returns the servers that have missed two heartbeats, whether or not they are down yet.
     pub fn list_silent_servers(&self) -> Vec<ServerId> {
         let servers = self.servers.iter().filter(|(_, evidence)| self.now - evidence.heartbeat_time > SILENT_TIME);
