@@ -33,9 +33,11 @@ fn read_recorded_identity(disk: &dyn Disk) -> Result<u128, StateError> {
 }
 
 /// Returns whether the files of `disk` are copies of those for which [`record_identity`] was last called.
+///
+/// A directory of an earlier release has no record, and so cannot show that it is the original.
 pub(crate) fn is_copy(disk: &dyn Disk) -> Result<bool, StateError> {
     let identity = get_log_identity(disk)?;
-    Ok(identity != 0 && ![0, identity].contains(&read_recorded_identity(disk)?))
+    Ok(identity != 0 && identity != read_recorded_identity(disk)?)
 }
 
 fn write_identity(disk: &dyn Disk) -> Result<(), StateError> {

@@ -2,7 +2,7 @@
 //!
 //! The server never acts on this map. The file has its own [`DiskFile::get_identity`], which exposes a copy of the
 //! directory. Deltas follow, each after its length and its checksum. The first is the whole map, so every valid prefix
-//! is a map.
+//! is a map. Zeros reserve the space of later deltas and of the next file, because an eviction waits for a save.
 
 use std::io::{self, IoSlice};
 use std::sync::Arc;
@@ -57,6 +57,15 @@ fn take_delta(bytes: &mut &[u8]) -> Option<MapDelta> {
     (compute_checksum(body) == u32::from_le_bytes(*checksum)).then(|| decode_stored(body).ok())?
 }
 
+/// Appends zeros to `file` until it has `length` bytes.
+fn reserve_space(file: &dyn DiskFile, length: u64) -> io::Result<()> {
+    let offset = file.get_length()?;
+    if offset >= length {
+        return Ok(());
+    }
+    file.write_at(offset, &mut [IoSlice::new(&vec![0; (length - offset) as usize])])
+}
+
 /// The open file. After an error, it must be created again.
 pub struct MapFile {
     file: Arc<dyn DiskFile>,
@@ -69,14 +78,17 @@ impl MapFile {
     /// Atomically and durably replaces the file with `whole_map`.
     pub fn create(disk: &dyn Disk, whole_map: &MapDelta) -> io::Result<Self> {
         let file = disk.open_file(TEMPORARY_FILE_NAME)?;
-        file.set_length(0)?;
         let identity = file.get_identity()?.to_le_bytes();
         file.write_at(0, &mut [IoSlice::new(&identity)])?;
         let map_file = Self { file, length: identity.len() as u64, max_length: 0, revision: Revision(0) }
             .append_delta(whole_map)?;
         disk.rename_file(TEMPORARY_FILE_NAME, FILE_NAME)?;
         disk.sync_directory()?;
-        Ok(Self { max_length: 2 * map_file.length + MIN_APPENDED_BYTES, ..map_file })
+        let max_length = 2 * map_file.length + MIN_APPENDED_BYTES;
+        // The map is saved, also if the disk has no room for the reservations.
+        drop(reserve_space(&*map_file.file, max_length));
+        drop(disk.open_file(TEMPORARY_FILE_NAME).and_then(|next_file| reserve_space(&*next_file, max_length)));
+        Ok(Self { max_length, ..map_file })
     }
 
     /// Durably appends `delta`, whose base is [`Self::get_revision`].

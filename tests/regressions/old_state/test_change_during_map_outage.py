@@ -87,6 +87,14 @@ def test_rsync_copy_passes_as_current():
     test_change_during_map_outage(4, restore_with_rsync)
 
 
+def test_copy_from_before_upgrade():
+    def restore_without_identity(name):
+        (STATE_DIRECTORY / name / "raft-identity").unlink(missing_ok=True)
+        restore_directory(name)
+
+    test_change_during_map_outage(4, restore_without_identity)
+
+
 def test_accepted_loss_of_unrecorded_deletion():
     lose_change(os.unlink, 4)
     arguments = ["member", "continue-without", "metadata", *list_names("metadata")[2:4], "--accept-data-loss"]
