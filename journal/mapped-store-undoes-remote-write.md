@@ -34,8 +34,7 @@ Independent model testers found these faults in the first versions, each now wit
 - A store of the value that the page already has is invisible. It does not replace another mount's unsaved write of
   those bytes since the page's read, which is about 50 ms old at most. The whole page did replace it, so this is new, but it needs
   two mounts that write the same bytes. The last case shows it, as an expected failure.
-- A write between the comparison and the page's write is undone if it lies in one of over 8 short gaps between stores. The first
-  form of `test_saved_writes_between_many_stores` hit that in 5 of 120 runs, and remains as an expected failure.
+- A write between the comparison and the page's write can be [undone after a timeout](short-pieces-are-undone.md).
 
 **Cost.** Up to 256 MiB of memory for each mount, which is also the limit of its cached pages of files that are open for
 writing. Random loads from such a mapping of 512 MiB were therefore 220 times slower, in one run. A write of pages to a shared

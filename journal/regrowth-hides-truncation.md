@@ -16,6 +16,8 @@ A truncation of a shared file that removes dirty pages takes 250 ms longer, and 
 
 ## What remains
 
-The fix does not apply if the other mount opens the file only between the truncation and its reply.
+The fix did not apply if the other mount opened the file only between the truncation and its reply. It now also applies under the exclusive
+lease, where it waits 10 ms for dirty pages. **No test confirms that change**, so the case below remains an expected failure.
 
 `open_during_truncation` has the calls of that race. It hit it only while the mount's threads were paused at random through `ptrace`, in 1 of 862 rounds.
+Delaying every 13th `futex` call of the unfixed mount by 150 ms did not hit it in three runs of 40 s.

@@ -11,6 +11,8 @@ after 2 s the mount goes on without it, and writes only the changed bytes. Alway
 **Test.** `kernel_cache/test_short_pieces_are_undone.py` lost 20 of 577 and 49 of 471 pieces without the fix.
 
 **Cost.** Three more round trips for each such write. A mount that stops during one blocks its range for up to 10 s.
+A tester found that a synchronous copy into the same block waited 2 s for each dirty page. The writes in the 2 s after a timeout now
+take no lock, so it waits once (`test_sync_copy_waits_for_own_lock`, an expected failure).
 
-**What remains.** A piece can still be undone if the locked write takes over 10 s, or over 2 s beside another mapping, or if the
+**What remains.** A piece can still be undone if the locked write takes over 10 s, if another mapping has had that timeout, or if the
 group's servers change during it.

@@ -2,6 +2,7 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Instant;
 
 use epochfs_client::File;
 use fuser::FileHandle;
@@ -30,13 +31,15 @@ pub struct OpenInode {
     pub guard_slot: OnceLock<GuardSlot>,
     pub link_count: LinkCountBound,
     pub page_copies: PageCopies,
+    /// When a write of pages last gave up its range lock.
+    pub last_page_lock_timeout: Mutex<Option<Instant>>,
     pub page_order: PageOrder,
     pub page_reads: PageReads,
     /// The owners that may hold `fcntl` locks, each with the descriptor of its last request.
     pub range_lock_owners: Mutex<FxHashMap<u64, FileHandle>>,
     /// Held during the flush of an owner, and the release of a descriptor, that is in `range_lock_owners`.
     pub range_release_mutex: tokio::sync::Mutex<()>,
-    /// Whether any descriptor has requested an exclusive lock.
+    /// Whether any descriptor has requested a lock.
     pub was_locked: AtomicBool,
     pub retained_writes: RetainedWrites,
     pub append_offsets: AppendOffsets,

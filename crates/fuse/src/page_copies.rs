@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochfs_client::RangeLock;
@@ -187,28 +187,27 @@ fn partition_ranges(unchanged_ranges: Vec<Range<u64>>, range: &Range<u64>) -> (V
 }
 
 impl OpenFile {
+    /// An invalidation writes one page at a time, so the pages that follow a timeout do not wait again.
+    async fn try_lock_pages(&self, range: Range<u64>) -> Option<RangeLock> {
+        let last_timeout = &self.get_inode().last_page_lock_timeout;
+        if last_timeout.lock().is_some_and(|time| time.elapsed() < LOCK_TIMEOUT) {
+            return None;
+        }
+        let result = tokio::time::timeout(LOCK_TIMEOUT, self.get_file().lock_stored_range(range)).await;
+        result.inspect_err(|_| *last_timeout.lock() = Some(Instant::now())).ok()?.ok()
+    }
+
     /// Returns the ranges of the dirty `pages` at `offset` that have no store, and whose write can undo another mount's.
     ///
     /// The lock must be held until the other bytes are written. `pages` must fit in one [`RangeLock`].
-    pub async fn list_omitted_ranges(
-        &self,
-        offset: u64,
-        pages: &[u8],
-        has_exclusive_lease: bool,
-    ) -> (Vec<Range<u64>>, Option<RangeLock>) {
+    pub async fn list_omitted_ranges(&self, offset: u64, pages: &[u8]) -> (Vec<Range<u64>>, Option<RangeLock>) {
         let unchanged_ranges = self.get_inode().page_copies.list_unchanged_ranges(offset, pages);
         let (file, end_offset) = (self.get_file(), offset + pages.len() as u64);
         let (mut omitted_ranges, mut compared_ranges) = partition_ranges(unchanged_ranges, &(offset..end_offset));
         // Writes of pages pass other mounts' locks, so each needs its own to stay out of their comparisons.
         let needs_lock =
-            file.has_range_locks() && !has_exclusive_lease && omitted_ranges.first() != Some(&(offset..end_offset));
-        let mut lock = None;
-        if needs_lock {
-            lock = tokio::time::timeout(LOCK_TIMEOUT, file.lock_stored_range(offset..end_offset))
-                .await
-                .ok()
-                .and_then(Result::ok);
-        }
+            file.has_range_locks() && !file.is_cacheable() && omitted_ranges.first() != Some(&(offset..end_offset));
+        let lock = if needs_lock { self.try_lock_pages(offset..end_offset).await } else { None };
         // Without the lock, or if the file is unreadable, only the changed bytes are written.
         if !compared_ranges.is_empty()
             && lock.is_some() == needs_lock

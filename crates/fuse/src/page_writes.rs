@@ -191,7 +191,7 @@ impl OpenFile {
         let may_be_cleared = self.get_inode().page_copies.apply_clearings(offset, &pages);
         if may_be_cleared || lease_hold.is_none() || file.may_have_remote_changes() {
             let omitted_ranges;
-            (omitted_ranges, _lock) = self.list_omitted_ranges(offset, &pages, lease_hold.is_some()).await;
+            (omitted_ranges, _lock) = self.list_omitted_ranges(offset, &pages).await;
             omitted_ranges.into_iter().for_each(|range| parts.remove(range));
         }
         let write_part = |part: Range<u64>| {

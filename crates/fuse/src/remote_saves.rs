@@ -23,6 +23,8 @@ use crate::page_writes::subtract_range;
 pub const STALL_TIME: Duration = Duration::from_millis(250);
 /// Number of `STALL_TIME`s after which it is assumed to wait for a dirty page, which a truncation keeps in the kernel.
 const MAX_STALL_COUNT: usize = 20;
+/// Duration of a local change of the size after which a lease is returned without its dirty pages.
+const SIZE_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct KernelCache(pub Weak<MountState>);
 
@@ -56,9 +58,15 @@ impl ExternalCache for KernelCache {
                 && let Some(file) = state.files.find_active_file(inode_id)
             {
                 // A truncation blocks the writes of pages, and can wait for the lease.
+                let stalled_change = async {
+                    let wait_for_state = |is_running| state.size_changes.wait_for_state(inode_id, is_running);
+                    while tokio::time::timeout(SIZE_CHANGE_TIMEOUT, wait_for_state(false)).await.is_ok() {
+                        wait_for_state(true).await;
+                    }
+                };
                 tokio::select! {
                     () = state.drop_pages_around_reads(&file, 0..MAX_FILE_SIZE_BYTES) => {}
-                    () = state.size_changes.wait_for_state(inode_id, true) => {}
+                    () = stalled_change => {}
                 }
             }
         })

@@ -181,7 +181,7 @@ impl FileSystem {
             if lock.mode != LockMode::Exclusive && file.get_inode().was_locked.load(Ordering::SeqCst) {
                 state.drop_shared_writable_pages().await;
             }
-            file.get_inode().was_locked.fetch_or(lock.mode == LockMode::Exclusive, Ordering::SeqCst);
+            file.get_inode().was_locked.fetch_or(lock.mode != LockMode::Unlocked, Ordering::SeqCst);
             locks::set_lock(&file, lock, interrupt).await.map_err(convert_error)?;
             if lock.mode != LockMode::Unlocked {
                 state.drop_shared_writable_pages().await;
