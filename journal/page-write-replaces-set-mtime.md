@@ -2,5 +2,7 @@
 
 An independent model tester found it on one mount. The kernel wrote the dirty page only at the `close`, and that write got a new time.
 
-The mount now makes the kernel write and drop the pages before it sets the modification time, so that call waits for them.
-`kernel_cache/test_page_write_replaces_set_mtime.py` failed without that.
+The bug is open, and `kernel_cache/test_page_write_replaces_set_mtime.py` is its expected failure.
+
+**Failed attempt.** The mount made the kernel write and drop the pages before it set the time. Another tester showed that this
+also drops pages that a read into the mapping has pinned: 5 of 6 runs lost those bytes beside `utime`. That is worse, so it was undone.

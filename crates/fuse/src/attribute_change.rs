@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use epochfs_client::metadata::{AttributeChanges, Attributes, InodeId, NewTime, WRITE_ACCESS};
 use epochfs_client::{Error, OpenOptions};
-use epochfs_types::MAX_FILE_SIZE_BYTES;
 use fuser::{SetAttr, TimeOrNow};
 
 use crate::caller::Caller;
@@ -53,13 +52,6 @@ pub async fn change_attributes(
         };
         size_change.finish_truncation(state, size, &attributes).await;
         return Ok(attributes);
-    }
-    // A later write of the dirty pages would replace the time.
-    if changes.modification_time.is_some()
-        && let Some(file) = state.files.find_file(inode_id, |file| file.is_writable() && file.get_file().is_active())
-        && file.get_inode().kernel_size.has_cached_pages()
-    {
-        state.drop_pages_around_reads(&file, 0..MAX_FILE_SIZE_BYTES).await;
     }
     caller.set_attributes(client, inode_id, changes).await
 }

@@ -3,11 +3,11 @@
 import mmap
 import os
 
+import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
-from harness.io_uring import xfail_unless_kernel
 
-pytestmark = xfail_unless_kernel("v892")
+pytestmark = pytest.mark.xfail(reason="known issue")
 
 EXPECTED_TIME = 1_000_000_000
 
