@@ -24,9 +24,7 @@ hole punch directly, and a read with its confirmation.
 | Lock the range during each append | A paused appender would block readers and other appenders |
 
 **What remains**
-- An append of several pieces becomes visible piece by piece. A concurrent write into its later pieces counts as the later call, and keeps its bytes.
-  The contents are those of that order, but a size in between is not. An exact order needs one atomic write to several groups. Range locks on all pieces
-  would only narrow the race, because they expire. Neither was built.
+- An append of several pieces becomes visible piece by piece. [Range locks](write-into-later-stripe-of-append.md) order it with a write into its later stripes.
 - [A later fix](append-after-lost-races.md) covers an append that has lost many races.
 
 **Tests.** `tests/regressions/client/test_append_lands_below_saved_size.py`. The scenario `appends_beside_size_changes` checks that

@@ -330,7 +330,7 @@ impl File {
 
     /// Returns whether the cluster's feature version and this client's options allow [`Self::lock_stored_range`].
     pub fn has_range_locks(&self) -> bool {
-        self.has_conditional_writes() && !self.session_handle.session.resources.options.buffer_shared_writes
+        self.inode.has_range_locks()
     }
 
     /// Makes other clients' reads and writes of `range` wait until the result is dropped, for at most 10 s.

@@ -14,7 +14,7 @@ from harness.processes import Call, Worker
 RECORD, ROUND_COUNT = b"r" * 100, 200
 
 
-@pytest.mark.parametrize("reads_hole", [True, pytest.param(False, marks=pytest.mark.xfail(reason="known issue"))])
+@pytest.mark.parametrize("reads_hole", [True, False])
 def test_write_into_a_later_stripe_of_the_record(reads_hole):
     """The size after the write shows that the append has not taken effect yet."""
     start_filtered_cluster("--servers", 3, "--mounts", 2, "--groups", 8)

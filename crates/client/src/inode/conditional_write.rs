@@ -63,6 +63,10 @@ impl Inode {
         *self.session.feature_version.lock() >= FeatureVersion::V3
     }
 
+    pub fn has_range_locks(&self) -> bool {
+        self.has_conditional_writes() && !self.session.resources.options.buffer_shared_writes
+    }
+
     /// Appends `chunks`, and returns their offset. The lease lock must be held.
     ///
     /// Without the append lock or the exclusive lease, it returns `None` if it needs one. That is so for an append of
@@ -100,7 +104,10 @@ impl Inode {
                     continue;
                 }
             }
-            match self.append_pieces(position, pieces, chunks).await? {
+            let Some(stripe_locks) = Box::pin(self.lock_later_stripes(contents, &pieces)).await? else { continue };
+            let outcome = self.append_pieces(position, pieces, chunks).await?;
+            drop(stripe_locks);
+            match outcome {
                 AppendOutcome::Written => return Ok(Some(size)),
                 AppendOutcome::Preceded(size) => next_attempt = Some(AppendPosition { size, ..position }),
                 // A size query takes longer than a write, so it could lose against a sequential writer each time.
@@ -115,10 +122,34 @@ impl Inode {
         Ok(None)
     }
 
+    /// Locks those of an append's `pieces` that lie beyond its first stripe, whose primary knows no write into them.
+    ///
+    /// It returns `None` if the file no longer ends within that stripe. Otherwise each such write waits for the append.
+    async fn lock_later_stripes(
+        &self,
+        Contents { layout, .. }: Contents,
+        pieces: &[Range<u64>],
+    ) -> Result<Option<Vec<RangeLock>>, Error> {
+        if !self.has_range_locks() {
+            return Ok(Some(Vec::new()));
+        }
+        let stripe_end_offset = pieces.first().map_or(0, |piece| layout.get_stripe_range(piece.start).end);
+        let mut locks = Vec::new();
+        for piece in pieces.iter().filter(|piece| piece.start >= stripe_end_offset) {
+            locks.push(self.lock_piece(layout, piece.clone()).await?);
+        }
+        let is_overtaken = !locks.is_empty() && self.resolve_size().await?.1 > stripe_end_offset;
+        Ok((!is_overtaken).then_some(locks))
+    }
+
+    async fn lock_piece(&self, layout: Layout, range: Range<u64>) -> Result<RangeLock, Error> {
+        self.session.observe_result(run_until_withdrawn(self.session.writer.lock_range(layout, range)).await?)
+    }
+
     /// Makes other clients' writes into the request-sized range from `size` wait.
     async fn lock_file_end(&self, layout: Layout, size: u64) -> Result<Option<RangeLock>, Error> {
         let Some(range) = split_into_requests(layout, size..MAX_FILE_SIZE_BYTES).next() else { return Ok(None) };
-        self.session.observe_result(run_until_withdrawn(self.session.writer.lock_range(layout, range)).await?).map(Some)
+        self.lock_piece(layout, range).await.map(Some)
     }
 
     async fn query_append_position(&self) -> Result<AppendPosition, Error> {

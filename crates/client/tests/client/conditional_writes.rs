@@ -1,12 +1,13 @@
 //! Appends and other conditional writes beside another client's plain writes. Range locks force the races.
 
+use std::io::{self, Write};
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochfs_client::{ClientOptions, File, OpenOptions};
 use futures::future::join_all;
 
-use crate::cluster::{STRIPE_BYTES, generate_data, read_all, run_with_cluster, wait_until};
+use crate::cluster::{Cluster, STRIPE_BYTES, generate_data, read_all, run_with_cluster, wait_until};
 use crate::sharing::open_on_new_clients;
 
 /// The time that a call gets to reach a lock. With too little, a test still passes, but misses its race.
@@ -29,6 +30,57 @@ fn append_follows_a_write_that_has_overtaken_its_size_query() {
     }
 }
 
+#[test]
+fn write_into_a_later_stripe_waits_for_a_delayed_append() {
+    run_with_cluster(async |cluster| {
+        let [appender, writer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let lock = writer.lock_stored_range(0..STRIPE_BYTES).await.unwrap();
+        let write_byte = async {
+            tokio::time::sleep(ARRIVAL_DELAY).await;
+            writer.write(STRIPE_BYTES, "w".into()).await
+        };
+        let query_size = async {
+            tokio::time::sleep(2 * ARRIVAL_DELAY).await;
+            let size = writer.get_size().await?;
+            // The append's lock is younger, so it is valid while this one is.
+            let size = lock.is_valid().then_some(size);
+            drop(lock);
+            Ok(size)
+        };
+        let append = appender.append(generate_data(1, 2 * STRIPE_BYTES));
+        let (offset, (), size) = tokio::try_join!(append, write_byte, query_size).unwrap();
+        assert!(offset > 0 || size.unwrap_or(0) == 0, "the offset is 0, but the size before the append was {size:?}");
+    });
+}
+
+/// Expected failure: see the known issues in the README. It is only reported.
+#[test]
+fn append_follows_a_write_after_the_expiry_of_its_range_lock() {
+    run_with_cluster(async |cluster| {
+        let [appender, writer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let last_lock = writer.lock_stored_range(2 * STRIPE_BYTES..3 * STRIPE_BYTES).await.unwrap();
+        let (offset, size) = tokio::join!(appender.append(generate_data(1, 3 * STRIPE_BYTES)), async {
+            // This makes `_first_lock` outlast the append's lock of the second stripe.
+            tokio::time::sleep(10 * ARRIVAL_DELAY).await;
+            let _first_lock = writer.lock_stored_range(0..STRIPE_BYTES).await.unwrap();
+            drop(last_lock);
+            writer.write(STRIPE_BYTES, "w".into()).await.unwrap();
+            writer.get_size().await.unwrap()
+        });
+        if offset.unwrap() == 0 && size == STRIPE_BYTES + 1 {
+            writeln!(io::stderr(), "expected failure: an append started below an earlier size").unwrap();
+        }
+    });
+}
+
+/// Returns the files for [`interrupt_append`]. The first takes no range locks, like an appender whose locks have expired.
+async fn open_for_interrupted_append(cluster: &Cluster) -> [File; 2] {
+    let [other_file] = open_on_new_clients(cluster, 1).await.try_into().unwrap();
+    let options = ClientOptions { buffer_shared_writes: true, ..cluster.options.clone() };
+    let client = cluster.connect_with_options(options).await;
+    [client.open_inode(other_file.get_inode(), OpenOptions::WRITE).await.unwrap(), other_file]
+}
+
 /// Runs `intervene` between the first piece of an append of `data` and the second, which is in another stripe.
 async fn interrupt_append(appender: &File, writer: &File, data: &Bytes, intervene: impl AsyncFnOnce()) {
     let lock = writer.lock_stored_range(STRIPE_BYTES..2 * STRIPE_BYTES).await.unwrap();
@@ -43,7 +95,7 @@ async fn interrupt_append(appender: &File, writer: &File, data: &Bytes, interven
 #[test]
 fn later_stripe_of_an_append_keeps_the_writes_that_have_overtaken_it() {
     run_with_cluster(async |cluster| {
-        let [appender, writer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let [appender, writer] = &open_for_interrupted_append(cluster).await;
         let data = generate_data(1, 3 * STRIPE_BYTES);
         let offsets = [STRIPE_BYTES, STRIPE_BYTES + 70_000, 2 * STRIPE_BYTES + 9, 3 * STRIPE_BYTES - 5];
         interrupt_append(appender, writer, &data, async || {
@@ -61,7 +113,7 @@ fn later_stripe_of_an_append_keeps_the_writes_that_have_overtaken_it() {
 #[test]
 fn append_without_the_lock_does_not_start_inside_a_longer_one() {
     run_with_cluster(async |cluster| {
-        let [appender, writer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let [appender, writer] = &open_for_interrupted_append(cluster).await;
         let (data, mut short_append) = (generate_data(1, 2 * STRIPE_BYTES), Box::pin(writer.append("short".into())));
         interrupt_append(appender, writer, &data, async || {
             assert!(tokio::time::timeout(ARRIVAL_DELAY, &mut short_append).await.is_err());
@@ -123,7 +175,7 @@ fn page_transfers_ignore_a_range_lock() {
 #[test]
 fn truncation_waits_for_the_last_piece_of_an_append() {
     run_with_cluster(async |cluster| {
-        let [appender, resizer] = &open_on_new_clients(cluster, 2).await[..] else { unreachable!() };
+        let [appender, resizer] = &open_for_interrupted_append(cluster).await;
         let (data, mut truncation) = (generate_data(1, 2 * STRIPE_BYTES), Box::pin(resizer.set_size(50)));
         interrupt_append(appender, resizer, &data, async || {
             assert!(tokio::time::timeout(ARRIVAL_DELAY, &mut truncation).await.is_err());
