@@ -15,4 +15,17 @@ messages are unchanged.
 
 **Cost:** The receiver reads its own state three times.
 
-**What remains:** A follower still exits if the rows that it lacks do not fit twice.
+## The differences had to fit twice
+
+**Cause:** Their file was freed only after the last row was installed. redb's cache hides that for small differences.
+
+**Fix:** They are stored in a series of files, each of which is freed once it is installed. One file that is read backward and
+truncated was rejected, because redb fills its pages completely only for ascending keys.
+
+**Test:** `test_missed_changes_fill_member_disk`, with 480 MiB of changes and 640 MiB of space.
+
+**Cost:** A transfer keeps more files open: by calculation, about 120 for 10 GB.
+
+**What remains:** The installation is one transaction, so the old rows keep their space until it ends. A follower stays behind,
+or exits, if the new pages do not fit beside them (an expected failure of that test). Several
+transactions would need a stored state of "incomplete", in which the member neither applies entries nor leads.

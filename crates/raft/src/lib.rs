@@ -11,6 +11,7 @@ mod commit_counter;
 mod confirmation;
 mod continuation;
 mod database;
+mod disk_queue;
 mod fence;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;

@@ -252,7 +252,8 @@ impl Member {
         *incoming_snapshot = None;
         let (disk, store) = (self.disk.clone(), self.store.clone());
         let result = run_storage_operation(move || {
-            let create_snapshot = || IncomingSnapshot::create(&*disk, message.transfer_id, store.open_view()?);
+            let create_snapshot =
+                || store.open_view().map(|base| IncomingSnapshot::create(disk, message.transfer_id, base));
             let mut snapshot = snapshot.map_or_else(create_snapshot, Ok)?;
             snapshot.add_chunk(&message.chunk)?;
             Ok(snapshot)

@@ -1,27 +1,26 @@
 //! Copies a state database in chunks, so that memory use does not depend on the size of the state.
 //!
-//! The receiver stores only the differences from its own state, so it needs no room for a second copy.
+//! The receiver stores only the differences from its own state, so it needs no room for a second copy. It frees
+//! their space while it installs them.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use epochfs_runtime::Disk;
 use redb::{
-    Database, Durability, ReadTransaction, ReadableDatabase, ReadableTable, StorageError, TableError, TableHandle,
-    WriteTransaction,
+    Database, ReadTransaction, ReadableDatabase, ReadableTable, StorageError, TableError, TableHandle, WriteTransaction,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::database::{RECORDS, create_database, remove_if_present};
-use crate::state_store::read_snapshot_meta;
+use crate::database::RECORDS;
+use crate::disk_queue::DiskQueue;
+use crate::state_store::{decode_snapshot_meta, read_snapshot_meta};
 use crate::types::SnapshotMeta;
 use crate::{StateError, Table};
 
 const INCOMING_FILE_NAME: &str = "raft-incoming-snapshot";
-const INCOMING_CACHE_BYTES: usize = 32 << 20;
-/// Followed by a table's name, it names the table of the incoming file whose rows are the key ranges to remove.
-const REMOVED_TABLE_PREFIX: &str = "raft-removed/";
 /// A chunk ends with the row that reaches this size.
 const CHUNK_BYTES: usize = 1 << 20;
 
@@ -49,6 +48,15 @@ enum Difference<'a> {
         start_key: &'a [u8],
         end_key: &'a [u8],
     },
+}
+
+/// The differences of one [`KeyRange`].
+#[derive(Default, Serialize, Deserialize)]
+struct RangeChanges {
+    table_name: String,
+    /// Arguments of [`remove_rows`].
+    removals: Vec<(Bytes, Bytes)>,
+    rows: Vec<(Bytes, Bytes)>,
 }
 
 /// Removes the rows from `start_key` that precede `end_key`. An empty `end_key` means the table's end.
@@ -105,20 +113,26 @@ impl KeyRange<'_> {
         })
     }
 
-    /// Adds the differences from `base` to `transaction`, which belongs to the incoming file.
-    fn store_differences(&self, base: &ReadTransaction, transaction: &WriteTransaction) -> Result<(), StateError> {
-        let mut table = transaction.open_table(Table::new(self.table_name))?;
-        let mut removed_keys =
-            transaction.open_table(Table::new(&format!("{REMOVED_TABLE_PREFIX}{}", self.table_name)))?;
-        // `StateView::read_meta` reads only the incoming file.
-        if self.table_name == RECORDS.name() {
-            self.rows.iter().try_for_each(|(key, value)| table.insert(&key[..], &value[..]).map(drop))?;
-        }
-        self.visit_differences(base, |difference| match difference {
-            Difference::Row { key, value } => table.insert(key, value).map(drop),
-            Difference::Removal { start_key, end_key } => removed_keys.insert(start_key, end_key).map(drop),
-        })
+    fn collect_differences(&self, base: &ReadTransaction) -> Result<RangeChanges, StateError> {
+        let mut changes = RangeChanges { table_name: self.table_name.to_owned(), ..Default::default() };
+        self.visit_differences(base, |difference| {
+            let (list, pair) = match difference {
+                Difference::Row { key, value } => (&mut changes.rows, [key, value]),
+                Difference::Removal { start_key, end_key } => (&mut changes.removals, [start_key, end_key]),
+            };
+            list.push(pair.map(Bytes::copy_from_slice).into());
+            Ok(())
+        })?;
+        Ok(changes)
     }
+}
+
+/// What distinguishes a received snapshot from the receiver's state at the start of the transfer.
+struct ReceivedChanges {
+    ranges: DiskQueue<RangeChanges>,
+    table_names: Vec<String>,
+    /// All rows of [`RECORDS`].
+    records: BTreeMap<Bytes, Bytes>,
 }
 
 /// Converts consecutive chunks to ranges that cover all keys of their tables.
@@ -133,7 +147,7 @@ impl RangeCursor {
     fn visit_ranges(
         &mut self,
         chunk: Option<&Chunk>,
-        visit: impl Fn(KeyRange) -> Result<(), StateError>,
+        mut visit: impl FnMut(KeyRange) -> Result<(), StateError>,
     ) -> Result<(), StateError> {
         let next_name = chunk.map(|chunk| &chunk.table_name);
         if let Some((table_name, last_key)) = &self.position.take_if(|(name, _)| Some(&*name) != next_name) {
@@ -157,19 +171,22 @@ pub(crate) struct StateView {
     unread_table_names: Vec<String>,
     /// The last key that was read from the last of `unread_table_names`.
     last_key: Option<Bytes>,
-    /// For a received snapshot, the receiver's earlier state. `transaction` then has only the differences from it.
-    base: Option<Box<Self>>,
+    /// Only a received snapshot has them. `transaction` then shows the receiver's earlier state.
+    changes: Option<ReceivedChanges>,
 }
 
 impl StateView {
     pub fn new(database: Arc<Database>) -> Result<Self, StateError> {
         let transaction = database.begin_read()?;
         let unread_table_names = transaction.list_tables()?.map(|table| table.name().to_owned()).collect();
-        Ok(Self { transaction, _database: database, unread_table_names, last_key: None, base: None })
+        Ok(Self { transaction, _database: database, unread_table_names, last_key: None, changes: None })
     }
 
     pub fn read_meta(&self) -> Result<SnapshotMeta, StateError> {
-        read_snapshot_meta(&self.transaction)
+        match &self.changes {
+            Some(changes) => decode_snapshot_meta(&changes.records),
+            None => read_snapshot_meta(&self.transaction),
+        }
     }
 
     /// Returns the next chunk, or `None` at the end. Every table has at least one chunk.
@@ -204,38 +221,36 @@ impl StateView {
     /// Replaces the contents of `transaction`, which has started from `current`.
     fn write_to(mut self, current: &ReadTransaction, transaction: &WriteTransaction) -> Result<(), StateError> {
         let table_names = self.unread_table_names.clone();
-        if let Some(base) = self.base.take() {
-            // The receiver may have applied entries during the transfer.
-            base.write_to(current, transaction)?;
-            while let Some(Chunk { table_name, rows }) = self.read_chunk()? {
-                let removal_target = table_name.strip_prefix(REMOVED_TABLE_PREFIX);
-                let mut table = transaction.open_table(Table::new(removal_target.unwrap_or(&table_name)))?;
-                for (key, value) in rows {
-                    match removal_target {
-                        Some(_) => remove_rows(&mut table, &key, &value)?,
-                        None => drop(table.insert(&key[..], &value[..])?),
-                    }
-                }
-            }
-        } else {
-            let mut cursor = RangeCursor::default();
-            let apply_range = |range: KeyRange| range.apply_differences(current, transaction);
-            while let Some(chunk) = self.read_chunk()? {
-                cursor.visit_ranges(Some(&chunk), apply_range)?;
-            }
-            cursor.visit_ranges(None, apply_range)?;
+        // For a received snapshot, this undoes the entries that the receiver has applied during the transfer.
+        let mut cursor = RangeCursor::default();
+        let apply_range = |range: KeyRange| range.apply_differences(current, transaction);
+        while let Some(chunk) = self.read_chunk()? {
+            cursor.visit_ranges(Some(&chunk), apply_range)?;
         }
-        let is_obsolete = |table: &redb::UntypedTableHandle| !table_names.iter().any(|name| name == table.name());
-        for table in Vec::from_iter(transaction.list_tables()?.filter(is_obsolete)) {
-            transaction.delete_table(table)?;
+        cursor.visit_ranges(None, apply_range)?;
+        delete_other_tables(transaction, &table_names)?;
+        let Some(mut changes) = self.changes else { return Ok(()) };
+        while let Some(RangeChanges { table_name, removals, rows }) = changes.ranges.pop_record()? {
+            let mut table = transaction.open_table(Table::new(&table_name))?;
+            removals.iter().try_for_each(|(start_key, end_key)| remove_rows(&mut table, start_key, end_key))?;
+            rows.iter().try_for_each(|(key, value)| table.insert(&key[..], &value[..]).map(drop))?;
         }
-        Ok(())
+        delete_other_tables(transaction, &changes.table_names)
     }
 }
 
-/// A snapshot that is being received into a temporary file.
+/// Deletes the tables that are not in `table_names`.
+fn delete_other_tables(transaction: &WriteTransaction, table_names: &[String]) -> Result<(), StateError> {
+    let is_obsolete = |table: &redb::UntypedTableHandle| !table_names.iter().any(|name| name == table.name());
+    for table in Vec::from_iter(transaction.list_tables()?.filter(is_obsolete)) {
+        transaction.delete_table(table)?;
+    }
+    Ok(())
+}
+
+/// A snapshot that is being received into temporary files.
 pub(crate) struct IncomingSnapshot {
-    database: Database,
+    changes: ReceivedChanges,
     /// Keeps the state database from reusing pages.
     base: StateView,
     cursor: RangeCursor,
@@ -244,11 +259,10 @@ pub(crate) struct IncomingSnapshot {
 }
 
 impl IncomingSnapshot {
-    pub fn create(disk: &dyn Disk, transfer_id: u64, base: StateView) -> Result<Self, StateError> {
-        let database = create_database(disk, INCOMING_FILE_NAME, INCOMING_CACHE_BYTES)?;
-        // The file remains usable while it is open, and its space is freed when the transfer ends in any way.
-        remove_if_present(disk, INCOMING_FILE_NAME)?;
-        Ok(Self { database, base, cursor: RangeCursor::default(), transfer_id, chunk_count: 0 })
+    pub fn create(disk: Arc<dyn Disk>, transfer_id: u64, base: StateView) -> Self {
+        let ranges = DiskQueue::new(disk, INCOMING_FILE_NAME);
+        let changes = ReceivedChanges { ranges, table_names: Vec::new(), records: BTreeMap::new() };
+        Self { changes, base, cursor: RangeCursor::default(), transfer_id, chunk_count: 0 }
     }
 
     pub fn add_chunk(&mut self, chunk: &Chunk) -> Result<(), StateError> {
@@ -258,26 +272,31 @@ impl IncomingSnapshot {
     }
 
     fn store_ranges(&mut self, chunk: Option<&Chunk>) -> Result<(), StateError> {
-        let mut transaction = self.database.begin_write()?;
-        transaction.set_durability(Durability::None)?;
-        self.cursor.visit_ranges(chunk, |range| range.store_differences(&self.base.transaction, &transaction))?;
-        Ok(transaction.commit()?)
+        let ReceivedChanges { ranges, table_names, records } = &mut self.changes;
+        self.cursor.visit_ranges(chunk, |range| {
+            if range.previous_key.is_none() {
+                table_names.push(range.table_name.to_owned());
+            }
+            if range.table_name == RECORDS.name() {
+                records.extend(range.rows.iter().cloned());
+            }
+            ranges.push_record(&range.collect_differences(&self.base.transaction)?)
+        })
     }
 
     pub fn into_view(mut self) -> Result<StateView, StateError> {
         self.store_ranges(None)?;
-        Ok(StateView { base: Some(Box::new(self.base)), ..StateView::new(Arc::new(self.database))? })
+        Ok(StateView { changes: Some(self.changes), ..self.base })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use epochfs_runtime::DirectoryDisk;
     use epochfs_types::compute_checksum;
 
     use super::*;
+    use crate::database::create_database;
 
     /// Changes, adds and removes tables and rows, as a function of `seed`. A full table has several chunks.
     fn change_rows(database: &Database, seed: u8) {
@@ -313,13 +332,13 @@ mod tests {
     #[test]
     fn installed_state_equals_the_senders_also_if_the_receiver_changes_meanwhile() {
         let directory = tempfile::tempdir().unwrap();
-        let disk = DirectoryDisk::open(directory.path()).unwrap();
+        let disk = Arc::new(DirectoryDisk::open(directory.path()).unwrap());
         let [sender, receiver] =
-            ["sender", "receiver"].map(|name| Arc::new(create_database(&disk, name, INCOMING_CACHE_BYTES).unwrap()));
+            ["sender", "receiver"].map(|name| Arc::new(create_database(&*disk, name, 32 << 20).unwrap()));
         for seed in 0..24 {
             change_rows(&sender, seed);
             let mut view = StateView::new(sender.clone()).unwrap();
-            let mut incoming = IncomingSnapshot::create(&disk, 1, StateView::new(receiver.clone()).unwrap()).unwrap();
+            let mut incoming = IncomingSnapshot::create(disk.clone(), 1, StateView::new(receiver.clone()).unwrap());
             while let Some(chunk) = view.read_chunk().unwrap() {
                 incoming.add_chunk(&chunk).unwrap();
             }

@@ -1,10 +1,12 @@
 //! Applies committed entries to the state in memory, and stores their changes in the background.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use epochfs_runtime::{Disk, Executor, record_coverage};
 use futures::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -13,7 +15,7 @@ use parking_lot::Mutex;
 use redb::{Database, Durability, ReadTransaction, ReadableDatabase, ReadableTableMetadata};
 use tokio::sync::Notify;
 
-use crate::database::{open_database, read_record, run_storage_operation, write_record};
+use crate::database::{decode_record, open_database, read_record, run_storage_operation, write_record};
 use crate::snapshot::StateView;
 use crate::state_machine::UntypedStateMachine;
 use crate::types::{LogId, Response, Snapshot, SnapshotMeta, StoredMembership, TypeConfig};
@@ -62,6 +64,13 @@ pub(crate) struct StateStore {
 pub(crate) fn read_snapshot_meta(transaction: &ReadTransaction) -> Result<SnapshotMeta, StateError> {
     let last_membership = read_record(transaction, MEMBERSHIP_RECORD)?.unwrap_or_default();
     Ok(SnapshotMeta { last_log_id: read_record(transaction, APPLIED_RECORD)?, last_membership })
+}
+
+/// Like [`read_snapshot_meta`], for the rows of the table of records.
+pub(crate) fn decode_snapshot_meta(records: &BTreeMap<Bytes, Bytes>) -> Result<SnapshotMeta, StateError> {
+    let membership = records.get(MEMBERSHIP_RECORD.as_bytes()).map(|bytes| decode_record(bytes)).transpose()?;
+    let last_log_id = records.get(APPLIED_RECORD.as_bytes()).map(|bytes| decode_record(bytes)).transpose()?;
+    Ok(SnapshotMeta { last_log_id, last_membership: membership.unwrap_or_default() })
 }
 
 impl StateStore {
