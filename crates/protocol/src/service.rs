@@ -1,5 +1,6 @@
 //! Requests that every member of the map service or the metadata service answers, whether or not it leads.
 
+use bytes::Bytes;
 use epochfs_types::{CredentialId, FeatureVersion};
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +10,9 @@ crate::define_methods! {
     730, Client: GetMemberAddresses => NotLeader;
     731, Server: DispatchForwarded => ();
     732, Administrator: ListForwardedCallers => Vec<Option<CredentialId>>;
+    733, Administrator: OpenTunnel => u64;
+    734, Administrator: ReadTunnel => Option<Bytes>;
+    735, Administrator: WriteTunnel => Option<()>;
 }
 
 /// Added to a method ID, it asks a follower to forward the request to its leader.
@@ -39,4 +43,29 @@ pub struct DispatchForwarded {
     pub version: FeatureVersion,
     /// The encoded inner request.
     pub body: Vec<u8>,
+}
+
+/// Makes a follower open a stream to its leader, on which the caller then authenticates itself.
+///
+/// A progress reply has the tunnel's ID. The call and the tunnel end with the caller's connection.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenTunnel {
+    /// The receiver abandons the request unless this is its leader's address.
+    pub address: String,
+}
+
+/// Returns the next bytes from the leader, or `None` if the tunnel is closed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadTunnel {
+    /// The reply to [`OpenTunnel`].
+    pub tunnel_id: u64,
+}
+
+/// Sends bytes to the leader. It returns `None` if the tunnel is closed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteTunnel {
+    /// The reply to [`OpenTunnel`].
+    pub tunnel_id: u64,
+    /// The next bytes of the stream.
+    pub bytes: Bytes,
 }

@@ -23,7 +23,7 @@ use crate::frame::{Frame, FrameKind, decode_body};
 use crate::liveness::{Activity, CHECK_INTERVAL, MAX_SILENT_CHECK_COUNT};
 use crate::outbox::Outbox;
 use crate::wire::{FrameReader, Wire, yield_after_large_frame};
-use crate::{Payload, TransportError, handshake, handshake_queue};
+use crate::{Payload, TransportError, handshake, handshake_queue, tunnel};
 
 /// One reply to a call.
 #[derive(Debug)]
@@ -176,17 +176,20 @@ impl ConnectionState {
         Err(TransportError::TimedOut)
     }
 
-    async fn run(&self, address: &str, settings: &Settings) -> Result<Infallible, TransportError> {
+    async fn connect_directly(&self, address: &str, settings: &Settings) -> Result<Wire, TransportError> {
         let stream = Box::pin(handshake::open_stream(address)).await?;
         self.is_handshaking.store(true, Relaxed);
         // The handshake's state is large, and an established connection does not need it.
-        let result = Box::pin(handshake::connect(
-            stream,
-            &settings.credentials,
-            &settings.create_hello(),
-            &settings.revocations,
-        ))
-        .await;
+        Box::pin(handshake::connect(stream, &settings.credentials, &settings.create_hello(), &settings.revocations))
+            .await
+    }
+
+    async fn run(&self, address: &str, settings: &Settings) -> Result<Infallible, TransportError> {
+        let direct_connection = self.connect_directly(address, settings);
+        let result = match settings.credentials.get_role() {
+            Role::Administrator => Box::pin(tunnel::connect_with_fallback(address, settings, direct_connection)).await,
+            _ => direct_connection.await,
+        };
         self.is_handshaking.store(false, Relaxed);
         let Wire { peer_credential_id, mut reader, mut writer } = result?;
         writer.lends_payloads = true;

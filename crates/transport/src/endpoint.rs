@@ -36,6 +36,8 @@ pub(crate) struct Settings {
     pub outdated_clients: tokio::sync::watch::Sender<()>,
     /// Runs the outgoing connections. Without it, each runs on the runtime of its first call.
     pub executor: Option<Arc<Executor>>,
+    /// For the address of each leader, that of the follower that has named it last.
+    pub tunnel_routes: Arc<Mutex<FxHashMap<String, String>>>,
 }
 
 impl Settings {
@@ -71,6 +73,7 @@ impl Endpoint {
             required_version: Arc::default(),
             outdated_clients: Default::default(),
             executor: None,
+            tunnel_routes: Arc::default(),
         };
         Self { settings: Arc::new(settings), channels: Arc::default() }
     }
@@ -105,6 +108,11 @@ impl Endpoint {
     /// Closes the incoming and outgoing connections of the peers that hold one of `ids`, and refuses new ones.
     pub fn revoke_credentials(&self, ids: impl IntoIterator<Item = CredentialId>) {
         self.settings.revocations.revoke_credentials(ids);
+    }
+
+    /// Lets an administrator's connections to `leader_address` use a tunnel through `follower_address`.
+    pub(crate) fn add_tunnel_route(&self, leader_address: &str, follower_address: &str) {
+        self.settings.tunnel_routes.lock().insert(leader_address.to_owned(), follower_address.to_owned());
     }
 
     pub(crate) fn is_revoked(&self, id: Option<CredentialId>) -> bool {

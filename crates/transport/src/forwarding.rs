@@ -30,6 +30,7 @@ impl Router {
         get_members: impl Fn() -> NotLeader + Send + Sync + 'static,
     ) {
         let get_members = Arc::new(get_members);
+        self.add_tunnel_handlers(get_members.clone());
         let endpoint = endpoint.new_isolated();
         let forwarder = Arc::new(Forwarder { endpoint, get_members: get_members.clone(), callers: Default::default() });
         self.forwarder = Some(forwarder.clone());

@@ -30,6 +30,7 @@ mod service_client;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod tunnel;
 mod wire;
 
 pub use channel::{Call, Channel, Reply};

@@ -144,7 +144,7 @@ impl ServiceClient {
         request: &M,
         attempt_timeout: Duration,
     ) -> Result<T, TransportError> {
-        // A follower cannot confer the role of an administrator.
+        // A follower cannot confer the role of an administrator, whose connection uses a tunnel instead.
         let forwarder_address =
             self.members.lock().forwarder_address.clone().filter(|_| M::ROLE != Role::Administrator);
         if let Some(address) = forwarder_address {
@@ -250,6 +250,11 @@ impl ServiceClient {
                 }
                 Some((Ok(Err(mut redirect)), address)) => {
                     unreachable_addresses.remove(&address);
+                    if M::ROLE == Role::Administrator
+                        && let Some(leader_address) = &redirect.leader_address
+                    {
+                        self.endpoint.add_tunnel_route(leader_address, &address);
+                    }
                     if M::ROLE != Role::Administrator
                         && redirect.leader_address.as_ref().is_some_and(|leader| unreachable_addresses.contains(leader))
                         && let Some(response) = self.call_through_follower(&address, request, attempt_timeout).await?

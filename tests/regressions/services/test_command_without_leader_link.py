@@ -10,7 +10,6 @@ from harness.links import block_ports, get_group_prefix
 from harness.processes import run_program
 
 
-@pytest.mark.xfail(reason="known issue")
 @pytest.mark.parametrize("service", ["map", "metadata"])
 def test_command_without_leader_link(service):
     start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
