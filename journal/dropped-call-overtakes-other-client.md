@@ -20,5 +20,6 @@ The expected failure is `cancelled_shared_write_keeps_a_later_write_of_another_c
 
 | Option | Why it fails |
 |---|---|
-| Block until the servers answer | The task that repeats the request can need the blocked thread, which is a deadlock. No timeout could end a call while a server is down |
+| Block until the servers answer | Tried and undone. The expected failure passed, but 64 tasks whose writes timed out behind a range lock of 10 s had not ended after 45 s. The tasks that finish the requests need the blocked threads, which is a deadlock. No timeout could end a call while a server is down |
+| The same with `block_in_place` | Not built. It panics on a runtime with one thread and in a `LocalSet`. The library would need a runtime of its own for all its tasks |
 | A deadline for each storage request | It would cover a write of one piece, and needs each server's clock in the protocol. It was not built. A started append and a committed truncation must finish, so they cannot expire |
