@@ -1,0 +1,12 @@
+# Two mounts hold one `fcntl` lock after a holder was killed
+
+**Found by:** an independent model tester, whose recorded load lost two updates of a counter.
+
+**Symptom:** A holder is killed in a delayed `fsync`, and another process of its mount gets the lock. When the delay ends,
+another mount gets it too: in 18 of 18 attempts with the callers on one CPU, and in 1 of 6 otherwise. Release `75473a1` has it too.
+
+**Cause:** Not confirmed. The kernel probably reuses the lock owner ID, so the dead process's delayed unlock releases the new lock.
+
+**Fix:** None.
+
+**Test:** `tests/regressions/client/test_lock_after_killed_holder.py`, an expected failure.
