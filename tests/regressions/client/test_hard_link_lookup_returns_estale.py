@@ -11,11 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.cluster import start_cluster
 from harness.environment import IS_CONTROL
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 
 
-@xfail_unless_kernel("v892")
 def test_hard_link_lookup_returns_estale():
     start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
     mount_point = mount_outside_pid_namespace()

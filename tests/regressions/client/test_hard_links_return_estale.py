@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.cluster import start_cluster
 from harness.environment import log_message
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 
 DURATION_SECONDS, JOB_COUNT, FILE_COUNT = 10, 6, 2
@@ -41,7 +40,6 @@ def run_job(root, job_index):
     return results
 
 
-@xfail_unless_kernel("v892")
 def test_hard_links_return_estale():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     root = mount_outside_pid_namespace()

@@ -13,7 +13,6 @@ import pytest
 from harness.cluster import get_mount_path, spawned_processes, start_cluster
 from harness.disks import list_fuse_mounts
 from harness.environment import IS_CONTROL, log_message
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 from harness.processes import start_process
 
@@ -31,7 +30,6 @@ def open_in_mount_namespace(path):
     return socket.recv_fds(receiver, 1, 1)[1][0]
 
 
-@xfail_unless_kernel("v892")
 @pytest.mark.parametrize("is_saved", [True, False])
 def test_inherited_descriptor_writes_header(is_saved):
     check_header_write(is_saved, has_earlier_call=True)

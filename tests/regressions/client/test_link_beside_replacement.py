@@ -11,7 +11,6 @@ import time
 import pytest
 from harness.cluster import get_mount_point, start_cluster
 from harness.environment import IS_CONTROL
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 from harness.processes import start_process
 
@@ -26,7 +25,6 @@ def replace_file(directory):
         os.rename("new", "source", src_dir_fd=directory, dst_dir_fd=directory)
 
 
-@xfail_unless_kernel("v892")
 @pytest.mark.parametrize("is_inspected", [True, pytest.param(False, marks=pytest.mark.xfail(reason="known issue"))])
 def test_link_beside_replacement(is_inspected):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)

@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness.cluster import get_mount_path, get_mount_point, start_cluster
 from harness.environment import IS_CONTROL, KIB
-from harness.io_uring import xfail_on_untested_kernel, xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 
 BLOCK_BYTES, BLOCK_COUNT, CALL_COUNT = 64 * KIB, 4, 100
@@ -53,17 +52,14 @@ def check_copies(reader_index):
     assert not any(counts.values()), f"mixed blocks by call: {counts}"
 
 
-@xfail_on_untested_kernel
 def test_read_during_sendfile():
     check_copies(reader_index=0)
 
 
-@xfail_unless_kernel("v892")
 def test_read_during_sendfile_of_other_mount():
     check_copies(reader_index=1)
 
 
-@xfail_unless_kernel("v892")
 def test_read_during_synchronous_sendfile():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     mixed_count = count_mixed_blocks("file", 1, send_bytes, open_flags=os.O_SYNC)

@@ -12,7 +12,6 @@ import time
 import pytest
 from harness.cluster import get_mount_point, start_cluster
 from harness.environment import IS_CONTROL
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 
 MAX_ROUND_COUNT = 1000
@@ -32,7 +31,6 @@ def test_rename_hides_other_directory():
     check_renames(get_mount_point(0), get_mount_point(1), MAX_ROUND_COUNT)
 
 
-@xfail_unless_kernel("v892")
 def test_uninspected_rename_hides_other_directory():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     check_renames(mount_outside_pid_namespace(), get_mount_point(0), 200)

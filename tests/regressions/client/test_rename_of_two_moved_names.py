@@ -9,11 +9,9 @@ import os
 
 from harness.cluster import get_mount_point, start_cluster
 from harness.environment import log_message
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 
 
-@xfail_unless_kernel("v892")
 def test_rename_of_two_moved_names():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     local, remote = mount_outside_pid_namespace(), get_mount_point(0)

@@ -12,7 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 
 
@@ -29,7 +28,6 @@ def rename_repeatedly(index, names, get_path=get_mount_path):
     return results
 
 
-@xfail_unless_kernel("v892")
 @pytest.mark.parametrize(
     "names, has_hard_link",
     [(["free", "held"], False), (["pending/job", "running/job"], False), (["free", "held"], True)],
@@ -57,7 +55,7 @@ def count_net_renames(thread_results):
 @pytest.mark.parametrize(
     "has_hard_link",
     [
-        pytest.param(False, marks=xfail_unless_kernel("v892")),
+        False,
         pytest.param(True, marks=pytest.mark.xfail(reason="known issue")),
     ],
 )

@@ -12,7 +12,6 @@ import time
 import pytest
 from harness.cluster import get_mount_point, start_cluster
 from harness.environment import IS_CONTROL
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 
 FILE_COUNT = 500
@@ -38,7 +37,6 @@ def test_rename_succeeds_twice():
     check_claims([get_mount_point(0 if IS_CONTROL else index) for index in range(3)])
 
 
-@xfail_unless_kernel("v892")
 @pytest.mark.parametrize("creates_targets", [False, True])
 def test_uninspected_rename_succeeds_twice(creates_targets):
     start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
@@ -48,7 +46,7 @@ def test_uninspected_rename_succeeds_twice(creates_targets):
 @pytest.mark.parametrize(
     "creates_targets",
     [
-        pytest.param(False, marks=xfail_unless_kernel("v892")),
+        False,
         pytest.param(True, marks=pytest.mark.xfail(reason="known issue")),
     ],
 )
@@ -58,7 +56,6 @@ def test_uninspected_rename_without_file_handles(creates_targets):
     check_claims([mount_outside_pid_namespace(f"container-{index}", wrapper) for index in range(3)], creates_targets)
 
 
-@xfail_unless_kernel("v892")
 def test_uninspected_lookups_of_moved_names_succeed():
     """Each of them can be the second lookup of a rename, and the kernel repeats a refused call only once."""
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)

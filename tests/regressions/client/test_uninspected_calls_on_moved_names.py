@@ -6,7 +6,6 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.cluster import get_mount_point, start_cluster
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 
 THREAD_COUNT, ROUND_COUNT = 8, 150
@@ -27,7 +26,6 @@ def use_moved_names(local, remote, thread_index):
     return errors
 
 
-@xfail_unless_kernel("v892")
 def test_uninspected_calls_on_moved_names():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     local, remote = mount_outside_pid_namespace(), get_mount_point(0)

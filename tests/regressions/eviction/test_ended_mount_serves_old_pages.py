@@ -13,7 +13,6 @@ import pytest
 from harness.cluster import get_mount_path, get_mount_point, signal_nodes, start_cluster
 from harness.environment import IS_CONTROL, MIB, log_message
 from harness.files import write_file
-from harness.io_uring import xfail_unless_kernel
 
 MNT_FORCE = 1
 
@@ -30,7 +29,6 @@ def read_through_pipe(fill_pipe):
         os.close(writer)
 
 
-@xfail_unless_kernel("v892")
 @pytest.mark.parametrize(
     ("action", "file_bytes"),
     [("sigterm", 512 * MIB), ("force", MIB)],
@@ -59,7 +57,6 @@ def test_ended_mount_serves_no_old_pages(action, file_bytes):
     assert stale_seconds is None, f"the old byte was returned {stale_seconds:.3f} s after the save"
 
 
-@xfail_unless_kernel("v892")
 @pytest.mark.parametrize("mapping_count", [1, pytest.param(2, marks=pytest.mark.xfail(reason="known issue"))])
 def test_forced_unmount_drops_pages_without_a_descriptor(mapping_count):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)

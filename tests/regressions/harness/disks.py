@@ -13,7 +13,7 @@ from harness.processes import run_program
 
 def list_fuse_mounts():
     with open("/proc/self/mounts") as mounts:
-        return [row[1] for row in map(str.split, mounts) if row[2].startswith("fuse.")]
+        return [row[1] for row in map(str.split, mounts) if row[2].startswith(("fuse.", "fuseblk"))]
 
 
 def detach_mount(path):

@@ -1,5 +1,6 @@
 """Runs one case as `python -m harness.isolation FILE FUNCTION ARGUMENTS_JSON`, as process 1 of new namespaces."""
 
+import enum
 import json
 import os
 import runpy
@@ -10,10 +11,36 @@ import subprocess
 import sys
 import traceback
 
+import pytest
+
 from harness.disks import detach_mount, list_fuse_mounts
 from harness.environment import CLUSTER_DIRECTORY, STATE_DIRECTORY
 
 CASE_TIMEOUT_SECONDS = 500
+
+
+class Outcome(enum.IntEnum):
+    """The exit status of a case. Every other status is also an ERROR."""
+
+    PASSED = 0
+    ERROR = 1
+    CHECK_FAILED = 10
+    SYSTEM_CALL_FAILED = 11
+    SKIPPED = 12
+    EXPECTED_FAILURE = 13
+
+
+def classify_exception(exception):
+    match exception:
+        case pytest.skip.Exception():
+            return Outcome.SKIPPED
+        case pytest.xfail.Exception():
+            return Outcome.EXPECTED_FAILURE
+        case AssertionError() | pytest.fail.Exception():
+            return Outcome.CHECK_FAILED
+        case OSError():
+            return Outcome.SYSTEM_CALL_FAILED
+    return Outcome.ERROR
 
 
 def prepare_namespaces():
@@ -28,18 +55,18 @@ def prepare_namespaces():
 
 
 def run_case(path, function_name, arguments):
-    """Returns the exit status."""
+    """Returns the Outcome."""
     case_pid = os.getpid()
     try:
         runpy.run_path(path)[function_name](**arguments)
-    except BaseException:  # noqa: BLE001 - pytest.fail raises one.
+    except BaseException as exception:  # noqa: BLE001 - pytest.fail raises one.
         traceback.print_exc()
         if os.getpid() != case_pid:
             os._exit(2)
         if log_directory := os.environ.get("LOG_DIRECTORY"):
             shutil.copytree(CLUSTER_DIRECTORY / "logs", f"{log_directory}/{function_name}", dirs_exist_ok=True)
-        return 1
-    return 0
+        return classify_exception(exception)
+    return Outcome.PASSED
 
 
 def end_namespaces(status):
@@ -63,7 +90,7 @@ def main():
     if status_reader in ready_descriptors:
         end_namespaces(os.read(status_reader, 1)[0])
     print("a signal has ended the case" if ready_descriptors else f"timeout of {CASE_TIMEOUT_SECONDS} s")
-    end_namespaces(1)
+    end_namespaces(Outcome.ERROR)
 
 
 if __name__ == "__main__":

@@ -9,10 +9,9 @@ import os
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 from harness.files import read_file
-from harness.io_uring import Ring, xfail_unless_kernel
+from harness.io_uring import Ring
 
 
-@xfail_unless_kernel("v892")
 def test_append_to_other_file():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     paths = [get_mount_path(0, "log"), get_mount_path(0, "file"), get_mount_path(1, "file")]

@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 from harness.cluster import get_mount_point, signal_nodes, spawned_processes, start_cluster
 from harness.environment import IS_CONTROL, log_message
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 from harness.processes import Call
 
@@ -24,7 +23,6 @@ def write_record(descriptor, offset):
     return count if count >= 0 else errno.errorcode[ctypes.get_errno()]
 
 
-@xfail_unless_kernel("v892")
 @pytest.mark.parametrize("is_delayed", [False, True])
 def test_disjoint_write_survives_pause(is_delayed):
     """With `is_delayed`, the queued write also waits for the other mount's range lease."""

@@ -8,12 +8,11 @@ import os
 
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
-from harness.io_uring import Ring, xfail_unless_kernel
+from harness.io_uring import Ring
 
 CURRENT_OFFSET, FILE_BYTES = (1 << 64) - 1, 4096
 
 
-@xfail_unless_kernel("v892")
 def test_explicit_offset_is_refused():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     (path := get_mount_path(0, "file")).write_bytes(bytes(FILE_BYTES))

@@ -16,7 +16,7 @@ import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, log_message
 from harness.files import read_file
-from harness.io_uring import Ring, xfail_unless_kernel
+from harness.io_uring import Ring
 from harness.processes import start_process
 
 FILE_COUNT, RECORD_BYTES, ENTRY_COUNT, IOSQE_ASYNC = 200, 16, 8, 16
@@ -85,7 +85,6 @@ def append_in_one_submission(descriptor, records):
         records = [records[event[0]] for event in events if event[2] < 0]
 
 
-@xfail_unless_kernel("v892")
 @pytest.mark.parametrize("method", ["io_uring", "worker", "aio"])
 def test_first_append_keeps_saved_records(method):
     write_header, append_records = {

@@ -12,7 +12,6 @@ import time
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, KIB
 from harness.files import write_file
-from harness.io_uring import xfail_unless_kernel
 from harness.processes import start_process
 
 RECORD_BYTES, RECORD_COUNT, ENTRY_COUNT, READ_OPCODE = 16 * KIB, 1000, 8, 22
@@ -24,7 +23,6 @@ def save_other_page():
         time.sleep(0.02)
 
 
-@xfail_unless_kernel("v892")
 def test_indirect_submission_keeps_read():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     write_file(get_mount_path(0, "source"), source_data := os.urandom(RECORD_BYTES * RECORD_COUNT))

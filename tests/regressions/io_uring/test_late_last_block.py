@@ -8,13 +8,11 @@ both. With CONTROL=1 the mount is in the writer's PID namespace.
 import os
 
 from harness.cluster import get_mount_path, start_cluster
-from harness.io_uring import xfail_on_untested_kernel
 from harness.operations import mount_outside_pid_namespace
 
 ROUND_COUNT = 500
 
 
-@xfail_on_untested_kernel
 def test_late_last_block():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     mount_point = mount_outside_pid_namespace()

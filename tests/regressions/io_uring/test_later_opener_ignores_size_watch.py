@@ -8,11 +8,9 @@ import os
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, KIB
 from harness.files import read_file
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 
 
-@xfail_unless_kernel("v892")
 def test_later_opener_ignores_size_watch():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     mount_point = mount_outside_pid_namespace()

@@ -7,9 +7,10 @@ it passes explicit offsets. The same steps run on a local file system first.
 import ctypes
 import os
 
+import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL
-from harness.io_uring import Ring, xfail_on_untested_kernel, xfail_unless_kernel
+from harness.io_uring import Ring, probe_offset_advance
 from harness.operations import mount_outside_pid_namespace
 
 RECORDS = [b"record %d\n" % index for index in range(10)]
@@ -41,7 +42,6 @@ def check_records(path):
     return stored_data == written_data, b"".join(RECORDS).startswith(read_data)
 
 
-@xfail_on_untested_kernel
 def test_offset_does_not_advance():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     assert all(check_records(f"{CLUSTER_DIRECTORY}/local-file")), "the local file system fails the test"
@@ -49,8 +49,9 @@ def test_offset_does_not_advance():
     assert all(results), f"writes are kept: {results[0]}; reads are correct: {results[1]}; Linux {os.uname().release}"
 
 
-@xfail_unless_kernel("v892")
 def test_offset_of_untraceable_caller_does_not_advance():
     start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
     results = check_records(f"{mount_outside_pid_namespace()}/file")
+    if not probe_offset_advance() and not all(results):
+        pytest.xfail("known issue: this kernel does not advance the offsets")
     assert all(results), f"writes are kept: {results[0]}; reads are correct: {results[1]}; Linux {os.uname().release}"

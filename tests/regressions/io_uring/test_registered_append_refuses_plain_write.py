@@ -10,12 +10,11 @@ import struct
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB, STATE_DIRECTORY
 from harness.files import read_file
-from harness.io_uring import Ring, xfail_unless_kernel
+from harness.io_uring import Ring
 
 REGISTER_FILES, FIXED_FILE = 2, 1
 
 
-@xfail_unless_kernel("v892")
 def test_registered_append_refuses_plain_write():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     log_ring, data_ring, record = Ring(), Ring(), ctypes.create_string_buffer(b"record", 6)

@@ -9,13 +9,11 @@ import select
 
 from harness.cluster import start_cluster
 from harness.environment import MIB
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 
 FILE_BYTES = 4096
 
 
-@xfail_unless_kernel("v892")
 def test_repeated_read_fails():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     mount_point = mount_outside_pid_namespace()

@@ -14,7 +14,6 @@ import threading
 
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
-from harness.io_uring import xfail_on_untested_kernel
 
 libc = ctypes.CDLL(None, use_errno=True)
 TIMEOUT, READ, WRITE = 11, 22, 23
@@ -54,7 +53,6 @@ def create_saved_file(name):
     return descriptor
 
 
-@xfail_on_untested_kernel
 def test_request_taken_for_other_call():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     descriptor, zeros = create_saved_file("first"), mmap.mmap(-1, MIB)

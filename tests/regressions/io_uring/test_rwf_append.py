@@ -9,10 +9,9 @@ import os
 
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
-from harness.io_uring import Ring, xfail_on_untested_kernel
+from harness.io_uring import Ring
 
 
-@xfail_on_untested_kernel
 def test_rwf_append():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     ring, round_count = Ring(), 50

@@ -23,7 +23,6 @@ from harness.cluster import (
 from harness.disks import mount_faulty_disk, set_fault
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, KIB
 from harness.files import read_file
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 from harness.processes import Call, Worker
 
@@ -80,21 +79,18 @@ def check_append_after_write(writer, appender, end_fault):
     check_append(append or start_append(appender))
 
 
-@xfail_unless_kernel("v892")
 def test_append_after_a_pause():
     writer, appender = open_on_both_mounts()
     signal_appending_mount(signal.SIGSTOP)
     check_append_after_write(writer, appender, lambda: signal_appending_mount(signal.SIGCONT))
 
 
-@xfail_unless_kernel("v892")
 def test_append_during_a_metadata_outage():
     writer, appender = open_on_both_mounts()
     signal_nodes(signal.SIGSTOP, member_names := list_names("metadata"))
     check_append_after_write(writer, appender, lambda: signal_nodes(signal.SIGCONT, member_names))
 
 
-@xfail_unless_kernel("v892")
 def test_append_after_an_open_at_a_new_leader():
     _, appender = open_on_both_mounts()
     leader_name = find_leader("metadata")
@@ -104,7 +100,6 @@ def test_append_after_an_open_at_a_new_leader():
     check_append_after_write(writer, appender, lambda: signal_appending_mount(signal.SIGCONT))
 
 
-@xfail_unless_kernel("v892")
 def test_append_after_a_write_from_an_older_epoch():
     """The writer has a range lease, so its write needs no current map."""
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
@@ -122,7 +117,6 @@ def test_append_after_a_write_from_an_older_epoch():
     check_append(start_append(appender))
 
 
-@xfail_unless_kernel("v892")
 def test_append_after_a_lost_write():
     """All servers are killed before their journals have the write. A worker has the descriptors, because each
     subprocess would close them, and so save the write."""

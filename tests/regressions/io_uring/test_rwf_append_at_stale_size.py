@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import KIB
 from harness.files import read_file
-from harness.io_uring import Ring, xfail_unless_kernel
+from harness.io_uring import Ring
 from harness.operations import mount_outside_pid_namespace
 
 
@@ -31,7 +31,6 @@ def append_and_read(writer, appender, record):
     return read_file(get_mount_path(0, "log"))
 
 
-@xfail_unless_kernel("v892")
 def test_rwf_append_fills_hole():
     writer, appender = open_on_both_mounts()
     os.pwrite(writer, b"written", 4 * KIB)
@@ -39,7 +38,6 @@ def test_rwf_append_fills_hole():
     assert offset == 4 * KIB + len(b"written"), f"the appended record has the offset {offset}"
 
 
-@xfail_unless_kernel("v892")
 def test_rwf_append_after_plain_write():
     writer, appender = open_on_both_mounts()
     os.pwrite(appender, b"a" * KIB, 0)
@@ -53,7 +51,6 @@ def test_rwf_append_after_plain_write():
         assert suffix == b"other mount;appended", f"the saved file has {suffix} at the offset {size}"
 
 
-@xfail_unless_kernel("v892")
 def test_rwf_append_on_the_first_descriptor():
     """The appender's mount has the exclusive lease until the other one opens the file."""
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
@@ -64,7 +61,6 @@ def test_rwf_append_on_the_first_descriptor():
     assert append_and_read(writer, appender, b"appended").endswith(b"writtenappended")
 
 
-@xfail_unless_kernel("v892")
 def test_io_uring_rwf_append_fills_hole():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     writer, appender = [os.open(get_mount_path(index, "log"), os.O_WRONLY | os.O_CREAT) for index in range(2)]
@@ -77,7 +73,6 @@ def test_io_uring_rwf_append_fills_hole():
     assert read_file(get_mount_path(0, "log")) == bytes(4 * KIB) + b"writtenappended"
 
 
-@xfail_unless_kernel("v892")
 def test_rwf_append_beside_saves():
     """A save raises the kernel's size after an append has taken its offset. Each append follows a write of the header."""
     writer, appender = open_on_both_mounts()
@@ -98,7 +93,6 @@ def test_rwf_append_beside_saves():
     assert expected_records <= records, f"{len(expected_records - records)} records are lost"
 
 
-@xfail_unless_kernel("v892")
 def test_write_over_unsaved_data_succeeds():
     """Python would repeat the call after EINTR."""
     writer, overwriter = open_on_both_mounts()

@@ -7,7 +7,6 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.cluster import get_mount_path, start_cluster
-from harness.io_uring import xfail_on_untested_kernel
 from harness.operations import mount_outside_pid_namespace
 
 # Records of this length do not cross a block, at which a count can be short.
@@ -23,7 +22,6 @@ def append_records(descriptor, name):
     return records
 
 
-@xfail_on_untested_kernel
 def test_rwf_append_from_other_pid_namespace():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     paths = {"inspected": get_mount_path(0, "log"), "uninspected": f"{mount_outside_pid_namespace()}/log"}

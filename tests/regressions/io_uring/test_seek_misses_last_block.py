@@ -6,13 +6,11 @@ With CONTROL=1 the mount is in the caller's PID namespace.
 import os
 
 from harness.cluster import start_cluster
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 
 WRITE_BYTES, ROUND_COUNT = 70000, 200
 
 
-@xfail_unless_kernel("v892")
 def test_seek_misses_last_block():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     mount_point, failure_count = mount_outside_pid_namespace(), 0

@@ -8,10 +8,9 @@ import os
 
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
-from harness.io_uring import Ring, xfail_on_untested_kernel
+from harness.io_uring import Ring
 
 
-@xfail_on_untested_kernel
 def test_short_read():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     ring, failure_count, cases = Ring(), 0, [(1000, 4096), (4096, 65536), (100_000, MIB), (MIB, 4 * MIB)]

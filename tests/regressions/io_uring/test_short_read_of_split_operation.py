@@ -6,11 +6,10 @@ import os
 
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
-from harness.io_uring import Ring, xfail_on_untested_kernel
+from harness.io_uring import Ring
 from harness.operations import mount_outside_pid_namespace
 
 
-@xfail_on_untested_kernel
 def test_short_read_of_split_operation():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     ring, storage = Ring(), mmap.mmap(-1, 9 * MIB)

@@ -12,7 +12,7 @@ import struct
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 from harness.files import read_file, write_file
-from harness.io_uring import Ring, xfail_unless_kernel
+from harness.io_uring import Ring
 
 RECORD_BYTES = 4096
 NOP, TIMEOUT, HARD_LINK = 0, 11, 8
@@ -42,7 +42,6 @@ def read_after_timeout(descriptor, buffer):
         libc.syscall(426, ring, 0, 4, 1, None, ctypes.c_size_t(0))
 
 
-@xfail_unless_kernel("v892")
 def test_stale_submission_overwrites_mapping():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     write_file(get_mount_path(0, "source"), b"s" * RECORD_BYTES)

@@ -11,10 +11,9 @@ import os
 
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
-from harness.io_uring import Ring, xfail_on_untested_kernel
+from harness.io_uring import Ring
 
 
-@xfail_on_untested_kernel
 def test_sync_write_is_corrupt():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     ring, storage = Ring(), mmap.mmap(-1, 4 * MIB)

@@ -9,13 +9,11 @@ import os
 
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import KIB, MIB
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 
 WRITE_BYTES, WRITE_COUNT = 4096, 200
 
 
-@xfail_unless_kernel("v892")
 def test_synchronous_write_is_refused():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     writer = os.open(f"{mount_outside_pid_namespace()}/file", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
@@ -25,7 +23,6 @@ def test_synchronous_write_is_refused():
     assert failure_count == 0, f"{failure_count} of {WRITE_COUNT} writes fail"
 
 
-@xfail_unless_kernel("v892")
 def test_split_synchronous_write_beside_dirty_page():
     """The save of the first request waits for the other mount's dirty page, which is in the block that it has locked."""
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)

@@ -10,10 +10,7 @@ import time
 from harness.cluster import get_mount_path, signal_nodes, start_cluster
 from harness.environment import IS_CONTROL, KIB, MIB
 from harness.files import write_file
-from harness.io_uring import xfail_unless_kernel
 from harness.processes import Call
-
-pytestmark = xfail_unless_kernel("v892")
 
 # The paused mount is evicted after 60 s.
 TIMEOUT_SECONDS = 30

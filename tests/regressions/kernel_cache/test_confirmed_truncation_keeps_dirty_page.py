@@ -12,10 +12,7 @@ import time
 from harness.cluster import get_mount_path, signal_nodes, start_cluster
 from harness.environment import IS_CONTROL, KIB, log_message
 from harness.files import read_file, write_file
-from harness.io_uring import xfail_unless_kernel
 from harness.processes import Call
-
-pytestmark = xfail_unless_kernel("v892")
 
 FILE_BYTES, NEW_BYTES = 64 * KIB, 16 * KIB
 

@@ -6,9 +6,6 @@ import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, KIB
 from harness.files import write_file
-from harness.io_uring import xfail_unless_kernel
-
-pytestmark = xfail_unless_kernel("v892")
 
 FILE_BYTES, WRITE_COUNT = 64 * KIB, 200
 

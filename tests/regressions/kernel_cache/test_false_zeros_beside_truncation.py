@@ -12,10 +12,7 @@ import time
 
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
-from harness.io_uring import xfail_unless_kernel
 from harness.processes import start_process
-
-pytestmark = xfail_unless_kernel("v892")
 
 FILE_BYTES, DURATION_SECONDS = 10_000, 10
 

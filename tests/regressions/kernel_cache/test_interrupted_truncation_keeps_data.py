@@ -13,10 +13,7 @@ import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
 from harness.files import read_file, write_file
-from harness.io_uring import xfail_unless_kernel
 from harness.processes import Call
-
-pytestmark = xfail_unless_kernel("v892")
 
 ROUND_COUNT, CALL_TIMEOUT_SECONDS, STORE_DISTANCE_BYTES = 4, 60, MIB // 4
 libc = ctypes.CDLL(None, use_errno=True)

@@ -8,10 +8,7 @@ import time
 from harness.cluster import get_mount_path, list_names, signal_nodes, start_cluster
 from harness.environment import IS_CONTROL, MIB
 from harness.files import read_file, write_file
-from harness.io_uring import xfail_unless_kernel
 from harness.processes import start_process
-
-pytestmark = xfail_unless_kernel("v892")
 
 NEW_SIZE, OFFSET = 4096, 65536
 

@@ -11,9 +11,6 @@ import os
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 from harness.files import write_file
-from harness.io_uring import xfail_unless_kernel
-
-pytestmark = xfail_unless_kernel("v892")
 
 ROUND_COUNT = 30
 

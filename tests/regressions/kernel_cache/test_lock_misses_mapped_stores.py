@@ -9,10 +9,7 @@ import time
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 from harness.files import write_file
-from harness.io_uring import xfail_unless_kernel
 from harness.processes import start_process
-
-pytestmark = xfail_unless_kernel("v892")
 
 ROUND_COUNT, PAGE_BYTES, MAPPED_BYTES = 20, 4096, 262144
 

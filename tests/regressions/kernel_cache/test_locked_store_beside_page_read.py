@@ -10,7 +10,6 @@ import time
 
 from harness.cluster import get_mount_path, list_names, start_cluster
 from harness.environment import IS_CONTROL, MIB, log_message
-from harness.io_uring import xfail_unless_kernel
 from harness.processes import start_process
 from harness.proxy import mount_behind_proxy
 
@@ -38,7 +37,6 @@ def run_round(writer_path, mapper_path):
     return os.pread(writer, 4, 0)
 
 
-@xfail_unless_kernel("v892")
 def test_locked_store_beside_page_read():
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 8)
     mount_point = mount_behind_proxy(list_names("storage"), lambda _: REPLY_DELAY_SECONDS)

@@ -8,13 +8,11 @@ import time
 import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
-from harness.io_uring import xfail_unless_kernel
 
 ROUND_COUNT = 30
 
 
 @pytest.mark.parametrize("lock_name", ["lockf", "flock"])
-@xfail_unless_kernel("v892")
 def test_locked_store_replaces_earlier_write(lock_name):
     set_lock = getattr(fcntl, lock_name)
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)

@@ -6,14 +6,12 @@ import os
 import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
-from harness.io_uring import xfail_unless_kernel
 from harness.processes import Call
 
 ROUND_COUNT, ROW_COUNT = 10, 64
 
 
 @pytest.mark.parametrize("slice_bytes", [200, 4000])
-@xfail_unless_kernel("v892")
 def test_saved_columns_survive(slice_bytes):
     start_cluster("--servers", 3, "--mounts", 3, "--groups", 8)
     slices, lost_byte_counts = [b"a" * slice_bytes, b"b" * slice_bytes], []

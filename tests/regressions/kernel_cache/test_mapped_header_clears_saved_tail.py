@@ -8,9 +8,6 @@ import time
 import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
-from harness.io_uring import xfail_unless_kernel
-
-pytestmark = xfail_unless_kernel("v892")
 
 HEADER_BYTES, TAIL, DURATION_SECONDS = 100, b"x" * 200, 18
 

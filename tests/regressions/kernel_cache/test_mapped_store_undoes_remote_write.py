@@ -10,7 +10,6 @@ import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
 from harness.files import read_file, write_file
-from harness.io_uring import xfail_unless_kernel
 from harness.processes import Call
 
 MOUNT_COUNT, ROUND_COUNT, TIMEOUT_SECONDS = 3, 5, 300
@@ -27,7 +26,6 @@ def check_contents(name, expected_data):
     assert wrong_count == 0, f"{wrong_count} of {len(data)} saved bytes of {name} are wrong"
 
 
-@xfail_unless_kernel("v892")
 @pytest.mark.parametrize("slice_bytes", [1, 1000, 100_000])
 def test_mounts_store_adjacent_slices(slice_bytes):
     start_cluster("--servers", 3, "--mounts", MOUNT_COUNT, "--groups", 16)
@@ -42,7 +40,6 @@ def test_mounts_store_adjacent_slices(slice_bytes):
         check_contents(name, data)
 
 
-@xfail_unless_kernel("v892")
 @pytest.mark.parametrize("is_dirty", [False, True])
 def test_saved_writes_between_many_stores(is_dirty):
     """With `is_dirty`, the kernel can write the page during the other mount's calls."""
@@ -64,7 +61,6 @@ def test_saved_writes_between_many_stores(is_dirty):
         check_contents(name, data)
 
 
-@xfail_unless_kernel("v892")
 def test_mapping_above_the_limit_of_copies_keeps_its_stores():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     size, offsets = 320 * MIB, range(0, 320 * MIB, MIB)

@@ -3,7 +3,6 @@
 import os
 
 from harness.cluster import start_cluster
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 from harness.processes import run_forked_call
 
@@ -18,7 +17,6 @@ def write_and_copy(mount_point):
         os.close(descriptor)
 
 
-@xfail_unless_kernel("v892")
 def test_sendfile_after_a_write_returns():
     start_cluster("--servers", 3, "--mounts", 0, "--groups", 8)
     mount_point = mount_outside_pid_namespace()

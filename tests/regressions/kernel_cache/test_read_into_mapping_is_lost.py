@@ -17,7 +17,7 @@ import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, KIB, MIB
 from harness.files import write_file
-from harness.io_uring import Ring, xfail_unless_kernel
+from harness.io_uring import Ring
 
 RECORD_BYTES, DURATION_SECONDS = 16 * KIB, 8
 
@@ -89,7 +89,6 @@ def check_reads_beside_saves(source_path, **options):
     assert lost_count == 0, f"{lost_count} of {read_count} reads are not in the saved file"
 
 
-@xfail_unless_kernel("v892")
 def test_io_uring_read_into_mapping_is_lost():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     ring = Ring()

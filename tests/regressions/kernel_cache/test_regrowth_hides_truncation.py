@@ -12,10 +12,7 @@ import time
 from harness.cluster import get_mount_path, signal_nodes, start_cluster
 from harness.environment import IS_CONTROL, KIB, log_message
 from harness.files import read_file, write_file
-from harness.io_uring import xfail_unless_kernel
 from harness.processes import Call, Worker, start_process, wait_until
-
-pytestmark = xfail_unless_kernel("v892")
 
 FILE_BYTES, STORE_OFFSET, ROUND_COUNT = 64 * KIB, 8 * KIB, 50
 DIRTY_ROUND_COUNT = 5

@@ -8,9 +8,6 @@ import time
 from harness.cluster import get_mount_path, list_session_ids, run_epochfs, start_cluster
 from harness.environment import IS_CONTROL
 from harness.files import write_file
-from harness.io_uring import xfail_unless_kernel
-
-pytestmark = xfail_unless_kernel("v892")
 
 FILE_BYTES, PROCESS_COUNT, EVICTION_COUNT = 100_000, 4, 100
 

@@ -11,10 +11,7 @@ import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 from harness.files import write_file
-from harness.io_uring import xfail_unless_kernel
 from harness.processes import start_process, wait_until
-
-pytestmark = xfail_unless_kernel("v892")
 
 PIECE_BYTES, FILE_BYTES, DURATION_SECONDS = 16, 4096, 10
 

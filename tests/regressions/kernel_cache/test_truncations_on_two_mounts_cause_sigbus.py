@@ -13,11 +13,8 @@ import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
 from harness.files import write_file
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_in_container
 from harness.processes import poll_until
-
-pytestmark = xfail_unless_kernel("v892")
 
 FILE_BYTES, DURATION_SECONDS, CALL_INTERVAL_SECONDS = 2 * MIB, 60, 0.002
 round_barrier = multiprocessing.Barrier(2)

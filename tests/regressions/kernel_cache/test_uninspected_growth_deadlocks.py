@@ -12,11 +12,8 @@ import os
 from harness.cluster import start_cluster
 from harness.environment import IS_CONTROL, MIB
 from harness.files import write_file
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_in_container
 from harness.processes import poll_until
-
-pytestmark = xfail_unless_kernel("v892")
 
 ROUND_COUNT, TIMEOUT_SECONDS = 15, 300
 libc = ctypes.CDLL(None, use_errno=True)

@@ -10,11 +10,8 @@ import os
 from harness.cluster import get_json, run_epochfs, start_cluster
 from harness.environment import IS_CONTROL
 from harness.files import write_file
-from harness.io_uring import xfail_unless_kernel
 from harness.operations import mount_outside_pid_namespace
 from harness.processes import start_process, wait_until
-
-pytestmark = xfail_unless_kernel("v892")
 
 FILE_BYTES, PROCESS_COUNT, EVICTION_COUNT = 100_000, 4, 4
 
