@@ -251,7 +251,8 @@ fn serialize_kind<S: serde::Serializer>(kind: &DiagnosisKind, serializer: S) -> 
     let is_known = match FeatureVersion::get_encoding() {
         FeatureVersion::V1 => *kind <= DiagnosisKind::MemberDown,
         FeatureVersion::V2 => *kind <= DiagnosisKind::CodedDataUnconfirmed,
-        FeatureVersion::V3 => true,
+        FeatureVersion::V3 => *kind <= DiagnosisKind::RestoreAwaited,
+        FeatureVersion::V4 => true,
     };
     let known_kind = match kind.get_health() {
         _ if is_known => *kind,

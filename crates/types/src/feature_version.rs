@@ -1,8 +1,8 @@
 //! The cluster's feature version, and the encodings that depend on it.
 //!
 //! postcard has no field names, so a program cannot skip a field that it does not know. A field with
-//! `#[serde(with = "epochfs_types::since_v2")]` is therefore absent from the encoding of [`FeatureVersion::V1`], and
-//! decodes as its default. A field with `since_v3` is absent from that of [`FeatureVersion::V2`] as well.
+//! `#[serde(with = "epochfs_types::since_v4")]` is therefore absent from the encodings before [`FeatureVersion::V4`],
+//! and decodes from them as its default. `since_v2` and `since_v3` do the same for their versions.
 
 use std::cell::Cell;
 use std::fmt;
@@ -12,19 +12,23 @@ use serde::{Deserialize, Serialize};
 /// The set of messages, records and leases that a cluster uses, or that a program supports.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum FeatureVersion {
-    /// Release 0.1.
+    /// Release `d43210b`.
     #[default]
     V1 = 1,
-    /// Release 0.2.
+    /// Release `75473a1`.
     V2 = 2,
-    /// Release 0.3.
+    /// Release `5a3ec60`.
     V3 = 3,
+    /// Release 0.4.0.
+    V4 = 4,
 }
 
 /// Starts a stored value of [`FeatureVersion::V2`]. It is an overlong varint, with which no value of `V1` starts.
 const V2_PREFIX: [u8; 2] = [0x80, 0x00];
 /// Starts a stored value of [`FeatureVersion::V3`]. It is a longer overlong varint.
 const V3_PREFIX: [u8; 3] = [0x80, 0x80, 0x00];
+/// Starts a stored value of [`FeatureVersion::V4`].
+const V4_PREFIX: [u8; 4] = [0x80, 0x80, 0x80, 0x00];
 
 thread_local! {
     /// serde passes no context to the fields of a derived implementation.
@@ -33,9 +37,9 @@ thread_local! {
 
 impl FeatureVersion {
     /// The version of a new cluster, and the highest that this program supports.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
     /// Every version, in ascending order.
-    pub const ALL: [Self; 3] = [Self::V1, Self::V2, Self::V3];
+    pub const ALL: [Self; 4] = [Self::V1, Self::V2, Self::V3, Self::V4];
 
     /// Returns the highest version whose number is at most `number`, or the first version.
     pub fn from_number(number: u16) -> Self {
@@ -47,6 +51,7 @@ impl FeatureVersion {
             Self::V1 => &[],
             Self::V2 => &V2_PREFIX,
             Self::V3 => &V3_PREFIX,
+            Self::V4 => &V4_PREFIX,
         }
     }
 
@@ -127,7 +132,11 @@ macro_rules! define_field_module {
             pub fn deserialize<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
                 deserializer: D,
             ) -> Result<T, D::Error> {
-                if is_encoded() { T::deserialize(deserializer) } else { Ok(T::default()) }
+                if is_encoded() {
+                    T::deserialize(deserializer)
+                } else {
+                    <()>::deserialize(deserializer).map(|()| T::default())
+                }
             }
         }
     };
@@ -135,6 +144,7 @@ macro_rules! define_field_module {
 
 define_field_module!(since_v2, V2);
 define_field_module!(since_v3, V3);
+define_field_module!(since_v4, V4);
 
 #[cfg(test)]
 mod tests {
@@ -147,20 +157,29 @@ mod tests {
         added: Vec<u32>,
         #[serde(with = "since_v3")]
         added_later: u32,
+        #[serde(with = "since_v4")]
+        added_last: bool,
         last: u32,
     }
 
     #[test]
     fn added_field_is_stored_only_from_its_version() {
         for first in [0, 1, 127, 128, 16_384] {
-            let create_row = |added: &[u32], added_later| Row { first, added: added.to_vec(), added_later, last: 9 };
-            let [v1_bytes, v2_bytes, v3_bytes] =
-                FeatureVersion::ALL.map(|version| version.encode_stored(&create_row(&[7], 8)));
+            let create_row = |added: &[u32], added_later, added_last| Row {
+                first,
+                added: added.to_vec(),
+                added_later,
+                added_last,
+                last: 9,
+            };
+            let [v1_bytes, v2_bytes, v3_bytes, v4_bytes] =
+                FeatureVersion::ALL.map(|version| version.encode_stored(&create_row(&[7], 8, true)));
             assert_eq!(v1_bytes, postcard::to_vec(&(first, 9u32)).unwrap());
             assert_eq!(v2_bytes, postcard::to_vec(&(V2_PREFIX, first, vec![7u32], 9u32)).unwrap());
-            assert_eq!(decode_stored::<Row>(&v1_bytes).unwrap(), create_row(&[], 0));
-            assert_eq!(decode_stored::<Row>(&v2_bytes).unwrap(), create_row(&[7], 0));
-            assert_eq!(decode_stored::<Row>(&v3_bytes).unwrap(), create_row(&[7], 8));
+            assert_eq!(decode_stored::<Row>(&v1_bytes).unwrap(), create_row(&[], 0, false));
+            assert_eq!(decode_stored::<Row>(&v2_bytes).unwrap(), create_row(&[7], 0, false));
+            assert_eq!(decode_stored::<Row>(&v3_bytes).unwrap(), create_row(&[7], 8, false));
+            assert_eq!(decode_stored::<Row>(&v4_bytes).unwrap(), create_row(&[7], 8, true));
         }
     }
 
