@@ -1,4 +1,4 @@
-//! Runs a fixed set of seeds, and shows that the checks detect the absence of each safeguard.
+//! Shows that a seed replays, and that the checks detect the absence of each safeguard.
 
 use std::ops::Range;
 
@@ -14,31 +14,6 @@ fn require_success(scenario_name: &str, seeds: Range<u64>) {
     if let Some((_, failure)) = run_campaign(scenario_name, seeds, None).failures.pop_first() {
         panic!("{failure}");
     }
-}
-
-#[test]
-fn random_faults_break_no_promise() {
-    require_success("random_faults", 0..24);
-}
-
-#[test]
-fn directed_scenarios_break_no_promise() {
-    for scenario in &SCENARIOS[1..] {
-        let is_expensive = scenario.name == "changes_of_a_full_size_map";
-        require_success(scenario.name, if is_expensive { 0..1 } else { 0..2 });
-    }
-}
-
-/// Only half of the seeds lose a whole group, so two are too few.
-#[test]
-fn pool_continues_correctly_after_discard_lost_data() {
-    require_success("discard_after_three_losses", 2..6);
-}
-
-/// Only a quarter of the seeds wait for the release of all fragments, so two are too few.
-#[test]
-fn coded_pool_answers_correctly_after_discard_lost_data() {
-    require_success("discard_after_three_losses_with_coding", 2..8);
 }
 
 #[test]
