@@ -7,6 +7,7 @@
 //! Invariant: this crate uses no clock, random source or I/O. Of the runtime, it uses only the buffer pool.
 
 mod encoding;
+mod kernels;
 #[cfg(test)]
 mod tests;
 
@@ -17,7 +18,8 @@ use bytes::Bytes;
 pub use encoding::{EncodedFragment, encode_payload};
 use epochfs_runtime::Buffer;
 use epochfs_types::{Descriptor, MAX_WIDTH, MIN_WIDTH, PARITY_COUNT};
-use rusty_erasure::{Coder, Matrix};
+pub use kernels::{KernelError, verify_processor_kernels};
+use rusty_erasure::Coder;
 
 /// The length of every fragment is a multiple of this.
 const FRAGMENT_ALIGNMENT_BYTES: usize = 4096;
@@ -84,8 +86,8 @@ impl Geometry {
     fn get_coder(self) -> &'static Coder {
         static CODERS: [OnceLock<Coder>; MAX_WIDTH] = [const { OnceLock::new() }; MAX_WIDTH];
         CODERS[self.data_fragment_count].get_or_init(|| {
-            let matrix = Matrix::reed_solomon(self.data_fragment_count, PARITY_COUNT);
-            matrix.and_then(rusty_erasure::coder).expect("every permitted width has a matrix")
+            verify_processor_kernels().unwrap_or_else(|error| panic!("{error}"));
+            kernels::create_coder(rusty_erasure::best_kernels(), self.data_fragment_count)
         })
     }
 }

@@ -24,18 +24,11 @@ fn concatenate_and_verify(fragments: Vec<EncodedFragment>) -> Vec<Vec<u8>> {
     fragments.into_iter().map(concatenate_chunks).collect()
 }
 
-/// Implements the format's definition without the library.
 fn encode_by_formula(payload: &[u8], width: usize) -> Vec<Vec<u8>> {
     let mut padded = payload.to_vec();
     padded.resize(payload.len().next_multiple_of((width - 2) * 4096), 0);
     let mut fragments = Vec::from_iter(padded.chunks(padded.len() / (width - 2)).map(<[u8]>::to_vec));
-    let multiply_by_two = |value: u8| value << 1 ^ if value >= 0x80 { 0x1d } else { 0 };
-    let compute_parity = |offset: usize| {
-        let bytes = fragments.iter().rev().map(|fragment| fragment[offset]);
-        bytes.fold((0, 0), |(sum, weighted_sum), byte| (sum ^ byte, multiply_by_two(weighted_sum) ^ byte))
-    };
-    let (sums, weighted_sums) = (0..fragments[0].len()).map(compute_parity).unzip();
-    fragments.extend([sums, weighted_sums]);
+    fragments.extend(kernels::compute_parity_by_formula(&fragments));
     fragments
 }
 

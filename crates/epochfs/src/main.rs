@@ -38,7 +38,7 @@ fn main() -> ExitCode {
         if !matches!(command, commands::Command::Serve(_) | commands::Command::Mount(_)) {
             config_option = global.get_config_option();
         }
-        command.run(&global)
+        epochfs_codec::verify_processor_kernels().map_err(Into::into).and_then(|()| command.run(&global))
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,
