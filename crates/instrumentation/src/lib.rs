@@ -105,6 +105,8 @@ pub enum Safeguard {
     FragmentVerification,
     /// The space of fragments counts as available, because conversion frees it.
     FragmentSpace,
+    /// All copies of a write share one deadline for space.
+    SharedSpaceDeadline,
     /// A group refuses a write from before a truncation.
     TruncateGeneration,
     /// A client that has been told of a truncation starts no write of an older generation.

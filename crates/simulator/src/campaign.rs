@@ -80,6 +80,7 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::RestoreFragmentCheck,
     Safeguard::FragmentVerification,
     Safeguard::FragmentSpace,
+    Safeguard::SharedSpaceDeadline,
 ];
 
 /// A range of seeds of one scenario.

@@ -19,9 +19,9 @@ use crate::settings::{LARGE_CAPACITY_BYTES, Settings};
 /// Longest time for one write and its sync, including the replacement of a server.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time in which servers delete a file and report their space.
-const REPORT_TIME: Duration = Duration::from_secs(5);
+pub(super) const REPORT_TIME: Duration = Duration::from_secs(5);
 const STRIPE_BYTES: u32 = 64 << 10;
-const CHUNK_BYTES: u64 = 1 << 20;
+pub(super) const CHUNK_BYTES: u64 = 1 << 20;
 const FILLABLE_CAPACITY_BYTES: u64 = 32 << 20;
 
 /// Six servers with ample space. A chunk reaches every group.
@@ -61,12 +61,12 @@ async fn write_chunks(node: &Node, path: &str, chunk_count: u64) -> u64 {
     .await
 }
 
-async fn save_file(cluster: &Cluster, path: &str, chunk_count: u64) {
+pub(super) async fn save_file(cluster: &Cluster, path: &str, chunk_count: u64) {
     let saved_count = write_chunks(&cluster.draw_node(&[NodeKind::Client]), path, chunk_count).await;
     assert_eq!(saved_count, chunk_count, "spurious ENOSPC: {:?}", cluster.fetch_status().await.diagnoses);
 }
 
-async fn remove_file(cluster: &Cluster, path: &str) {
+pub(super) async fn remove_file(cluster: &Cluster, path: &str) {
     let path = path.to_owned();
     run_without_error(&cluster.draw_node(&[NodeKind::Client]), |client| async move { client.remove_path(&path).await })
         .await;
@@ -100,7 +100,7 @@ async fn count_member_groups(cluster: &Cluster, node: &Node) -> u32 {
 }
 
 /// Returns the number of chunks in `percentage` of the space that `statfs` reports as available.
-async fn count_available_chunks(cluster: &Cluster, percentage: u64) -> u64 {
+pub(super) async fn count_available_chunks(cluster: &Cluster, percentage: u64) -> u64 {
     cluster.fetch_status().await.capacity.available_bytes * percentage / 100 / CHUNK_BYTES
 }
 

@@ -1,0 +1,12 @@
+//! Shows that the scenarios of full pools and torn sectors fail without their safeguards.
+
+mod detection;
+
+use epochfs_runtime::Safeguard;
+
+use crate::detection::require_failure;
+
+#[test]
+fn wait_for_space_beyond_its_limit_is_detected() {
+    require_failure(Safeguard::SharedSpaceDeadline, "write_that_waits_for_space", "unbounded wait for space");
+}
