@@ -21,6 +21,10 @@ pub enum Safeguard {
     ThirdLog,
     /// A store verifies the payloads that the watermarks of its directories do not confirm.
     DirectoryWatermark,
+    /// A store never writes to a sector that has a payload which may be saved.
+    SectorPadding,
+    /// A member of a service keeps a second copy of each database's header.
+    HeaderCopy,
     /// A group applies each request ID at most once.
     Deduplication,
     /// A primary commits a coded write only if its holders are active, up, not restarted and in distinct domains.

@@ -11,6 +11,8 @@ use epochfs_types::compute_checksum;
 use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
+use crate::header_copy::HeaderCopy;
+
 /// redb transfers whole pages of this size, except for its header, which it reads only when it opens a file.
 const PAGE_BYTES: usize = 4096;
 
@@ -19,11 +21,13 @@ pub(crate) struct Backend {
     file: Arc<dyn DiskFile>,
     /// By page index.
     checksums: Mutex<Vec<Option<u32>>>,
+    /// It is locked during each write of the header, and during each sync.
+    header_copy: Mutex<Option<HeaderCopy>>,
 }
 
 impl Backend {
-    pub fn new(file: Arc<dyn DiskFile>) -> Self {
-        Self { file, checksums: Mutex::default() }
+    pub fn new(file: Arc<dyn DiskFile>, header_copy: Option<HeaderCopy>) -> Self {
+        Self { file, checksums: Mutex::default(), header_copy: Mutex::new(header_copy) }
     }
 
     /// Records the checksums of the pages in `data`, which starts at `offset`. Returns whether one has changed.
@@ -63,11 +67,18 @@ impl StorageBackend for Backend {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.file.sync_data()?)
+        let mut header_copy = self.header_copy.lock();
+        self.file.sync_data()?;
+        header_copy.iter_mut().for_each(HeaderCopy::finish_write);
+        Ok(())
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         self.replace_checksums(offset, data);
+        let mut header_copy = (offset == 0).then(|| self.header_copy.lock());
+        if let Some(Some(header_copy)) = header_copy.as_deref_mut() {
+            header_copy.prepare_write(data)?;
+        }
         Ok(self.file.write_at(offset, &mut [IoSlice::new(data)])?)
     }
 }

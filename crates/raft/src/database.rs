@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::backend::Backend;
+use crate::header_copy::HeaderCopy;
 use crate::{StateError, Table};
 
 /// Holds the named records of this crate, in each database.
@@ -23,17 +24,15 @@ pub(crate) fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
     if has_file(disk, name)? { disk.remove_file(name) } else { Ok(()) }
 }
 
-/// Creates an empty database in the file `name`, replacing any existing one.
-pub(crate) fn create_database(disk: &dyn Disk, name: &str, cache_size_bytes: usize) -> Result<Database, StateError> {
-    remove_if_present(disk, name)?;
-    Ok(Database::builder().set_cache_size(cache_size_bytes).create_with_backend(Backend::new(disk.open_file(name)?))?)
-}
-
 /// Opens the database in the file `name` and verifies its checksums. A missing one is created atomically.
 pub(crate) fn open_database(disk: &dyn Disk, name: &str, cache_size_bytes: usize) -> Result<Database, StateError> {
+    let header_copy = HeaderCopy::open(disk, name)?;
+    let mut builder = Database::builder();
+    builder.set_cache_size(cache_size_bytes);
     if !has_file(disk, name)? {
         let temporary_name = format!("{name}.new");
-        let database = create_database(disk, &temporary_name, cache_size_bytes)?;
+        remove_if_present(disk, &temporary_name)?;
+        let database = builder.create_with_backend(Backend::new(disk.open_file(&temporary_name)?, header_copy))?;
         disk.rename_file(&temporary_name, name)?;
         disk.sync_directory()?;
         return Ok(database);
@@ -42,11 +41,8 @@ pub(crate) fn open_database(disk: &dyn Disk, name: &str, cache_size_bytes: usize
     let file = disk.open_file(name)?;
     file.reload_from_disk()?;
     disk.sync_directory()?;
-    let mut builder = Database::builder();
-    let result = builder
-        .set_cache_size(cache_size_bytes)
-        .set_check_integrity_on_open(true)
-        .create_with_backend(Backend::new(file));
+    header_copy.iter().try_for_each(|header_copy| header_copy.restore_header(&*file))?;
+    let result = builder.set_check_integrity_on_open(true).create_with_backend(Backend::new(file, header_copy));
     Ok(result.map_err(|error| format!("cannot open {name}: {error}"))?)
 }
 

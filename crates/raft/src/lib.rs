@@ -16,6 +16,7 @@ mod fence;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
 mod founding;
+mod header_copy;
 mod identity_record;
 mod incarnations;
 mod log_journal;

@@ -296,7 +296,7 @@ mod tests {
     use epochfs_types::compute_checksum;
 
     use super::*;
-    use crate::database::create_database;
+    use crate::database::open_database;
 
     /// Changes, adds and removes tables and rows, as a function of `seed`. A full table has several chunks.
     fn change_rows(database: &Database, seed: u8) {
@@ -334,7 +334,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let disk = Arc::new(DirectoryDisk::open(directory.path()).unwrap());
         let [sender, receiver] =
-            ["sender", "receiver"].map(|name| Arc::new(create_database(&*disk, name, 32 << 20).unwrap()));
+            ["sender", "receiver"].map(|name| Arc::new(open_database(&*disk, name, 32 << 20).unwrap()));
         for seed in 0..24 {
             change_rows(&sender, seed);
             let mut view = StateView::new(sender.clone()).unwrap();

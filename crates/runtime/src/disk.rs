@@ -13,6 +13,8 @@ use rustix::process::{Resource, getrlimit};
 
 /// Offsets, lengths and buffer addresses of a file from [`Disk::open_direct_file`] must be multiples of this.
 pub const DIRECT_ALIGNMENT_BYTES: usize = 4096;
+/// The unit in which disks and the page cache write. A torn write can destroy every such unit that it touches.
+pub const SECTOR_BYTES: usize = 4096;
 /// `TMPFS_MAGIC` in `statfs(2)`.
 const TMPFS_TYPE: rustix::fs::FsWord = 0x0102_1994;
 const DESCRIPTOR_RETRY_INTERVAL: Duration = Duration::from_millis(20);

@@ -8,10 +8,12 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Disk, DiskFile, DiskSpace};
+use crate::{Disk, DiskFile, DiskSpace, SECTOR_BYTES};
 
-/// A power loss keeps or loses each sector of an unsynced write independently.
-const SECTOR_BYTES: usize = 512;
+/// A power loss keeps or loses each such part of an unsynced write independently.
+const LOGICAL_SECTOR_BYTES: usize = 512;
+/// The probability that a torn write destroys one of its sectors, with the bytes that are outside the write.
+const DESTRUCTION_PROBABILITY: f64 = 0.3;
 /// The unit of [`MemoryDisk::make_unreadable`].
 const PAGE_BYTES: u64 = 4096;
 
@@ -40,18 +42,25 @@ impl FileChange {
         }
     }
 
-    /// Applies all, none or some sectors of the change.
+    /// Applies all, none or some parts of the change. In the last case, it can destroy whole sectors.
     fn apply_partly(&self, content: &mut Vec<u8>, random: &mut StdRng) {
         match (self, random.random_range(0..3)) {
             (_, 0) => self.apply_to(content),
             (Self::Write { offset, bytes }, 1) => {
-                let (head, rest) = bytes.split_at(bytes.len().min(SECTOR_BYTES - offset % SECTOR_BYTES));
+                let (head, rest) =
+                    bytes.split_at(bytes.len().min(LOGICAL_SECTOR_BYTES - offset % LOGICAL_SECTOR_BYTES));
                 let mut sector_offset = *offset;
-                for sector in [head].into_iter().chain(rest.chunks(SECTOR_BYTES)) {
+                for sector in [head].into_iter().chain(rest.chunks(LOGICAL_SECTOR_BYTES)) {
                     if random.random_bool(0.7) {
                         write_bytes(content, sector_offset, sector);
                     }
                     sector_offset += sector.len();
+                }
+                let sectors = content.chunks_mut(SECTOR_BYTES).take(sector_offset.div_ceil(SECTOR_BYTES));
+                for sector in sectors.skip(offset / SECTOR_BYTES) {
+                    if random.random_bool(DESTRUCTION_PROBABILITY) {
+                        if random.random() { sector.fill(0) } else { random.fill(sector) }
+                    }
                 }
             }
             _ => (),
@@ -356,15 +365,21 @@ mod tests {
     }
 
     #[test]
-    fn power_loss_keeps_any_subset_of_unsynced_sectors() {
-        let disk = MemoryDisk::new("disk", 4096);
+    fn power_loss_keeps_any_subset_of_an_unsynced_write_or_destroys_its_sector() {
+        let disk = MemoryDisk::new("disk", 3 * SECTOR_BYTES as u64);
         write_file(&disk, 0, &[1; 3 * SECTOR_BYTES]).sync_data().unwrap();
         disk.sync_directory().unwrap();
-        write_file(&disk, SECTOR_BYTES as u64, &[2; 2 * SECTOR_BYTES]);
-        let get_sectors =
-            |seed| read_file(&disk.copy_after_power_loss(seed)).into_iter().step_by(SECTOR_BYTES).collect();
-        let outcomes: BTreeSet<Vec<u8>> = (0..200).map(get_sectors).collect();
-        assert_eq!(outcomes, [[1, 1, 1], [1, 1, 2], [1, 2, 1], [1, 2, 2]].map(Vec::from).into());
+        write_file(&disk, (SECTOR_BYTES + LOGICAL_SECTOR_BYTES) as u64, &[2; 2 * LOGICAL_SECTOR_BYTES]);
+        let describe_sector = |seed| {
+            let content = read_file(&disk.copy_after_power_loss(seed));
+            let ([first, sector, last], []) = content.as_chunks::<SECTOR_BYTES>() else { panic!("wrong length") };
+            assert!(first == &[1; SECTOR_BYTES] && last == first, "seed {seed} damages another sector");
+            let get_value = |part: &[u8]| part.iter().all(|byte| *byte == part[0]).then_some(part[0]);
+            sector.chunks(LOGICAL_SECTOR_BYTES).take(3).map(get_value).collect()
+        };
+        let outcomes: BTreeSet<Option<Vec<u8>>> = (0..400).map(describe_sector).collect();
+        let expected_values = [[0, 0, 0], [1, 1, 1], [1, 1, 2], [1, 2, 1], [1, 2, 2]];
+        assert_eq!(outcomes, expected_values.map(|values| Some(values.into())).into_iter().chain([None]).collect());
     }
 
     #[test]

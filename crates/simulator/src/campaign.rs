@@ -19,6 +19,8 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::ThirdSync,
     Safeguard::ThirdLog,
     Safeguard::DirectoryWatermark,
+    Safeguard::SectorPadding,
+    Safeguard::HeaderCopy,
     Safeguard::Deduplication,
     Safeguard::ReleaseRule,
     Safeguard::IdleGroupCopies,

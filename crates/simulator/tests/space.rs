@@ -10,3 +10,13 @@ use crate::detection::require_failure;
 fn wait_for_space_beyond_its_limit_is_detected() {
     require_failure(Safeguard::SharedSpaceDeadline, "write_that_waits_for_space", "unbounded wait for space");
 }
+
+#[test]
+fn write_to_the_sector_of_a_saved_payload_is_detected() {
+    require_failure(Safeguard::SectorPadding, "power_losses_during_small_writes", "damaged a saved payload");
+}
+
+#[test]
+fn destroyed_database_header_is_detected() {
+    require_failure(Safeguard::HeaderCopy, "power_losses_during_small_writes", "cannot open raft-");
+}

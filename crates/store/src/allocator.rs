@@ -1,22 +1,23 @@
 //! Space accounting, and the assignment of payloads to directories, lanes and segments. It performs no I/O.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use epochfs_types::MAX_EXTENT_BYTES;
 
+use crate::lane::Lane;
 use crate::log::{Stream, count_file_system_shares, is_same_file_system};
 use crate::options::Geometry;
 use crate::segment::{IoMode, Segment, SegmentFiles, SegmentId};
 
 /// Space charged for each payload's index record, of which a journal and two snapshots each hold two copies.
 const INDEX_BYTES_PER_PAYLOAD: u64 = 256;
-/// Compaction skips a segment whose garbage is at most its size divided by this.
-pub(crate) const MIN_GARBAGE_DIVISOR: u64 = 32;
 /// A payload goes to the first lane whose backlog is below this, so that light load keeps few files dirty.
 const LANE_BACKLOG_BYTES: u64 = 1 << 20;
+/// A payload below this length goes to the directory of its predecessor if they can share a sector.
+const MAX_SHARING_BYTES: u64 = 64 << 10;
 
 /// A payload leaves its scheduled directory only for one whose queue is this much shorter.
 const MIN_DIVERSION_BYTES: u64 = 256 << 10;
@@ -97,16 +98,6 @@ pub(crate) enum Pressure {
     Critical,
 }
 
-/// A queue of payloads that one writer appends to one segment after another.
-pub(crate) struct Lane {
-    pub mode: IoMode,
-    pub stream: Stream,
-    open_segment: Option<Arc<Segment>>,
-    /// For each unwritten payload, its position in `stream` and its segment.
-    pub queue: VecDeque<(u64, Arc<Segment>)>,
-    pub queued_bytes: u64,
-}
-
 #[derive(Default)]
 struct Directory {
     /// Bytes that the file system can still take, after the queued payloads and without the pool.
@@ -150,7 +141,7 @@ pub(crate) struct SnapshotSize {
 /// A segment that is in use, or retired and not yet free.
 pub(crate) struct SegmentState {
     pub segment: Weak<Segment>,
-    /// Bytes that were assigned to payloads.
+    /// Bytes of the sectors that were assigned to payloads.
     pub used_bytes: u64,
     /// Length of the file when the segment was opened. If it is not 0, the file's name is durable.
     pub reused_bytes: u64,
@@ -169,6 +160,10 @@ pub(crate) struct Allocator {
     directories: Vec<Directory>,
     /// For each directory, `writer_count` lanes of each of the [`LANE_KINDS`].
     pub lanes: Vec<Lane>,
+    /// For each of the [`LANE_KINDS`], the lane that took the last payload.
+    last_lane_indexes: [Option<usize>; LANE_KINDS.len()],
+    /// By [`Stream`], the position that the last sync covers or will cover.
+    pub sync_positions: Vec<u64>,
     pub segments: BTreeMap<SegmentId, SegmentState>,
     /// Sum of `used_bytes` in `segments`.
     used_bytes: u64,
@@ -201,7 +196,7 @@ impl Allocator {
         let create_lane = |(directory_index, (class, mode))| {
             let stream =
                 if class == PayloadClass::Fragment { Stream::Fragments { directory_index } } else { Stream::Records };
-            Lane { mode, stream, open_segment: None, queue: VecDeque::new(), queued_bytes: 0 }
+            Lane::new(mode, stream, geometry.sector_bytes)
         };
         let create_directory = |disk| Directory {
             share_count: count_file_system_shares(&files.disks, disk),
@@ -217,6 +212,8 @@ impl Allocator {
                 .flat_map(|kind| std::iter::repeat_n(kind, geometry.writer_count))
                 .map(create_lane)
                 .collect(),
+            last_lane_indexes: Default::default(),
+            sync_positions: vec![0; files.disks.len() + 1],
             segments: segments.iter().map(create_state).collect(),
             used_bytes: segments.iter().map(|(_, length)| length).sum(),
             index_disk_used_bytes: (segments.iter())
@@ -238,7 +235,8 @@ impl Allocator {
 
     pub fn get_usage(&self) -> Usage {
         let free_bytes = self.get_free_bytes();
-        let reclaimable_bytes = self.get_garbage_bytes().saturating_sub(self.used_bytes / MIN_GARBAGE_DIVISOR);
+        let skipped_bytes = self.geometry.get_skipped_garbage_bytes(self.used_bytes, self.segments.len());
+        let reclaimable_bytes = self.get_garbage_bytes().saturating_sub(skipped_bytes);
         let [reserved_bytes, fragment_bytes, corrupt_fragment_count] =
             [&self.files.reserved_bytes, &self.files.fragment_bytes, &self.files.corrupt_fragment_count]
                 .map(|counter| counter.load(Ordering::Relaxed));
@@ -413,27 +411,47 @@ impl Allocator {
         };
         let class = if class == PayloadClass::Compacted { PayloadClass::Copied } else { class };
         let length = mode.get_padded_length(payload.len()) as u64;
-        let directory_index = self.select_directory(length);
-        let lane_index = self.select_lane(directory_index, (class, mode));
+        let kind_index = LANE_KINDS.iter().position(|kind| *kind == (class, mode)).expect("every kind is listed");
+        let lane_index = self.find_sharing_lane(kind_index, length).unwrap_or_else(|| {
+            let directory_index = self.select_directory(length);
+            self.select_lane(directory_index, kind_index)
+        });
+        self.last_lane_indexes[kind_index] = Some(lane_index);
+        let (directory_index, lane) = (self.get_directory_index(lane_index), &self.lanes[lane_index]);
+        let sync_position = self.sync_positions[lane.stream.to_index()];
         // A segment with several payloads never exceeds its size, or its compaction might not fit in the reserve.
-        let open_segment = self.lanes[lane_index].open_segment.take();
-        let segment = (open_segment
-            .filter(|open| self.segments[&open.id].used_bytes + length <= self.geometry.segment_bytes))
-        .unwrap_or_else(|| self.open_segment(directory_index));
+        if lane.get_next_offset(sync_position).is_none_or(|offset| offset + length > self.geometry.segment_bytes) {
+            let segment = self.open_segment(directory_index);
+            self.lanes[lane_index].start_segment(segment);
+        }
+        let (segment, offset) = self.lanes[lane_index].queue_payload(position, length, sync_position);
         let state = self.segments.get_mut(&segment.id).expect("an open segment has a state");
-        let segment_offset = state.used_bytes as u32;
+        let added_bytes = (offset + length).next_multiple_of(self.geometry.sector_bytes) - state.used_bytes;
         self.allocation_count += 1;
-        state.used_bytes += length;
-        self.used_bytes += length;
-        self.index_disk_used_bytes += if self.directories[directory_index].holds_index { length } else { 0 };
+        state.used_bytes += added_bytes;
+        self.used_bytes += added_bytes;
+        self.index_disk_used_bytes += if self.directories[directory_index].holds_index { added_bytes } else { 0 };
         self.directories[directory_index].queued_bytes += length;
-        self.directories[directory_index].file_system_bytes -= length as i64;
-        segment.unwritten_payloads.lock().push_back((segment_offset, payload));
-        let lane = &mut self.lanes[lane_index];
-        lane.queue.push_back((position, segment.clone()));
-        lane.queued_bytes += length;
-        lane.open_segment = (state.used_bytes < self.geometry.segment_bytes).then(|| segment.clone());
-        Allocation { lane_index, segment, segment_offset }
+        self.directories[directory_index].file_system_bytes -= added_bytes as i64;
+        segment.unwritten_payloads.lock().push_back((offset as u32, payload));
+        self.lanes[lane_index].close_segment_if(|_| offset + length >= self.geometry.segment_bytes);
+        Allocation { lane_index, segment, segment_offset: offset as u32 }
+    }
+
+    pub fn get_directory_index(&self, lane_index: usize) -> usize {
+        lane_index / (LANE_KINDS.len() * self.geometry.writer_count)
+    }
+
+    /// Returns the lane of the previous payload of a kind, if one of `length` can share its sector and saves padding.
+    fn find_sharing_lane(&self, kind_index: usize, length: u64) -> Option<usize> {
+        self.last_lane_indexes[kind_index].filter(|lane_index| {
+            let (lane, directory) =
+                (&self.lanes[*lane_index], &self.directories[self.get_directory_index(*lane_index)]);
+            length < MAX_SHARING_BYTES
+                && lane.can_share_sector(self.sync_positions[lane.stream.to_index()])
+                && lane.queued_bytes < LANE_BACKLOG_BYTES
+                && directory.get_free_bytes(self.get_index_reserve_bytes()) * directory.share_count >= length
+        })
     }
 
     /// Removes the first `payload_count` payloads, of `written_bytes` in all, from a lane's queue.
@@ -441,7 +459,8 @@ impl Allocator {
         let lane = &mut self.lanes[lane_index];
         lane.queue.drain(..payload_count);
         lane.queued_bytes -= written_bytes;
-        self.directories[lane_index / (LANE_KINDS.len() * self.geometry.writer_count)].queued_bytes -= written_bytes;
+        let directory_index = self.get_directory_index(lane_index);
+        self.directories[directory_index].queued_bytes -= written_bytes;
     }
 
     /// Returns the scheduled directory, or one with a shorter queue and similar space. A slow disk thus gets fewer bytes.
@@ -480,9 +499,8 @@ impl Allocator {
         directory_index
     }
 
-    fn select_lane(&self, directory_index: usize, kind: (PayloadClass, IoMode)) -> usize {
+    fn select_lane(&self, directory_index: usize, kind_index: usize) -> usize {
         let lane_count = self.geometry.writer_count;
-        let kind_index = LANE_KINDS.iter().position(|other| *other == kind).expect("every kind is listed");
         let first_index = (directory_index * LANE_KINDS.len() + kind_index) * lane_count;
         (first_index..first_index + lane_count)
             .min_by_key(|&index| self.lanes[index].queued_bytes / LANE_BACKLOG_BYTES)
@@ -506,7 +524,7 @@ impl Allocator {
     /// Stops appending to the open segments that `should_close` accepts.
     pub fn close_segments(&mut self, should_close: impl Fn(&Segment) -> bool) {
         for lane in &mut self.lanes {
-            lane.open_segment.take_if(|segment| should_close(segment));
+            lane.close_segment_if(&should_close);
         }
     }
 

@@ -12,9 +12,10 @@ use epochfs_runtime::{record_coverage, run_blocking};
 use epochfs_types::{FragmentKey, GroupIndex, MAX_EXTENT_BYTES, compute_checksums};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::allocator::{Allocator, MIN_GARBAGE_DIVISOR, PayloadClass, Pressure};
+use crate::allocator::{Allocator, PayloadClass, Pressure};
 use crate::extent::UnwrittenExtent;
 use crate::log::Log;
+use crate::options::Geometry;
 use crate::segment::SegmentId;
 use crate::store::Shared;
 use crate::{ExtentContent, GroupMetadata, NewExtent, Operation, StoreError, StoredExtent};
@@ -31,6 +32,8 @@ const MAX_BATCH_EXTENT_COUNT: usize = 4096;
 const PAUSE_FACTOR: u32 = 3;
 /// While space is plentiful, a batch reads for at most this long, because later commits are synced after it.
 const MAX_BATCH_TIME: Duration = Duration::from_millis(10);
+/// That limit applies only from this length on, because each batch ends with padding.
+const MIN_BATCH_BYTES: u64 = 256 << 10;
 /// It then waits for this long without another commit, at most [`MAX_YIELD_COUNT`] times.
 const YIELD_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_YIELD_COUNT: usize = 25;
@@ -55,13 +58,14 @@ struct Candidate {
 }
 
 /// Returns the candidates, sparsest first.
-fn list_candidates(allocator: &Allocator) -> Vec<Candidate> {
+fn list_candidates(allocator: &Allocator, geometry: &Geometry) -> Vec<Candidate> {
     let mut candidates: Vec<_> = (allocator.segments.iter())
         .filter_map(|(&id, state)| {
             Some(Candidate { id, live_bytes: state.segment.upgrade()?.get_live_bytes(), used_bytes: state.used_bytes })
         })
         .filter(|segment| {
-            (1..segment.used_bytes - segment.used_bytes / MIN_GARBAGE_DIVISOR).contains(&segment.live_bytes)
+            let skipped_bytes = geometry.get_skipped_garbage_bytes(segment.used_bytes, 1);
+            (1..segment.used_bytes.saturating_sub(skipped_bytes)).contains(&segment.live_bytes)
         })
         .collect();
     candidates.sort_by_key(|segment| segment.live_bytes * 1024 / segment.used_bytes);
@@ -84,7 +88,7 @@ impl Planner {
     fn select_segments(&mut self, log: &Log, now: Instant) -> Vec<SegmentId> {
         let mut state = log.state.lock();
         state.allocator.close_segments(|segment| segment.get_live_bytes() == 0);
-        let candidates = list_candidates(&state.allocator);
+        let candidates = list_candidates(&state.allocator, &log.geometry);
         let garbage_bytes: u64 = candidates.iter().map(|segment| segment.used_bytes - segment.live_bytes).sum();
         let pressure = state.allocator.get_pressure(garbage_bytes);
         let has_index_deficit = state.allocator.get_index_deficit_bytes() > 0;
@@ -210,52 +214,70 @@ fn move_batch<M: GroupMetadata>(
     segment_id: SegmentId,
     live_payloads: &mut Vec<LivePayload>,
 ) -> bool {
-    let mut is_complete = true;
-    let mut moved_bytes = 0;
+    let (mut errors, mut copies, mut moved_bytes) = (Vec::new(), Vec::new(), 0);
     let end_time = (get_pressure(&shared.log) == Pressure::Plentiful).then(|| Instant::now() + MAX_BATCH_TIME);
     for live_payload in std::iter::from_fn(|| live_payloads.pop()).take(MAX_BATCH_EXTENT_COUNT) {
-        let (result, length) = match &live_payload {
-            LivePayload::Extent(live) => (move_extent(shared, segment_id, live), live.extent.get_extent().length),
-            LivePayload::Fragment { key, length } => (shared.move_fragment(key, segment_id), *length),
-        };
-        if let Err(error) = result {
-            record_coverage("store_compaction_skipped_extent");
-            tracing::debug!(%error, ?segment_id, "compaction cannot move a payload");
-            is_complete = false;
+        match live_payload {
+            LivePayload::Extent(live) => {
+                moved_bytes += live.extent.get_extent().length;
+                match read_extent(shared, segment_id, &live.extent) {
+                    Ok(copy) => copies.extend(copy.map(|copy| (live, copy))),
+                    Err(error) => errors.push(error),
+                }
+            }
+            LivePayload::Fragment { key, length } => {
+                moved_bytes += length;
+                errors.extend(shared.move_fragment(&key, segment_id).err());
+            }
         }
-        moved_bytes += length;
-        if moved_bytes >= 4 * MAX_EXTENT_BYTES || end_time.is_some_and(|time| Instant::now() >= time) {
+        let is_overdue = moved_bytes >= MIN_BATCH_BYTES && end_time.is_some_and(|time| Instant::now() >= time);
+        if moved_bytes >= 4 * MAX_EXTENT_BYTES || is_overdue {
             break;
         }
     }
-    is_complete
+    let results = copies.into_iter().map(|(live, copy)| commit_copy(shared, segment_id, &live, copy));
+    shared.log.share_sync(|| errors.extend(results.filter_map(Result::err)));
+    for error in &errors {
+        record_coverage("store_compaction_skipped_extent");
+        tracing::debug!(%error, ?segment_id, "compaction cannot move a payload");
+    }
+    errors.is_empty()
 }
 
-fn move_extent<M: GroupMetadata>(
+/// Returns a copy of `stored`, unless its payload is outside `segment_id`. It may block.
+fn read_extent<M: GroupMetadata>(
     shared: &Shared<M>,
     segment_id: SegmentId,
-    live_extent: &LiveExtent,
-) -> Result<(), StoreError> {
-    let Some(location) = live_extent.extent.get_location().filter(|location| location.segment.id == segment_id) else {
-        return Ok(());
+    stored: &StoredExtent,
+) -> Result<Option<UnwrittenExtent>, StoreError> {
+    let Some(location) = stored.get_location().filter(|location| location.segment.id == segment_id) else {
+        return Ok(None);
     };
     let payload = location.read_unverified(shared.log.geometry.select_io_mode(location.length.into()))?;
-    let extent = live_extent.extent.get_extent();
+    let extent = stored.get_extent();
     // Recovery looks for a missing payload only in the segment in which it first found it missing.
     if shared.watermarks.is_damaged(segment_id)
         && compute_checksums(extent.offset - u64::from(location.head_bytes), &payload) != location.checksums
     {
         return Err(StoreError::Corrupt { extent, reason: "its payload is not repaired yet".to_owned() });
     }
+    let content = NewExtent { extent, content: ExtentContent::Data { checksums: location.checksums, payload } };
+    Ok(Some(UnwrittenExtent { content, head_bytes: location.head_bytes }))
+}
+
+fn commit_copy<M: GroupMetadata>(
+    shared: &Shared<M>,
+    segment_id: SegmentId,
+    live_extent: &LiveExtent,
+    copy: UnwrittenExtent,
+) -> Result<(), StoreError> {
     let mut guard = shared.lock_group(live_extent.group);
     let index = &guard.state.index;
     let extents = if live_extent.is_staged { index.get_staged_extents() } else { index.get_extents() };
-    // The extent may have been removed, or replaced by a repaired copy, during the read.
+    // The extent may have been removed, or replaced by a repaired copy, since the read.
     if extents.get(&live_extent.extent).and_then(StoredExtent::get_segment_id) != Some(segment_id) {
         return Ok(());
     }
-    let content = NewExtent { extent, content: ExtentContent::Data { checksums: location.checksums, payload } };
-    let copy = UnwrittenExtent { content, head_bytes: location.head_bytes };
     let operation = if live_extent.is_staged { Operation::Stage(copy) } else { Operation::Put(copy) };
     guard.commit_unchecked(&[operation], None, PayloadClass::Compacted).map(drop)
 }

@@ -17,8 +17,7 @@ use crate::StoreError;
 use crate::error::{FilePath, sync_directory};
 
 const MAGIC: [u8; 4] = *b"EPFS";
-/// The unit in which disks and the page cache write, and which one fault can destroy.
-const SECTOR_BYTES: u64 = 4096;
+const SECTOR_BYTES: u64 = epochfs_runtime::SECTOR_BYTES as u64;
 /// Each copy starts at a multiple of this.
 const COPY_ALIGNMENT_BYTES: u64 = 512;
 const HEADER_BYTES: usize = size_of::<FrameHeader>();

@@ -19,6 +19,7 @@ mod group;
 mod index;
 mod journal;
 mod label;
+mod lane;
 mod log;
 mod options;
 mod pipeline;

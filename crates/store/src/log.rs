@@ -72,6 +72,8 @@ pub(crate) struct LogState {
     pub records: VecDeque<Vec<u8>>,
     /// The last position of any [`Stream::Fragments`]. They share one counter.
     pub last_fragment_position: u64,
+    /// While it is set, no sync of [`Stream::Records`] passes it. See [`Log::share_sync`].
+    held_position: Option<u64>,
     /// By [`Stream`].
     pub dirty_segments: Vec<BTreeMap<SegmentId, DirtySegment>>,
     pub directory_statistics: Vec<DirectoryStatistics>,
@@ -84,12 +86,12 @@ impl LogState {
     /// Returns the highest position up to which all payloads of `stream` are written.
     pub fn get_written_position(&self, stream: Stream) -> u64 {
         let last_position = match stream {
-            Stream::Records => self.last_position,
+            Stream::Records => self.held_position.unwrap_or(self.last_position),
             Stream::Fragments { .. } => self.last_fragment_position,
         };
         let first_payloads =
             self.allocator.lanes.iter().filter(|lane| lane.stream == stream).filter_map(|lane| lane.queue.front());
-        first_payloads.map(|(position, _)| position - 1).min().unwrap_or(last_position)
+        first_payloads.map(|(position, _)| position - 1).fold(last_position, u64::min)
     }
 
     /// Queues `payload` at `position` of its stream. Returns its location, and the lane that the caller must signal.
@@ -155,6 +157,7 @@ impl Log {
             last_position: synced_position,
             records: VecDeque::new(),
             last_fragment_position: 0,
+            held_position: None,
             dirty_segments: (0..=directory_count).map(|_| BTreeMap::new()).collect(),
             directory_statistics: vec![DirectoryStatistics::default(); directory_count],
             server_record,
@@ -220,6 +223,19 @@ impl Log {
             self.lane_signals[lane_index].notify_one();
         }
         Ok((position, operations))
+    }
+
+    /// Runs `append_commits`, which must not block, before the next sync starts, so that its payloads share sectors.
+    ///
+    /// Only compaction calls it, so no two calls overlap.
+    pub fn share_sync<T>(&self, append_commits: impl FnOnce() -> T) -> T {
+        let mut state = self.state.lock();
+        state.held_position = Some(state.last_position);
+        drop(state);
+        let result = append_commits();
+        self.state.lock().held_position = None;
+        self.get_sync_signal(Stream::Records).notify_one();
+        result
     }
 
     pub fn append_deletion(&self, sorted_data_ids: &[DataId]) -> Result<LogPosition, StoreError> {

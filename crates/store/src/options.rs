@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use epochfs_runtime::{SECTOR_BYTES, Safeguard, is_safeguard_enabled};
 use epochfs_types::MAX_EXTENT_BYTES;
 
 use crate::StoreError;
@@ -12,6 +13,8 @@ const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
 /// Shorter payloads do not arrive in huge pages, and their padding would waste more than 1.6%.
 const MIN_DIRECT_BYTES: u64 = 256 * KIB;
+/// Compaction skips a segment whose garbage is at most its size divided by this.
+const MIN_GARBAGE_DIVISOR: u64 = 32;
 const MIN_CAPACITY_BYTES: u64 = MIB;
 /// Keeps the offsets within a segment below `u32::MAX`.
 const MAX_SEGMENT_BYTES: u64 = 2 * GIB;
@@ -85,6 +88,8 @@ pub(crate) struct Geometry {
     pub compaction_reserve_bytes: u64,
     /// Free space that is not reported as available. It includes `compaction_reserve_bytes`.
     pub reserve_bytes: u64,
+    /// The unit that a torn write can destroy. It is 1 on tmpfs, which no power loss leaves half written.
+    pub sector_bytes: u64,
     pub writer_count: usize,
     use_direct_io: bool,
     /// Whether all directories are on tmpfs.
@@ -110,6 +115,7 @@ impl Geometry {
         let overrun_bytes = (usable_bytes / 32).min(16 * GIB);
         let compaction_reserve_bytes = (2 * segment_bytes + MAX_EXTENT_BYTES).min(usable_bytes / 8);
         let default_journal_bytes = (usable_bytes / 256).min(index_disk_bytes / 16).clamp(64 * KIB, 128 * MIB);
+        let has_sectors = !is_in_memory && is_safeguard_enabled(Safeguard::SectorPadding);
         Self {
             capacity_bytes,
             total_bytes,
@@ -118,11 +124,19 @@ impl Geometry {
             pool_bytes: (!options.keep_free_segments).then_some((usable_bytes / 32).min(GIB)),
             compaction_reserve_bytes,
             reserve_bytes: compaction_reserve_bytes + overrun_bytes,
+            sector_bytes: if has_sectors { SECTOR_BYTES as u64 } else { 1 },
             writer_count: options.writer_count,
             use_direct_io: options.use_direct_io && !is_in_memory,
             is_in_memory,
             compaction_delay: options.compaction_delay,
         }
+    }
+
+    /// Returns the garbage that compaction leaves in `segment_count` segments of `used_bytes` in all.
+    ///
+    /// Each copy would end with padding again, so freeing less than a sector gains nothing.
+    pub fn get_skipped_garbage_bytes(&self, used_bytes: u64, segment_count: usize) -> u64 {
+        (used_bytes / MIN_GARBAGE_DIVISOR).max((self.sector_bytes - 1) * segment_count as u64)
     }
 
     /// Returns the mode for writing fragments. They need no padding, so even short ones bypass the page cache.

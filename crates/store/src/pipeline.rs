@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochfs_runtime::{DIRECT_ALIGNMENT_BYTES, record_coverage, run_blocking};
+use epochfs_runtime::{SECTOR_BYTES, record_coverage, run_blocking};
 use futures::future::{Either, join_all};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -88,7 +88,7 @@ async fn retry_while_full<T: Send + 'static>(
 }
 
 pub(crate) async fn write_payloads(log: Arc<Log>, lane_index: usize) -> Result<Infallible, StoreError> {
-    let directory_index = lane_index / (log.lane_signals.len() / log.files.disks.len());
+    let directory_index = log.state.lock().allocator.get_directory_index(lane_index);
     loop {
         let (queued_bytes, file_key) = {
             let lane = &log.state.lock().allocator.lanes[lane_index];
@@ -132,11 +132,9 @@ fn write_batch(log: &Log, lane_index: usize) -> Result<bool, StoreError> {
     let mut buffers: Vec<_> = parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
     let written_bytes: u64 = parts.iter().map(|part| part.len() as u64).sum();
     let end_offset = u64::from(offset) + written_bytes;
-    if end_offset < reused_bytes && !log.geometry.is_in_memory {
-        // The kernel reads a page from the disk before it overwrites a part of it.
-        let page_end = end_offset.next_multiple_of(DIRECT_ALIGNMENT_BYTES as u64).min(reused_bytes);
-        buffers.push(IoSlice::new(&[0; DIRECT_ALIGNMENT_BYTES][..(page_end - end_offset) as usize]));
-    }
+    // The kernel would otherwise read the sector first, or rewrite it later to extend the file.
+    let padding_bytes = end_offset.next_multiple_of(log.geometry.sector_bytes) - end_offset;
+    buffers.extend((padding_bytes > 0).then(|| IoSlice::new(&[0; SECTOR_BYTES][..padding_bytes as usize])));
     let start_time = Instant::now();
     log.files.check_io("write", segment.id, file.write_at(offset.into(), &mut buffers))?;
     segment.unwritten_payloads.lock().drain(..payloads.len());
@@ -169,6 +167,7 @@ pub(crate) async fn sync_payloads(
             if written_position == *synced_position.borrow() {
                 continue;
             }
+            state.allocator.sync_positions[stream.to_index()] = written_position;
             (written_position, std::mem::take(&mut state.dirty_segments[stream.to_index()]))
         };
         let created_segments = dirty_segments.iter().filter(|(_, dirty)| dirty.is_created);

@@ -1,4 +1,4 @@
-//! Segments: files that hold payloads, back to back, and nothing else.
+//! Segments: files that hold payloads and their padding, and nothing else.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

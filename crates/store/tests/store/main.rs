@@ -12,5 +12,6 @@ mod fragments;
 mod host;
 mod old_directories;
 mod reference;
+mod sectors;
 mod space;
 mod support;
