@@ -9,8 +9,8 @@ use procfs::process::{MemoryMap, Process, all_processes};
 use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
+use crate::caller::thread_paths::find_thread_path;
 use crate::path_descriptors::query_attributes;
-use crate::thread_paths::find_thread_path;
 
 /// The kernel ignores the part of a range beyond 2 GiB.
 const MAX_ADVISED_BYTES: u64 = 1 << 30;

@@ -6,8 +6,8 @@
 use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Once};
 use std::time::{Duration, UNIX_EPOCH};
 
 use epochfs_client::metadata::InodeId;
@@ -16,7 +16,6 @@ use fuser::{Errno, FileAttr, FileType, INodeNo};
 use crate::attributes::PREFERRED_IO_BYTES;
 use crate::io_uring::probe::{PROBE_INODE_ID, build_probe_attributes};
 use crate::mount_state::MountState;
-use crate::open_file::OpenFile;
 use crate::open_inode::OpenInode;
 use crate::replies::KernelAttributes;
 
@@ -54,10 +53,8 @@ pub struct CallBarrier {
 }
 
 impl OpenInode {
-    /// Waits until the client library has the bytes of all returned write calls. The request must hold no kernel lock.
-    pub async fn wait_for_returned_writes(&self) {
-        self.retained_writes.wait_for_all_tails().await;
-        // A running barrier would make an `umount` after the last `close` fail with `EBUSY`.
+    /// Waits until the present barriers have ended. One would make an `umount` after the last `close` fail with `EBUSY`.
+    pub async fn wait_for_call_barriers(&self) {
         drop(self.call_barrier.mutex.lock().await);
     }
 }
@@ -71,7 +68,7 @@ impl MountState {
         let file = self.files.find_file(inode_id, |_| true).ok_or(Errno::ENOENT)?;
         // The kernel then ignores all attributes of the reply except the type.
         self.page_cache.invalidate_attributes(inode_id);
-        let size = file.get_inode().retained_writes.get_end_offset().max(file.get_file().get_known_size());
+        let size = file.get_file().get_known_size();
         let attributes = build_alias_attributes(inode_id, size);
         Ok(KernelAttributes { attributes, lifetime: Duration::ZERO })
     }
@@ -86,34 +83,22 @@ impl MountState {
         tokio::spawn(barrier).await.ok();
     }
 
-    /// Has the tails of `file` written as soon as their calls have ended.
-    pub fn start_call_barrier(&self, file: &OpenFile) {
-        static FIRST_USE: Once = Once::new();
-        FIRST_USE.call_once(|| {
-            tracing::warn!(
-                "cannot read the arguments of a write call, so writes to shared files are slower, and can need \
-                 repeating. Except for io_uring, that is avoided by mounting as root with CAP_SYS_PTRACE, in the host's \
-                 PID namespace, and with kernel.yama.ptrace_scope below 3"
-            );
-        });
-        if file.get_inode().call_barrier.is_queued.swap(true, Ordering::SeqCst) {
+    /// Ends the unfinished write call of `inode` as soon as the kernel has ended it.
+    pub fn start_call_barrier(&self, inode_id: InodeId, inode: &Arc<OpenInode>) {
+        if inode.call_barrier.is_queued.swap(true, Ordering::SeqCst) {
             return;
         }
-        let (inode, path) = (file.get_inode().clone(), self.inode_aliases.get_path(file.get_file().get_inode()));
-        epochfs_runtime::spawn(async move {
+        let (inode, path) = (inode.clone(), self.inode_aliases.get_path(inode_id));
+        epochfs_runtime::start_detached_task(async move {
             let _guard = inode.call_barrier.mutex.lock().await;
             inode.call_barrier.is_queued.store(false, Ordering::SeqCst);
-            if !inode.retained_writes.has_unfinished_calls() {
-                return;
-            }
             let result = send_barrier(path).await;
-            if result != Err(rustix::io::Errno::OPNOTSUPP) && inode.retained_writes.has_unfinished_calls() {
+            if result != Err(rustix::io::Errno::OPNOTSUPP) && inode.split_calls.has_protection() {
                 tracing::warn!(
                     ?result,
-                    "cannot reach an open file through the mount point, so its next write can fail with EINTR. \
+                    "cannot reach an open file through the mount point, so other calls on it can wait for 10 s. \
                      Do not move, cover or detach a mount that is in use"
                 );
-                inode.retained_writes.wait_for_tails_with_timeout(&(0..u64::MAX)).await;
             }
         });
     }

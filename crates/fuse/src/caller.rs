@@ -1,27 +1,35 @@
 //! Inspection, through `/proc`, of the thread that waits for a FUSE reply.
 //!
-//! FUSE requests do not say which system call caused them.
+//! FUSE requests do not say which system call caused them. Each function here returns `None` or nothing if the caller
+//! cannot be inspected, and its user must be right without the answer. None copies the data of a write.
+
+pub mod data_call;
+mod descriptor_info;
+mod mapped_buffers;
+pub mod submissions;
+pub mod thread_paths;
 
 use std::fs::File;
 use std::hash::{Hash, Hasher};
 use std::io::IoSliceMut;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
+use self::data_call::{DataCall, Direction};
+pub use self::thread_paths::get_procfs_thread_id;
+use self::thread_paths::{find_task_path, find_thread_path};
 use crate::kernel_permissions::CheckedPermissions;
-use crate::thread_paths::find_thread_path;
-pub use crate::thread_paths::get_procfs_thread_id;
 
 /// Upper limit of the descriptors of one kind of `/proc/TID` file that stay open.
-pub const MAX_CACHED_FILE_COUNT: usize = 256;
+const MAX_CACHED_FILE_COUNT: usize = 256;
 /// A caller that has queued its request but is not asleep yet gets this many yields, and then sleeps.
 const YIELD_ATTEMPT_COUNT: u32 = 8;
 const MAX_ATTEMPT_COUNT: u32 = 100_000;
@@ -156,13 +164,19 @@ enum ThreadState {
     Unknown,
 }
 
+/// The open `/proc` files of one thread. Reading `syscall` fails once it has exited.
+struct ThreadFiles {
+    syscall: File,
+    pagemap: OnceLock<Option<File>>,
+}
+
 /// Reads the system calls of other threads.
 pub struct CallInspector {
     /// One fewer than there are FUSE threads. Reading a process's memory waits for its address space lock, whose holder
     /// can be waiting for a FUSE reply, as `munmap` does.
     memory_read_permits: Semaphore,
-    /// Opening the file costs several times as much as reading it.
-    files_by_thread_id: Mutex<FxHashMap<u32, Arc<File>>>,
+    /// Opening a file costs several times as much as reading it.
+    files_by_thread_id: Mutex<FxHashMap<u32, Arc<ThreadFiles>>>,
     has_foreign_callers: AtomicBool,
 }
 
@@ -187,9 +201,20 @@ impl CallInspector {
         self.has_foreign_callers.load(Ordering::Relaxed)
     }
 
-    /// Returns a guard for an inspection on a FUSE thread, or `None` if it `reads_memory` and could block the last one.
-    pub fn try_permit_inspection(&self, reads_memory: bool) -> Option<Option<SemaphorePermit<'_>>> {
-        reads_memory.then(|| self.memory_read_permits.try_acquire()).transpose().ok()
+    /// Like [`DataCall::decode`]. It reads the caller's memory on another thread if it could block the last FUSE thread.
+    pub async fn decode_call(
+        &self,
+        thread_id: u32,
+        system_call: SystemCall,
+        direction: Direction,
+        offset: u64,
+        has_append_flag: bool,
+    ) -> Option<DataCall> {
+        let decode = move || DataCall::decode(thread_id, system_call, direction, offset, has_append_flag);
+        match DataCall::may_read_memory(system_call).then(|| self.memory_read_permits.try_acquire()).transpose() {
+            Ok(_permit) => decode(),
+            Err(_) => epochfs_runtime::run_blocking(decode).await,
+        }
     }
 
     /// Returns the call of `thread_id`, which must be waiting for a lookup, with a guess of its first path argument.
@@ -238,12 +263,13 @@ impl CallInspector {
     fn read_state(&self, thread_id: u32) -> ThreadState {
         let cached_file = self.files_by_thread_id.lock().get(&thread_id).cloned();
         // The cached descriptor fails once its thread has exited, and a new thread can have the same ID.
-        let state = cached_file.and_then(|file| read_syscall_file(&file));
-        state.or_else(|| read_syscall_file(&*self.open_syscall_file(thread_id)?)).unwrap_or(ThreadState::Unknown)
+        let state = cached_file.and_then(|files| read_syscall_file(&files.syscall));
+        state.or_else(|| read_syscall_file(&self.open_syscall_file(thread_id)?.syscall)).unwrap_or(ThreadState::Unknown)
     }
 
-    fn open_syscall_file(&self, thread_id: u32) -> Option<Arc<File>> {
-        let file = Arc::new(File::open(find_thread_path(thread_id, "syscall")?).ok()?);
+    fn open_syscall_file(&self, thread_id: u32) -> Option<Arc<ThreadFiles>> {
+        let syscall = File::open(find_thread_path(thread_id, "syscall")?).ok()?;
+        let file = Arc::new(ThreadFiles { syscall, pagemap: OnceLock::new() });
         let mut files = self.files_by_thread_id.lock();
         if files.len() >= MAX_CACHED_FILE_COUNT {
             files.clear();
@@ -256,6 +282,12 @@ impl CallInspector {
 pub fn is_thread_alive(thread_id: u32) -> bool {
     let pid = rustix::process::Pid::from_raw(thread_id as i32);
     pid.is_some() && rustix::process::getpriority_process(pid) != Err(rustix::io::Errno::SRCH)
+}
+
+/// Returns the number of finished write calls of `thread_id`. It tells apart consecutive calls with equal arguments.
+pub fn read_write_call_count(thread_id: u32) -> Option<u64> {
+    let text = std::fs::read_to_string(find_task_path(thread_id, "io")?).ok()?;
+    text.lines().find_map(|line| line.strip_prefix("syscw: "))?.parse().ok()
 }
 
 fn read_syscall_file(file: &File) -> Option<ThreadState> {
@@ -298,12 +330,8 @@ fn read_string(thread_id: u32, address: u64) -> Option<Vec<u8>> {
 
 pub fn read_memory(thread_id: u32, address: u64, buffer: &mut [u8]) -> Option<()> {
     let source = RemoteIoVec { base: address as usize, len: buffer.len() };
-    (gather_memory(thread_id, &[source], buffer) == source.len).then_some(())
-}
-
-/// Copies `sources` from the memory of `thread_id`, and returns the number of bytes before the first unreadable page.
-pub fn gather_memory(thread_id: u32, sources: &[RemoteIoVec], buffer: &mut [u8]) -> usize {
-    process_vm_readv(Pid::from_raw(thread_id as i32), &mut [IoSliceMut::new(buffer)], sources).unwrap_or(0)
+    let result = process_vm_readv(Pid::from_raw(thread_id as i32), &mut [IoSliceMut::new(buffer)], &[source]);
+    (result.unwrap_or(0) == source.len).then_some(())
 }
 
 #[cfg(test)]
@@ -317,12 +345,18 @@ mod tests {
         assert_eq!(parse_number("1 0x3 0x10 0x20 0x0 0x0 0x0 0x0 0x0\n"), Some(libc::SYS_io_uring_enter));
     }
 
-    #[test]
-    fn last_fuse_thread_may_not_read_memory() {
-        let inspector = CallInspector::new(2);
-        let _permit = inspector.try_permit_inspection(true).unwrap();
-        assert!(inspector.try_permit_inspection(true).is_none());
-        assert!(inspector.try_permit_inspection(false).is_some());
+    #[tokio::test]
+    async fn last_fuse_thread_may_not_read_memory() {
+        let (inspector, thread_id) = (CallInspector::new(1), std::process::id());
+        let decode = |number| {
+            let system_call = SystemCall { number, arguments: [0; 6] };
+            inspector.decode_call(thread_id, system_call, Direction::Write, 0, false)
+        };
+        assert!(futures::FutureExt::now_or_never(decode(libc::SYS_write)).is_some());
+        let path_call = SystemCall { number: libc::SYS_openat, arguments: [c"path".as_ptr() as u64; 6] };
+        assert_eq!(inspector.read_path(thread_id, path_call), None);
+        assert_eq!(CallInspector::new(2).read_path(thread_id, path_call).unwrap().path, b"path");
+        assert!(decode(libc::SYS_writev).await.is_some());
     }
 
     #[test]

@@ -6,7 +6,7 @@ use epochfs_client::metadata::{MAX_USER_LIST_LENGTH, User};
 use procfs::FromRead;
 use procfs::process::Status;
 
-use crate::thread_paths::find_thread_path;
+use crate::caller::thread_paths::find_thread_path;
 
 pub const CAP_CHOWN_MASK: u64 = 1;
 pub const CAP_DAC_OVERRIDE_MASK: u64 = 1 << 1;

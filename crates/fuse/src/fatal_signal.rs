@@ -1,6 +1,6 @@
 //! Detection of a caller that is being killed. A FUSE interrupt does not say whether its signal is fatal.
 
-use crate::thread_paths::find_thread_path;
+use crate::caller::thread_paths::find_thread_path;
 
 /// Returns whether a signal is terminating `thread_id`.
 pub fn is_being_killed(thread_id: u32) -> bool {

@@ -5,7 +5,6 @@
 
 pub mod probe;
 mod repetitions;
-pub mod submissions;
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -20,7 +19,8 @@ use tokio::sync::watch;
 
 use self::probe::{OffsetDefects, PROBE_TIMEOUT};
 use self::repetitions::{Repetitions, TrackedRequest};
-use crate::data_call::{DataCall, Direction};
+use crate::caller::data_call::Direction;
+use crate::caller::submissions;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::request_limit::RequestLimit;
@@ -156,14 +156,10 @@ impl DirectRequest {
     /// The kernel also issues operations on a thread that is in another call, or in none.
     async fn identify_io_uring(self, state: &MountState, inode_id: InodeId) -> Option<bool> {
         let system_call = state.inspector.find_system_call(self.thread_id)?;
-        let is_data_call = move || {
-            DataCall::decode(self.thread_id, system_call, self.direction, self.offset, self.is_append())
-                .is_some_and(|call| call.get_byte_count() >= self.length && call.uses_file(inode_id))
-        };
-        let is_data_call = match state.inspector.try_permit_inspection(DataCall::may_read_memory(system_call, false)) {
-            Some(_permit) => is_data_call(),
-            None => run_blocking(is_data_call).await,
-        };
+        let call =
+            state.inspector.decode_call(self.thread_id, system_call, self.direction, self.offset, self.is_append());
+        let is_data_call =
+            call.await.is_some_and(|call| call.get_byte_count() >= self.length && call.uses_file(inode_id));
         match system_call.number {
             libc::SYS_io_uring_enter => Some(true),
             _ if is_data_call || system_call.is_splice() => Some(false),

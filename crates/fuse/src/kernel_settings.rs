@@ -2,7 +2,7 @@
 
 use std::io;
 
-use fuser::{InitFlags, KernelConfig, Version};
+use fuser::{InitFlags, KernelConfig};
 use procfs::KernelVersion;
 
 use crate::request_limit::RequestLimit;
@@ -20,13 +20,13 @@ const OPTIONAL_FEATURES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     .union(InitFlags::FUSE_HAS_SYNCFS);
 
-/// From this protocol version on (Linux 6.12), a direct write is known to count in `write_bytes` of `/proc/TID/io`.
-pub const WRITE_COUNTER_VERSION: Version = Version(7, 41);
-
 /// The limit of kernels that have no `fs.fuse.max_pages_limit`, and its default.
 const DEFAULT_MAX_PAGE_COUNT: u64 = 256;
-/// The limit of fuser's request buffer.
-const MAX_REQUEST_BYTES: u64 = 16 * 1024 * 1024;
+/// With this many pages, no vector ends a request before its maximum length.
+pub const PREFERRED_PAGE_COUNT: u16 = 4096;
+/// A request must have room for a block from any address.
+const MIN_PAGE_COUNT: u64 = 32;
+const PAGE_LIMIT_PATH: &str = "/proc/sys/fs/fuse/max_pages_limit";
 /// Releases and read-ahead count against it, and a release that waits in the kernel delays its unlocking.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 1024;
 
@@ -38,23 +38,36 @@ pub fn is_supported_release(release: &str) -> bool {
     KernelVersion::from_str(release).map_or(true, |version| version >= KernelVersion::new(5, 11, 0))
 }
 
-/// Returns the largest request that the kernel allows.
-pub fn read_request_limit() -> RequestLimit {
-    let page_size_bytes = rustix::param::page_size() as u64;
-    let setting = std::fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit").ok();
-    let page_count = setting.and_then(|text| text.trim().parse().ok()).unwrap_or(DEFAULT_MAX_PAGE_COUNT);
-    RequestLimit { page_count: page_count.clamp(1, MAX_REQUEST_BYTES / page_size_bytes), page_size_bytes }
+/// Returns the limits of requests with at most `max_page_count` pages. Root raises the machine's limit to that count.
+pub fn choose_request_limit(max_page_count: u64) -> io::Result<RequestLimit> {
+    let read_setting = || std::fs::read_to_string(PAGE_LIMIT_PATH).ok()?.trim().parse::<u64>().ok();
+    if let Some(old_count) = read_setting().filter(|count| *count < max_page_count) {
+        match std::fs::write(PAGE_LIMIT_PATH, max_page_count.to_string()) {
+            Ok(()) => tracing::info!("raised fs.fuse.max_pages_limit from {old_count} to {max_page_count}"),
+            Err(error) => tracing::info!(
+                %error,
+                "cannot raise fs.fuse.max_pages_limit from {old_count} to {max_page_count}, so writes are slower"
+            ),
+        }
+    }
+    let page_count = read_setting().unwrap_or(DEFAULT_MAX_PAGE_COUNT).min(max_page_count);
+    if page_count < MIN_PAGE_COUNT {
+        return Err(io::Error::other(format!(
+            "max_pages or fs.fuse.max_pages_limit is {page_count}, and must be at least {MIN_PAGE_COUNT}"
+        )));
+    }
+    Ok(RequestLimit::new(page_count, rustix::param::page_size() as u64))
 }
 
-pub fn configure_kernel(config: &mut KernelConfig, limit: RequestLimit) -> io::Result<()> {
+pub fn configure_kernel(config: &mut KernelConfig) -> io::Result<()> {
     // With it, the pieces of an asynchronous write would arrive concurrently, and could not be joined.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     config.add_capabilities(REQUIRED_FEATURES | (OPTIONAL_FEATURES & config.capabilities())).map_err(|features| {
         io::Error::other(format!("the kernel lacks the FUSE features {features:?}; Linux 5.11 or later has them"))
     })?;
-    let reject_value = |nearest_value| io::Error::other(format!("fuser refused a limit; it accepts {nearest_value}"));
-    config.set_max_write(limit.get_max_bytes() as u32).map_err(reject_value)?;
-    config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).map_err(|value| reject_value(value.into()))?;
+    (config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT)).map_err(|nearest_value| {
+        io::Error::other(format!("fuser refused max_background; it accepts {nearest_value}"))
+    })?;
     Ok(())
 }
 

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use epochfs_client::Client;
 use epochfs_runtime::{Task, spawn_owned};
-use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use tokio::sync::oneshot;
 
 use crate::aborted_connection::drop_pages_through_processes;
+use crate::connection::Connection;
 use crate::file_system::FileSystem;
 use crate::io_uring::probe::run_probe;
-use crate::kernel_settings::is_supported_release;
+use crate::kernel_settings::{PREFERRED_PAGE_COUNT, choose_request_limit, is_supported_release};
 use crate::mount_state::MountState;
 use crate::page_guard::GuardTable;
 use crate::remote_saves::KernelCache;
@@ -41,6 +41,9 @@ pub struct MountOptions {
     /// It raises the create rate of an idle node by half (`journal/mount-round-trips.md`). It is off because it takes
     /// cores from the application. Turn it on for a node that has 8 idle cores and creates many small files.
     pub busy_poll: bool,
+    /// Upper limit of the pages of a caller's memory in one request. With fewer than the default of 4,096, the kernel
+    /// splits more calls, which makes them slower.
+    pub max_page_count: u16,
     /// The source that `df` and `/proc/mounts` show.
     pub source_name: String,
     /// A program and its arguments. It must pass two more arguments to [`crate::run_page_guard`]. Without it, mappings
@@ -59,6 +62,7 @@ impl Default for MountOptions {
             security_context: None,
             thread_count,
             busy_poll: false,
+            max_page_count: PREFERRED_PAGE_COUNT,
             source_name: "epochfs".to_owned(),
             page_guard_command: vec!["true".into()],
         }
@@ -95,7 +99,7 @@ pub enum MountError {
 pub struct Mount {
     mount_point: PathBuf,
     state: Arc<MountState>,
-    unmounter: SessionUnmounter,
+    connection: Arc<Connection>,
     session_result: oneshot::Receiver<io::Result<()>>,
     _tasks: [Task; 3],
 }
@@ -112,9 +116,13 @@ impl Mount {
         let absolute_path =
             mount_point.canonicalize().map_err(|error| MountError::BadMountPoint(mount_point.clone(), error))?;
         let guard_table = GuardTable::create().map_err(|error| MountError::Failed(mount_point.clone(), error))?;
-        let state = Arc::new(MountState::new(client, absolute_path, guard_table, options.thread_count.max(1)));
-        let mut session = Session::new(FileSystem::new(state.clone()), &mount_point, &build_config(options))
-            .map_err(|error| MountError::Refused(mount_point.clone(), error))?;
+        let state = Arc::new(MountState::new(client, absolute_path.clone(), guard_table, options.thread_count.max(1)));
+        let limit = choose_request_limit(options.max_page_count.into())
+            .map_err(|error| MountError::Failed(mount_point.clone(), error))?;
+        let refuse_mount = |error| MountError::Refused(mount_point.clone(), error);
+        let connection = Arc::new(Connection::attach(&absolute_path, options, limit).map_err(refuse_mount)?);
+        let session =
+            connection.open_session(FileSystem::new(state.clone(), limit), options, limit).map_err(refuse_mount)?;
         let clone_device =
             || session.as_fd().try_clone_to_owned().map_err(|error| MountError::Failed(mount_point.clone(), error));
         state.page_cache.set_connection(session.notifier(), clone_device()?);
@@ -134,17 +142,18 @@ impl Mount {
             tracing::warn!(%error, "cannot start the watchdog: if this process is killed, calls can hang until `umount -f`, \
                 and if it is evicted while stopped or cut off, mappings can return old data");
         });
-        let unmounter = session.unmount_callable();
+        let session_connection = connection.clone();
         let (result_sender, session_result) = oneshot::channel();
         let session_thread = std::thread::Builder::new().name("fuse-session".to_owned());
         session_thread
             .spawn(move || {
                 let _watchdog = watchdog;
-                result_sender.send(session.run()).ok();
+                let result = session.run();
+                result_sender.send(result.and(session_connection.detach())).ok();
             })
             .map_err(|error| MountError::Failed(mount_point.clone(), error))?;
         run_probe(state.clone());
-        Ok(Self { mount_point, state, unmounter, session_result, _tasks: tasks })
+        Ok(Self { mount_point, state, connection, session_result, _tasks: tasks })
     }
 
     /// Serves requests until someone unmounts the file system, or `shutdown` resolves, which detaches it even if it is
@@ -159,12 +168,9 @@ impl Mount {
                 }
                 result.unwrap_or_else(|error| Err(io::Error::other(error)))
             }
-            () = shutdown => epochfs_runtime::run_blocking(move || self.unmounter.unmount()).await,
+            () = shutdown => epochfs_runtime::run_blocking(move || self.connection.detach()).await,
         };
         self.state.page_cache.final_drop.set(()).ok();
-        for file in self.state.files.list_files() {
-            file.get_inode().retained_writes.wait_for_tails_with_timeout(&(0..u64::MAX)).await;
-        }
         self.state.close_page_cache().await;
         result.map_err(|error| MountError::Failed(self.mount_point, error))
     }
@@ -179,24 +185,4 @@ fn check_mount_point(mount_point: &Path) -> Result<(), MountError> {
         Err(error) if error.kind() == io::ErrorKind::NotConnected => Err(MountError::Disconnected(mount_point.into())),
         Err(error) => Err(MountError::BadMountPoint(mount_point.to_owned(), error)),
     }
-}
-
-fn build_config(options: &MountOptions) -> Config {
-    let mut config = Config::default();
-    config.mount_options = vec![
-        MountOption::FSName(options.source_name.clone()),
-        MountOption::Subtype("epochfs".to_owned()),
-        MountOption::DefaultPermissions,
-        MountOption::NoAtime,
-        MountOption::NoSuid,
-        MountOption::NoDev,
-        if options.read_only { MountOption::RO } else { MountOption::RW },
-        if options.no_exec { MountOption::NoExec } else { MountOption::Exec },
-    ];
-    let context = options.security_context.as_ref();
-    config.mount_options.extend(context.map(|context| MountOption::CUSTOM(format!("context={context}"))));
-    config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
-    config.n_threads = Some(options.thread_count.max(1));
-    config.clone_fd = true;
-    config
 }

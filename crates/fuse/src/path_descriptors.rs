@@ -9,7 +9,7 @@ use epochfs_client::metadata::InodeId;
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
 
 use crate::caller::CallInspector;
-use crate::thread_paths::find_thread_path;
+use crate::caller::thread_paths::find_thread_path;
 
 /// `FILEID_INO64_GEN`, the type of a FUSE file system's handles.
 const HANDLE_TYPE: u32 = 0x81;

@@ -45,11 +45,8 @@ impl ExternalCache for KernelCache {
     }
 
     fn release_lease_holds(&self, inode_id: InodeId) -> BoxFuture<'_, bool> {
-        Box::pin(async move {
-            let Some(inode) = self.0.upgrade().and_then(|state| state.files.find_inode(inode_id)) else { return false };
-            inode.retained_writes.wait_for_tails_with_timeout(&(0..u64::MAX)).await;
-            true
-        })
+        // The hold of a split call has its own timeout.
+        Box::pin(async move { self.0.upgrade().is_some_and(|state| state.files.find_inode(inode_id).is_some()) })
     }
 
     fn write_dirty_data(&self, inode_id: InodeId) -> BoxFuture<'_, ()> {

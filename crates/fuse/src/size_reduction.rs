@@ -61,7 +61,7 @@ impl MountState {
     ) -> Result<Vec<Bytes>, Errno> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let access_guard = open_file.get_inode().page_order.begin_page_read(offset..offset + length).await;
-            let chunks = open_file.read_with_retained_bytes(offset, length).await?;
+            let chunks = open_file.get_file().read_pages(offset, length).await.map_err(crate::convert_error)?;
             drop(access_guard);
             let end_offset = offset + get_total_length(&chunks);
             if end_offset == offset + length || !open_file.get_inode().kernel_size.may_exceed(end_offset) {

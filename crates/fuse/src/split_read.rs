@@ -3,8 +3,6 @@
 //! Invariant: an inspected call reads each block from the client library once, so it returns one version of it. Any
 //! other call ends with a short count if the block in which a request has ended changes before the next request.
 
-mod mapped_buffers;
-
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -12,19 +10,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochfs_client::get_total_length;
+use epochfs_client::{Error, File, OpenOptions, get_total_length};
 use epochfs_types::BLOCK_SIZE_BYTES;
 use fuser::Errno;
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::caller::SystemCall;
+use crate::caller::data_call::Direction;
 use crate::convert_error;
-use crate::data_call::{DataCall, Direction};
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
 use crate::request_limit::RequestLimit;
-use crate::retained_writes::refuse_continuation;
+use crate::split_calls::refuse_continuation;
 
 /// Upper limit of the [`SplitBlock`]s of one descriptor.
 const MAX_SPLIT_BLOCK_COUNT: usize = 256;
@@ -37,6 +35,8 @@ pub struct SplitReads {
     calls_by_thread_id: Mutex<FxHashMap<u32, UnfinishedRead>>,
     /// The oldest is first. All threads outside the mount's PID namespace have the ID 0.
     split_blocks: Mutex<VecDeque<SplitBlock>>,
+    /// The thread ID and the end offset of each of the latest full requests of unknown calls. The oldest is first.
+    full_requests: Mutex<VecDeque<(u32, u64)>>,
 }
 
 /// The version of a block in which a request of an unknown call has ended.
@@ -64,6 +64,10 @@ struct UnfinishedRead {
     is_at_end: bool,
     /// The rest of the block that contains `offset`.
     retained_chunks: Vec<Bytes>,
+    /// Whether an earlier request has been answered.
+    has_count: bool,
+    /// The file in a new session, if the descriptor's has ended during the call.
+    reopened_file: Option<File>,
 }
 
 impl SplitReads {
@@ -91,6 +95,21 @@ impl SplitReads {
         index.map(|index| blocks.remove(index));
     }
 
+    /// Returns whether a full request of `thread_id` has ended at `offset`, and forgets it.
+    fn take_full_request(&self, thread_id: u32, offset: u64) -> bool {
+        let mut requests = self.full_requests.lock();
+        let index = requests.iter().rposition(|request| *request == (thread_id, offset));
+        index.and_then(|index| requests.remove(index)).is_some()
+    }
+
+    fn record_full_request(&self, thread_id: u32, end_offset: u64) {
+        let mut requests = self.full_requests.lock();
+        if requests.len() == MAX_SPLIT_BLOCK_COUNT {
+            requests.pop_front();
+        }
+        requests.push_back((thread_id, end_offset));
+    }
+
     fn record_block(&self, block: SplitBlock) {
         let mut blocks = self.split_blocks.lock();
         if blocks.len() == MAX_SPLIT_BLOCK_COUNT {
@@ -98,6 +117,28 @@ impl SplitReads {
             blocks.remove(index.unwrap_or(0));
         }
         blocks.push_back(block);
+    }
+}
+
+/// Calls [`File::read_enclosing`] on `file`. If its session has ended, a call that `may_have_count` continues on `reopened_file`.
+///
+/// The kernel would drop the error and return that count, which means the end of the file.
+async fn read_across_sessions(
+    state: &MountState,
+    file: &OpenFile,
+    reopened_file: &mut Option<File>,
+    may_have_count: bool,
+    (range, enclosing_range, call_bytes): (Range<u64>, Range<u64>, u64),
+) -> Result<Vec<Bytes>, Errno> {
+    loop {
+        let source = reopened_file.as_ref().unwrap_or(file.get_file());
+        match source.read_enclosing(range.clone(), enclosing_range.clone(), call_bytes).await {
+            Err(Error::SessionEnded) if may_have_count => {
+                let open = state.client.open_inode(file.get_file().get_inode(), OpenOptions::READ);
+                *reopened_file = Some(open.await.map_err(convert_error)?);
+            }
+            result => return result.map_err(convert_error),
+        }
     }
 }
 
@@ -127,7 +168,7 @@ impl ReadRequest {
 
     async fn read_chunks(self, state: &MountState, file: &OpenFile, limit: RequestLimit) -> Result<Vec<Bytes>, Errno> {
         let unfinished_read = file.split_reads.calls_by_thread_id.lock().remove(&self.thread_id);
-        let needs_inspection = unfinished_read.is_some() || limit.may_split_any_call(self.length);
+        let needs_inspection = unfinished_read.is_some() || limit.may_continue(self.length);
         let system_call = needs_inspection.then(|| state.inspector.find_system_call(self.thread_id)).flatten();
         let read = match unfinished_read {
             Some(read) if Some(read.system_call) == system_call && read.offset == self.offset => Some(read),
@@ -135,31 +176,35 @@ impl ReadRequest {
             _ => None,
         };
         let start_offset = self.offset - self.offset % BLOCK_SIZE_BYTES;
-        // A tail beyond the known size makes the bytes before it a hole.
         let end_offset = (self.offset + self.length).next_multiple_of(BLOCK_SIZE_BYTES);
-        let end_offset = if end_offset > file.get_file().get_known_size() { u64::MAX } else { end_offset };
-        let _permit = file.get_inode().retained_writes.begin_read(start_offset..end_offset).await;
+        let _block_guard = file.get_inode().split_calls.begin_read(start_offset..end_offset).await;
         match read {
-            Some(read) => self.continue_call(read, file).await,
+            Some(read) => self.continue_call(read, state, file).await,
             None if system_call.is_some_and(SystemCall::is_splice) => {
                 file.get_file().read(self.offset, self.length).await.map_err(convert_error)
             }
-            None => self.read_for_unknown_call(file, limit).await,
+            None => self.read_for_unknown_call(state, file, limit).await,
         }
     }
 
     /// Fails with `EINTR` if the request may be a new call, which needs the current version of its first block, and may
     /// also continue a call that has returned a part of another version.
-    async fn read_for_unknown_call(self, file: &OpenFile, limit: RequestLimit) -> Result<Vec<Bytes>, Errno> {
+    async fn read_for_unknown_call(
+        self,
+        state: &MountState,
+        file: &OpenFile,
+        limit: RequestLimit,
+    ) -> Result<Vec<Bytes>, Errno> {
         let Self { thread_id, offset, length } = self;
         let previous_blocks = file.split_reads.list_blocks(thread_id, offset);
         let repeated_length = previous_blocks.iter().map(|block| block.returned_length).max().unwrap_or(0);
         let (start_offset, end_offset) = (offset - repeated_length, offset + length);
-        let is_split = limit.may_split_any_call(length) && !end_offset.is_multiple_of(BLOCK_SIZE_BYTES);
+        let is_split = limit.may_continue(length) && !end_offset.is_multiple_of(BLOCK_SIZE_BYTES);
         let alignment = if is_split || !previous_blocks.is_empty() { BLOCK_SIZE_BYTES } else { 1 };
         let fetched_range = start_offset..end_offset.next_multiple_of(alignment);
-        let read = file.get_file().read_enclosing(offset..end_offset, fetched_range, length);
-        let fetched_chunks = read.await.map_err(convert_error)?;
+        let arguments = (offset..end_offset, fetched_range, length);
+        let may_have_count = file.split_reads.take_full_request(thread_id, offset) || !previous_blocks.is_empty();
+        let fetched_chunks = read_across_sessions(state, file, &mut None, may_have_count, arguments).await?;
         let slice_range = |range: Range<u64>| {
             let mut chunks = split_off_chunks(&mut fetched_chunks.clone(), range.start - start_offset);
             split_off_chunks(&mut chunks, range.end - range.start);
@@ -182,6 +227,9 @@ impl ReadRequest {
             return Err(refuse_continuation());
         }
         let chunks = slice_range(offset..end_offset);
+        if limit.may_split(length, 1) && get_total_length(&chunks) == length {
+            file.split_reads.record_full_request(thread_id, end_offset);
+        }
         if is_split && get_total_length(&chunks) == length {
             let returned_offset = start_offset.max(end_offset - end_offset % BLOCK_SIZE_BYTES);
             let is_current = !is_outdated || returned_offset >= offset;
@@ -207,11 +255,7 @@ impl ReadRequest {
         system_call: SystemCall,
         limit: RequestLimit,
     ) -> Option<UnfinishedRead> {
-        let decode = move || DataCall::decode(self.thread_id, system_call, Direction::Read, self.offset, false);
-        let call = match state.inspector.try_permit_inspection(DataCall::may_read_memory(system_call, false)) {
-            Some(_permit) => decode(),
-            None => epochfs_runtime::run_blocking(decode).await,
-        };
+        let call = state.inspector.decode_call(self.thread_id, system_call, Direction::Read, self.offset, false).await;
         let call = call.filter(|call| call.may_start_at(self.offset) && call.get_byte_count() >= self.length)?;
         let is_split = call.get_byte_count() > self.length;
         if (is_split && call.get_first_request_length(limit) != self.length)
@@ -226,17 +270,25 @@ impl ReadRequest {
             call_end_offset,
             is_at_end: false,
             retained_chunks: Vec::new(),
+            has_count: false,
+            reopened_file: None,
         })
     }
 
-    async fn continue_call(self, mut read: UnfinishedRead, file: &OpenFile) -> Result<Vec<Bytes>, Errno> {
+    async fn continue_call(
+        self,
+        mut read: UnfinishedRead,
+        state: &MountState,
+        file: &OpenFile,
+    ) -> Result<Vec<Bytes>, Errno> {
         let mut chunks = std::mem::take(&mut read.retained_chunks);
         let (start_offset, end_offset) = (self.offset + get_total_length(&chunks), self.offset + self.length);
         let fetch_end_offset = end_offset.next_multiple_of(BLOCK_SIZE_BYTES).min(read.call_end_offset);
         if start_offset < fetch_end_offset && !read.is_at_end {
             let (length, call_bytes) = (fetch_end_offset - start_offset, read.call_end_offset - start_offset);
+            let arguments = (start_offset..fetch_end_offset, start_offset..fetch_end_offset, call_bytes);
             let new_chunks =
-                file.get_file().read_part(start_offset, length, call_bytes).await.map_err(convert_error)?;
+                read_across_sessions(state, file, &mut read.reopened_file, read.has_count, arguments).await?;
             read.is_at_end = get_total_length(&new_chunks) < length;
             chunks.extend(new_chunks);
         }
@@ -244,6 +296,7 @@ impl ReadRequest {
         let is_full = get_total_length(&chunks) >= self.length;
         (read.offset, read.retained_chunks) = (end_offset, split_off_chunks(&mut chunks, self.length));
         if is_full && end_offset < read.call_end_offset {
+            read.has_count = true;
             file.split_reads.calls_by_thread_id.lock().insert(self.thread_id, read);
         }
         Ok(chunks)

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use epochfs_runtime::run_blocking;
 
+use crate::caller::thread_paths::{find_task_path, find_thread_path};
 use crate::kernel_size::BLOCKED_CHECK_INTERVAL;
-use crate::thread_paths::{find_task_path, find_thread_path};
 
 /// Time after which a caller is assumed to have run, if `/proc` shows its state, and if it does not.
 pub const MAX_WAKE_TIME: Duration = Duration::from_secs(10);

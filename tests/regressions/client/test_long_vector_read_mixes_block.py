@@ -31,12 +31,13 @@ def read_second_half(descriptor, writer):
         os.pread(descriptor, 1, BLOCK_BYTES // 2)
 
 
-@pytest.mark.xfail(reason="known issue")
-def test_long_vector_read_mixes_block():
+@pytest.mark.parametrize("page_count", [4096, pytest.param(256, marks=pytest.mark.xfail(reason="known issue"))])
+def test_long_vector_read_mixes_block(page_count):
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     write_file(get_mount_path(0, "file"), bytes(BLOCK_BYTES))
-    reader = os.open(f"{mount_outside_pid_namespace()}/file", os.O_RDONLY)
-    # No segment crosses a page, so each request has 256 segments.
+    mount_point = mount_outside_pid_namespace(options=[f"--max-pages={page_count}"])
+    reader = os.open(f"{mount_point}/file", os.O_RDONLY)
+    # No segment crosses a page, so a request with 256 pages has 256 segments.
     buffer, has_mixed_block = memoryview(mmap.mmap(-1, BLOCK_BYTES)), threading.Event()
     segments = [buffer[offset : offset + SEGMENT_BYTES] for offset in range(0, BLOCK_BYTES, SEGMENT_BYTES)]
     with ThreadPoolExecutor() as executor:

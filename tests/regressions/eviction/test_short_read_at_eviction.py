@@ -4,13 +4,11 @@ import os
 import signal
 import time
 
-import pytest
 from harness.cluster import get_mount_path, signal_nodes, start_cluster
 from harness.environment import IS_CONTROL, MIB, log_message
 from harness.processes import Call
 
 
-@pytest.mark.xfail
 def test_short_read_at_eviction():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16, "--session-timeout", "5s")
     get_mount_path(0, "file").write_bytes(b"x" * 200 * MIB)

@@ -132,18 +132,15 @@ def mount_in_container(name):
     return mount_point
 
 
-def mount_outside_pid_namespace(name="extra-mount", wrapper=()):
-    """Starts a mount that cannot inspect this process, like one in a container. Returns its mount point."""
+def mount_with_options(name, *options, prefix=()):
+    """Starts a mount through the command `prefix`, and returns its mount point."""
     os.mkdir(mount_point := f"{CLUSTER_DIRECTORY}/{name}")
-    prefix = [] if IS_CONTROL else ["unshare", "--pid", "--fork", *wrapper]
-    spawn_node(
-        name,
-        "--config",
-        CLUSTER_DIRECTORY / "client.toml",
-        "mount",
-        "--foreground",
-        mount_point,
-        prefix=prefix,
-    )
+    configuration = CLUSTER_DIRECTORY / "client.toml"
+    spawn_node(name, "--config", configuration, "mount", "--foreground", mount_point, *options, prefix=prefix)
     wait_until(lambda: os.path.ismount(mount_point), 60, "the mount")
     return mount_point
+
+
+def mount_outside_pid_namespace(name="extra-mount", wrapper=(), options=()):
+    """Starts a mount that cannot inspect this process, like one in a container. Returns its mount point."""
+    return mount_with_options(name, *options, prefix=[] if IS_CONTROL else ["unshare", "--pid", "--fork", *wrapper])

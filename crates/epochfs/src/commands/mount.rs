@@ -60,6 +60,9 @@ pub struct MountArguments {
     /// Never poll, which is the default
     #[arg(long, hide = true)]
     no_busy_poll: bool,
+    /// Limit on the pages of a caller's memory in one kernel request. Root raises fs.fuse.max_pages_limit to it
+    #[arg(long, value_name = "COUNT", default_value_t = MountOptions::default().max_page_count)]
+    max_pages: u16,
     /// Serve Prometheus metrics on this address [default: process.metrics_address of the configuration file]
     #[arg(long, value_name = "HOST:PORT")]
     metrics_address: Option<Address>,
@@ -87,6 +90,7 @@ pub fn run_mount(global: &GlobalArguments, arguments: MountArguments) -> Result<
     let mut options = MountOptions {
         read_only: arguments.read_only,
         no_exec: arguments.noexec,
+        max_page_count: arguments.max_pages,
         page_guard_command: crate::page_guard::build_command()?,
         security_context: arguments.context.clone(),
         source_name: config_path.display().to_string(),

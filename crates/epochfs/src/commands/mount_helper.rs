@@ -42,6 +42,7 @@ const FORWARDED_OPTIONS: &[&str] = &[
     "buffer_shared_writes",
     "busy_poll",
     "no_busy_poll",
+    "max_pages",
     "metrics_address",
     "connect_timeout",
 ];

@@ -43,7 +43,7 @@ fn write_that_an_unreadable_page_shortens_is_visible_when_it_returns() {
 }
 
 #[test]
-fn split_write_to_a_full_pool_fails_without_a_count() {
+fn write_to_a_full_pool_fails_or_has_a_short_count_before_the_error() {
     let cluster = Arc::new(TestCluster::start_with_options(3, 2, &["--capacity", "128MiB", "--groups", "16"]));
     let (directory, data) = (SharedDirectory::create_on(cluster), generate_random_bytes(9 * MIB as u64));
     // The cases are a buffered write, an unbuffered one, a synchronous one, and an append.
@@ -51,11 +51,24 @@ fn split_write_to_a_full_pool_fails_without_a_count() {
         [("a", 0, false), ("b", 0, true), ("c", libc::O_DSYNC, false), ("d", libc::O_APPEND, true)]
     {
         let path = directory.get_path(0, name);
-        let mut writer = OpenOptions::new().write(true).create_new(true).custom_flags(flags).open(path).unwrap();
-        let _reader = has_reader.then(|| fs::File::open(directory.get_path(1, name)).unwrap());
-        let result = std::iter::repeat_with(|| writer.write(&data).map_err(|error| error.kind()))
-            .find(|result| *result != Ok(data.len()));
-        assert_eq!(result, Some(Err(ErrorKind::StorageFull)), "file {name}");
+        let mut writer = OpenOptions::new().write(true).create_new(true).custom_flags(flags).open(&path).unwrap();
+        let reader = has_reader.then(|| fs::File::open(directory.get_path(1, name)).unwrap());
+        let (mut result, mut written_bytes) = (Ok(data.len()), 0);
+        while result == Ok(data.len()) {
+            result = writer.write(&data).map_err(|error| error.kind());
+            written_bytes += result.unwrap_or(0);
+        }
+        // The kernel drops the error of a later request, so the write of the rest must return it.
+        if let Ok(count) = result {
+            result = writer.write(&data[count..]).map_err(|error| error.kind());
+        }
+        assert_eq!(result, Err(ErrorKind::StorageFull), "file {name}");
+        if flags == libc::O_DSYNC {
+            let expected_data = data.iter().cycle().take(written_bytes);
+            assert!(fs::read(&path).unwrap().iter().take(written_bytes).eq(expected_data), "a counted byte is lost");
+        }
+        drop((writer, reader));
+        fs::remove_file(path).unwrap();
     }
 }
 

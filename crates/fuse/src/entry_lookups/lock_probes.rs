@@ -16,11 +16,11 @@ use rustc_hash::FxHashMap;
 use tokio::sync::SetOnce;
 
 use super::uninspected::Lookup;
+use crate::caller::thread_paths::{find_task_path, get_procfs_thread_id};
 use crate::kernel_calls::start_kernel_call;
 use crate::kernel_size::BLOCKED_CHECK_INTERVAL;
 use crate::mount_state::MountState;
 use crate::path_descriptors::lookup_name;
-use crate::thread_paths::{find_task_path, get_procfs_thread_id};
 
 /// No file has this ID, so the mount answers the lookup of its alias at once with `ENOENT`.
 const UNUSED_INODE_ID: InodeId = InodeId(0);

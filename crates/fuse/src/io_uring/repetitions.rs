@@ -28,7 +28,7 @@ pub struct TrackedRequest {
 
 impl TrackedRequest {
     fn may_have_successor(self) -> bool {
-        if self.is_identified { self.limit.may_split_any_call(self.length) } else { self.is_full() }
+        if self.is_identified { self.limit.may_continue(self.length) } else { self.is_full() }
     }
 
     fn is_full(self) -> bool {
@@ -136,7 +136,7 @@ mod tests {
     /// Sends `requests` of an offset and a length to a file of `size` bytes, and returns which of them are refused.
     fn list_refusals(size: u64, is_identified: bool, requests: &[(u64, u64)]) -> Vec<bool> {
         let (mut repetitions, now) = (Repetitions::default(), Instant::now());
-        let limit = RequestLimit { page_count: 256, page_size_bytes: 4096 };
+        let limit = RequestLimit { page_count: 256, page_size_bytes: 4096, max_bytes: MIB };
         let send_request = |&(offset, length): &(u64, u64)| {
             let request = TrackedRequest { thread_id: 1, offset, length, limit, is_identified };
             let is_refused = repetitions.take_repetition(request, now);

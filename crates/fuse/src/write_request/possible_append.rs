@@ -4,27 +4,24 @@
 //! their returned writes. A request at that offset replaces no data of their running ones, and its call can be repeated.
 
 use bytes::Bytes;
-use epochfs_client::get_total_length;
 use epochfs_runtime::run_blocking;
 use fuser::Errno;
 
 use super::CallRequest;
 use crate::caller::SystemCall;
+use crate::caller::data_call::may_submit_append;
+use crate::caller::submissions::{find_append_flag, has_append_entry};
 use crate::convert_error;
-use crate::data_call::may_submit_append;
-use crate::io_uring::submissions::{find_append_flag, has_append_entry};
-use crate::split_read::split_off_chunks;
-use crate::split_write::RequestPosition;
 
 impl CallRequest {
     /// Returns whether the kernel may have taken the request's offset from its size of a shared file.
     ///
     /// It fails with `EINTR` if the caller has submitted an append, and the file ends beyond that offset.
-    pub(super) async fn may_be_hidden_append(&self) -> Result<bool, Errno> {
+    pub(super) async fn may_be_hidden_append(&self, system_call: Option<SystemCall>) -> Result<bool, Errno> {
         if !self.is_at_kernel_size || !self.can_hide_append() {
             return Ok(false);
         }
-        let (file, append_flag) = (self.file.get_file(), self.find_io_uring_append_flag().await);
+        let (file, append_flag) = (self.file.get_file(), self.find_io_uring_append_flag(system_call).await);
         if append_flag == Some(false) {
             return Ok(false);
         }
@@ -34,7 +31,7 @@ impl CallRequest {
             // No barrier has ruled out the former sizes, so they would include those of all saves since the open.
             if append_flag.is_none()
                 && self.position.offset < self.file.get_inode().kernel_size.get_lower_bound()
-                && !self.may_have_submitted_append().await
+                && !self.may_have_submitted_append(system_call).await
             {
                 return Ok(false);
             }
@@ -46,8 +43,8 @@ impl CallRequest {
     }
 
     /// Returns false only if the caller can be inspected, and has no asynchronous operation with `RWF_APPEND`.
-    async fn may_have_submitted_append(&self) -> bool {
-        let RequestPosition { thread_id, system_call, .. } = self.position;
+    async fn may_have_submitted_append(&self, system_call: Option<SystemCall>) -> bool {
+        let thread_id = self.position.thread_id;
         let (state, inode_id) = (self.state.clone(), self.file.get_file().get_inode());
         run_blocking(move || {
             !state.inspector.can_inspect(thread_id)
@@ -58,20 +55,15 @@ impl CallRequest {
     }
 
     fn can_hide_append(&self) -> bool {
-        !self.file.get_file().is_cacheable()
-            && self.file.get_file().has_conditional_writes()
-            && !self.position.system_call.is_some_and(SystemCall::is_splice)
+        !self.file.get_file().is_cacheable() && self.file.get_file().has_conditional_writes()
     }
 
-    /// Rules out that the next request is an append, if it continues a locked block whose rest is within the file.
+    /// Rules out that the next request is an append, if it continues a protected block whose rest is within the file.
     ///
     /// The data there would make it fail, and leave half a block.
     pub(super) async fn prepare_continuation(&self) {
         let (file, inode) = (self.file.get_file(), self.file.get_inode());
-        if self.is_at_kernel_size
-            || !file.is_watching_size()
-            || !inode.retained_writes.has_range_lock(self.file.get_handle())
-        {
+        if self.is_at_kernel_size || !file.is_watching_size() || file.is_cacheable() {
             return;
         }
         let mut size = inode.kernel_size.get_lower_bound();
@@ -86,15 +78,15 @@ impl CallRequest {
         }
     }
 
-    /// Writes `chunks` of this request at `offset`, and returns the end offset of the request's written bytes.
+    /// Writes `data` of this request at `offset`, and returns the end offset of the request's written bytes.
     ///
     /// With `may_append`, it ends before data that it would replace, or fails with `EINTR` if that leaves no bytes.
-    pub(super) async fn write_part(&self, offset: u64, mut chunks: Vec<Bytes>, may_append: bool) -> Result<u64, Errno> {
-        let (file, end_offset) = (self.file.get_file(), offset + get_total_length(&chunks));
+    pub(super) async fn write_part(&self, offset: u64, data: Bytes, may_append: bool) -> Result<u64, Errno> {
+        let (file, end_offset) = (self.file.get_file(), offset + data.len() as u64);
+        self.file.check_lost_pages()?;
         let mut written_end_offset = offset;
-        if may_append && offset < end_offset {
-            self.file.check_lost_tails()?;
-            written_end_offset = file.write_into_hole(offset, chunks.clone()).await.map_err(convert_error)?;
+        if may_append {
+            written_end_offset = file.write_into_hole(offset, vec![data.clone()]).await.map_err(convert_error)?;
             if written_end_offset == end_offset {
                 return Ok(end_offset);
             }
@@ -103,19 +95,23 @@ impl CallRequest {
                 return Some(written_end_offset).filter(|end| *end > self.position.offset).ok_or(Errno::EINTR);
             }
         }
-        let chunks = split_off_chunks(&mut chunks, written_end_offset - offset);
-        self.file.write_or_append(written_end_offset, chunks, false).await.map(|()| end_offset)
+        let data = data.slice((written_end_offset - offset) as usize..);
+        file.write(written_end_offset, data).await.map(|()| end_offset).map_err(convert_error)
     }
 
-    async fn find_io_uring_append_flag(&self) -> Option<bool> {
+    async fn find_io_uring_append_flag(&self, system_call: Option<SystemCall>) -> Option<bool> {
         let (thread_id, inode_id) = (self.position.thread_id, self.file.get_file().get_inode());
-        self.position.system_call.filter(|call| call.number == libc::SYS_io_uring_enter)?;
+        system_call.filter(|call| call.number == libc::SYS_io_uring_enter)?;
         run_blocking(move || find_append_flag(thread_id, inode_id)).await
     }
 
     /// Gives the kernel the size that a refused request has found. No page range may be locked.
-    pub(super) async fn prepare_repetition(&self) {
+    pub(super) async fn prepare_repetition(&self, has_failed: bool) {
         let (file, kernel_size) = (self.file.get_file(), &self.file.get_inode().kernel_size);
         self.state.raise_kernel_size(file, kernel_size, file.get_known_size()).await;
+        if has_failed && self.is_at_kernel_size {
+            // The kernel's size can include a lost write.
+            self.state.lower_size_unless_changing(&self.file).await;
+        }
     }
 }

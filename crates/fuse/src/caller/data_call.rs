@@ -1,16 +1,15 @@
 //! The arguments of the system call behind a read or write request, which the kernel may have split.
 
+use std::ops::Range;
+
 use bytes::Buf;
 use epochfs_client::metadata::InodeId;
 use nix::sys::uio::RemoteIoVec;
-use procfs::process::{LimitValue, Process};
 
-use crate::caller::{SystemCall, gather_memory, read_memory};
-use crate::descriptor_info::find_descriptor;
+use crate::caller::descriptor_info::find_descriptor;
+use crate::caller::{SystemCall, read_memory};
 use crate::request_limit::{MAX_SEGMENT_COUNT, RequestLimit};
 
-/// The bytes at the end of a request that are compared with the caller's memory.
-const COMPARED_BYTE_COUNT: usize = 256;
 /// `IOCB_CMD_PREAD` and `IOCB_CMD_PWRITE`, by [`Direction`].
 const AIO_PLAIN_OPCODES: [u16; 2] = [0, 1];
 /// `IOCB_CMD_PREADV` and `IOCB_CMD_PWRITEV`, by [`Direction`].
@@ -89,9 +88,9 @@ pub struct DataCall {
 }
 
 impl DataCall {
-    /// Returns whether the inspection of `system_call` reads the caller's memory, for its arguments or to copy its data.
-    pub fn may_read_memory(system_call: SystemCall, needs_data: bool) -> bool {
-        find_signature(system_call).is_some_and(|(signature, _)| needs_data || signature != Signature::Buffer)
+    /// Returns whether the arguments of `system_call` are in the caller's memory.
+    pub(super) fn may_read_memory(system_call: SystemCall) -> bool {
+        find_signature(system_call).is_some_and(|(signature, _)| signature != Signature::Buffer)
     }
 
     /// Returns the call that has caused a request for the file offset `offset`, or `None` if that is not certain.
@@ -153,33 +152,15 @@ impl DataCall {
         self.flags & libc::RWF_APPEND != 0 || (has_append_flag && self.flags & libc::RWF_NOAPPEND == 0)
     }
 
-    /// Returns whether `data` is the first of several requests of this call. It reads the caller's memory.
-    ///
-    /// A thread in a write call can also cause other writes: its core dump, or those of a stacked file system.
-    pub fn starts_with_request(&self, data: &[u8], limit: RequestLimit) -> bool {
-        let (_, expected_tail) = data.split_at(data.len().saturating_sub(COMPARED_BYTE_COUNT));
-        let mut tail = vec![0; expected_tail.len()];
-        self.get_first_request_length(limit) == data.len() as u64
-            && self.copy_bytes((data.len() - tail.len()) as u64, &mut tail) == tail.len()
-            && tail == expected_tail
+    /// Returns whether the call can have a request after the one for `range`.
+    pub fn may_continue(&self, range: Range<u64>, limit: RequestLimit) -> bool {
+        let (length, start_offset) = (range.end - range.start, self.start_offset.unwrap_or(range.start));
+        range.end.saturating_sub(start_offset) < self.get_byte_count()
+            && limit.may_split(length, self.segments.len() as u64)
     }
 
-    /// Returns the number of bytes in the first `limit.page_count` pages of the segments.
     pub fn get_first_request_length(&self, limit: RequestLimit) -> u64 {
-        let (mut length, mut free_page_count) = (0, limit.page_count);
-        for segment in self.segments.iter().filter(|segment| segment.length > 0) {
-            let page_offset = segment.address % limit.page_size_bytes;
-            let part_length = segment.length.min((free_page_count * limit.page_size_bytes).saturating_sub(page_offset));
-            length += part_length;
-            free_page_count =
-                free_page_count.saturating_sub((page_offset + part_length).div_ceil(limit.page_size_bytes));
-        }
-        length
-    }
-
-    /// Fills `buffer` with the call's bytes from `start_index` on, and returns how many of them were readable.
-    pub fn copy_bytes(&self, start_index: u64, buffer: &mut [u8]) -> usize {
-        gather_memory(self.thread_id, &self.list_buffers(start_index, buffer.len()), buffer)
+        limit.get_first_request_length(self.segments.iter().map(|segment| (segment.address, segment.length)))
     }
 
     /// Returns the index of the file offset `offset` in the bytes of a read, if the call reads `inode_id`.
@@ -190,32 +171,17 @@ impl DataCall {
         self.covers_offset(start_offset, offset).then(|| offset - start_offset)
     }
 
-    /// Returns the memory of the call's bytes from `start_index` on. Each part has at most `max_length` bytes.
-    pub fn list_buffers(&self, mut start_index: u64, max_length: usize) -> Vec<RemoteIoVec> {
+    /// Returns the memory of at most `max_length` of the call's bytes, from `start_index` on.
+    pub fn list_buffers(&self, mut start_index: u64, mut max_length: usize) -> Vec<RemoteIoVec> {
         let skip_prefix = |segment: &Segment| {
             let skipped_length = start_index.min(segment.length);
             start_index -= skipped_length;
             let base = segment.address.wrapping_add(skipped_length) as usize;
-            RemoteIoVec { base, len: (segment.length - skipped_length).min(max_length as u64) as usize }
+            let len = (segment.length - skipped_length).min(max_length as u64) as usize;
+            max_length -= len;
+            RemoteIoVec { base, len }
         };
         Vec::from_iter(self.segments.iter().map(skip_prefix).filter(|source| source.len > 0))
-    }
-
-    /// Returns the caller's soft `RLIMIT_FSIZE`, at which the kernel ends a write.
-    ///
-    /// The safe wrappers of `prlimit` cannot read a limit without setting it.
-    #[allow(unsafe_code)]
-    pub fn get_file_size_limit(&self) -> Option<u64> {
-        let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-        // SAFETY: a null new limit is permitted, and the old limit is written to a live `rlimit`.
-        if unsafe { libc::prlimit(self.thread_id as i32, libc::RLIMIT_FSIZE, std::ptr::null(), &raw mut limit) } == 0 {
-            return Some(limit.rlim_cur);
-        }
-        // For another user, `prlimit` needs `CAP_SYS_RESOURCE`. The slower `/proc/TID/limits` needs no privilege.
-        match Process::new(self.thread_id as i32).ok()?.limits().ok()?.max_file_size.soft_limit {
-            LimitValue::Unlimited => Some(u64::MAX),
-            LimitValue::Value(limit) => Some(limit),
-        }
     }
 }
 
@@ -294,27 +260,17 @@ mod tests {
     }
 
     #[test]
-    fn only_the_bytes_of_the_first_pages_are_the_first_request() {
-        let limit = RequestLimit { page_count: 256, page_size_bytes: 4096 };
-        let storage = vec![1u8; 2 << 20];
-        let address = (storage.as_ptr() as u64).next_multiple_of(4096);
-        let build_call = |segments| DataCall {
-            thread_id: std::process::id(),
-            descriptor: 0,
-            segments,
-            flags: 0,
-            start_offset: None,
+    fn call_continues_only_after_a_request_that_reaches_a_limit_before_its_end() {
+        let limit = RequestLimit::new(256, 4096);
+        let may_continue = |segment_count: usize, start_offset, range| {
+            let segments =
+                vec![Segment { address: 0, length: 2 * limit.max_bytes / segment_count as u64 }; segment_count];
+            DataCall { thread_id: 1, descriptor: 0, segments, flags: 0, start_offset }.may_continue(range, limit)
         };
-        for (segments, expected_length) in [
-            (vec![Segment { address: address + 16, length: 1 << 20 }], (1 << 20) - 16),
-            (vec![Segment { address: address + 4095, length: 2 }; 1024], 256),
-            ([0, 64].map(|length| Segment { address: address + 1, length }).repeat(512), 256 * 64),
-        ] {
-            let call = build_call(segments);
-            assert!(call.starts_with_request(&vec![1; expected_length], limit));
-            assert!(!call.starts_with_request(&vec![1; expected_length - 1], limit));
-            assert!(!call.starts_with_request(&vec![2; expected_length], limit));
-        }
+        let second_request = limit.max_bytes..2 * limit.max_bytes;
+        assert!(may_continue(1, Some(0), 0..limit.max_bytes) && may_continue(1, None, second_request.clone()));
+        assert!(!may_continue(1, Some(0), second_request));
+        assert_eq!([2, 1024].map(|segment_count| may_continue(segment_count, None, 0..500_000)), [false, true]);
     }
 
     #[test]
@@ -345,8 +301,6 @@ mod tests {
         let call = DataCall::decode(thread_id, system_call, Direction::Write, 0, false).unwrap();
         let pipe_id = rustix::fs::fstat(&reader).unwrap().st_ino;
         assert_eq!([pipe_id, pipe_id + 1].map(|id| call.uses_file(InodeId(id))), [true, false]);
-        let mut tail = [0; 6];
-        assert_eq!((call.copy_bytes((4 << 20) + 2, &mut tail), &tail), (5, b"\x07\x07end\0"));
 
         std::io::copy(&mut reader, &mut std::io::sink()).unwrap();
         assert_eq!((call.get_byte_count(), call.segments.len()), (writing_thread.join().unwrap() as u64, 3));

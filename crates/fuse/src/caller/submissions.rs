@@ -9,10 +9,10 @@ use io_uring::squeue::Flags;
 use procfs::process::{MMapPath, MemoryMap, Process};
 use rustc_hash::FxHashSet;
 
-use super::DirectRequest;
+use crate::caller::data_call::Direction;
+use crate::caller::descriptor_info::find_descriptor;
 use crate::caller::read_memory;
-use crate::data_call::Direction;
-use crate::descriptor_info::find_descriptor;
+use crate::io_uring::DirectRequest;
 
 /// `IORING_OFF_SQES`, the offset at which a ring's submission entries are mapped.
 const ENTRIES_MAPPING_OFFSET: u64 = 0x1000_0000;

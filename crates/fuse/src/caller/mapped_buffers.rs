@@ -3,8 +3,10 @@
 //! The kernel pins the buffer's pages before the request, and fills them at the reply. An invalidation in between removes
 //! them from the page cache, so the bytes would be lost. The mount therefore also stores them through the caller's mapping.
 
+use std::fs::File;
 use std::io::IoSlice;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,31 +15,71 @@ use fuser::Errno;
 use nix::sys::uio::{RemoteIoVec, process_vm_writev};
 use nix::unistd::Pid;
 
-use super::ReadRequest;
+use super::CallInspector;
+use crate::caller::data_call::{DataCall, Direction};
 use crate::caller::read_memory;
-use crate::data_call::{DataCall, Direction};
-use crate::io_uring::submissions::find_read_address;
+use crate::caller::submissions::find_read_address;
+use crate::caller::thread_paths::find_thread_path;
 use crate::kernel_calls::run_kernel_call;
 use crate::mount_state::MountState;
-use crate::thread_paths::find_thread_path;
+use crate::split_read::ReadRequest;
 
 /// Length of one store. A shorter one is less likely to overlap an invalidation itself.
 const STORE_BYTES: usize = 64 * 1024;
 const MAX_ATTEMPT_COUNT: usize = 100;
+/// The bits of an entry of `/proc/TID/pagemap` for a page that is in memory, and for one that is not private.
+const PRESENT_FLAG: u64 = 1 << 63;
+const SHARED_FLAG: u64 = 1 << 61;
+
+impl CallInspector {
+    /// Returns true only if `buffers` are private memory of `thread_id`. Unlike its `maps`, that is quick to read.
+    fn has_private_pages(&self, thread_id: u32, buffers: &[RemoteIoVec]) -> Option<bool> {
+        let files = self.files_by_thread_id.lock().get(&thread_id)?.clone();
+        let pagemap =
+            files.pagemap.get_or_init(|| File::open(find_thread_path(thread_id, "pagemap")?).ok()).as_ref()?;
+        let (_permit, page_bytes) = (self.memory_read_permits.try_acquire().ok()?, rustix::param::page_size());
+        for buffer in buffers {
+            let pages = buffer.base / page_bytes..buffer.base.checked_add(buffer.len)?.div_ceil(page_bytes);
+            let mut entries = vec![[0; 8]; pages.len()];
+            if pagemap.read_exact_at(entries.as_flattened_mut(), 8 * pages.start as u64).is_err() {
+                // The file belongs to the address space from before an `execve`.
+                self.files_by_thread_id.lock().remove(&thread_id);
+                return None;
+            }
+            if entries.iter().any(|entry| u64::from_ne_bytes(*entry) & (PRESENT_FLAG | SHARED_FLAG) != PRESENT_FLAG) {
+                return Some(false);
+            }
+        }
+        Some(true)
+    }
+}
 
 impl ReadRequest {
     /// Stores `chunks`, which are the reply, in the parts of the caller's buffer that map a file of this mount.
-    pub(super) async fn fill_mapped_buffers(
+    pub async fn fill_mapped_buffers(
         self,
         state: &Arc<MountState>,
         inode_id: InodeId,
         chunks: &[Bytes],
     ) -> Result<(), Errno> {
-        if !state.files.may_have_writable_pages() {
+        if !state.files.may_have_writable_pages() || !self.may_have_shared_buffer(&state.inspector, inode_id).await {
             return Ok(());
         }
         let (state, chunks) = (state.clone(), chunks.to_vec());
         run_kernel_call(move || self.store_chunks(&state, inode_id, &chunks).unwrap_or(Ok(()))).await
+    }
+
+    /// Returns false if the caller cannot be inspected, or the request's buffer is private memory.
+    async fn may_have_shared_buffer(self, inspector: &CallInspector, inode_id: InodeId) -> bool {
+        let Some(system_call) = inspector.find_system_call(self.thread_id) else { return false };
+        let Some(call) = inspector.decode_call(self.thread_id, system_call, Direction::Read, self.offset, false).await
+        else {
+            return system_call.number == libc::SYS_io_uring_enter;
+        };
+        let index = if call.get_byte_count() == self.length { Some(0) } else { call.find_index(inode_id, self.offset) };
+        index.is_some_and(|index| {
+            inspector.has_private_pages(self.thread_id, &call.list_buffers(index, self.length as usize)) != Some(true)
+        })
     }
 
     /// Returns `None` if the call cannot be inspected, or has no such buffer.
@@ -55,7 +97,7 @@ impl ReadRequest {
             call.list_buffers(call.find_index(inode_id, self.offset)?, data.len())
         };
         for buffer in buffers {
-            let buffer = buffer.base..buffer.base.saturating_add(buffer.len.min(data.len() - index));
+            let buffer = buffer.base..buffer.base.saturating_add(buffer.len);
             for mapping in &mappings {
                 let end_address = buffer.end.min(mapping.end);
                 for address in (buffer.start.max(mapping.start)..end_address).step_by(STORE_BYTES) {

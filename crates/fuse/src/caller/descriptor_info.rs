@@ -2,7 +2,7 @@
 
 use epochfs_client::metadata::InodeId;
 
-use crate::thread_paths::find_thread_path;
+use crate::caller::thread_paths::find_thread_path;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DescriptorInfo {

@@ -1,0 +1,134 @@
+//! Attaches the file system to its mount point, and opens the FUSE session on that connection.
+//!
+//! fuser can mount by itself, but then derives `max_pages` from `max_write`. See `journal/design/request-boundaries.md`.
+
+mod handshake;
+
+use std::fs::File;
+use std::io::{self, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use fuser::{Config, Filesystem, Session, SessionACL};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::mount::{MountFlags, UnmountFlags};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
+use rustix::process::{getgid, getuid};
+
+use crate::MountOptions;
+use crate::request_limit::RequestLimit;
+
+const HELPER_PROGRAM: &str = "fusermount3";
+
+/// An attached file system. Dropping it detaches the file system.
+pub struct Connection {
+    mount_point: PathBuf,
+    device: OwnedFd,
+    is_detached: AtomicBool,
+}
+
+impl Connection {
+    /// Attaches a new file system at the canonical path `mount_point`. Its calls wait for [`Self::open_session`].
+    pub fn attach(mount_point: &Path, options: &MountOptions, limit: RequestLimit) -> io::Result<Self> {
+        let mut kernel_options = format!("default_permissions,max_read={}", limit.max_bytes);
+        kernel_options.extend(options.allow_other.then_some(",allow_other"));
+        kernel_options.extend(options.security_context.as_ref().map(|context| format!(",context={context}")));
+        let device = match mount_directly(mount_point, options, &kernel_options) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::PERM) => {
+                mount_through_helper(mount_point, options, &kernel_options)
+            }
+            result => result,
+        }?;
+        Ok(Self { mount_point: mount_point.to_owned(), device, is_detached: AtomicBool::new(false) })
+    }
+
+    /// Answers the kernel's `FUSE_INIT` with the settings of `file_system`, and with `limit`.
+    pub fn open_session<F: Filesystem>(
+        &self,
+        file_system: F,
+        options: &MountOptions,
+        limit: RequestLimit,
+    ) -> io::Result<Session<F>> {
+        let mut config = Config::default();
+        config.mount_options = vec![fuser::MountOption::DefaultPermissions];
+        config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
+        config.n_threads = Some(options.thread_count.max(1));
+        config.clone_fd = true;
+        handshake::run_handshake(&self.device, file_system, config, limit)
+    }
+
+    /// Detaches the file system, even if it is in use. After the connection's end, its path can have another mount.
+    pub fn detach(&self) -> io::Result<()> {
+        let mut descriptors = [PollFd::new(&self.device, PollFlags::empty())];
+        rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))?;
+        if descriptors[0].revents().contains(PollFlags::ERR) || self.is_detached.swap(true, Ordering::SeqCst) {
+            return Ok(());
+        }
+        match rustix::mount::unmount(&self.mount_point, UnmountFlags::DETACH) {
+            Err(Errno::PERM) => {
+                check_helper(Command::new(HELPER_PROGRAM).args(["-u", "-z", "--"]).arg(&self.mount_point).output())
+            }
+            result => Ok(result?),
+        }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        if let Err(error) = self.detach() {
+            tracing::warn!(%error, mount_point = %self.mount_point.display(), "cannot detach the mount");
+        }
+    }
+}
+
+/// Returns the flags of the mount, each with its name for the helper.
+fn list_flags(options: &MountOptions) -> Vec<(MountFlags, &'static str)> {
+    let mut flags =
+        vec![(MountFlags::NOATIME, "noatime"), (MountFlags::NOSUID, "nosuid"), (MountFlags::NODEV, "nodev")];
+    flags.extend(options.read_only.then_some((MountFlags::RDONLY, "ro")));
+    flags.extend(options.no_exec.then_some((MountFlags::NOEXEC, "noexec")));
+    flags
+}
+
+fn mount_directly(mount_point: &Path, options: &MountOptions, kernel_options: &str) -> io::Result<OwnedFd> {
+    let device = File::options().read(true).write(true).open("/dev/fuse")?;
+    let (descriptor, user_id, group_id) = (device.as_raw_fd(), getuid().as_raw(), getgid().as_raw());
+    let data = format!("fd={descriptor},rootmode=40000,user_id={user_id},group_id={group_id},{kernel_options}");
+    let flags = list_flags(options).into_iter().map(|(flag, _)| flag).collect();
+    rustix::mount::mount(&options.source_name, mount_point, "fuse.epochfs", flags, &*std::ffi::CString::new(data)?)?;
+    Ok(device.into())
+}
+
+/// The setuid helper opens the device, mounts it, and passes it to the socket that `_FUSE_COMMFD` names.
+fn mount_through_helper(mount_point: &Path, options: &MountOptions, kernel_options: &str) -> io::Result<OwnedFd> {
+    let source_name = options.source_name.replace('\\', r"\\").replace(',', r"\,");
+    let flag_names = Vec::from_iter(list_flags(options).into_iter().map(|(_, name)| name)).join(",");
+    let option_list = format!("fsname={source_name},subtype=epochfs,{flag_names},{kernel_options}");
+    let (socket, helper_socket) = UnixStream::pair()?;
+    let mut command = Command::new(HELPER_PROGRAM);
+    command.args(["-o", &option_list, "--"]).arg(mount_point).env("_FUSE_COMMFD", "0");
+    check_helper(command.stdin(OwnedFd::from(helper_socket)).output())?;
+
+    let mut storage = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut messages = RecvAncillaryBuffer::new(&mut storage);
+    recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut messages, RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT)?;
+    let device = messages.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+        _ => None,
+    });
+    device.ok_or_else(|| io::Error::other(format!("{HELPER_PROGRAM} has passed no descriptor")))
+}
+
+fn check_helper(result: io::Result<Output>) -> io::Result<()> {
+    let output =
+        result.map_err(|error| io::Error::new(error.kind(), format!("cannot run {HELPER_PROGRAM}: {error}")))?;
+    match output.status.success() {
+        true => Ok(()),
+        false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim().to_owned())),
+    }
+}

@@ -1,0 +1,113 @@
+"""Calls of several requests keep their blocks and appended records whole, with both page limits and for all callers.
+
+With CONTROL=1 each call is one request.
+"""
+
+import ctypes
+import errno
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness.cluster import start_cluster
+from harness.environment import IS_CONTROL, KIB
+from harness.files import read_file, write_file
+from harness.operations import mount_with_options
+from harness.processes import start_process
+
+BLOCK_BYTES, CALL_COUNT = 64 * KIB, 40
+
+with_each_limit = pytest.mark.parametrize("page_count", [256, 4096])
+with_each_caller = pytest.mark.parametrize("is_inspected", [True, False])
+
+
+def start_mounts(page_count, is_inspected):
+    """Returns two mount points, and their maximum length of a request."""
+    start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
+    prefix = [] if is_inspected else ["unshare", "--pid", "--fork"]
+    mount_points = [mount_with_options(name, f"--max-pages={page_count}", prefix=prefix) for name in "ab"]
+    with open("/proc/self/mounts") as table:
+        fields = next(line for line in table if f" {mount_points[0]} " in line).split()[3].split(",")
+    return mount_points, next(int(field.removeprefix("max_read=")) for field in fields if "max_read=" in field)
+
+
+def list_mixed_blocks(data):
+    blocks = (data[offset : offset + BLOCK_BYTES] for offset in range(0, len(data), BLOCK_BYTES))
+    return [index for index, block in enumerate(blocks) if block.count(block[:1]) != len(block)]
+
+
+def check_split_block(mount_points, request_bytes, open_flags, other_index):
+    """A call at an unaligned offset overwrites a block in two requests, beside other reads and writes of that block."""
+    name, length = f"file-{open_flags}-{other_index}", 1000 if IS_CONTROL else request_bytes + 2 * BLOCK_BYTES
+    write_file(f"{mount_points[0]}/{name}", bytes(2 * request_bytes))
+    writer = os.open(f"{mount_points[0]}/{name}", os.O_WRONLY | open_flags)
+    other = os.open(f"{mount_points[other_index]}/{name}", os.O_RDWR)
+
+    def write_calls():
+        for value in range(1, 1 + CALL_COUNT):
+            assert os.pwrite(writer, bytes([value]) * length, 30_000) == length
+
+    with ThreadPoolExecutor() as executor:
+        calls, read_count = executor.submit(write_calls), 0
+        while not calls.done():
+            read_count += 1
+            if read_count % 8 == 0:
+                os.pwrite(other, b"\xff" * BLOCK_BYTES, request_bytes)
+            assert not list_mixed_blocks(os.pread(other, BLOCK_BYTES, request_bytes)), f"{name}: read {read_count}"
+    calls.result()
+    for descriptor in writer, other:
+        os.close(descriptor)
+
+
+@with_each_limit
+@with_each_caller
+def test_block_between_two_requests_never_mixes(page_count, is_inspected):
+    mount_points, request_bytes = start_mounts(page_count, is_inspected)
+    for open_flags in 0, os.O_DSYNC:
+        for other_index in 0, 1:
+            check_split_block(mount_points, request_bytes, open_flags, other_index)
+
+
+@with_each_limit
+@with_each_caller
+def test_call_that_ends_with_a_full_request_delays_no_other(page_count, is_inspected):
+    """No later request shows the end of the call. Only a call barrier ends the protection of its last block."""
+    mount_points, request_bytes = start_mounts(page_count, is_inspected)
+    for index, mount_point in enumerate(mount_points):
+        writer = os.open(f"{mount_points[0]}/{index}", os.O_WRONLY | os.O_CREAT)
+        for value in range(1, 4):
+            data = bytes([value]) * request_bytes
+            assert os.pwrite(writer, data, 100) == len(data)
+            assert read_file(f"{mount_point}/{index}")[100:] == data
+            # After a timeout, this request would be refused as the rest of that call.
+            assert pwrite_once(writer, b"x", 100 + len(data)) == 1
+            os.ftruncate(writer, 0)
+
+
+def pwrite_once(descriptor, data, offset):
+    """Unlike `os.pwrite`, it does not repeat the call after EINTR."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    count = libc.pwrite(descriptor, data, ctypes.c_size_t(len(data)), ctypes.c_long(offset))
+    return count if count >= 0 else errno.errorcode[ctypes.get_errno()]
+
+
+@with_each_limit
+def test_killed_block_aligned_write_leaves_whole_blocks(page_count):
+    mount_points, request_bytes = start_mounts(page_count, True)
+    buffers = [bytes([value]) * (BLOCK_BYTES if IS_CONTROL else 4 * request_bytes) for value in b"ab"]
+    write_file(f"{mount_points[0]}/file", buffers[0])
+
+    def write_forever():
+        descriptor = os.open(f"{mount_points[0]}/file", os.O_WRONLY)
+        while True:
+            for buffer in buffers:
+                os.pwrite(descriptor, buffer, 0)
+
+    for round_index in range(20):
+        pid = start_process(write_forever)
+        time.sleep(0.05 + round_index / 1000)
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)
+        assert not list_mixed_blocks(read_file(f"{mount_points[1]}/file")), f"round {round_index}"
