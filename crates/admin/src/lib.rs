@@ -17,6 +17,8 @@ mod members;
 mod missing_data;
 mod partial_deletions;
 mod restore_report;
+#[cfg(test)]
+mod schema_tests;
 mod status;
 mod suggestions;
 mod survey;

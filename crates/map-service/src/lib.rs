@@ -26,6 +26,8 @@ mod namespace;
 mod offers;
 mod progress;
 mod replica;
+#[cfg(test)]
+mod schema_tests;
 mod service;
 mod space_monitor;
 mod state;

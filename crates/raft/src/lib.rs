@@ -34,6 +34,8 @@ mod quorum_loss;
 mod recovery;
 mod reserve;
 mod runtime;
+#[cfg(test)]
+mod schema_tests;
 mod shutdown_record;
 mod snapshot;
 mod space;

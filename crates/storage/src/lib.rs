@@ -42,6 +42,8 @@ mod relay;
 mod repair;
 mod replicated_share;
 mod retention;
+#[cfg(test)]
+mod schema_tests;
 mod scrub;
 mod server;
 mod space;

@@ -26,6 +26,8 @@ mod pipeline;
 mod record;
 mod recovery;
 mod replay;
+#[cfg(test)]
+mod schema_tests;
 mod segment;
 mod snapshot;
 mod stall;

@@ -8,6 +8,7 @@ mod namespace;
 mod namespace_model;
 mod permissions;
 mod rows;
+mod schema;
 mod sizes;
 
 use std::time::Duration;

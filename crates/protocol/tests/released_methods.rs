@@ -1,0 +1,124 @@
+//! The methods of the previous release keep their IDs, roles and encodings.
+
+use epochfs_protocol::Method;
+use epochfs_schema::{Schema, add_methods};
+use epochfs_types::FeatureVersion;
+
+#[test]
+fn methods_of_version_3_are_unchanged() {
+    let mut schema = Schema::new(FeatureVersion::V3);
+    {
+        use epochfs_protocol::admin::*;
+        add_methods! {
+            schema:
+            GetStatus, GetHistory, GetMap, ChangeServers, CheckStop, SetMigration, ListDamagedGroups, ReadMapBackup,
+            RestoreMap, DiscardLostData, ListCorruptData, RaiseMapVersion, ContinueWithoutServers,
+        }
+    }
+    {
+        use epochfs_protocol::coding::*;
+        add_methods! {
+            schema:
+            PutFragment, ReadFragment, ListDescriptors, CheckFragments, SubmitInventory, RequestInventory,
+            FetchFragment, HasDescriptor, ReportCodedGroups, SetCoding, ListDamagedCodedGroups,
+        }
+    }
+    {
+        use epochfs_protocol::credentials::*;
+        add_methods! {
+            schema:
+            WatchCredentials, RecordCredential, RevokeCredential,
+        }
+    }
+    {
+        use epochfs_protocol::extent_survey::*;
+        add_methods! {
+            schema:
+            SurveyExtents,
+        }
+    }
+    {
+        use epochfs_protocol::map::*;
+        add_methods! {
+            schema:
+            RegisterServer, WatchMap, Heartbeat, ActivateProposals, ReportComplete, GetRevision, EndSessions,
+            GetCapacity, ReportCorruptTail, ReportUnrepairableData, GetUnrepairableData,
+        }
+    }
+    {
+        use epochfs_protocol::map_offer::*;
+        add_methods! {
+            schema:
+            OfferMap,
+        }
+    }
+    {
+        use epochfs_protocol::metadata::*;
+        add_methods! {
+            schema:
+            OpenSession, PollSession, CloseSession, ReportSize, ClaimRanges, Mutate, MutateBefore, Lookup,
+            ResolvePath, GetAttributes, ReadDirectory, ReadLink, GetExtendedAttribute, ListExtendedAttributes,
+            GetStatistics, LookupPath, FindConflictingLock, WaitForLock, GetAppendStatus, WaitForUnlocks,
+            ReportLinks, GetConnectivity, LookupPromptly, ListClients, EvictClient, ListFiles, ReadBackup,
+            RestoreBackup, ReleaseUnreferencedData, AdjustRestoredFiles, PrepareDataLoss, WriteRestoreReport,
+            ReadRestoreReport, RestoreEmptyNamespace, CheckNamespace, RaiseMetadataVersion, AnnounceChanges,
+            WatchFile, ConfirmInvalidation, AnnounceLateGrowth, WithLeases<Lookup>, WithLeases<LookupPromptly>,
+            WithLeases<LookupPath>, WithLeases<GetAttributes>, WithLeases<ReadDirectory>, ConfirmRecalls,
+            GetRoutingSources,
+        }
+    }
+    {
+        use epochfs_protocol::namespace::*;
+        add_methods! {
+            schema:
+            GetNamespaceRecord, RegisterNamespace, FenceNamespace, RecordNamespacePosition, AbandonNamespace,
+            GetServerNamespaceRecord,
+        }
+    }
+    {
+        use epochfs_protocol::peer::*;
+        add_methods! {
+            schema:
+            Append, AdvanceDurable, ConfirmConfigurations, GetLogEnds, StageTails, ListExtents, FetchExtents, Ping,
+            GetMapDelta, HoldSpace, ReleaseSpace,
+        }
+    }
+    {
+        use epochfs_protocol::raft::*;
+        add_methods! {
+            schema:
+            ListMembers, ChangeMembers, GetMemberState, ContinueWithoutMembers, CreateService,
+        }
+    }
+    {
+        use epochfs_protocol::reclamation::*;
+        add_methods! {
+            schema:
+            GetDeletions, FindDeletedData, AnnounceServer,
+        }
+    }
+    {
+        use epochfs_protocol::relay::*;
+        add_methods! {
+            schema:
+            ProbeServer, Relayed<epochfs_protocol::storage::Read>,
+        }
+    }
+    {
+        use epochfs_protocol::service::*;
+        add_methods! {
+            schema:
+            GetMemberAddresses, DispatchForwarded, ListForwardedCallers, OpenTunnel, ReadTunnel, WriteTunnel,
+        }
+    }
+    {
+        use epochfs_protocol::storage::*;
+        add_methods! {
+            schema:
+            Write, Read, GetRouting, Truncate, GetEndOffset, VerifyGroups, LockRange, UnlockRange, FindStoredFiles,
+            GetEndOffsets, SurveyGroups,
+        }
+    }
+    add_methods! { schema: epochfs_protocol::peer_relay::PeerRelayed<epochfs_protocol::peer::Ping>, }
+    schema.assert_compatible("fixtures/methods-3.schema");
+}

@@ -1,0 +1,36 @@
+//! The encodings of earlier releases do not change.
+
+use epochfs_protocol::Method;
+use epochfs_schema::{Schema, add_methods};
+use epochfs_types::FeatureVersion;
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest};
+
+use crate::confirmation::ConfirmVote;
+use crate::fence::Fences;
+use crate::incarnations::Incarnations;
+use crate::messages::*;
+use crate::space::ReportFull;
+use crate::types::{Entry, StoredMembership, TypeConfig, Vote};
+
+#[test]
+fn methods_of_version_3_are_unchanged() {
+    let mut schema = Schema::new(FeatureVersion::V3);
+    add_methods! {
+        schema:
+        Describe, Addressed<AppendEntriesRequest<TypeConfig>>, Addressed<RequestVote>, Addressed<SendChunk>,
+        Addressed<InstallSnapshot>, Addressed<TransferLeaderRequest<TypeConfig>>, FenceMembers,
+        Addressed<ConfirmVote>, Incarnations, ReportFull,
+    }
+    schema.assert_compatible("fixtures/methods-3.schema");
+}
+
+#[test]
+fn stored_records_are_unchanged() {
+    Schema::new(FeatureVersion::LATEST)
+        .add_type::<Entry>("entry")
+        .add_type::<Vote>("vote")
+        .add_type::<StoredMembership>("membership")
+        .add_type::<Fences>("fences")
+        .add_type::<Incarnations>("incarnations")
+        .assert_compatible("fixtures/stored.schema");
+}

@@ -1,0 +1,73 @@
+//! Compares the layouts of a release with the current ones.
+
+use std::collections::BTreeSet;
+
+use crate::{Definitions, Layout, ROOT_PREFIX};
+
+/// Returns one line for each incompatible change.
+pub(crate) fn list_differences(released: &Definitions, current: &Definitions) -> BTreeSet<String> {
+    let mut comparison = Comparison { released, current, differences: BTreeSet::new() };
+    for (name, released_layout) in released.iter().filter(|(name, _)| name.starts_with(ROOT_PREFIX)) {
+        match current.get(name) {
+            Some(current_layout) => comparison.compare_layouts(name, released_layout, current_layout),
+            None => _ = comparison.differences.insert(format!("{name} is missing")),
+        }
+    }
+    comparison.differences
+}
+
+struct Comparison<'a> {
+    released: &'a Definitions,
+    current: &'a Definitions,
+    differences: BTreeSet<String>,
+}
+
+impl Comparison<'_> {
+    fn compare_layouts(&mut self, path: &str, released: &Layout, current: &Layout) {
+        use Layout::*;
+        match (released, current) {
+            (Type(name), _) => self.compare_layouts(name, &self.released[name], current),
+            (_, Type(name)) => self.compare_layouts(path, released, &self.current[name]),
+            (Option(released), Option(current)) | (Sequence(released), Sequence(current)) => {
+                self.compare_layouts(path, released, current)
+            }
+            (Fields(released), Fields(current)) if released.len() == current.len() => {
+                self.compare_items(path, released, current)
+            }
+            (Variants(released), Variants(current)) if released.len() <= current.len() => {
+                self.compare_items(path, released, current)
+            }
+            (Fields(fields), _) if fields.len() == 1 && !matches!(current, Fields(_)) => {
+                self.compare_layouts(path, &fields[0].1, current)
+            }
+            (_, Fields(fields)) if fields.len() == 1 => self.compare_layouts(path, released, &fields[0].1),
+            (Scalar(released), Scalar(current)) if released == current => {}
+            _ => {
+                let (released, current) = (describe_layout(released), describe_layout(current));
+                self.differences.insert(format!("{path}: expected {released}, found {current}"));
+            }
+        }
+    }
+
+    fn compare_items(&mut self, path: &str, released: &[(String, Layout)], current: &[(String, Layout)]) {
+        for (index, (name, released_layout)) in released.iter().enumerate() {
+            match current.iter().position(|(current_name, _)| current_name == name && !name.is_empty()) {
+                Some(current_index) if current_index != index => {
+                    self.differences.insert(format!("{path}.{name}: expected index {index}, found {current_index}"));
+                }
+                _ => self.compare_layouts(&format!("{path}.{name}"), released_layout, &current[index].1),
+            }
+        }
+    }
+}
+
+fn describe_layout(layout: &Layout) -> String {
+    let list_names = |items: &[(String, Layout)]| Vec::from_iter(items.iter().map(|(name, _)| name.clone()));
+    match layout {
+        Layout::Option(_) => "an option".to_owned(),
+        Layout::Sequence(_) => "a sequence".to_owned(),
+        Layout::Fields(fields) => format!("the fields {:?}", list_names(fields)),
+        Layout::Variants(variants) => format!("the variants {:?}", list_names(variants)),
+        Layout::Type(name) | Layout::Scalar(name) => name.clone(),
+    }
+}
