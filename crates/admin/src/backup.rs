@@ -162,7 +162,6 @@ impl AdminClient {
             part_count += 1;
         }
         self.check_surveyed_groups(&survey).await?;
-        self.check_restore_releases().await?;
         self.check_holders().await?;
         let (mut reader, mut restored_count) = (PartReader::open(path, NAMESPACE_MAGIC, cluster_id)?, 0);
         reader.read_section()?;
@@ -191,7 +190,6 @@ impl AdminClient {
             map.servers.values().any(|server| server.is_in_service() && server.down_since.is_none()),
             "no storage server is up to learn of the restore; start three, and run this command again"
         );
-        self.check_restore_releases().await?;
         self.call_metadata(&RestoreEmptyNamespace).await
     }
 }

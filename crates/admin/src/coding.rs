@@ -52,10 +52,7 @@ fn describe_width_limit(limit: &WidthLimit, width: Option<usize>) -> String {
     let (goal, goal_width) =
         if width.is_some() { (format_code(MAX_WIDTH), MAX_WIDTH) } else { ("coding".to_owned(), MIN_WIDTH) };
     match limit {
-        WidthLimit::UpgradeUnfinished => {
-            "the feature version is 1; run `epochfs upgrade finish`, then `epochfs coding on`".to_owned()
-        }
-        WidthLimit::Disabled => "`epochfs coding on` enables it".to_owned(),
+        WidthLimit::UpgradeUnfinished | WidthLimit::Disabled => "`epochfs coding on` enables it".to_owned(),
         WidthLimit::DomainCount(count) => {
             format!("{count} failure domains have an active, healthy server, and {goal} needs {goal_width}")
         }

@@ -2,30 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, Status};
-use epochfs_protocol::metadata::{ClientStatus, Connectivity, GetConnectivity};
-use epochfs_transport::TransportError;
-use epochfs_types::{FeatureVersion, ServerId};
+use epochfs_protocol::metadata::{ClientStatus, Connectivity};
+use epochfs_types::ServerId;
 
+use crate::MemberView;
 use crate::status::SILENT_CLIENT_TIME;
-use crate::{AdminClient, MemberView, Service};
 
 /// Upper limit of the nodes that one diagnosis names.
 const MAX_NAMED_NODE_COUNT: usize = 4;
-
-impl AdminClient {
-    /// Returns the partial failures that the metadata leader knows. A leader of an older release knows none.
-    pub(crate) async fn get_connectivity(&self) -> Result<Connectivity> {
-        if self.is_leader_older(Service::Metadata, FeatureVersion::V2).await? {
-            return Ok(Connectivity::default());
-        }
-        self.call_metadata(&GetConnectivity).await.or_else(|error| match error.downcast_ref() {
-            Some(TransportError::Incompatible(_)) => Ok(Connectivity::default()),
-            _ => Err(error),
-        })
-    }
-}
 
 /// Returns one diagnosis for each server with failed links and each consequence, and one for all awaited clients.
 pub(crate) fn diagnose_connectivity(

@@ -154,9 +154,7 @@ impl AdminClient {
             files.write_configs(&[(name.to_owned(), config)])?;
         }
         let description = self.read_credential_file(&path)?;
-        if map.feature_version >= epochfs_types::FeatureVersion::V2 {
-            self.call_service(Service::Map, &RecordCredential(description.clone())).await?;
-        }
+        self.call_service(Service::Map, &RecordCredential(description.clone())).await?;
         Ok((CredentialListing { description, revocation_time: None, path: Some(path) }, is_new))
     }
 

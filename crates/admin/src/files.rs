@@ -12,7 +12,7 @@ use epochfs_protocol::admin::{DiscardLostData, ListCorruptData, ListDamagedGroup
 use epochfs_protocol::coding::ListDamagedCodedGroups;
 use epochfs_protocol::metadata::{FileCursor, InodeId, ListFiles, PrepareDataLoss, ResolvePath};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use epochfs_types::{DataId, FeatureVersion, GroupIndex, PARITY_COUNT, ServerId, Version};
+use epochfs_types::{DataId, GroupIndex, PARITY_COUNT, ServerId, Version};
 use serde::Serialize;
 
 use crate::coded_extents::{DegradedExtent, ExtentLists};
@@ -138,14 +138,12 @@ impl AdminClient {
         let mut damage: GroupDamage =
             damaged_groups.into_iter().map(|row| ((row.group, None), row.down_server_names)).collect();
         damage.retain(|_, _| is_safeguard_enabled(Safeguard::DamagedGroupList));
-        let (map, mut coded_damage) = (self.get_map().await?, BTreeMap::new());
+        let map = self.get_map().await?;
         let rows = &map.groups;
-        if map.feature_version >= FeatureVersion::V2 {
-            for row in self.call_service(Service::Map, &ListCorruptData).await? {
-                damage.entry((row.location.group, row.location.data_id)).or_insert(row.down_server_names);
-            }
-            coded_damage = self.find_coded_damage(&map, &mut damage).await?;
+        for row in self.call_service(Service::Map, &ListCorruptData).await? {
+            damage.entry((row.location.group, row.location.data_id)).or_insert(row.down_server_names);
         }
+        let coded_damage = self.find_coded_damage(&map, &mut damage).await?;
         let has_damage =
             !damage.is_empty() || !coded_damage.is_empty() || rows.iter().any(|row| row.data_loss.is_some());
         if has_damage && let Some(refusal) = self.fetch_namespace_refusal().await? {
@@ -221,7 +219,7 @@ impl AdminClient {
     /// Returns [`DiscardLostData::damaged_extents`]. It omits the groups that no primary lists.
     async fn list_discardable_extents(&self) -> Result<Vec<(GroupIndex, Version)>> {
         let (map, mut extents) = (self.get_map().await?, Vec::new());
-        if map.feature_version < FeatureVersion::V3 || !map.coding.was_enabled {
+        if !map.coding.was_enabled {
             return Ok(extents);
         }
         let mut groups = BTreeSet::from_iter(self.call_service(Service::Map, &ListDamagedCodedGroups).await?);

@@ -22,7 +22,6 @@ impl AdminClient {
 
     async fn diagnose_forwarded_callers(&self, leader: &MemberView) -> Option<Diagnosis> {
         let MemberView { service, name, address, .. } = leader;
-        // A leader of an earlier release does not know the method, and gets no forwarded requests.
         let channel = self.endpoint.get_channel(address, ServiceClient::LANE);
         let ids = channel.call(&ListForwardedCallers, QUERY_TIMEOUT).await.ok().filter(|ids| !ids.is_empty())?;
         let map = self.clone().with_timeout(QUERY_TIMEOUT).get_map().await.unwrap_or_default();

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, anyhow, ensure};
 use epochfs_map::{ClusterMap, Group, ServerState};
 use epochfs_protocol::extent_survey::SurveyExtents;
-use epochfs_types::{DataId, Extent, FeatureVersion, GroupIndex, ServerId, Version, VersionRange};
+use epochfs_types::{DataId, Extent, GroupIndex, ServerId, Version, VersionRange};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 
@@ -63,7 +63,7 @@ fn list_holder_ids(map: &ClusterMap, row: &Group) -> Vec<ServerId> {
 }
 
 impl AdminClient {
-    /// Returns an error if a server that has a copy of any group is down, or runs a release without [`SurveyExtents`].
+    /// Returns an error if a server that has a copy of any group is down.
     pub(crate) async fn check_holders(&self) -> Result<()> {
         let mut retry_delays = RETRY_DELAYS.into_iter();
         loop {
@@ -81,13 +81,6 @@ impl AdminClient {
             let down_servers = servers.iter().zip(&versions).filter(|(_, version)| version.is_none());
             let down_names = Vec::from_iter(down_servers.map(|(server, _)| server.name.as_str())).join(" ");
             if down_names.is_empty() {
-                for (server, version) in servers.iter().zip(versions) {
-                    ensure!(
-                        version.is_none_or(|version| version >= FeatureVersion::V3),
-                        "{} runs an earlier release; restart every storage server with this one",
-                        server.name
-                    );
-                }
                 return Ok(());
             }
             let delay = retry_delays.next().with_context(|| {

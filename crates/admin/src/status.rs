@@ -92,7 +92,7 @@ impl AdminClient {
                 tokio::try_join!(
                     metadata_client.list_clients(),
                     metadata_client.list_members(Service::Metadata),
-                    metadata_client.get_connectivity()
+                    metadata_client.call_metadata(&epochfs_protocol::metadata::GetConnectivity)
                 )
             },);
         let (status, map_members) = map_result?;
@@ -125,11 +125,8 @@ impl AdminClient {
         Ok(view)
     }
 
-    /// Returns the reason if clients cannot use the namespace. A leader of an earlier release knows none.
+    /// Returns the reason if clients cannot use the namespace.
     pub(crate) async fn fetch_namespace_refusal(&self) -> anyhow::Result<Option<String>> {
-        if self.is_leader_older(Service::Metadata, epochfs_types::FeatureVersion::V3).await? {
-            return Ok(None);
-        }
         self.call_metadata(&CheckNamespace).await.map(|()| None).or_else(|error| match error.downcast_ref() {
             Some(MetadataError::Invalid(refusal)) => Ok(Some(refusal.clone())),
             _ => Err(error),

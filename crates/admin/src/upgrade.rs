@@ -37,31 +37,6 @@ impl AdminClient {
         tokio::time::timeout(CONNECT_TIMEOUT, channel.negotiate_version()).await.ok()
     }
 
-    /// Returns whether the leader of `service` is known to run a release that lacks `version`.
-    ///
-    /// Such a leader does not answer a later method, and its followers keep redirecting to it.
-    pub async fn is_leader_older(&self, service: Service, version: FeatureVersion) -> Result<bool> {
-        let leader = self.list_members(service).await?.into_iter().find(|member| member.role == "leader");
-        let Some(leader) = leader else { return Ok(false) };
-        Ok(self.fetch_node_version(&leader.address).await.is_some_and(|supported| supported < version))
-    }
-
-    /// Returns an error if a node that takes part in a namespace restore runs a release that cannot.
-    pub(crate) async fn check_restore_releases(&self) -> Result<()> {
-        ensure!(
-            !self.is_leader_older(Service::Map, FeatureVersion::V3).await?,
-            "the map service's leader runs an earlier release; restart its members with this one"
-        );
-        for member in self.list_members(Service::Metadata).await? {
-            ensure!(
-                self.fetch_node_version(&member.address).await.is_none_or(|version| version >= FeatureVersion::V3),
-                "{} runs an earlier release; start every metadata member with this one",
-                member.name
-            );
-        }
-        Ok(())
-    }
-
     /// Connects to every node to learn its version, and asks the metadata service for those of the clients.
     pub async fn get_upgrade_status(&self) -> Result<UpgradeStatus> {
         // An emptied map lists no servers, and has the latest version whatever they run.

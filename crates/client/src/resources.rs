@@ -88,7 +88,6 @@ impl Resources {
 async fn replace_routing_sources(metadata: ServiceClient, storage: StorageClient) {
     loop {
         storage.wait_for_failed_routing_sources().await;
-        // A leader of an older release does not know the method.
         let query = metadata.call_leader(&GetRoutingSources, ATTEMPT_TIMEOUT);
         if let Ok(Ok(sources)) = tokio::time::timeout(4 * ATTEMPT_TIMEOUT, query).await {
             storage.set_routing_sources(sources);

@@ -8,7 +8,7 @@ use epochfs_map::RoutingMap;
 use epochfs_protocol::relay::Relayable;
 use epochfs_protocol::storage::{Fence, GetEndOffset, GetEndOffsets, Refusal, WriteSummary};
 use epochfs_runtime::{Batcher, record_coverage};
-use epochfs_types::{DataId, Epoch, FeatureVersion, ServerId};
+use epochfs_types::{DataId, Epoch, ServerId};
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -42,7 +42,7 @@ impl StorageClient {
     pub async fn get_end_offset(&self, data_id: DataId, should_save: bool) -> Result<WriteSummary, DataError> {
         let queries = &self.shared.size_queries;
         let permit = queries.unbatched_permits.try_acquire();
-        if permit.is_ok() || self.shared.routing.get_map().feature_version < FeatureVersion::V2 {
+        if permit.is_ok() {
             return self.get_end_offset_unbatched(data_id, should_save).await;
         }
         let client = self.clone();

@@ -10,7 +10,7 @@ use std::time::Duration;
 use epochfs_protocol::metadata::LinkFailure;
 use epochfs_protocol::relay::ProbeServer;
 use epochfs_runtime::{get_random_u64, record_coverage};
-use epochfs_transport::{Channel, Endpoint, TransportError};
+use epochfs_transport::{Channel, Endpoint};
 use epochfs_types::ServerId;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -174,9 +174,9 @@ impl LinkMonitor {
     }
 }
 
-/// Returns whether the server has answered. One that does not know the method has done so too.
+/// Returns whether the server has answered.
 async fn send_direct_probe(channel: &Channel, probe: &ProbeServer, timeout: Duration) -> bool {
-    matches!(channel.call(probe, timeout).await, Ok(true) | Err(TransportError::Incompatible(_)))
+    channel.call(probe, timeout).await == Ok(true)
 }
 
 impl StorageClient {

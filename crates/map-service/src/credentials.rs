@@ -40,7 +40,7 @@ impl Service {
         responder.send(&response);
     }
 
-    /// A server that registered before the cluster reached feature version 2 gets its row with a heartbeat.
+    /// A server that registered with an earlier release gets its row with a heartbeat.
     async fn handle_heartbeat(self: Arc<Self>, request: Request<Heartbeat>, responder: Responder<Heartbeat>) {
         let (member, id) = (request.message.member, responder.get_caller_credential_id());
         responder.send(&self.clone().record_heartbeat(request.message).await);
@@ -64,7 +64,7 @@ impl Service {
         self.access_observations(|_| ())?;
         let view = self.get_view();
         // A service without servers may be waiting for a restore, and its revision must stay below the servers'.
-        if !unrecorded.is_empty() && view.state.has_credential_table() && !view.state.map.servers.is_empty() {
+        if !unrecorded.is_empty() && !view.state.map.servers.is_empty() {
             self.change_credentials(CredentialOperation::Record(unrecorded)).await?;
         }
         drop(view);
@@ -100,11 +100,9 @@ impl Service {
                 return Ok(Err(AdminRefusal("no storage server is running. Start one, and retry.".to_owned())));
             }
         }
-        let id = request.0.id;
         self.change_credentials(CredentialOperation::Revoke(request.0)).await?;
-        let revocation = self.get_view().state.map.credentials.get(id).and_then(|row| row.revocation);
         // An emptied service distributes nothing, and its restore keeps the revocation.
-        if revocation.is_some() && self.get_view().state.map.is_in_use() {
+        if self.get_view().state.map.is_in_use() {
             _ = self.wait_for_confirmation().await;
             if self.is_state_lost() {
                 return Err(self.node.get_not_leader());
@@ -118,10 +116,6 @@ impl Service {
             }
             self.wait_for_distribution(self.get_view().state.map.credentials.get_revision()).await?;
         }
-        Ok(revocation.map(drop).ok_or_else(|| {
-            AdminRefusal(
-                "revocation needs feature version 2, and the cluster has 1. Run `epochfs upgrade finish`.".into(),
-            )
-        }))
+        Ok(Ok(()))
     }
 }

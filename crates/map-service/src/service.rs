@@ -95,7 +95,7 @@ impl Service {
             self.endpoint.require_feature_version(if map.is_in_use() {
                 map.feature_version
             } else {
-                FeatureVersion::V1
+                FeatureVersion::OLDEST_RUNNING
             });
             views.changed().await.expect("the service holds the sender");
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use epochfs_types::{Descriptor, Epoch, FeatureVersion, MAX_WIDTH, MIN_WIDTH, ServerId};
+use epochfs_types::{Descriptor, Epoch, MAX_WIDTH, MIN_WIDTH, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::hash_u64;
@@ -64,7 +64,7 @@ impl CodingSettings {
 /// The reason why the width is below [`MAX_WIDTH`], or why nothing is coded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WidthLimit {
-    /// The cluster's feature version has no coded writes.
+    /// Unused. It keeps the indexes of the later variants.
     UpgradeUnfinished,
     /// [`CodingSettings::is_enabled`] is off.
     Disabled,
@@ -107,9 +107,7 @@ pub struct HolderPlacement {
 impl ClusterMap {
     /// Returns the placement of new fragments, and what limits its width.
     pub fn compute_holder_placement(&self) -> (HolderPlacement, Option<WidthLimit>) {
-        if self.feature_version < FeatureVersion::V2 {
-            (HolderPlacement::default(), Some(WidthLimit::UpgradeUnfinished))
-        } else if !self.coding.is_enabled {
+        if !self.coding.is_enabled {
             (HolderPlacement::default(), Some(WidthLimit::Disabled))
         } else {
             let servers = self.servers.iter().filter(|(_, server)| server.is_eligible_holder());

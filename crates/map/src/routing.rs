@@ -54,15 +54,12 @@ pub struct RoutingDelta {
     /// The changed routes.
     pub routes: Vec<(GroupIndex, Route)>,
     /// Selects the holders of new coded writes.
-    #[serde(with = "epochfs_types::since_v2")]
     pub placement: HolderPlacement,
     /// The nodes' credentials that were revoked after `base_epoch`.
-    #[serde(with = "epochfs_types::since_v2")]
     pub revoked_node_ids: Vec<CredentialId>,
     /// The server table.
     pub servers: BTreeMap<ServerId, RoutingServer>,
     /// The messages, records and leases that the cluster may use. It never decreases.
-    #[serde(with = "epochfs_types::since_v2")]
     pub feature_version: FeatureVersion,
 }
 

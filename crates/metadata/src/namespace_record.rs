@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochfs_map::RESTORE_MARGIN;
-use epochfs_protocol::admin::GetMap;
 use epochfs_protocol::map::HEARTBEAT_INTERVAL;
 use epochfs_protocol::metadata::ATTEMPT_TIMEOUT;
 use epochfs_protocol::namespace::{
@@ -16,7 +15,7 @@ use epochfs_protocol::namespace::{
 use epochfs_protocol::{LeaderResponse, Method};
 use epochfs_raft::Witness;
 use epochfs_transport::{ServiceClient, TransportError};
-use epochfs_types::{FeatureVersion, LogPosition};
+use epochfs_types::LogPosition;
 use futures::future::BoxFuture;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -39,8 +38,6 @@ pub struct RecordFollower {
     replica: Arc<Replica>,
     /// The answer with the highest revision. An emptied map service therefore does not erase it.
     pub record: watch::Sender<Option<NamespaceRecord>>,
-    /// The start of the last refresh that has succeeded or timed out.
-    refresh_time: watch::Sender<Instant>,
     /// The start of the last query whose answers would have shown a restore of the namespace.
     confirmation_time: watch::Sender<Option<Instant>>,
     has_exclusion: AtomicBool,
@@ -52,7 +49,6 @@ impl RecordFollower {
             map_service,
             replica,
             record: watch::Sender::new(None),
-            refresh_time: watch::Sender::new(Instant::now()),
             confirmation_time: watch::Sender::new(None),
             has_exclusion: AtomicBool::new(false),
         }
@@ -70,14 +66,12 @@ impl RecordFollower {
 
     /// Returns whether a restore of the namespace may have finished without this member's knowledge.
     pub fn is_refresh_overdue(&self) -> bool {
-        // Before version 3, the map service's leader may never answer, so only a pause of this process counts.
         self.is_confirmation_older(MAX_REFRESH_AGE)
-            && (self.has_version_3() || self.refresh_time.borrow().elapsed() > MAX_REFRESH_AGE)
     }
 
     /// Returns whether the storage servers must confirm the namespace, because the map service does not.
     pub fn needs_server_confirmation(&self) -> bool {
-        self.is_confirmation_older(REFRESH_TIMEOUT) && self.has_version_3()
+        self.is_confirmation_older(REFRESH_TIMEOUT)
     }
 
     /// Records that a query from `start_time` has shown whether the namespace is replaced.
@@ -85,18 +79,13 @@ impl RecordFollower {
         self.confirmation_time.send_modify(|time| *time = Some(start_time).max(*time));
     }
 
-    /// Returns the time since the start of the last confirmation, if the feature version needs one.
+    /// Returns the time since the start of the last confirmation.
     pub fn get_confirmation_age(&self) -> Option<Duration> {
-        let confirmation_time = *self.confirmation_time.borrow();
-        confirmation_time.filter(|_| self.has_version_3()).map(|time| time.elapsed())
+        self.confirmation_time.borrow().map(|time| time.elapsed())
     }
 
     fn is_confirmation_older(&self, max_age: Duration) -> bool {
         self.confirmation_time.borrow().is_none_or(|time| time.elapsed() > max_age)
-    }
-
-    fn has_version_3(&self) -> bool {
-        *self.replica.feature_version.borrow() >= FeatureVersion::V3
     }
 
     /// Returns when [`Self::is_refresh_overdue`] is false, and the namespace is not known to be replaced.
@@ -122,11 +111,6 @@ impl RecordFollower {
         loop {
             match self.call_map_service(&GetNamespaceRecord).await {
                 Ok(record) => return record,
-                // The map service of an earlier release does not serve the method, and records nothing.
-                Err(TransportError::Incompatible(_)) => {
-                    self.record.send_modify(|record| _ = record.get_or_insert_default());
-                    return NamespaceRecord::default();
-                }
                 Err(_) => tokio::time::sleep(REFRESH_INTERVAL).await,
             }
         }
@@ -142,25 +126,12 @@ impl RecordFollower {
         }
     }
 
-    /// Returns whether the map's feature version is too low to store a position.
-    async fn has_earlier_map(&self) -> bool {
-        let map = self.map_service.call_leader(&GetMap, ATTEMPT_TIMEOUT).await;
-        map.is_ok_and(|map| map.feature_version < FeatureVersion::V3)
-    }
-
     /// Runs on followers too, so that a new leader has the record while the map service is down.
     pub async fn refresh_record(&self) -> Infallible {
         loop {
-            let (start_time, mut fetch) = (Instant::now(), std::pin::pin!(self.fetch_record()));
-            let mut attempt_time = start_time;
-            let record = loop {
-                match tokio::time::timeout(REFRESH_TIMEOUT, &mut fetch).await {
-                    Ok(record) => break record,
-                    Err(_) => self.refresh_time.send_replace(std::mem::replace(&mut attempt_time, Instant::now())),
-                };
-            };
+            let start_time = Instant::now();
+            let record = self.fetch_record().await;
             self.has_exclusion.store(self.is_namespace_replaced(), Ordering::SeqCst);
-            self.refresh_time.send_modify(|time| *time = start_time.max(*time));
             // An emptied map service knows of no restore. An unused namespace asks again before its first session.
             if record.has_servers || self.replica.read_state().get_identity().is_unused {
                 self.record_confirmation(start_time);
@@ -180,28 +151,18 @@ impl fmt::Debug for RecordFollower {
 
 impl Witness for RecordFollower {
     fn read_position(&self) -> BoxFuture<'_, Option<LogPosition>> {
-        Box::pin(async {
-            tokio::select! {
-                biased;
-                position = self.fetch_confirmed_position() => position,
-                // An earlier release's leader ignores the other request, and later followers keep redirecting to it.
-                true = self.has_earlier_map() => None,
-            }
-        })
+        Box::pin(self.fetch_confirmed_position())
     }
 
     fn record_position(&self, position: LogPosition, is_published: bool) -> BoxFuture<'_, ()> {
         Box::pin(async move {
-            // Earlier versions of the map cannot store it.
-            if self.has_version_3() {
-                let identity = self.replica.read_state().get_identity();
-                let request = RecordNamespacePosition { identity, position, is_published };
-                // A permanent refusal stops the member through its other calls.
-                while let Ok(answer) = self.call_map_service(&request).await
-                    && self.record.borrow().is_some_and(|record| is_superseded(&answer, &record))
-                {
-                    tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-                }
+            let identity = self.replica.read_state().get_identity();
+            let request = RecordNamespacePosition { identity, position, is_published };
+            // A permanent refusal stops the member through its other calls.
+            while let Ok(answer) = self.call_map_service(&request).await
+                && self.record.borrow().is_some_and(|record| is_superseded(&answer, &record))
+            {
+                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
             }
         })
     }

@@ -7,7 +7,6 @@ use epochfs_protocol::reclamation::{AnnounceServer, FindDeletedData, GetDeletion
 use epochfs_protocol::{LeaderResponse, Method, Role};
 use epochfs_runtime::expect_more_events;
 use epochfs_transport::{Request, Responder, Router};
-use epochfs_types::SessionId;
 use futures::FutureExt;
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::time::Instant;
@@ -117,7 +116,7 @@ impl Routes<'_> {
         });
         self.add_method("get_statistics", |leader, _: GetStatistics| async move { leader.get_statistics().await });
         self.add_method("read_directory", |leader, request: ReadDirectory| async move {
-            leader.read_directory(None, request).await
+            leader.read_directory(request).await
         });
         self.add_method("read_link", |leader, request: ReadLink| async move {
             leader.query_state(|state| state.read_link(request.inode_id)).await
@@ -149,27 +148,27 @@ impl Routes<'_> {
         self.add_leased_query(
             "lookup",
             |query: &Lookup| LeaseScope::Path(query.parent_id, vec![query.name.clone()]),
-            |leader, _, query| async move { leader.lookup(query).await },
+            |leader, query| async move { leader.lookup(query).await },
         );
         self.add_leased_query(
             "lookup_promptly",
             |LookupPromptly(query)| LeaseScope::Path(query.parent_id, vec![query.name.clone()]),
-            |leader, _, query: LookupPromptly| async move { leader.lookup_promptly(query.0).await },
+            |leader, query: LookupPromptly| async move { leader.lookup_promptly(query.0).await },
         );
         self.add_leased_query(
             "lookup_path",
             |LookupPath(query)| LeaseScope::Path(query.start_id, query.names.clone()),
-            |leader, _, query: LookupPath| async move { leader.lookup_path(query.0).await },
+            |leader, query: LookupPath| async move { leader.lookup_path(query.0).await },
         );
         self.add_leased_query(
             "get_attributes",
             |query: &GetAttributes| LeaseScope::Path(query.inode_id, Vec::new()),
-            |leader, _, query| async move { leader.get_attributes(query).await },
+            |leader, query| async move { leader.get_attributes(query).await },
         );
         self.add_leased_query(
             "read_directory",
             |query: &ReadDirectory| LeaseScope::Page(query.clone()),
-            |leader, session_id, query| async move { leader.read_directory(Some(session_id), query).await },
+            |leader, query| async move { leader.read_directory(query).await },
         );
         self.add_method(
             "confirm_recalls",
@@ -182,7 +181,7 @@ impl Routes<'_> {
         &mut self,
         name: &'static str,
         get_scope: fn(&M) -> LeaseScope,
-        handler: fn(Arc<Leader>, SessionId, M) -> F,
+        handler: fn(Arc<Leader>, M) -> F,
     ) where
         WithLeases<M>: Method<Response = LeasedResponse<T>>,
         M: Send + 'static,
@@ -191,7 +190,7 @@ impl Routes<'_> {
     {
         self.add_method(name, move |leader, WithLeases { session_id, cursor, query }| async move {
             let scope = get_scope(&query);
-            match separate_refusal(handler(leader.clone(), session_id, query).await)? {
+            match separate_refusal(handler(leader.clone(), query).await)? {
                 Err(error) if error != MetadataError::NotFound => Err(error.into()),
                 result => Ok((result, leader.grant_leases(session_id, cursor, &scope)?)),
             }

@@ -78,7 +78,6 @@ pub struct Status {
     /// Whatever is degraded or stalled, most severe first.
     pub diagnoses: Vec<Diagnosis>,
     /// The state of coded writes.
-    #[serde(with = "epochfs_types::since_v2")]
     pub coding: CodingStatus,
 }
 
@@ -104,7 +103,6 @@ pub struct ServerStatus {
     /// Groups of which it will be a member when the migration is complete.
     pub target_group_count: u32,
     /// Estimate of the finished part of its drain. It is 100 only when it is drained, and `None` without a drain.
-    #[serde(with = "epochfs_types::since_v2")]
     pub drain_percent: Option<u8>,
 }
 
@@ -248,12 +246,7 @@ impl DiagnosisKind {
 
 /// Replaces a kind that a program of an earlier [`FeatureVersion`] cannot decode, so that it still prints the message.
 fn serialize_kind<S: serde::Serializer>(kind: &DiagnosisKind, serializer: S) -> Result<S::Ok, S::Error> {
-    let is_known = match FeatureVersion::get_encoding() {
-        FeatureVersion::V1 => *kind <= DiagnosisKind::MemberDown,
-        FeatureVersion::V2 => *kind <= DiagnosisKind::CodedDataUnconfirmed,
-        FeatureVersion::V3 => *kind <= DiagnosisKind::RestoreAwaited,
-        FeatureVersion::V4 => true,
-    };
+    let is_known = FeatureVersion::get_encoding() >= FeatureVersion::V4 || *kind <= DiagnosisKind::RestoreAwaited;
     let known_kind = match kind.get_health() {
         _ if is_known => *kind,
         Health::Unavailable => DiagnosisKind::WritesBlocked,
@@ -356,7 +349,6 @@ pub struct ContinueWithoutServers {
     /// The servers' names.
     pub names: Vec<String>,
     /// Also continues the groups in which every member that is up has an old disk, or a copy of unknown age.
-    #[serde(with = "epochfs_types::since_v3")]
     pub accepts_stale_data: bool,
 }
 
@@ -386,7 +378,6 @@ pub struct ChangeReport {
     /// Estimate of the bytes that the change moves.
     pub move_bytes: u64,
     /// Estimate of the coded data that gets three copies, unless it is deleted first. `move_bytes` includes the copies.
-    #[serde(with = "epochfs_types::since_v2")]
     pub convert_bytes: u64,
     /// Estimate of the migration's duration. `None` if the cluster has not yet measured a rate.
     pub estimated_seconds: Option<u64>,
@@ -471,7 +462,6 @@ pub struct DiscardLostData {
     /// The reply of the metadata service to `PrepareDataLoss`.
     pub files: ExistingFiles,
     /// Coded extents that have too few valid fragments, although at most two of their holders are lost.
-    #[serde(with = "epochfs_types::since_v3")]
     pub damaged_extents: Vec<(GroupIndex, Version)>,
 }
 
@@ -490,6 +480,5 @@ pub struct RestoreMap {
     /// The reply to a [`ReadMapBackup`], or empty if there is no backup.
     pub backup: Vec<u8>,
     /// Restores the newest map that is found, although the servers that do not answer may have a newer one.
-    #[serde(with = "epochfs_types::since_v3")]
     pub accepts_stale_data: bool,
 }

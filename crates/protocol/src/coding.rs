@@ -1,6 +1,4 @@
 //! Requests about coded extents and their fragments. `docs/coded-writes.md` has the rules.
-//!
-//! All of them need [`epochfs_types::FeatureVersion::V2`].
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -95,7 +93,6 @@ pub struct ListDescriptors {
     /// The last entry of the previous reply.
     pub after: Option<(GroupIndex, Version)>,
     /// Whether the caller continues after a reply that has reached [`Self::MAX_RANGE_COUNT`].
-    #[serde(with = "epochfs_types::since_v3")]
     pub has_range_limit: bool,
 }
 
@@ -269,7 +266,6 @@ pub struct CodedGroupReport {
     /// The holders that are down or cut off, of the descriptors that have more than two unusable fragments.
     pub needed_holders: Vec<ServerId>,
     /// Whether the operator has discarded a damaged extent. The other fields omit it.
-    #[serde(with = "epochfs_types::since_v3")]
     pub has_discarded_extent: bool,
 }
 

@@ -1,4 +1,4 @@
-//! Requests about credentials, of operators and service members to the map service. They need feature version 2.
+//! Requests about credentials, of operators and service members to the map service.
 
 use epochfs_map::{CredentialKind, CredentialTable};
 use epochfs_types::{CredentialId, Revision};

@@ -42,7 +42,6 @@ pub struct RegisterServer {
     /// The store's log position after recovery.
     pub log_position: u64,
     /// Whether the store has the record with which `stored_incarnation` closed it.
-    #[serde(with = "epochfs_types::since_v2")]
     pub has_stopped_cleanly: bool,
     /// The process that last registered under `name`, as a refusal has reported it. A request that was delayed past a
     /// later registration names the wrong one, and so cannot pass for a restart with an old disk.
@@ -56,19 +55,14 @@ pub struct RegisterServer {
     /// Bytes of file data that the server can store.
     pub capacity_bytes: u64,
     /// For each data directory, the mount point of its file system.
-    #[serde(with = "epochfs_types::since_v2")]
     pub mount_points: BTreeMap<String, String>,
     /// The revision of the map that the server has saved, or 0.
-    #[serde(with = "epochfs_types::since_v3")]
     pub saved_revision: Revision,
     /// The [`epochfs_map::ClusterMap::get_activation_epoch`] of that map.
-    #[serde(with = "epochfs_types::since_v3")]
     pub saved_activation_epoch: Epoch,
     /// Whether the files are copies of those that the server last used.
-    #[serde(with = "epochfs_types::since_v3")]
     pub is_copy: bool,
     /// The [`ServerStatistics::available_bytes`] of the first heartbeat. A plan can precede that.
-    #[serde(with = "epochfs_types::since_v3")]
     pub available_bytes: Option<u64>,
 }
 
@@ -115,10 +109,8 @@ pub struct Heartbeat {
     /// The servers that have synced records of the sender since the last heartbeat, or are overdue with one.
     pub peer_latencies: Vec<PeerLatency>,
     /// Work of the sender's store that has made no progress since the last heartbeat.
-    #[serde(with = "epochfs_types::since_v2")]
     pub stall: Option<StoreStall>,
-    /// The revision that the sender's disk has. Earlier releases save no map.
-    #[serde(with = "epochfs_types::since_v3")]
+    /// The revision that the sender's disk has.
     pub saved_revision: Option<Revision>,
 }
 
@@ -199,10 +191,8 @@ pub struct HeartbeatResponse {
     /// The leader's revision, or a lower one than the sender's if the leader does not have the sender's map.
     pub revision: Revision,
     /// How the sender must use its remaining space.
-    #[serde(with = "epochfs_types::since_v2")]
     pub space_policy: SpacePolicy,
     /// Whether the leader lacks a current [`crate::coding::CodedGroupReport`] of a group whose primary is the sender.
-    #[serde(with = "epochfs_types::since_v2")]
     pub needs_coded_reports: bool,
 }
 
@@ -243,7 +233,6 @@ pub struct Activation {
     /// The coordinator's durable version.
     pub base_version: Version,
     /// The coordinator's last version.
-    #[serde(with = "epochfs_types::since_v2")]
     pub coordinator_log_end: Option<Version>,
     /// For each proposed member, whether it durably covers everything up to `base_version`.
     pub is_complete: [bool; REPLICA_COUNT],

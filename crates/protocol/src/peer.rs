@@ -114,7 +114,6 @@ pub struct Append {
     /// `None` if the record has been sent before, and the sender only waits for the replies.
     pub record: Option<(Record, PayloadRanges)>,
     /// The descriptor of a coded `record`, whose own ranges and payload are then empty.
-    #[serde(with = "epochfs_types::since_v2")]
     pub descriptor: Option<Arc<Descriptor>>,
 }
 
@@ -144,7 +143,6 @@ pub struct ConfirmConfigurations {
     /// Each group, with the epoch of its configuration.
     pub groups: Vec<(GroupIndex, Epoch)>,
     /// The end offsets of the holes that the reads return as zeros. A primary records them before it answers.
-    #[serde(with = "epochfs_types::since_v3")]
     pub observed_sizes: Vec<(GroupIndex, DataId, u64)>,
 }
 
@@ -221,7 +219,6 @@ pub struct ListExtents {
     /// Restricts the list to the extents that overlap these offsets of one file.
     pub file_range: Option<(DataId, Range<u64>)>,
     /// Restricts the list to coded extents. `file_range` is then ignored.
-    #[serde(with = "epochfs_types::since_v2")]
     pub is_coded_only: bool,
 }
 
@@ -255,7 +252,6 @@ pub struct FetchedExtents {
     /// Each extent, with the checksums of its payload.
     pub extents: Vec<(Extent, Checksums)>,
     /// The descriptors of the coded ones.
-    #[serde(with = "epochfs_types::since_v2")]
     pub descriptors: BTreeMap<Version, Arc<Descriptor>>,
 }
 
@@ -276,7 +272,6 @@ pub struct Ping {
     /// The intended receiver.
     pub server_id: ServerId,
     /// Empty, or [`JUMBO_FRAME_PADDING`].
-    #[serde(with = "epochfs_types::since_v3")]
     pub padding: Bytes,
 }
 
@@ -300,7 +295,6 @@ pub struct HoldSpace {
     /// Size of the write's payload.
     pub bytes: u64,
     /// What needs the space.
-    #[serde(with = "epochfs_types::since_v3")]
     pub purpose: HoldPurpose,
 }
 

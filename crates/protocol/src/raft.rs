@@ -32,10 +32,8 @@ pub struct MemberState {
     /// While the member is full, the free space that its file system lacks.
     pub missing_bytes: Option<u64>,
     /// Whether only the members of `awaited_names` have a change that is known to be committed.
-    #[serde(with = "epochfs_types::since_v3")]
     pub is_behind_witness: bool,
     /// Its open connections of clients that do not support the latest feature version.
-    #[serde(with = "epochfs_types::since_v3")]
     pub outdated_connection_count: u64,
 }
 
@@ -82,7 +80,6 @@ pub struct MemberStatus {
     /// Number of the leader's log entries that the member lacks.
     pub missing_entry_count: u64,
     /// Whether a write to the member's disk does not complete.
-    #[serde(with = "epochfs_types::since_v3")]
     pub is_stalled: bool,
 }
 

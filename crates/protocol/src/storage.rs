@@ -153,14 +153,11 @@ pub struct Write {
     /// file's shared writes in the group. Data beyond both is not part of the file.
     ///
     /// If it equals `offset`, the write starts an append, and the holes below that end count as data.
-    #[serde(with = "epochfs_types::since_v3")]
     pub preserved_size: Option<u64>,
     /// Whether the write waits for no [`LockRange`]. The lock's holder can be waiting for the pages of a mapping.
-    #[serde(with = "epochfs_types::since_v3")]
     pub ignores_range_locks: bool,
     /// For the start of an append: the group's token, as the sender knew it before its size query. If it knew none, its
     /// epoch at that time with the sequence 0.
-    #[serde(with = "epochfs_types::since_v3")]
     pub append_token: Option<AppendToken>,
 }
 
@@ -245,11 +242,9 @@ pub struct Read {
     /// has no unsaved write. The fence's epoch is then at least that of every save.
     pub saved_generation: Option<Generation>,
     /// As for [`Write::ignores_range_locks`].
-    #[serde(with = "epochfs_types::since_v3")]
     pub ignores_range_locks: bool,
     /// The sender takes the holes below this size for zeros, so no append from an earlier size query may fill them. It is
     /// 0 if the sender's lease excludes other writers.
-    #[serde(with = "epochfs_types::since_v3")]
     pub observed_size: u64,
 }
 
@@ -265,13 +260,11 @@ pub struct ReadResponse {
     /// Whether the server is receiving older data of any group. Other members then answer sooner.
     pub is_backfilling: bool,
     /// Number of bytes of the range that lie outside holes.
-    #[serde(with = "epochfs_types::since_v2")]
     pub stored_bytes: u64,
     /// The parts of the range that the reader must fetch from holders.
     ///
     /// The payload omits their ranges: it is the concatenation of all other bytes, and `checksums` treats it as
     /// contiguous from the read's offset.
-    #[serde(with = "epochfs_types::since_v2")]
     pub coded_extents: Vec<CodedExtent>,
 }
 

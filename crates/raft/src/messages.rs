@@ -37,7 +37,6 @@ pub(crate) struct Addressed<T> {
     pub sender_address: String,
     pub request: T,
     /// Makes a heartbeat or a vote fail on a path that drops only large packets.
-    #[serde(with = "epochfs_types::since_v3")]
     pub padding: Bytes,
 }
 
@@ -114,17 +113,12 @@ pub(crate) struct Description {
     /// Whether the node has verified, since its start, that its directory is current.
     pub is_recovered: bool,
     /// Whether the directory has everything that the node acknowledged up to its own number in `incarnations`.
-    #[serde(with = "epochfs_types::since_v2")]
     pub has_shutdown_record: bool,
-    #[serde(with = "epochfs_types::since_v2")]
     pub incarnations: Incarnations,
-    #[serde(with = "epochfs_types::since_v2")]
     pub fences: Fences,
     /// Whether a write to the node's log does not complete.
-    #[serde(with = "epochfs_types::since_v3")]
     pub is_stalled: bool,
     /// Whether the node has started on a copy of its directory.
-    #[serde(with = "epochfs_types::since_v3")]
     pub is_copy: bool,
 }
 

@@ -105,7 +105,6 @@ impl Deleter {
         loop {
             let address = self.node.follower.get_view().servers.get(&server_id).map(|server| server.address.clone());
             if let Some(address) = address {
-                // A leader of an older release does not know the method.
                 let _ = self.metadata_service.call_leader(&AnnounceServer { server_id, address }, CALL_TIMEOUT).await;
             }
             sleep(ANNOUNCEMENT_INTERVAL).await;

@@ -10,9 +10,7 @@ use epochfs_protocol::storage::Refusal;
 use epochfs_runtime::record_coverage;
 use epochfs_store::{FragmentError, StoreError};
 use epochfs_transport::{Request, Responder};
-use epochfs_types::{
-    BLOCK_SIZE_BYTES, Checksums, FeatureVersion, FragmentKey, MAX_EXTENT_BYTES, Receipt, compute_checksums,
-};
+use epochfs_types::{BLOCK_SIZE_BYTES, Checksums, FragmentKey, MAX_EXTENT_BYTES, Receipt, compute_checksums};
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
 
@@ -119,9 +117,6 @@ impl Holder {
     }
 
     async fn store_fragment(&self, key: FragmentKey, checksums: Checksums, payload: Bytes) -> Result<(), Refusal> {
-        if self.node.follower.get_view().feature_version < FeatureVersion::V2 {
-            return Err(Refusal::Invalid("coded writes need feature version 2".to_owned()));
-        }
         if compute_checksums(0, &payload) != checksums {
             return Err(Refusal::ChecksumMismatch);
         }

@@ -128,6 +128,9 @@ impl Default for Options {
 /// The reason why a storage server stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// The map service runs the previous release, and has not finished the upgrade to it.
+    #[error("cannot join the cluster: {0}")]
+    OldCluster(String),
     /// The store cannot be opened, or a write to it has failed.
     #[error(transparent)]
     Store(#[from] StoreError),

@@ -8,7 +8,7 @@ use epochfs_map::RESTORE_MARGIN;
 use epochfs_protocol::map::{GetUnrepairableData, ReportUnrepairableData, UnrepairableData};
 use epochfs_protocol::peer::{FetchPurpose, PeerRefusal};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
-use epochfs_types::{Epoch, Extent, FeatureVersion, GroupIndex, MAX_FILE_SIZE_BYTES};
+use epochfs_types::{Epoch, Extent, GroupIndex, MAX_FILE_SIZE_BYTES};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -64,7 +64,6 @@ impl UnrepairableReporter {
     ///
     /// Its calls fail only for reasons that also stop the map follower, and with it the server.
     pub async fn report_unrepairable_data(self) {
-        self.node.follower.wait_for_view(|view| view.feature_version >= FeatureVersion::V2).await;
         let request = GetUnrepairableData { server_id: self.node.identity.server_id };
         let entries = self.node.map_service.call_leader(&request, CALL_TIMEOUT).await.unwrap_or_default();
         for entry in entries.iter().filter(|entry| self.node.groups.contains(entry.group)) {

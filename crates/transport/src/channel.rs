@@ -351,10 +351,10 @@ impl<M: Method> Call<M> {
     }
 
     /// Waits for the first reply or failure frame, and returns it undecoded. The call must then be dropped.
-    pub(crate) async fn receive_encoded_reply(&mut self) -> Result<(FrameKind, Bytes), TransportError> {
+    pub(crate) async fn receive_encoded_reply(&mut self) -> Result<(FrameKind, FeatureVersion, Bytes), TransportError> {
         let (connection, call_id) = self.state.as_ref().map_err(Clone::clone)?;
         let reply = poll_fn(|context| connection.state.poll_reply(*call_id, context)).await?;
-        Ok((reply.kind, reply.body))
+        Ok((reply.kind, reply.version, reply.body))
     }
 
     /// Cancels the request if none of it has been sent, and returns whether it did. The call must then be dropped.

@@ -42,7 +42,7 @@ pub(crate) struct Settings {
 
 impl Settings {
     pub fn get_required_version(&self) -> FeatureVersion {
-        FeatureVersion::from_number(self.required_version.load(Relaxed))
+        FeatureVersion::from_number(self.required_version.load(Relaxed)).max(FeatureVersion::OLDEST_RUNNING)
     }
 
     pub fn create_hello(&self) -> Hello {

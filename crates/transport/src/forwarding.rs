@@ -63,7 +63,7 @@ impl Forwarder {
             method_id,
             role: request.role,
             credential_id: pending_request.caller_credential_id,
-            version: pending_request.get_version(),
+            version: pending_request.version,
             body: request.message.into(),
         };
         drop(spawn(self.clone().forward_request(leader_address, message, pending_request)));
@@ -76,17 +76,14 @@ impl Forwarder {
         pending_request: &mut PendingRequest,
     ) -> Result<(u16, Request<Bytes>), TransportError> {
         let DispatchForwarded { method_id, role, credential_id, version, body } =
-            decode_body(&request.message, pending_request.get_version())?;
+            decode_body(&request.message, pending_request.version)?;
         if !request.role.includes(DispatchForwarded::ROLE) {
             return Err(TransportError::Unauthorized);
         }
         if self.endpoint.is_revoked(credential_id) {
             return Err(TransportError::Revoked);
         }
-        if version != pending_request.get_version() {
-            return Err(TransportError::Incompatible(format!("a forwarded request has the other version {version}")));
-        }
-        pending_request.caller_credential_id = credential_id;
+        (pending_request.caller_credential_id, pending_request.version) = (credential_id, version);
         self.callers.record_request(credential_id);
         // A storage server has the same role as a follower, and must not be able to act as an administrator.
         let role = if request.role.includes(role) { role } else { Role::Client };
@@ -114,8 +111,9 @@ impl Forwarder {
             reply = call.receive_encoded_reply() => reply.ok(),
             () = wait_for_leader_change => None,
         };
-        match reply {
-            Some((kind, body)) => {
+        // A leader of the previous release cannot decode the request of a later one, and so has not executed it.
+        match reply.filter(|(_, version, _)| *version >= pending_request.version) {
+            Some((kind, _, body)) => {
                 let frame = Frame::from_body(kind, pending_request.call_id, body.into(), Payload::default());
                 pending_request.finish(frame);
             }

@@ -141,7 +141,8 @@ impl Frame {
     pub fn add_older_encoding(&mut self, message: &impl Serialize, version: Option<FeatureVersion>) {
         self.older_bodies = FeatureVersion::ALL
             .into_iter()
-            .filter(|older| *older < FeatureVersion::LATEST && version.is_none_or(|version| version == *older))
+            .filter(|older| (FeatureVersion::OLDEST_RUNNING..FeatureVersion::LATEST).contains(older))
+            .filter(|older| version.is_none_or(|version| version == *older))
             .filter_map(|older| Some((older, older.run_with_encoding(|| encode_body(message)).ok()?)))
             .collect();
     }

@@ -42,7 +42,7 @@ pub(crate) struct Hello {
 impl Hello {
     pub fn new(credentials: &Credentials, options: &EndpointOptions) -> Self {
         Self {
-            min_version: U16::new(FeatureVersion::V1 as u16),
+            min_version: U16::new(FeatureVersion::OLDEST_RUNNING as u16),
             max_version: U16::new(FeatureVersion::LATEST as u16),
             cluster_id: credentials.get_cluster_id().0.into(),
             role_index: credentials.get_role() as u8,
@@ -91,6 +91,9 @@ impl Hello {
             return Err(TransportError::Unauthorized);
         }
         let version = self.max_version.min(peer.max_version);
+        FeatureVersion::from_number(peer.max_version.get())
+            .check_rolling_upgrade()
+            .map_err(TransportError::Incompatible)?;
         if version < self.min_version.max(peer.min_version) {
             return Err(TransportError::Incompatible(format!(
                 "it supports protocol versions {} to {}, and this program supports {} to {}; upgrade the older one",

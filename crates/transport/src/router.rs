@@ -31,17 +31,16 @@ pub(crate) struct PendingRequest {
     pub call_id: u64,
     /// For a forwarded request, it is not that of the connection's peer.
     pub caller_credential_id: Option<CredentialId>,
+    /// The encoding of the request and its replies. For a forwarded request, it can be below the connection's.
+    pub version: FeatureVersion,
     is_answered: bool,
 }
 
 impl PendingRequest {
     /// Takes over one request permit of `connection`.
     pub fn new(connection: Arc<IncomingConnection>, call_id: u64) -> Self {
-        Self { caller_credential_id: connection.peer_credential_id, connection, call_id, is_answered: false }
-    }
-
-    pub fn get_version(&self) -> FeatureVersion {
-        self.connection.version
+        let (caller_credential_id, version) = (connection.peer_credential_id, connection.version);
+        Self { connection, call_id, caller_credential_id, version, is_answered: false }
     }
 
     fn encode_reply(
@@ -51,7 +50,7 @@ impl PendingRequest {
         payload: Payload,
     ) -> Result<Frame, TransportError> {
         let mut frame = Frame::encode(kind, self.call_id, response, payload)?;
-        frame.add_older_encoding(response, Some(self.get_version()));
+        frame.add_older_encoding(response, Some(self.version));
         Ok(frame)
     }
 
@@ -156,7 +155,7 @@ impl Router {
             if !role.includes(M::ROLE) {
                 return request.finish(Err(TransportError::Unauthorized));
             }
-            match decode_body(&message, request.connection.version) {
+            match decode_body(&message, request.version) {
                 Ok(message) => handler(Request { message, payload, role }, Responder { request, method: PhantomData }),
                 Err(error) => request.finish(Err(error)),
             }

@@ -49,7 +49,7 @@ enum PayloadEncoding<'a> {
 /// The encryption of the payloads in one direction.
 struct PayloadEncryption {
     is_enabled: bool,
-    /// `None` at feature version 1, and in a simulation.
+    /// `None` in a simulation.
     cipher: Option<PayloadCipher>,
 }
 
@@ -117,8 +117,7 @@ impl Wire {
             tls.set_buffer_limit(None);
         }
         let cipher = Cipher(tls.map(|tls| Arc::new(Mutex::new(tls))));
-        let (send_cipher, receive_cipher) =
-            cipher.0.as_ref().filter(|_| version >= FeatureVersion::V2).map(PayloadCipher::create_pair).unzip();
+        let (send_cipher, receive_cipher) = cipher.0.as_ref().map(PayloadCipher::create_pair).unzip();
         let socket = Socket::new(stream);
         let reader = FrameReader {
             stream: BufReader::with_capacity(READ_BUFFER_BYTES, socket.clone()),

@@ -2,7 +2,7 @@
 //!
 //! postcard has no field names, so a program cannot skip a field that it does not know. A field with
 //! `#[serde(with = "epochfs_types::since_v4")]` is therefore absent from the encodings before [`FeatureVersion::V4`],
-//! and decodes from them as its default. `since_v2` and `since_v3` do the same for their versions.
+//! and decodes from them as its default. `since_v2` and `since_v3` mark the stored fields of those versions.
 
 use std::cell::Cell;
 use std::fmt;
@@ -38,12 +38,27 @@ thread_local! {
 impl FeatureVersion {
     /// The version of a new cluster, and the highest that this program supports.
     pub const LATEST: Self = Self::V4;
+    /// The version of the previous release. Older programs cannot connect, and a service whose stored state is older
+    /// raises it with its first change. Only log replay and stored data therefore have a lower version.
+    pub const OLDEST_RUNNING: Self = Self::V3;
     /// Every version, in ascending order.
     pub const ALL: [Self; 4] = [Self::V1, Self::V2, Self::V3, Self::V4];
 
     /// Returns the highest version whose number is at most `number`, or the first version.
     pub fn from_number(number: u16) -> Self {
         Self::ALL.into_iter().rfind(|version| *version as u16 <= number).unwrap_or_default()
+    }
+
+    /// Returns the reason and the remedy if this program cannot join a running cluster of this version.
+    pub fn check_rolling_upgrade(self) -> Result<(), String> {
+        if self >= Self::OLDEST_RUNNING {
+            return Ok(());
+        }
+        Err(format!(
+            "it has feature version {self}, and a rolling upgrade to this release needs {}. Upgrade to release 5a3ec60 \
+             and run its `epochfs upgrade finish` first, or stop all nodes and mounts and start them with this release",
+            Self::OLDEST_RUNNING
+        ))
     }
 
     fn get_stored_prefix(self) -> &'static [u8] {
@@ -60,10 +75,10 @@ impl FeatureVersion {
         Self::ALL.into_iter().rfind(|version| bytes.starts_with(version.get_stored_prefix())).unwrap_or_default()
     }
 
-    /// The `serialize_with` function of a `since_v2` field that reports a supported version. It encodes at most the
+    /// The `serialize_with` function of a field that reports a supported version. It encodes at most the
     /// version of the encoding, because the reader cannot decode a later one.
     pub fn serialize_supported<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        since_v2::serialize(&Self::get_encoding().min(*self), serializer)
+        Self::get_encoding().min(*self).serialize(serializer)
     }
 
     /// Returns the version whose encoding the current call of serde uses.
@@ -186,13 +201,7 @@ mod tests {
     #[test]
     fn supported_version_is_limited_to_the_encoding() {
         #[derive(Serialize, Deserialize)]
-        struct Report(
-            #[serde(
-                serialize_with = "FeatureVersion::serialize_supported",
-                deserialize_with = "since_v2::deserialize"
-            )]
-            FeatureVersion,
-        );
+        struct Report(#[serde(serialize_with = "FeatureVersion::serialize_supported")] FeatureVersion);
         for version in FeatureVersion::ALL {
             let bytes = version.encode_stored(&(1u32, Report(FeatureVersion::LATEST)));
             assert_eq!(decode_stored::<(u32, Report)>(&bytes).unwrap().1.0, version);

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 BINARY = os.environ["EPOCHFS"]
-# Release 0.1.0, for the cases that upgrade a cluster.
+# The previous release, for the cases that upgrade a cluster.
 OLD_BINARY = os.environ.get("EPOCHFS_PREVIOUS")
 # A control run leaves the trigger out, so it must pass even where the bug exists.
 IS_CONTROL = os.environ.get("CONTROL") == "1"

@@ -1,7 +1,7 @@
-"""A namespace restore before `upgrade finish` locks out the mounts of 0.1.0, while the cluster reports feature
-version 1.
+"""A namespace restore before `upgrade finish` locks out the mounts of 5a3ec60, while the cluster reports feature
+version 3.
 
-The nodes run the new release, and the clients still have 0.1.0. With CONTROL=1, the metadata members restart with
+The nodes run the new release, and the clients still have 5a3ec60. With CONTROL=1, the metadata members restart with
 their directories, and nothing is restored.
 """
 
@@ -24,7 +24,7 @@ from harness.files import read_file, write_file
 from harness.operations import reset_service, upgrade_nodes
 
 
-@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of release 0.1.0")
+@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of the previous release")
 def test_namespace_restore_during_upgrade():
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 64, binary=OLD_BINARY)
     mount, backup_path = get_mount_point(0), f"{STATE_DIRECTORY}/backup"
@@ -41,9 +41,9 @@ def test_namespace_restore_during_upgrade():
     feature_version = get_json("upgrade", "status")["feature_version"]
     result = start_nodes(["mount-0"], binary=OLD_BINARY, check=False)
     log_message(
-        f"feature_version={feature_version}; the mount of 0.1.0 starts with status {result.returncode}", result.stderr
+        f"feature_version={feature_version}; the mount of 5a3ec60 starts with status {result.returncode}", result.stderr
     )
     assert result.returncode == 0, (
-        f"0.1.0 cannot mount, although `upgrade finish` has not run and `upgrade status` shows version {feature_version}"
+        f"5a3ec60 cannot mount, although `upgrade finish` has not run and `upgrade status` shows version {feature_version}"
     )
     assert read_file(f"{mount}/saved") == b"x" * MIB, "the saved file has other contents"

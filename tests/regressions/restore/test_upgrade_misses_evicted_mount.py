@@ -1,6 +1,6 @@
-"""`upgrade status` omits a running mount of 0.1.0 that was once evicted, and `upgrade finish` locks it out.
+"""`upgrade status` omits a running mount of 5a3ec60 that was once evicted, and `upgrade finish` locks it out.
 
-An idle mount of 0.1.0 is paused for longer than the session timeout, and resumes. With CONTROL=1, it is not
+An idle mount of 5a3ec60 is paused for longer than the session timeout, and resumes. With CONTROL=1, it is not
 paused.
 """
 
@@ -15,7 +15,7 @@ from harness.operations import upgrade_nodes
 from harness.processes import Worker, wait_until
 
 
-@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of release 0.1.0")
+@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of the previous release")
 def test_upgrade_misses_evicted_mount():
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 64, "--session-timeout", "20s", binary=OLD_BINARY)
     mount = get_mount_point(0)
@@ -30,7 +30,7 @@ def test_upgrade_misses_evicted_mount():
     finish = show_epochfs("upgrade", "finish")
     time.sleep(2)
     result = Worker().evaluate_expression(f"len(open('{mount}/saved').read())")
-    log_message("read on the mount of 0.1.0:", result)
+    log_message("read on the mount of 5a3ec60:", result)
     assert result == MIB, (
-        f"`upgrade finish` exited with {finish.returncode} beside a running mount of 0.1.0, which now gives {result}"
+        f"`upgrade finish` exited with {finish.returncode} beside a running mount of 5a3ec60, which now gives {result}"
     )

@@ -1,4 +1,4 @@
-"""`upgrade finish` locks out an idle mount of 0.1.0 that was evicted before the metadata members restarted.
+"""`upgrade finish` locks out an idle mount of 5a3ec60 that was evicted before the metadata members restarted.
 
 With CONTROL=1 the mount is not evicted, so the command is refused.
 """
@@ -12,7 +12,7 @@ from harness.processes import Worker
 
 
 @pytest.mark.xfail(reason="known issue")
-@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of release 0.1.0")
+@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of the previous release")
 def test_mount_evicted_before_upgrade():
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 16, binary=OLD_BINARY)
     path = f"{get_mount_point(0)}/saved"
@@ -23,4 +23,4 @@ def test_mount_evicted_before_upgrade():
     upgrade_nodes()
     finish = show_epochfs("upgrade", "finish")
     result = Worker().evaluate_expression(f"len(open('{path}').read())", 20)
-    assert result == KIB, f"`upgrade finish` exited with {finish.returncode}, and the mount of 0.1.0 gives {result}"
+    assert result == KIB, f"`upgrade finish` exited with {finish.returncode}, and the mount of 5a3ec60 gives {result}"

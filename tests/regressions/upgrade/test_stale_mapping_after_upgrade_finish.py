@@ -35,7 +35,7 @@ def upgrade_named_nodes(names):
     wait_until(are_members_reachable, 60, "all members")
 
 
-@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of release 0.1.0")
+@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of the previous release")
 def test_stale_mapping_after_upgrade_finish():
     start_cluster("--servers", 4, "--mounts", 2, "--groups", 64, binary=OLD_BINARY)
     unmount_all()

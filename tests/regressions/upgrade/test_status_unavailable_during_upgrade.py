@@ -1,4 +1,4 @@
-"""`status` reports `unavailable` while the metadata leader runs 0.1.0 and a follower is upgraded or stopped.
+"""`status` reports `unavailable` while the metadata leader runs 5a3ec60 and a follower is upgraded or stopped.
 
 STOP_FOLLOWER=1 stops the follower instead of upgrading it. CONTROL=1 leaves it as it is.
 """
@@ -35,7 +35,7 @@ def upgrade_named_nodes(names):
     wait_until(are_members_reachable, 60, "all members")
 
 
-@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of release 0.1.0")
+@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of the previous release")
 def test_status_unavailable_during_upgrade():
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 64, binary=OLD_BINARY)
     upgrade_named_nodes(list_names("storage") + list_names("map"))

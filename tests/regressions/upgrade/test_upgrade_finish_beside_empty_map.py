@@ -29,7 +29,7 @@ from harness.operations import are_members_reachable, reset_service
 from harness.processes import call_with_timeout, wait_until
 
 
-@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of an earlier release")
+@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of the previous release")
 def test_upgrade_finish_beside_empty_map():
     start_cluster("--servers", 5, "--mounts", 1, "--groups", 16, binary=OLD_BINARY)
     write_file(get_mount_path(0, "file"), data := random.randbytes(8 * MIB))

@@ -1,6 +1,6 @@
-"""`upgrade finish` ends running servers of 0.1.0 if the operator's machine cannot connect to them.
+"""`upgrade finish` ends running servers of 5a3ec60 if the operator's machine cannot connect to them.
 
-Three servers still run 0.1.0, and the health is `ok`. Only the operator's packets to them are dropped. Needs
+Three servers still run 5a3ec60, and the health is `ok`. Only the operator's packets to them are dropped. Needs
 nftables. CONTROL=1 drops no packet.
 """
 
@@ -41,7 +41,7 @@ def upgrade_named_nodes(names):
 OPERATOR_GROUP_ID = 4242
 
 
-@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of release 0.1.0")
+@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of the previous release")
 def test_upgrade_finish_ends_running_servers():
     start_cluster("--servers", 5, "--mounts", 1, "--groups", 64, binary=OLD_BINARY)
     storage_names = list_names("storage")
@@ -65,5 +65,5 @@ def test_upgrade_finish_ends_running_servers():
         time.sleep(3)
         ended_names = [name for name in old_names if not get_pid(name)]
         pytest.fail(
-            f"`upgrade finish` succeeded while {old_names} ran 0.1.0; {ended_names} exited, and the health is {get_health()}"
+            f"`upgrade finish` succeeded while {old_names} ran 5a3ec60; {ended_names} exited, and the health is {get_health()}"
         )

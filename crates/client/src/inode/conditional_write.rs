@@ -10,7 +10,7 @@ use epochfs_map::Layout;
 use epochfs_protocol::metadata::{Contents, GetAppendStatus, Lease};
 use epochfs_protocol::storage::{AppendToken, Occupation};
 use epochfs_runtime::{Backoff, record_coverage};
-use epochfs_types::{DataId, FeatureVersion, MAX_FILE_SIZE_BYTES};
+use epochfs_types::{DataId, MAX_FILE_SIZE_BYTES};
 use parking_lot::Mutex;
 
 use super::Inode;
@@ -58,13 +58,8 @@ struct AppendPosition {
 }
 
 impl Inode {
-    /// Returns whether all servers check the conditions of writes, and all clients use them for appends.
-    pub fn has_conditional_writes(&self) -> bool {
-        *self.session.feature_version.lock() >= FeatureVersion::V3
-    }
-
     pub fn has_range_locks(&self) -> bool {
-        self.has_conditional_writes() && !self.session.resources.options.buffer_shared_writes
+        !self.session.resources.options.buffer_shared_writes
     }
 
     /// Appends `chunks`, and returns their offset. The lease lock must be held.

@@ -8,7 +8,6 @@ use epochfs_runtime::spawn;
 use tokio::sync::oneshot;
 
 use super::Inode;
-use crate::Error;
 
 /// Least time between two announcements for one file.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,7 +33,7 @@ impl Inode {
         {
             return;
         }
-        let is_exceeded = |old_end: &Growth| end_offset > old_end.end_offset && self.session.has_invalidations();
+        let is_exceeded = |old_end: &Growth| end_offset > old_end.end_offset;
         // The write may have waited for a lease, and then been buffered.
         let Some(old_end) = old_end.filter(is_exceeded).filter(|_| self.get_lease() == Lease::Uncached) else { return };
         {
@@ -65,15 +64,5 @@ impl Inode {
         let state = &mut self.state.lock().invalidation;
         state.is_announcing_growth = state.growth.is_some();
         state.growth.take()
-    }
-
-    /// Updates the external cache's size, in a cluster whose feature version has no announcements.
-    pub async fn poll_size(&self) -> Result<(), Error> {
-        if let Some(cache) = self.session.resources.external_cache.get()
-            && self.get_lease() == Lease::Uncached
-        {
-            cache.invalidate_file(self.id, self.refresh_attributes().await?.size).await;
-        }
-        Ok(())
     }
 }

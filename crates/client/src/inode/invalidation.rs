@@ -1,8 +1,7 @@
 //! Announces this client's saves, and applies those of other clients to its [`crate::ExternalCache`].
 
-use epochfs_protocol::metadata::{AnnounceChanges, Growth, Lease, PollSession, StableSize, WatchFile};
+use epochfs_protocol::metadata::{AnnounceChanges, Growth, Lease, StableSize, WatchFile};
 use epochfs_runtime::{Safeguard, get_random_u64, is_safeguard_enabled};
-use epochfs_types::FeatureVersion;
 
 use super::Inode;
 use super::size::ChangeCursor;
@@ -39,10 +38,7 @@ impl Inode {
     /// The lease lock must not be held: they wait for their reads, which can wait for this client's lease.
     pub async fn announce_save(&self) -> Result<(), Error> {
         let cursor = self.state.lock().size.get_committed_cursor();
-        if self.get_lease() != Lease::Exclusive
-            && (self.session.has_invalidations() || self.query_feature_version().await >= FeatureVersion::V2)
-            && is_safeguard_enabled(Safeguard::SaveAnnouncement)
-        {
+        if self.get_lease() != Lease::Exclusive && is_safeguard_enabled(Safeguard::SaveAnnouncement) {
             let request = AnnounceChanges {
                 session_id: self.session.id,
                 inode_id: self.id,
@@ -55,15 +51,6 @@ impl Inode {
         let announced = &mut self.state.lock().invalidation.announced;
         *announced = cursor.max(*announced);
         Ok(())
-    }
-
-    /// Asks for the service's feature version. The session learns of an upgrade only at the end of its long poll.
-    async fn query_feature_version(&self) -> FeatureVersion {
-        // The default cursor acknowledges no notification.
-        let (session_id, cursor, supported_version) = (self.session.id, Default::default(), FeatureVersion::LATEST);
-        let request = PollSession { session_id, cursor, is_urgent: true, supported_version, rates: None };
-        // It fails only if the session has ended.
-        self.session.call_metadata(&request).await.map_or(FeatureVersion::V1, |renewal| renewal.feature_version)
     }
 
     /// Makes another client's next save invalidate the external cache.

@@ -32,10 +32,7 @@ impl Inode {
             }
         }
         let lease_guard = self.lock_lease_exclusively().await?;
-        if self.get_lease() == Lease::Exclusive
-            || !self.has_conditional_writes()
-            || !is_safeguard_enabled(Safeguard::ResizeLock)
-        {
+        if self.get_lease() == Lease::Exclusive || !is_safeguard_enabled(Safeguard::ResizeLock) {
             return self.apply_resize(size, is_grow_only, known_error_count).await;
         }
         // The holder of the append lock may wait for a recall.

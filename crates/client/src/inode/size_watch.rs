@@ -98,9 +98,6 @@ impl Inode {
     }
 
     pub async fn watch_size(self: &Arc<Self>) -> Result<(), Error> {
-        if !self.has_conditional_writes() {
-            return Ok(());
-        }
         {
             let state = &mut *self.state.lock();
             let watch = &mut state.invalidation.size_watch;

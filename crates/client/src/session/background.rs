@@ -21,7 +21,6 @@ use crate::inode::Inode;
 
 /// Keeps a file that is opened and closed in quick succession elsewhere from changing its lease each time.
 const UPGRADE_DELAY: Duration = Duration::from_secs(1);
-const SIZE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Keeps a session alive. When the last clone is dropped, the session closes in the background.
@@ -60,17 +59,7 @@ impl Session {
                 tracing::warn!(session_id = %self.id, %error, "the session did not close cleanly");
             }
         };
-        futures::join!(close_when_unused, self.run_renewals(cursor), self.report_link_failures(), self.poll_sizes());
-    }
-
-    async fn poll_sizes(&self) {
-        while !self.has_invalidations() && self.check_active().is_ok() {
-            tokio::time::sleep(SIZE_POLL_INTERVAL).await;
-            for inode in self.list_inodes() {
-                // The next poll tries again.
-                inode.poll_size().await.ok();
-            }
-        }
+        futures::join!(close_when_unused, self.run_renewals(cursor), self.report_link_failures());
     }
 
     /// Polls until the session has ended, and then invalidates what it has cached.
@@ -131,7 +120,7 @@ impl Session {
 
     /// A former leader may have let saves return while this client did not answer.
     fn repeat_invalidations(&self) {
-        if self.resources.external_cache.get().is_some() && self.has_invalidations() {
+        if self.resources.external_cache.get().is_some() {
             for inode in self.list_inodes().into_iter().filter(|inode| inode.may_have_remote_changes()) {
                 // It fails only if the file was closed or the session has ended.
                 spawn(async move { inode.repeat_invalidation().await });
@@ -231,7 +220,7 @@ impl Session {
             }
             // `apply_directory_recalls` has handled it.
             Notification::RecallDirectory { .. } => Ok(()),
-            // Only older clients acquire removal leases.
+            // No client acquires a removal lease.
             Notification::RecallRemovalLease { .. } => Ok(()),
             Notification::LeaseAvailable { inode_id, handle_id } => {
                 tokio::time::sleep(UPGRADE_DELAY).await;

@@ -9,7 +9,6 @@ use epochfs_protocol::metadata::{
     ReadDirectory, WithLeases,
 };
 use epochfs_runtime::{Safeguard, get_boot_time, is_safeguard_enabled, spawn};
-use epochfs_types::FeatureVersion;
 use parking_lot::Mutex;
 
 use super::Session;
@@ -40,9 +39,6 @@ impl Session {
         M: Method<Response = MetadataResponse<T>>,
         WithLeases<M>: Method<Response = LeasedResponse<T>>,
     {
-        if *self.feature_version.lock() < FeatureVersion::V2 {
-            return self.call_metadata(&query).await;
-        }
         let start = self.directories.cache.lock().begin_query(get_boot_time());
         // A file that is open without a handle delays the confirmation of recalls.
         let may_confirm = self.directories.retention_leases.lock().is_empty();

@@ -6,11 +6,11 @@ use epochfs_protocol::metadata::{
     Access, InodeId, LeaderTime, LockStatus, MetadataError, Mutate, MutateBefore, Operation, Outcome,
 };
 use epochfs_runtime::{expect_more_events, get_boot_time, record_coverage};
-use epochfs_types::{FeatureVersion, RequestId};
+use epochfs_types::RequestId;
 
 use super::{RequestGuard, Session};
 use crate::Error;
-use crate::call_token::{begin_change, begin_request, end_request, run_until_withdrawn};
+use crate::call_token::{begin_request, end_request, run_until_withdrawn};
 
 /// Time within which the leader must propose a change. It doubles each time that the leader has needed longer.
 const INITIAL_PROPOSAL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -80,11 +80,10 @@ impl Session {
                 false => self.call_metadata(&message.request).await,
             }
         };
-        let has_extended_slots = *self.feature_version.lock() >= FeatureVersion::V3;
         let result = tokio::select! {
             biased;
             result = call => result,
-            never = self.slot_permits.exchange_permit(&mut permit), if has_extended_slots => match never {},
+            never = self.slot_permits.exchange_permit(&mut permit) => match never {},
         };
         self.directories.cache.lock().finish_mutation(&changed_ids, &message.request.operation, &result);
         self.requests.lock().free_slot(slot);
@@ -96,11 +95,6 @@ impl Session {
 
     /// Sends `message` with a new deadline each time, until it has a result or the current call is withdrawn.
     async fn send_change(&self, message: &mut MutateBefore) -> Result<Outcome, Error> {
-        if *self.feature_version.lock() < FeatureVersion::V3 {
-            // Without a deadline, only the result orders the change.
-            let _change_guard = begin_change()?;
-            return self.call_metadata(&message.request).await;
-        }
         let mut timeout = INITIAL_PROPOSAL_TIMEOUT;
         while let deadline = get_boot_time() + timeout
             && begin_request(deadline).is_ok()

@@ -87,7 +87,7 @@ impl SlotPermits {
         (semaphore.acquire().await.expect("the semaphore is never closed"), file_permit)
     }
 
-    /// Replaces `permit` with that of a waiting request after a delay, and never returns. It needs feature version 3.
+    /// Replaces `permit` with that of a waiting request after a delay, and never returns.
     pub async fn exchange_permit<'a>(&'a self, permit: &mut SemaphorePermit<'a>) -> Infallible {
         tokio::time::sleep(PERMIT_EXCHANGE_DELAY).await;
         *permit = self.waiting_requests.acquire().await.expect("the semaphore is never closed");

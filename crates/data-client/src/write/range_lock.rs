@@ -51,7 +51,7 @@ impl Drop for RangeLock {
 }
 
 impl Writer {
-    /// Makes the reads and shared writes of `range` by other sessions wait. It needs feature version 3.
+    /// Makes the reads and shared writes of `range` by other sessions wait.
     ///
     /// `range` lies within one range of [`crate::split_into_requests`].
     pub async fn lock_range(&self, layout: Layout, range: Range<u64>) -> Result<RangeLock, DataError> {

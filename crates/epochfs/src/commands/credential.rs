@@ -9,7 +9,7 @@ use epochfs_config::{ADMIN_CONFIG_NAME, Config};
 use epochfs_map::{ClusterMap, CredentialKind};
 use epochfs_protocol::Role;
 use epochfs_protocol::credentials::{CredentialDescription, RevokeCredential};
-use epochfs_types::{CredentialId, FeatureVersion};
+use epochfs_types::CredentialId;
 use serde_json::{Value, json};
 
 use crate::arguments::GlobalArguments;
@@ -159,13 +159,6 @@ pub async fn finish_server_removal(
     let (map, files) = (admin.get_map().await?, admin.read_credential_files(&get_config_directory(global)?));
     // A name with `~` is a replaced disk, whose server keeps its credential.
     for name in names.iter().filter(|name| !name.contains('~')) {
-        if map.feature_version < FeatureVersion::V2 {
-            print_message(format_args!(
-                "warning: the credential of {name} stays valid, because the cluster has feature version 1. Keep its \
-                 file, and after `epochfs upgrade finish` pass it to `epochfs credential revoke --file`"
-            ));
-            continue;
-        }
         let is_holder = |server_id| previous_map.servers.get(server_id).is_some_and(|server| server.name == *name);
         let has_name = |other_name: &String, kind| other_name == name && kind == CredentialKind::Storage;
         let rows = map.credentials.iter();

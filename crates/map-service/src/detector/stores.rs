@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochfs_protocol::map::{MIN_STALL_TIMEOUT, StoreStall};
-use epochfs_types::{FeatureVersion, REPLICA_COUNT, ServerId};
+use epochfs_types::{REPLICA_COUNT, ServerId};
 
 use super::evidence::Evidence;
 use super::{Detector, JITTER_FACTOR, Verdicts, compute_upper_decile};
@@ -49,21 +49,16 @@ impl Detector {
 
     /// Adds the servers that become full or stalled to `verdicts`, and those that must stay so despite them.
     pub(super) fn add_store_verdicts(&self, state: &MapState, verdicts: &mut Verdicts) {
-        // Members at `V1` cannot decode these verdicts, so the log gets the closest ones.
-        let (full, stalled) = match state.map.feature_version {
-            FeatureVersion::V1 => (Liveness::Slow, Liveness::Partitioned),
-            _ => (Liveness::Full, Liveness::Stalled),
-        };
         let usable_ids: BTreeSet<_> = (self.servers.iter())
             .filter(|(server_id, evidence)| verdicts.get(server_id).unwrap_or(&evidence.liveness).is_usable())
             .map(|(server_id, _)| *server_id)
             .collect();
-        verdicts.extend(self.full_ids.intersection(&usable_ids).map(|server_id| (*server_id, full)));
+        verdicts.extend(self.full_ids.intersection(&usable_ids).map(|server_id| (*server_id, Liveness::Full)));
 
         let is_suspect = |server_id: &ServerId| self.servers[server_id].get_stall_duration() >= MIN_STALL_TIMEOUT;
         let (excluded_ids, mut member_ids): (Vec<_>, Vec<_>) =
             usable_ids.into_iter().partition(|id| is_suspect(id) && !self.servers[id].liveness.is_usable());
-        verdicts.extend(excluded_ids.into_iter().map(|server_id| (server_id, stalled)));
+        verdicts.extend(excluded_ids.into_iter().map(|server_id| (server_id, Liveness::Stalled)));
         member_ids.retain(|server_id| state.map.servers[server_id].is_in_service());
         // A proposal seals its group until each member has synced. Without the stalled one, reads can continue.
         let is_blocking = |server_id: &&ServerId| {
@@ -77,7 +72,7 @@ impl Detector {
             evidence.get_stall_duration() >= evidence.get_proposal_timeout(self.now)
                 && proposals.any(|members| members.iter().any(|member| member.server_id == **server_id))
         };
-        verdicts.extend(member_ids.iter().filter(is_blocking).map(|server_id| (*server_id, stalled)));
+        verdicts.extend(member_ids.iter().filter(is_blocking).map(|server_id| (*server_id, Liveness::Stalled)));
         // If most stores stall, they share the cause, and the others could not take their load.
         if 2 * member_ids.iter().filter(|server_id| is_suspect(server_id)).count() > member_ids.len() {
             return;
@@ -87,6 +82,8 @@ impl Detector {
         let timeout =
             (compute_upper_decile(recent_stalls.collect()) * JITTER_FACTOR).clamp(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
         let stalled_ids = member_ids.iter().filter(|server_id| self.servers[server_id].get_stall_duration() >= timeout);
-        verdicts.extend(stalled_ids.take(member_ids.len().saturating_sub(REPLICA_COUNT)).map(|id| (*id, stalled)));
+        verdicts.extend(
+            stalled_ids.take(member_ids.len().saturating_sub(REPLICA_COUNT)).map(|id| (*id, Liveness::Stalled)),
+        );
     }
 }

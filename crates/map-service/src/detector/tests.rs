@@ -2,7 +2,7 @@
 
 use epochfs_protocol::admin::Health;
 use epochfs_protocol::map::{HEARTBEAT_INTERVAL, PeerFailure, PeerLatency, ServerStatistics, StoreStall};
-use epochfs_types::{FeatureVersion, Revision};
+use epochfs_types::Revision;
 
 use super::*;
 use crate::state::Operation;
@@ -310,12 +310,9 @@ fn at_most_a_fifth_of_the_servers_is_slow() {
 
 #[test]
 fn stalled_server_returns_only_when_its_disk_does() {
-    for (version, expected) in [(FeatureVersion::V1, Liveness::Partitioned), (FeatureVersion::V2, Liveness::Stalled)] {
-        let mut leader = Leader::new();
-        leader.cluster.state.map.feature_version = version;
-        assert_eq!(leader.run(200_000, &Faults { stalled: vec![2], ..Faults::default() }), [(2, expected, 1800)]);
-        assert_eq!(leader.run(1000, &Faults::default()), [(2, Liveness::Healthy, 300)]);
-    }
+    let mut leader = Leader::new();
+    assert_eq!(leader.run(200_000, &Faults { stalled: vec![2], ..Faults::default() }), [(2, Liveness::Stalled, 1800)]);
+    assert_eq!(leader.run(1000, &Faults::default()), [(2, Liveness::Healthy, 300)]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use epochfs_map::{Configuration, FormerMember, Member, ServerState};
 use epochfs_protocol::map::{ActivateProposals, Activation, ReportComplete};
 use epochfs_runtime::record_coverage;
-use epochfs_types::{FeatureVersion, Version};
+use epochfs_types::Version;
 
 use super::{Change, MAX_EPOCH_RECORDS, MapState};
 
@@ -49,9 +49,7 @@ impl MapState {
     /// Returns whether the members would have to backfill from a skipped one. That may have reclaimed the extents that
     /// its abandoned records superseded, and they would copy those ranges as holes.
     fn is_incomplete_continuation(&self, activation: &Activation) -> bool {
-        self.map.feature_version >= FeatureVersion::V2
-            && !activation.is_complete.contains(&true)
-            && !self.list_skipped_servers(activation.group.to_usize()).is_empty()
+        !activation.is_complete.contains(&true) && !self.list_skipped_servers(activation.group.to_usize()).is_empty()
     }
 
     /// Returns `None` unless `activation` is for the group's current proposal, and comes from one of its candidates.

@@ -3,7 +3,7 @@
 use epochfs_map::{Credential, CredentialKind, CredentialTable, Member, Revocation, ServerState};
 use epochfs_protocol::admin::ServerChange;
 use epochfs_protocol::credentials::CredentialDescription;
-use epochfs_types::{CredentialId, FeatureVersion};
+use epochfs_types::CredentialId;
 
 use super::{Change, MapState};
 
@@ -16,20 +16,14 @@ pub enum CredentialOperation {
 }
 
 impl MapState {
-    /// The state of an earlier feature version has no credential table.
-    pub fn has_credential_table(&self) -> bool {
-        self.map.feature_version >= FeatureVersion::V2
-    }
-
     /// Returns whether [`CredentialOperation::AssignToServer`] would change the state.
     pub fn needs_credential_assignment(&self, member: Member, id: CredentialId) -> bool {
         let is_assigned = self.map.credentials.get(id).is_some_and(|row| row.server_ids.contains(&member.server_id));
-        !is_assigned && self.has_credential_table() && self.is_current(member)
+        !is_assigned && self.is_current(member)
     }
 
     pub(super) fn change_credentials(&mut self, operation: CredentialOperation, change: &mut Change) {
         match operation {
-            _ if !self.has_credential_table() => {}
             CredentialOperation::Record(descriptions) => {
                 descriptions.into_iter().for_each(|description| self.record_credential(description, change));
             }

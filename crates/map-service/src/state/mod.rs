@@ -305,12 +305,7 @@ impl MapState {
             Operation::DiscardLostData(request) => {
                 return Outcome::LostDataDiscarded(self.discard_lost_data(request, change));
             }
-            Operation::RaiseFeatureVersion(version) => {
-                if version > self.map.feature_version {
-                    self.map.feature_version = version;
-                    change.start_epoch(format!("raised the feature version to {version}"));
-                }
-            }
+            Operation::RaiseFeatureVersion(version) => self.raise_feature_version(version, &mut change),
             Operation::ContinueWithoutServers(request) => {
                 return Outcome::Continued(self.continue_without_servers(&request, change));
             }
@@ -423,7 +418,16 @@ impl MapState {
     }
 
     /// Brings the groups into line with `change`, and increments the revision and the epoch as it requires.
+    fn raise_feature_version(&mut self, version: FeatureVersion, change: &mut Change) {
+        if version > self.map.feature_version && !self.map.groups.is_empty() {
+            self.map.feature_version = version;
+            change.start_epoch(format!("raised the feature version to {version}"));
+        }
+    }
+
     fn commit_change(&mut self, mut change: Change) {
+        // The state or a restored map can be of an earlier release, whose encoding would omit parts of the change.
+        self.raise_feature_version(FeatureVersion::OLDEST_RUNNING, &mut change);
         self.reconcile_groups(&mut change);
         if change.is_revision_used {
             self.map.revision = Revision(self.map.revision.0 + 1);

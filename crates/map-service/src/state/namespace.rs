@@ -3,7 +3,6 @@
 use epochfs_protocol::namespace::{
     ABANDONED_NAMESPACE_ID, AbandonNamespace, NamespaceIdentity, NamespaceRecord, RecordNamespacePosition,
 };
-use epochfs_types::FeatureVersion;
 
 use super::{Change, MapState};
 
@@ -60,7 +59,7 @@ impl MapState {
     }
 
     fn store_namespace_id(&mut self, namespace_id: u64, change: &mut Change) {
-        if self.map.feature_version >= FeatureVersion::V3 && self.map.namespace_id != Some(namespace_id) {
+        if self.map.namespace_id != Some(namespace_id) {
             change.use_revision();
             self.map.namespace_id = Some(namespace_id);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use epochfs_map::{Configuration, Group, PastRange, ServerState};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use epochfs_types::{FeatureVersion, GroupIndex, ServerId, Version};
+use epochfs_types::{GroupIndex, ServerId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Change, MapState};
@@ -143,9 +143,7 @@ impl MapState {
             ranges.push(PastRange { last_version: next.base_version, holder_ids });
         }
         let group = &mut self.map.groups[index];
-        if self.map.feature_version >= FeatureVersion::V3 {
-            group.past_ranges = ranges;
-        }
+        group.past_ranges = ranges;
         for (member, is_complete) in next.members.iter().zip(next.is_complete) {
             if is_complete {
                 history.add_complete_holder(group, member.server_id);

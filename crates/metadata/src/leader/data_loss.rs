@@ -2,7 +2,7 @@
 
 use epochfs_map::ExistingFiles;
 use epochfs_protocol::metadata::{InodeId, Notification};
-use epochfs_types::{FeatureVersion, SessionId};
+use epochfs_types::SessionId;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::sizes::summarize_commit;
@@ -25,10 +25,7 @@ impl Leader {
 
     /// Keeps the file from shrinking, which would let an append replace a write whose later sync succeeds.
     async fn commit_end_offset(&self, inode_id: InodeId, session_id: SessionId) -> RequestResult<()> {
-        let build_query = |query_id| match self.get_feature_version() >= FeatureVersion::V3 {
-            true => Notification::QuerySizeAfterLoss { inode_id, query_id },
-            false => Notification::QuerySize { inode_id, query_id },
-        };
+        let build_query = |query_id| Notification::QuerySizeAfterLoss { inode_id, query_id };
         let report = self.request_report(session_id, build_query, self.wait_for_session_end(session_id)).await?;
         if let Some(commit) = report.flatten() {
             let end_offset = EndOffset { contents: commit.contents, writes: summarize_commit(commit) };

@@ -6,11 +6,10 @@ use epochfs_protocol::metadata::{
     Access, Attributes, ConfirmRecalls, EntryName, FileType, InodeId, LeaseGrant, LeasedDirectory, LeasedEntry,
     MetadataError, Mutate, Name, Operation, ReadDirectory, RecallCursor,
 };
-use epochfs_runtime::record_coverage;
-use epochfs_types::{BLOCK_SIZE_BYTES, FeatureVersion, SessionId};
+use epochfs_types::{BLOCK_SIZE_BYTES, SessionId};
 use tokio::time::{timeout, timeout_at};
 
-use super::lease_table::{Conflict, LeaseTable, Ticket};
+use super::lease_table::{Conflict, Ticket};
 use super::{Leader, RequestResult};
 use crate::state::{State, StateResult, Topic, split_failure};
 
@@ -80,20 +79,9 @@ impl Leader {
 
     /// Returns what keeps `request` from being proposed.
     pub(super) fn find_conflict(&self, request: &Mutate, guard: &TicketGuard) -> Option<Conflict> {
-        match (&guard.1, &request.operation) {
-            (Some(ticket), _) => {
-                let conflict = self.notifier.update_leases(|table, now| table.find_conflict(ticket, now));
-                conflict.or_else(|| self.find_deferred_opens(request))
-            }
-            (
-                None,
-                Operation::Open { inode_id, .. }
-                | Operation::OpenEntry { entry: EntryName { parent_id: inode_id, .. }, .. },
-            ) => {
-                self.notifier.update_leases(|table, _| table.find_removal_conflict(Some(request.session_id), *inode_id))
-            }
-            (None, _) => None,
-        }
+        let ticket = guard.1.as_ref()?;
+        let conflict = self.notifier.update_leases(|table, now| table.find_conflict(ticket, now));
+        conflict.or_else(|| self.find_deferred_opens(request))
     }
 
     /// Returns a conflict if `request` opens a file for writing that another session can have open without a handle.
@@ -112,7 +100,7 @@ impl Leader {
         let may_be_open = |state: &State| {
             let is_holder =
                 |id: &SessionId| *id != request.session_id && state.holds_retention_lease(directory_id, *id);
-            if state.get_feature_version() < FeatureVersion::V3 || !reader_ids.iter().any(is_holder) {
+            if !reader_ids.iter().any(is_holder) {
                 return Ok(false);
             }
             let file =
@@ -133,8 +121,7 @@ impl Leader {
                 Ok(value) => return value,
                 Err(conflict) => conflict,
             };
-            let (Conflict::Readers(inode_id, _) | Conflict::Removals(inode_id) | Conflict::DeferredOpens(inode_id)) =
-                conflict;
+            let (Conflict::Readers(inode_id, _) | Conflict::DeferredOpens(inode_id)) = conflict;
             let topics = [Topic::Directory(inode_id)];
             let find_progress = || Some(attempt()).filter(|result| result.as_ref().err() != Some(&conflict));
             let progress = self.notifier.topics.wait_until(&topics, find_progress);
@@ -143,46 +130,8 @@ impl Leader {
                 Conflict::DeferredOpens(_) => {
                     timeout(RETENTION_CHECK_INTERVAL, progress).await.unwrap_or_else(|_| attempt())
                 }
-                Conflict::Removals(_) => {
-                    record_coverage("lease: waited for deferred removals");
-                    progress.await
-                }
             };
         }
-    }
-
-    /// Like [`Self::read_state`], once no other session can have deferred a removal on the path `names` from `start_id`.
-    pub(super) async fn read_path_state<T>(
-        &self,
-        session_id: Option<SessionId>,
-        (start_id, names): (InodeId, &[Name]),
-        query: impl Fn(&State) -> StateResult<T>,
-    ) -> RequestResult<T> {
-        let attempt = |state: &State| {
-            if state.has_removal_leases() {
-                let inode_ids = state.list_path_inodes(start_id, names)?;
-                let find_conflict = |table: &mut LeaseTable, _| {
-                    inode_ids.into_iter().find_map(|inode_id| table.find_removal_conflict(session_id, inode_id))
-                };
-                if let Some(conflict) = self.notifier.update_leases(find_conflict) {
-                    return Ok(Err(conflict));
-                }
-            }
-            query(state).map(Ok)
-        };
-        self.resolve_conflicts(|| self.read_state(attempt).map_or_else(|error| Ok(Err(error)), |value| value.map(Ok)))
-            .await
-    }
-
-    /// Like [`Self::read_path_state`], and linearizable.
-    pub async fn query_path_state<T>(
-        &self,
-        session_id: Option<SessionId>,
-        path: (InodeId, &[Name]),
-        query: impl Fn(&State) -> StateResult<T>,
-    ) -> RequestResult<T> {
-        self.confirm_leadership().await?;
-        self.read_path_state(session_id, path, query).await
     }
 
     pub fn confirm_recalls(&self, ConfirmRecalls { session_id, cursor }: ConfirmRecalls) -> RequestResult<()> {
@@ -198,7 +147,7 @@ impl Leader {
         scope: &LeaseScope,
     ) -> RequestResult<LeaseGrant> {
         self.read_state(|state| {
-            if state.check_session(session_id).is_err() || state.get_feature_version() < FeatureVersion::V2 {
+            if state.check_session(session_id).is_err() {
                 return Ok(LeaseGrant::default());
             }
             // The rows are read first, so that mutations do not wait for the table meanwhile.
@@ -275,16 +224,9 @@ impl Leader {
         Ok(candidates)
     }
 
-    /// Records the files whose removal or open the holders of an earlier leader's leases may have deferred.
-    pub(super) fn load_removable_files(&self) -> RequestResult<()> {
+    /// Records the files whose open the holders of an earlier leader's leases may have deferred.
+    pub(super) fn load_retained_files(&self) -> RequestResult<()> {
         self.read_state(|state| {
-            for (directory_id, holder_id) in state.list_removal_leases() {
-                let inode_ids = state.list_entry_inodes(directory_id)?;
-                self.notifier.update_leases(|table, _| {
-                    table.set_removal_holder(directory_id, Some(holder_id));
-                    inode_ids.into_iter().for_each(|inode_id| _ = table.cover_file(directory_id, inode_id));
-                });
-            }
             let (mut last_directory_id, mut remaining_count) = (None, MAX_RESTORED_ENTRY_COUNT);
             for (directory_id, holder_id) in
                 state.iter_retention_leases().filter(|(_, id)| state.check_session(*id).is_ok())

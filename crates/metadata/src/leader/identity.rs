@@ -8,7 +8,6 @@ use std::time::Duration;
 use epochfs_protocol::metadata::{MetadataError, REPLACED_NAMESPACE_MESSAGE};
 use epochfs_protocol::namespace::{GetNamespaceRecord, NamespaceIdentity, NamespaceRecord, RegisterNamespace};
 use epochfs_protocol::{LeaderResponse, Method};
-use epochfs_types::FeatureVersion;
 
 use super::{Leader, RequestResult};
 use crate::state::Change;
@@ -36,7 +35,7 @@ impl Leader {
         request: &impl Method<Response = LeaderResponse<NamespaceRecord>>,
     ) -> RequestResult<NamespaceRecord> {
         self.service.record_follower.call_map_service(request).await.map_err(|error| {
-            let message = format!("cannot use the map service: {error}; restart its members with this release");
+            let message = format!("cannot use the map service: {error}");
             MetadataError::Invalid(message).into()
         })
     }
@@ -82,7 +81,7 @@ impl Leader {
         self.adopt_feature_version(&record).await
     }
 
-    /// A new namespace starts at the first version, because its cluster may not have finished an upgrade.
+    /// A new namespace starts at the previous release's version, because its cluster may not have finished an upgrade.
     pub(super) async fn adopt_feature_version(&self, record: &NamespaceRecord) -> RequestResult<()> {
         if record.feature_version > self.get_feature_version() {
             self.propose_small(Change::RaiseFeatureVersion(record.feature_version)).await?;
@@ -103,9 +102,8 @@ impl Leader {
     pub(super) async fn wait_for_replacement(&self) {
         let mut records = self.service.record_follower.record.subscribe();
         while self.is_current_namespace() != Some(false) {
-            let is_unregistered = records.borrow().is_some_and(|record| {
-                record.has_servers && record.namespace_id.is_none() && record.feature_version >= FeatureVersion::V3
-            });
+            let is_unregistered =
+                records.borrow().is_some_and(|record| record.has_servers && record.namespace_id.is_none());
             let identity = self.get_identity();
             if is_unregistered && !identity.is_unused {
                 // The next record causes another attempt.

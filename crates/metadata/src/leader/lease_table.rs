@@ -47,8 +47,6 @@ struct DirectoryLeases {
     recall_deadline: Option<Instant>,
     /// The sequence number of each session's unconfirmed recall, also after its lease has expired.
     unconfirmed_readers: BTreeMap<SessionId, u64>,
-    removal_holder_id: Option<SessionId>,
-    is_removal_lease_recalled: bool,
     /// The files whose attributes a lease has covered.
     file_ids: Vec<InodeId>,
     last_grant_time: Option<Instant>,
@@ -72,7 +70,6 @@ enum Pin {
 /// A mutation that is waiting or in flight. It must be passed to [`LeaseTable::finish_change`].
 #[derive(Debug, Default)]
 pub struct Ticket {
-    session_id: SessionId,
     pins: SmallVec<[Pin; 2]>,
 }
 
@@ -81,8 +78,6 @@ pub struct Ticket {
 pub enum Conflict {
     /// Read leases on the inode can be in use until this time.
     Readers(InodeId, Instant),
-    /// Another session has the removal lease of the directory.
-    Removals(InodeId),
     /// Another session can have a file of the directory open without a handle.
     DeferredOpens(InodeId),
 }
@@ -161,12 +156,9 @@ impl LeaseTable {
             return false;
         }
         let directory = self.directories.entry(directory_id).or_default();
-        let is_granted = directory.removal_holder_id.is_none_or(|holder_id| holder_id == session_id);
-        if is_granted {
-            directory.reader_ids.insert(session_id);
-            directory.last_grant_time = Some(now);
-        }
-        is_granted
+        directory.reader_ids.insert(session_id);
+        directory.last_grant_time = Some(now);
+        true
     }
 
     /// Returns whether the leases on `directory_id` now cover the attributes of `file_id`, whose only name is in it.
@@ -209,7 +201,7 @@ impl LeaseTable {
             }
         }
         pins.iter().for_each(|pin| *self.pin_counts.entry(*pin).or_default() += 1);
-        Ticket { session_id, pins }
+        Ticket { pins }
     }
 
     /// Call it when the mutation has been applied, or will never be proposed.
@@ -265,12 +257,11 @@ impl LeaseTable {
         }
     }
 
-    /// Returns what keeps the mutation of `ticket` from being proposed, and recalls a removal lease that does.
-    pub fn find_conflict(&mut self, ticket: &Ticket, now: Instant) -> Option<Conflict> {
-        let inode_ids = || ticket.pins.iter().filter_map(|pin| if let Pin::Inode(id) = pin { Some(*id) } else { None });
-        // A session defers removals only under its read lease, so none can follow the second check.
-        (inode_ids().find_map(|inode_id| self.find_reader_conflict(inode_id, now)))
-            .or_else(|| inode_ids().find_map(|inode_id| self.find_removal_conflict(Some(ticket.session_id), inode_id)))
+    /// Returns what keeps the mutation of `ticket` from being proposed.
+    pub fn find_conflict(&self, ticket: &Ticket, now: Instant) -> Option<Conflict> {
+        let mut inode_ids =
+            ticket.pins.iter().filter_map(|pin| if let Pin::Inode(id) = pin { Some(*id) } else { None });
+        inode_ids.find_map(|inode_id| self.find_reader_conflict(inode_id, now))
     }
 
     fn find_reader_conflict(&self, inode_id: InodeId, now: Instant) -> Option<Conflict> {
@@ -280,17 +271,6 @@ impl LeaseTable {
         let directory = self.directories.get(&inode_id).filter(|directory| !directory.recalls.is_empty())?;
         let deadline = directory.recall_deadline.filter(|deadline| now < *deadline)?;
         is_safeguard_enabled(Safeguard::DirectoryRecall).then_some(Conflict::Readers(inode_id, deadline))
-    }
-
-    /// Recalls the removal lease that covers `inode_id`, if a session other than `session_id` has it.
-    pub fn find_removal_conflict(&mut self, session_id: Option<SessionId>, inode_id: InodeId) -> Option<Conflict> {
-        let inode_id = self.get_covering_id(inode_id);
-        let directory = self.directories.get_mut(&inode_id)?;
-        let holder_id = directory.removal_holder_id.filter(|holder_id| Some(*holder_id) != session_id)?;
-        if !std::mem::replace(&mut directory.is_removal_lease_recalled, true) {
-            self.events.push(Event::Notify(holder_id, Notification::RecallRemovalLease { inode_id }));
-        }
-        Some(Conflict::Removals(inode_id))
     }
 
     /// Returns the directory whose leases cover `file_id`, and the sessions that have not confirmed its recall.
@@ -306,12 +286,6 @@ impl LeaseTable {
         self.directories.entry(directory_id).or_default().reader_ids.insert(session_id);
     }
 
-    /// Follows the replicated state.
-    pub fn set_removal_holder(&mut self, directory_id: InodeId, holder_id: Option<SessionId>) {
-        let directory = self.directories.entry(directory_id).or_default();
-        (directory.removal_holder_id, directory.is_removal_lease_recalled) = (holder_id, false);
-    }
-
     /// Call it when a session has ended. Its client uses no lease any more.
     pub fn remove_session(&mut self, session_id: SessionId) {
         self.confirm_recalls(session_id, RecallCursor { leader_id: self.leader_id, sequence: u64::MAX });
@@ -324,10 +298,7 @@ impl LeaseTable {
         let (is_full, mut idle_ids) = (self.is_full(), Vec::new());
         self.directories.retain(|directory_id, directory| {
             directory.recalls.retain(|_, (_, expiry_time)| now < *expiry_time);
-            if directory.removal_holder_id.is_some()
-                || !directory.recalls.is_empty()
-                || !directory.unconfirmed_readers.is_empty()
-            {
+            if !directory.recalls.is_empty() || !directory.unconfirmed_readers.is_empty() {
                 return true;
             }
             if directory.reader_ids.is_empty() {

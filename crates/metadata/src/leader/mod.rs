@@ -133,8 +133,9 @@ impl Leader {
             max_deletion_count: options.max_deletion_count,
         };
         self.propose_small(Change::Configure { settings, name_hash: NameHash::new(get_random_u64()) }).await?;
+        self.raise_stored_version().await?;
         self.load_range_holders()?;
-        self.load_removable_files()?;
+        self.load_retained_files()?;
         let _publication = Publication(&self.service);
         *self.service.leader.write() = Some(self.clone());
         tracing::info!(term = self.term, "serving as the metadata leader");

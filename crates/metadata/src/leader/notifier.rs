@@ -7,7 +7,7 @@ use epochfs_protocol::metadata::{
     DIRECTORY_LEASE_TIME, MAX_LEASE_TIME, MAX_WAIT, MetadataError, Notification, NotificationCursor, TransferRates,
 };
 use epochfs_runtime::get_random_u64;
-use epochfs_types::{FeatureVersion, SessionId};
+use epochfs_types::SessionId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -59,8 +59,7 @@ impl Notifier {
         let links = state
             .list_sessions(SessionPhase::Active)
             .map(|(session_id, timeout)| (session_id, SessionLink::new(timeout)));
-        let may_have_readers = state.get_feature_version() >= FeatureVersion::V2
-            && state.list_sessions(SessionPhase::Active).next().is_some();
+        let may_have_readers = state.list_sessions(SessionPhase::Active).next().is_some();
         let grace_period = if may_have_readers { DIRECTORY_LEASE_TIME } else { Duration::ZERO };
         let leader_id = get_random_u64();
         let notifier = Self {
@@ -94,10 +93,6 @@ impl Notifier {
             Event::FileClosed(inode_id, session_id) => {
                 self.invalidations.remove_session(inode_id, session_id);
                 None
-            }
-            Event::RemovalHolderChanged(inode_id, holder_id) => {
-                self.leases.lock().set_removal_holder(inode_id, holder_id);
-                Some(Topic::Directory(inode_id))
             }
             Event::Notify(session_id, notification) => {
                 let is_hint = matches!(notification, Notification::LeaseAvailable { .. });

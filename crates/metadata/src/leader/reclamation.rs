@@ -2,7 +2,6 @@
 
 use epochfs_protocol::metadata::MAX_WAIT;
 use epochfs_protocol::reclamation::{DeletedData, Deletions, FindDeletedData, GetDeletions};
-use epochfs_types::FeatureVersion;
 
 use super::{Leader, RequestResult};
 use crate::state::Topic;
@@ -56,7 +55,6 @@ impl Leader {
 
     /// Returns whether another namespace may be using the data.
     fn are_deletions_withheld(&self) -> bool {
-        // Before version 3, the map service's leader may run a release that never answers.
-        !self.is_current_namespace().unwrap_or(self.get_feature_version() < FeatureVersion::V3)
+        self.is_current_namespace() != Some(true)
     }
 }

@@ -8,7 +8,7 @@ use epochfs_protocol::metadata::{
     Outcome, PromptAttributes, ReadDirectory, ResolvePath, ResolvedPath, Statistics, WaitForLock,
 };
 use epochfs_runtime::get_boot_time;
-use epochfs_types::{FeatureVersion, SessionId};
+use epochfs_types::SessionId;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::directory_leases::TicketGuard;
@@ -36,9 +36,6 @@ impl Leader {
                 let informed_id = last_timestamp.map(|_| session_id);
                 *last_timestamp = self.exchange_timestamps(inode_id, informed_id).await?.max(*last_timestamp);
                 timestamp_exchange = Some((inode_id, informed_id));
-            }
-            _ if !self.is_supported(&request.operation) => {
-                return Err(MetadataError::Invalid("directory leases need feature version 2".to_owned()).into());
             }
             _ => {}
         }
@@ -72,7 +69,7 @@ impl Leader {
         let may_wait = match request.operation {
             Operation::Resize { .. } | Operation::Link { .. } => true,
             Operation::SetAttributes { changes, .. } => changes.concerns_writers(),
-            ref operation => !self.is_supported(operation),
+            _ => false,
         };
         let (false, Ok(size_bytes), Ok(permit)) =
             (may_wait, check_request_limits(&request), self.proposals.try_reserve())
@@ -101,22 +98,9 @@ impl Leader {
         if deadline.is_some_and(has_passed) { Err(MetadataError::Expired(now)) } else { Ok(()) }
     }
 
-    /// Returns whether every member can decode `operation`.
-    fn is_supported(&self, operation: &Operation) -> bool {
-        use Operation::*;
-        !matches!(
-            operation,
-            AcquireRemovalLease(_)
-                | CommitRemovals(_)
-                | ReturnRemovalLease(_)
-                | AcquireRetentionLease(_)
-                | ReturnRetentionLease(_)
-        ) || self.get_feature_version() >= FeatureVersion::V2
-    }
-
     /// A refusal for lack of space goes through the log too, because an earlier attempt may have taken effect.
     fn create_change(&self, mut request: Mutate, end_offset: Option<EndOffset>) -> Change {
-        if end_offset.is_some() || !self.service.raft.is_full() || self.get_feature_version() < FeatureVersion::V2 {
+        if end_offset.is_some() || !self.service.raft.is_full() {
             return Change::Mutate { request, end_offset };
         }
         if let Operation::SetExtendedAttribute { value, .. } = &mut request.operation {
@@ -154,7 +138,7 @@ impl Leader {
     }
 
     pub async fn get_attributes(self: &Arc<Self>, request: GetAttributes) -> RequestResult<Attributes> {
-        self.query_path_state(request.session_id, (request.inode_id, &[]), |_| Ok(())).await?;
+        self.confirm_leadership().await?;
         self.get_current_attributes(request.inode_id, request.session_id).await
     }
 
@@ -167,12 +151,10 @@ impl Leader {
         self.confirm_leadership().await?;
         let mut is_overdue = false;
         loop {
-            let (attributes, source) = self
-                .read_path_state(session_id, (request.parent_id, &names), |state| {
-                    let attributes = state.resolve_path(request.parent_id, &names)?.attributes;
-                    Ok((attributes, state.get_size_source(attributes.inode_id, session_id)))
-                })
-                .await?;
+            let (attributes, source) = self.read_state(|state| {
+                let attributes = state.resolve_path(request.parent_id, &names)?.attributes;
+                Ok((attributes, state.get_size_source(attributes.inode_id, session_id)))
+            })?;
             if source == SizeSource::Committed {
                 return Ok(PromptAttributes::Current(attributes));
             } else if is_overdue {
@@ -194,12 +176,10 @@ impl Leader {
         }
         self.confirm_leadership().await?;
         loop {
-            let (path, is_current) = self
-                .read_path_state(request.session_id, (request.start_id, &request.names), |state| {
-                    let path = state.resolve_path(request.start_id, &request.names)?;
-                    Ok((path, state.is_size_committed(path.attributes.inode_id, request.session_id)))
-                })
-                .await?;
+            let (path, is_current) = self.read_state(|state| {
+                let path = state.resolve_path(request.start_id, &request.names)?;
+                Ok((path, state.is_size_committed(path.attributes.inode_id, request.session_id)))
+            })?;
             if is_current {
                 return Ok(path);
             }
@@ -215,16 +195,11 @@ impl Leader {
         if request.names.len() > MAX_PATH_NAME_COUNT {
             return Err(MetadataError::NameTooLong.into());
         }
-        let path = (request.start_id, request.names.as_slice());
-        self.query_path_state(request.session_id, path, |state| state.lookup_path(&request)).await
+        self.query_state(|state| state.lookup_path(&request)).await
     }
 
-    pub async fn read_directory(
-        &self,
-        session_id: Option<SessionId>,
-        request: ReadDirectory,
-    ) -> RequestResult<DirectoryPage> {
-        self.query_path_state(session_id, (request.inode_id, &[]), |state| state.read_directory(&request)).await
+    pub async fn read_directory(&self, request: ReadDirectory) -> RequestResult<DirectoryPage> {
+        self.query_state(|state| state.read_directory(&request)).await
     }
 
     pub async fn wait_for_lock(&self, request: WaitForLock) -> RequestResult<LockStatus> {

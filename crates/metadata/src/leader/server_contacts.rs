@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochfs_protocol::metadata::RoutingSources;
 use epochfs_protocol::reclamation::AnnounceServer;
-use epochfs_types::{FeatureVersion, ServerId};
+use epochfs_types::ServerId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -114,9 +114,7 @@ impl Leader {
             let has_storage_source = !sources.storage_addresses.is_empty();
             storage.set_routing_sources(sources);
             let map = storage.refresh_routing(CHECK_INTERVAL).await;
-            // The servers of older releases send no announcements.
-            let expects_announcements = self.get_feature_version() >= FeatureVersion::V3;
-            let up_servers = map.servers.iter().filter(|(_, server)| server.is_up && expects_announcements);
+            let up_servers = map.servers.iter().filter(|(_, server)| server.is_up);
             self.server_contacts
                 .record_check(up_servers.map(|(id, _)| *id), capacity.borrow_and_update().has_changed());
             unloaded_check_count =

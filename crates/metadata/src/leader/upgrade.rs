@@ -30,6 +30,14 @@ impl Leader {
         reported_version.unwrap_or_default().max(self.get_feature_version())
     }
 
+    /// Raises a new namespace, or that of an earlier release, to the version that every connected program supports.
+    pub(super) async fn raise_stored_version(&self) -> RequestResult<()> {
+        if self.get_feature_version() < FeatureVersion::OLDEST_RUNNING {
+            self.propose_small(Change::RaiseFeatureVersion(FeatureVersion::OLDEST_RUNNING)).await?;
+        }
+        Ok(())
+    }
+
     pub async fn raise_feature_version(&self, version: FeatureVersion) -> RequestResult<()> {
         let clients = self.list_clients().await?;
         if let Some(client) = clients.iter().find(|client| client.supported_version < version) {

@@ -79,8 +79,6 @@ pub enum Change {
         used_size: u64,
     },
     /// The first part of a restore, which also skips the IDs of every earlier namespace.
-    ///
-    /// A restore uses this change and the next two at any feature version, so it needs this release on every member.
     StartRestore {
         part: Box<Part>,
         last_ended_session_id: SessionId,
@@ -127,7 +125,7 @@ pub enum Applied {
 pub enum Topic {
     /// The file's leases or its pending repair changed.
     File(InodeId),
-    /// The directory's recalled read leases, or its removal lease, were returned.
+    /// The directory's recalled read leases were returned.
     Directory(InodeId),
     /// A queued lock of the session was granted or removed, it lost a `Range` lease, or its phase changed.
     Session(SessionId),
@@ -150,6 +148,4 @@ pub enum Event {
     SessionEnded(SessionId),
     /// The session has no handle of the file any more.
     FileClosed(InodeId, SessionId),
-    /// The directory's removal lease has this holder now.
-    RemovalHolderChanged(InodeId, Option<SessionId>),
 }

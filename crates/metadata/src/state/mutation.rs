@@ -1,8 +1,8 @@
 //! Exactly-once execution of clients' requests.
 
 use epochfs_protocol::metadata::{
-    EXTENDED_SLOT_COUNT, MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MAX_REMOVAL_BATCH_COUNT,
-    MAX_USER_LIST_LENGTH, MetadataError, Mutate, NewNode, Operation, Outcome, User,
+    EXTENDED_SLOT_COUNT, MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MAX_USER_LIST_LENGTH,
+    MetadataError, Mutate, NewNode, Operation, Outcome, User,
 };
 use epochfs_types::{RequestId, SessionId};
 
@@ -55,15 +55,8 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
             check_name(name)? + check_length(value, MAX_EXTENDED_ATTRIBUTE_BYTES, MetadataError::ValueTooLarge)?
         }
         Operation::RemoveExtendedAttribute { name, .. } => check_name(name)?,
-        Operation::CommitRemovals(removals) if removals.len() > MAX_REMOVAL_BATCH_COUNT => {
-            let message =
-                format!("the request has {} removals; the limit is {MAX_REMOVAL_BATCH_COUNT}", removals.len());
-            return Err(MetadataError::Invalid(message));
-        }
-        Operation::CommitRemovals(removals) => {
-            const FIXED_REMOVAL_BYTES: usize = 22;
-            let name_bytes: Result<usize, _> = removals.iter().map(|removal| check_name(&removal.entry.name)).sum();
-            name_bytes? + removals.len() * FIXED_REMOVAL_BYTES
+        Operation::AcquireRemovalLease(_) | Operation::CommitRemovals(_) | Operation::ReturnRemovalLease(_) => {
+            return Err(MetadataError::Invalid("removal leases are not supported".to_owned()));
         }
         _ => 0,
     };

@@ -112,16 +112,6 @@ impl State {
         Ok(path)
     }
 
-    /// Returns `start_id` and the inodes of `names`, as far as they exist.
-    pub fn list_path_inodes(&self, start_id: InodeId, names: &[Name]) -> StateResult<Vec<InodeId>> {
-        let mut inode_ids = vec![start_id];
-        for (index, name) in names.iter().enumerate() {
-            let Ok(attributes) = split_failure(self.lookup(inode_ids[index], name))? else { break };
-            inode_ids.push(attributes.inode_id);
-        }
-        Ok(inode_ids)
-    }
-
     /// Returns the inodes of all entries of a directory that are not directories.
     pub fn list_entry_inodes(&self, directory_id: InodeId) -> StateResult<Vec<InodeId>> {
         let directory = split_failure(self.get_directory(directory_id))?;

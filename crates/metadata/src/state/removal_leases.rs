@@ -1,15 +1,15 @@
-//! The leases under which a session commits removals after their calls have returned.
+//! Replays the removal leases in the logs of earlier releases, under which an `unlink` returned before its commit.
 //!
-//! The state only records them. The leader keeps other sessions' requests from a leased directory.
+//! No leader proposes them, and their holders cannot connect. The remaining leases end with their sessions.
 
 use epochfs_protocol::metadata::{InodeId, MetadataError, Removal};
 use epochfs_raft::StateError;
 use epochfs_types::SessionId;
 
 use super::keys::RowKind;
-use super::{Event, State, StateResult, require};
+use super::{State, StateResult, require};
 
-/// A new leader reads the entries of each leased directory before it serves.
+/// The limit of the releases that wrote the logs.
 const MAX_ENTRY_COUNT: u64 = 1 << 21;
 
 impl State {
@@ -17,10 +17,6 @@ impl State {
         let rows = self.rows.scan::<SessionId>(RowKind::RemovalLease.get_keys_from(0, 0), usize::MAX)?;
         self.removal_leases = rows.into_iter().map(|(key, session_id)| (InodeId(key.1), session_id)).collect();
         Ok(())
-    }
-
-    pub fn has_removal_leases(&self) -> bool {
-        !self.removal_leases.is_empty()
     }
 
     /// Returns each directory that has a removal lease, with the holder.
@@ -33,7 +29,6 @@ impl State {
         require(!self.removal_leases.contains_key(&directory_id), MetadataError::LeaseHeld)?;
         self.removal_leases.insert(directory_id, session_id);
         self.rows.put(RowKind::RemovalLease.get_key(directory_id.0, 0), &session_id);
-        self.events.push(Event::RemovalHolderChanged(directory_id, Some(session_id)));
         Ok(())
     }
 
@@ -41,7 +36,6 @@ impl State {
         if self.removal_leases.get(&directory_id) == Some(&session_id) {
             self.removal_leases.remove(&directory_id);
             self.rows.remove(RowKind::RemovalLease.get_key(directory_id.0, 0));
-            self.events.push(Event::RemovalHolderChanged(directory_id, None));
         }
     }
 

@@ -29,10 +29,8 @@ pub struct ClientStatus {
     pub is_evicting: bool,
     /// The highest feature version that the client is known to support.
     #[serde(serialize_with = "FeatureVersion::serialize_supported")]
-    #[serde(deserialize_with = "epochfs_types::since_v2::deserialize")]
     pub supported_version: FeatureVersion,
     /// The rates of its last renewal. `None` if the next one is overdue, or if the client does not report them.
-    #[serde(with = "epochfs_types::since_v2")]
     pub rates: Option<TransferRates>,
 }
 

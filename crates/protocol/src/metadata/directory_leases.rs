@@ -1,4 +1,4 @@
-//! Leases on directories. They exist from feature version 2. See `docs/metadata.md`.
+//! Leases on directories. See `docs/metadata.md`.
 //!
 //! A *read lease* covers a directory's attributes, its entries, and the attributes of the files that its grants list.
 //! The leader recalls it before it proposes another session's change of any of those. A client uses its read leases
@@ -7,9 +7,6 @@
 //!
 //! The leader does not recall a session's leases for the [`Operation::list_changed_inodes`] of its own mutation. The
 //! client stops using those until the reply, and then updates or discards them.
-//!
-//! A *removal lease* is exclusive and replicated. While its holder also has the read lease, it may report the removal
-//! of a listed file before the commit. Other sessions' requests for the directory and those files wait for its return.
 //!
 //! A *retention lease* is shared and replicated. A file that leaves the directory is not deleted until it ends. While
 //! its holder also has the read lease, it may open and read a listed file without a handle. It gets the handle, or closes
@@ -24,9 +21,6 @@ use super::{Access, Attributes, EntryName, InodeId, Name, Operation, Timestamp};
 
 /// Longest time by which a silent holder of a read lease, or a change of the leader, delays a mutation.
 pub const DIRECTORY_LEASE_TIME: Duration = Duration::from_millis(500);
-
-/// Upper limit of the removals in one [`Operation::CommitRemovals`].
-pub const MAX_REMOVAL_BATCH_COUNT: usize = 512;
 
 /// A position in the sequence of one leader's recalls of one session's read leases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +84,7 @@ pub struct ConfirmRecalls {
     pub cursor: RecallCursor,
 }
 
-/// An `unlink` that has returned under a removal lease.
+/// An `unlink` in [`Operation::CommitRemovals`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Removal {
     /// The removed entry.
@@ -116,8 +110,7 @@ impl Operation {
             Self::Open { inode_id, .. }
             | Self::SetAttributes { inode_id, .. }
             | Self::SetExtendedAttribute { inode_id, .. }
-            | Self::RemoveExtendedAttribute { inode_id, .. }
-            | Self::AcquireRemovalLease(inode_id) => vec![*inode_id],
+            | Self::RemoveExtendedAttribute { inode_id, .. } => vec![*inode_id],
             Self::Link { inode_id, entry } => vec![entry.parent_id, *inode_id],
             Self::Rename { source, target, .. } if source.parent_id == target.parent_id => vec![source.parent_id],
             Self::Rename { source, target, .. } => vec![source.parent_id, target.parent_id],
@@ -132,6 +125,7 @@ impl Operation {
             | Self::CancelLock { .. }
             | Self::AcquireRetentionLease(_)
             | Self::ReturnRetentionLease(_)
+            | Self::AcquireRemovalLease(_)
             | Self::CommitRemovals(_)
             | Self::ReturnRemovalLease(_) => Vec::new(),
         }

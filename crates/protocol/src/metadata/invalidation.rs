@@ -67,8 +67,7 @@ pub struct AnnounceChanges {
     /// If it is new, the sessions that have a read-only handle or watch the size are notified too.
     pub growth: Option<Growth>,
     /// A random number that all attempts for one save share. With it, the result after [`INVALIDATION_TIMEOUT`] is
-    /// [`super::MetadataError::Pending`]. Without it, as for unwatched growth and from older clients, it is success.
-    #[serde(with = "epochfs_types::since_v3")]
+    /// [`super::MetadataError::Pending`]. Without it, as for unwatched growth, it is success.
     pub save_id: Option<u64>,
 }
 

@@ -67,9 +67,7 @@ pub struct Connectivity {
     /// The sessions whose answer to a query is overdue, each with the age of its oldest such query.
     pub awaited_sessions: Vec<(SessionId, Duration)>,
     /// The storage servers that are up, and have not reached the leader for a long time.
-    #[serde(with = "epochfs_types::since_v3")]
     pub silent_server_ids: Vec<ServerId>,
     /// Whether the leader has had no answer from the map service for a long time.
-    #[serde(with = "epochfs_types::since_v3")]
     pub is_map_service_silent: bool,
 }

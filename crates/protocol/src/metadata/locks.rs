@@ -23,7 +23,7 @@ pub enum LockKind {
     Append,
     /// A session that holds it shared *watches the size*. It is notified of all growth, and the other sessions announce
     /// each write that extends the file before it returns. They learn that from their opens, and from the next
-    /// announcement. It needs feature version 3.
+    /// announcement.
     SizeWatch,
 }
 
@@ -123,7 +123,7 @@ pub struct AppendStatus {
 
 /// Returns `Granted` as soon as a `Queued` request has left the queue. After `CancelLock`, only that reply counts.
 ///
-/// From feature version 3, it fails with `Deadlock` if a grant has closed a cycle. The client then sends `CancelLock`.
+/// It fails with `Deadlock` if a grant has closed a cycle. The client then sends `CancelLock`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WaitForLock {
     /// The caller.
@@ -134,7 +134,7 @@ pub struct WaitForLock {
     pub lock_request_id: RequestId,
 }
 
-/// Waits while every lock that conflicts with `lock` is about to be released. It needs feature version 3.
+/// Waits while every lock that conflicts with `lock` is about to be released.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WaitForUnlocks {
     /// The caller.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Attributes, FileType, InodeId, Lock, LockStatus, Name, Removal, SizeCommit, Timestamp, User};
 
-/// Number of slots from feature version 3. Those beyond [`super::SLOT_COUNT`] replace the slots of requests that wait.
+/// Number of slots. Those beyond [`super::SLOT_COUNT`] replace the slots of requests that wait.
 ///
 /// It is half of the unanswered requests that a connection can have.
 pub const EXTENDED_SLOT_COUNT: u16 = 8192;
@@ -229,7 +229,7 @@ pub enum Operation {
         /// Request ID of the `SetLock`.
         lock_request_id: RequestId,
     },
-    /// Gives the session the removal lease of a directory, until it returns it or ends.
+    /// Gives the session a directory's removal lease. Only the logs of earlier releases have this operation and the next two.
     AcquireRemovalLease(InodeId),
     /// Applies removals in their order. The session has the removal leases of their directories.
     CommitRemovals(Vec<Removal>),

@@ -26,13 +26,10 @@ pub struct SessionGrant {
     /// The service's clock.
     pub service_time: Timestamp,
     /// The cluster's feature version.
-    #[serde(with = "epochfs_types::since_v2")]
     pub feature_version: FeatureVersion,
     /// The cursor for the first poll.
-    #[serde(with = "epochfs_types::since_v2")]
     pub cursor: NotificationCursor,
     /// The base of the first deadlines.
-    #[serde(with = "epochfs_types::since_v3")]
     pub leader_time: LeaderTime,
 }
 
@@ -47,10 +44,8 @@ pub struct PollSession {
     pub is_urgent: bool,
     /// The highest feature version that the client supports.
     #[serde(serialize_with = "FeatureVersion::serialize_supported")]
-    #[serde(deserialize_with = "epochfs_types::since_v2::deserialize")]
     pub supported_version: FeatureVersion,
     /// The client's recent rates, for operators.
-    #[serde(with = "epochfs_types::since_v2")]
     pub rates: Option<TransferRates>,
 }
 
@@ -86,10 +81,8 @@ pub struct SessionRenewal {
     /// Epoch of the latest eviction or size commit.
     pub minimum_epoch: Epoch,
     /// The cluster's feature version.
-    #[serde(with = "epochfs_types::since_v2")]
     pub feature_version: FeatureVersion,
     /// The client's cache is valid for this much less than usual, so that it expires before any restore finishes.
-    #[serde(with = "epochfs_types::since_v3")]
     pub lease_reduction: Duration,
 }
 
@@ -165,10 +158,8 @@ pub enum Notification {
         /// Identifies the notification.
         query_id: u64,
         /// Whether another session holds [`super::LockKind::SizeWatch`].
-        #[serde(with = "epochfs_types::since_v3")]
         is_size_watched: bool,
         /// Whether the session watches the size, and `growth` can omit a write. See [`Growth::conflicts_with`].
-        #[serde(with = "epochfs_types::since_v3")]
         needs_size_query: bool,
     },
     /// The client must stop using its read lease on a directory, and then send [`super::ConfirmRecalls`].
@@ -178,7 +169,7 @@ pub enum Notification {
         /// The position after this recall.
         cursor: RecallCursor,
     },
-    /// The client must commit its deferred removals, and then send `ReturnRemovalLease`.
+    /// Unused. It keeps the indexes of the later variants.
     RecallRemovalLease {
         /// The directory.
         inode_id: InodeId,

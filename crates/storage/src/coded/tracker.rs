@@ -10,7 +10,7 @@ use std::time::Duration;
 use epochfs_protocol::coding::{CodedGroupReport, RequestInventory};
 use epochfs_replication::{Conditions, Phase};
 use epochfs_runtime::{Safeguard, Task, is_safeguard_enabled, record_coverage, spawn, spawn_owned};
-use epochfs_types::{Descriptor, FeatureVersion, GroupIndex, ServerId, Version, VersionRange};
+use epochfs_types::{Descriptor, GroupIndex, ServerId, Version, VersionRange};
 use tokio::sync::Semaphore;
 use tokio::task::{consume_budget, yield_now};
 use tokio::time::{Instant, sleep, timeout};
@@ -134,7 +134,6 @@ impl Tracker {
     /// Asks for the inventories that release fragments at most once per `request_interval`.
     pub async fn track_groups(mut self, request_interval: Duration) {
         let node = self.node.clone();
-        node.follower.wait_for_view(|view| view.feature_version >= FeatureVersion::V2).await;
         let _reports = spawn_owned(self.reports.clone().send_reports());
         let (mut reported_view, mut report_time, mut request_time) = (View::default(), Instant::now(), Instant::now());
         loop {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochfs_protocol::Role;
-use epochfs_types::{ClusterId, FeatureVersion};
+use epochfs_types::ClusterId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy_bidirectional, duplex};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -60,14 +60,13 @@ fn create_credentials() -> Credentials {
 }
 
 /// Returns the caller's side and the server's.
-async fn open_connection(credentials: &Credentials, caller_version: FeatureVersion) -> (Side, Side) {
-    let server_hello = Hello::new(credentials, &EndpointOptions { encrypt_file_data: true });
-    let (mut caller_hello, revocations) = (server_hello.clone(), Default::default());
-    caller_hello.max_version.set(caller_version as u16);
+async fn open_connection(credentials: &Credentials) -> (Side, Side) {
+    let hello = Hello::new(credentials, &EndpointOptions { encrypt_file_data: true });
+    let revocations = Default::default();
     let [(caller, mut caller_network), (server, mut server_network)] = [(); 2].map(|()| duplex(2 * PAYLOAD.len()));
     let handshakes = futures::future::try_join(
-        handshake::connect(Box::new(caller), credentials, &caller_hello, &revocations),
-        handshake::accept(Box::new(server), credentials, &server_hello, &revocations),
+        handshake::connect(Box::new(caller), credentials, &hello, &revocations),
+        handshake::accept(Box::new(server), credentials, &hello, &revocations),
     );
     let (caller_wire, (server_wire, _)) = tokio::select! {
         result = handshakes => result.unwrap(),
@@ -77,16 +76,13 @@ async fn open_connection(credentials: &Credentials, caller_version: FeatureVersi
 }
 
 #[tokio::test]
-async fn both_versions_encrypt_and_only_the_second_uses_payload_records() {
-    for version in [FeatureVersion::V1, FeatureVersion::V2] {
-        let (mut caller, mut server) = open_connection(&create_credentials(), version).await;
-        let bytes = caller.send_frame().await;
-        let distinct_blocks: std::collections::BTreeSet<_> = bytes.chunks_exact(4 * TAG_BYTES).collect();
-        assert_eq!(distinct_blocks.len(), bytes.len() / (4 * TAG_BYTES), "{version:?}");
-        let last_record = &bytes[bytes.len() - ENCODED_RECORD_BYTES..];
-        assert_eq!(last_record.starts_with(&(MAX_RECORD_BYTES as u32).to_le_bytes()), version == FeatureVersion::V2);
-        assert!(server.receive_payload(&bytes).await.unwrap() == PAYLOAD[..], "{version:?}");
-    }
+async fn large_payload_is_encrypted_as_payload_records() {
+    let (mut caller, mut server) = open_connection(&create_credentials()).await;
+    let bytes = caller.send_frame().await;
+    let distinct_blocks: std::collections::BTreeSet<_> = bytes.chunks_exact(4 * TAG_BYTES).collect();
+    assert_eq!(distinct_blocks.len(), bytes.len() / (4 * TAG_BYTES));
+    assert!(bytes[bytes.len() - ENCODED_RECORD_BYTES..].starts_with(&(MAX_RECORD_BYTES as u32).to_le_bytes()));
+    assert!(server.receive_payload(&bytes).await.unwrap() == PAYLOAD[..]);
 }
 
 #[tokio::test]
@@ -105,7 +101,7 @@ async fn changed_records_are_refused() {
         ("missing byte", |records| records[2].truncate(ENCODED_RECORD_BYTES - 1)),
     ];
     for (name, mutate_records) in mutations {
-        let (mut caller, mut server) = open_connection(&create_credentials(), FeatureVersion::V2).await;
+        let (mut caller, mut server) = open_connection(&create_credentials()).await;
         let (segment, mut records) = caller.send_records().await;
         mutate_records(&mut records);
         assert_eq!(server.accepts_records(segment, &records).await, name == "none", "mutation: {name}");
@@ -116,12 +112,12 @@ async fn changed_records_are_refused() {
 async fn records_of_another_frame_direction_or_connection_are_refused() {
     let credentials = create_credentials();
     for source in ["frame", "direction", "connection"] {
-        let (mut caller, mut server) = open_connection(&credentials, FeatureVersion::V2).await;
+        let (mut caller, mut server) = open_connection(&credentials).await;
         let (segment, _) = caller.send_records().await;
         let (_, records) = match source {
             "frame" => caller.send_records().await,
             "direction" => server.send_records().await,
-            _ => open_connection(&credentials, FeatureVersion::V2).await.0.send_records().await,
+            _ => open_connection(&credentials).await.0.send_records().await,
         };
         assert!(!server.accepts_records(segment, &records).await, "records of another {source}");
     }

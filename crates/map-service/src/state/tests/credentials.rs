@@ -67,12 +67,10 @@ fn removal_of_a_replaced_disk_keeps_the_credential() {
 }
 
 #[test]
-fn credentials_are_recorded_only_from_feature_version_2() {
+fn state_of_the_first_release_is_raised_with_its_first_change() {
     let mut cluster = Cluster::new(5, 16);
     cluster.state.map.feature_version = FeatureVersion::V1;
-    let previous_map = cluster.state.map.clone();
     cluster.assign_credential(0, 10);
-    assert_eq!(cluster.state.map, previous_map);
-    cluster.apply(Operation::RaiseFeatureVersion(FeatureVersion::V2));
-    assert!(cluster.state.needs_credential_assignment(cluster.get_member(0), CredentialId(10)));
+    assert_eq!(cluster.state.map.feature_version, FeatureVersion::OLDEST_RUNNING);
+    assert!(!cluster.state.needs_credential_assignment(cluster.get_member(0), CredentialId(10)));
 }

@@ -32,7 +32,6 @@ fn former_member_does_not_count_for_versions_after_its_departure() {
 fn discard_ends_with_the_last_range_without_a_holder_also_after_a_restore() {
     for is_restored in [false, true] {
         let mut cluster = Cluster::new(3, 1);
-        cluster.state.map.feature_version = epochfs_types::FeatureVersion::V3;
         // Each step replaces one of the first members, so only the oldest range is on them alone.
         let base_versions = [0, 1, 2].map(|index| {
             cluster.add_servers(index + 3..index + 4, index..index + 1).unwrap();

@@ -57,20 +57,6 @@ fn own_lease_is_recalled_only_for_a_directory_that_is_found_by_name() {
 }
 
 #[test]
-fn removal_lease_covers_its_files_and_does_not_expire() {
-    let (mut table, now) = create_table();
-    table.set_removal_holder(DIRECTORY, Some(READER));
-    assert!(!table.grant_directory(WRITER, DIRECTORY, InodeId::ROOT, now));
-    let (ticket, later) = (table.begin_change(WRITER, &[FILE], &[], now), now + 2 * IDLE_TIMEOUT);
-    table.sweep_directories(later);
-    assert_eq!(table.find_removal_conflict(Some(READER), FILE), None);
-    assert_eq!(table.find_removal_conflict(None, FILE), Some(Conflict::Removals(DIRECTORY)));
-    assert_eq!(table.find_conflict(&ticket, later), Some(Conflict::Removals(DIRECTORY)));
-    table.set_removal_holder(DIRECTORY, None);
-    assert_eq!(table.find_conflict(&ticket, later), None);
-}
-
-#[test]
 fn idle_directory_is_recalled_and_forgotten() {
     let (mut table, now) = create_table();
     (0..2).for_each(|_| table.sweep_directories(now + IDLE_TIMEOUT));
