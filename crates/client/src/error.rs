@@ -30,6 +30,9 @@ pub enum Error {
     /// A lock request was interrupted while it waited for a conflicting lock, or a [`crate::CallToken`] was withdrawn.
     #[error("the call was interrupted")]
     Interrupted,
+    /// The cluster's feature version does not have the named feature.
+    #[error("{0} cannot be used before `epochfs upgrade finish`")]
+    UpgradeUnfinished(&'static str),
     /// An argument is invalid. The text names the values.
     #[error("invalid argument: {0}")]
     InvalidArgument(String),
@@ -64,6 +67,7 @@ impl Error {
             Self::Data(DataError::NoSpace) => libc::ENOSPC,
             Self::NotWritable => libc::EBADF,
             Self::TooManySymbolicLinks => libc::ELOOP,
+            Self::UpgradeUnfinished(_) => libc::EOPNOTSUPP,
             Self::Interrupted => libc::EINTR,
             Self::InvalidArgument(_) => libc::EINVAL,
             Self::Data(_) | Self::Transport(_) | Self::SessionEnded | Self::UnexpectedReply(_) => libc::EIO,

@@ -1,6 +1,6 @@
 //! Creation of files whose inode IDs are known in advance.
 
-use epochfs_protocol::metadata::{Attributes, InodeId, Operation, Outcome, Permissions, RESERVED_ID_COUNT};
+use epochfs_protocol::metadata::{Attributes, InodeId, NewPermissions, Operation, Outcome, RESERVED_ID_COUNT};
 
 use crate::namespace::build_entry;
 use crate::session::{SessionHandle, run_to_completion};
@@ -45,11 +45,12 @@ impl ReservedInode {
         self,
         parent_id: InodeId,
         name: &[u8],
-        permissions: Permissions,
+        permissions: impl Into<NewPermissions>,
         options: OpenOptions,
     ) -> Result<(File, Attributes), Error> {
         let (entry, access) = (build_entry(parent_id, name)?, options.get_access());
-        let operation = Operation::CreateReserved { entry, inode_id: self.inode_id, permissions, access };
+        let operation =
+            Operation::CreateReserved { entry, inode_id: self.inode_id, permissions: permissions.into(), access };
         File::open(self.session_handle, operation, options).await
     }
 }

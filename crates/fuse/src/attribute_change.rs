@@ -26,7 +26,7 @@ pub async fn change_attributes(
         TimeOrNow::SpecificTime(time) => NewTime::At(time.into()),
     };
     let mut changes = AttributeChanges {
-        mode: request.mode.map(|mode| mode.bits()),
+        mode: request.mode.map(|mode| state.refused_acls.limit_mode(caller.thread_id, inode_id, mode.bits())),
         user_id: request.uid,
         group_id: request.gid,
         access_time: request.atime.map(convert_time),
@@ -40,7 +40,7 @@ pub async fn change_attributes(
             }
             None => {
                 let file = client.open_inode(inode_id, OpenOptions::WRITE).await?;
-                caller.check_mode(file.get_known_permissions(), WRITE_ACCESS)?;
+                caller.check_mode(client, &file.get_known_attributes(), WRITE_ACCESS).await?;
                 size_change.truncate_file(state, &file, size).await?;
             }
         }

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use epochfs_client::metadata::{AttributeChanges, Attributes, FileType, InodeId, NewNode, Permissions};
+use epochfs_client::metadata::{AttributeChanges, Attributes, FileType, InodeId, NewNode, NewPermissions, Permissions};
 use epochfs_client::{Client, Error, prevent_withdrawal};
 use fuser::{FileAttr, INodeNo, Mode, Owner, SetAttr};
 
@@ -30,8 +30,8 @@ pub fn build_node(kind: fuser::FileType, device: u32) -> NewNode {
     }
 }
 
-pub fn build_permissions(mode: Mode, owner: Owner) -> Permissions {
-    Permissions { mode: mode.bits(), user_id: owner.uid, group_id: owner.gid }
+pub fn build_permissions(mode: Mode, umask: Mode, owner: Owner) -> NewPermissions {
+    NewPermissions::new(Permissions { mode: mode.bits(), user_id: owner.uid, group_id: owner.gid }, umask.bits())
 }
 
 /// Returns the attributes of a new file, for the time until the kernel has the committed ones.

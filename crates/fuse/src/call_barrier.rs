@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use epochfs_client::metadata::InodeId;
 use fuser::{Errno, FileAttr, FileType, INodeNo};
@@ -70,7 +70,7 @@ impl MountState {
         self.page_cache.invalidate_attributes(inode_id);
         let size = file.get_file().get_known_size();
         let attributes = build_alias_attributes(inode_id, size);
-        Ok(KernelAttributes { attributes, lifetime: Duration::ZERO })
+        Ok(KernelAttributes::from_local_copy(attributes))
     }
 
     /// Waits until the running write calls of `inode_id` have ended. The barrier continues if the future is dropped.

@@ -1,7 +1,7 @@
 //! `O_CREAT` for a name that the kernel has just failed to look up. Another client can have created it since.
 
-use epochfs_client::OpenOptions;
-use epochfs_client::metadata::{Attributes, FileType, InodeId, Name, Permissions};
+use epochfs_client::metadata::{AclKind, Attributes, FileType, InodeId, Name, NewPermissions};
+use epochfs_client::{Client, OpenOptions};
 use fuser::{Errno, FopenFlags, OpenFlags};
 
 use crate::access_checks::get_access_bits;
@@ -14,7 +14,7 @@ use crate::mount_state::{MountState, NewFile, convert_open_flags};
 pub struct CreateRequest {
     pub parent_id: InodeId,
     pub name: Name,
-    pub permissions: Permissions,
+    pub permissions: NewPermissions,
     pub flags: OpenFlags,
     pub reply_flags: FopenFlags,
     pub thread_id: u32,
@@ -25,15 +25,21 @@ pub struct CreateRequest {
 impl CreateRequest {
     /// Returns an error unless the request may open the `existing` inode. The kernel checks no permission after a
     /// create, so `ESTALE` makes it repeat the lookup and open normally, where that is possible.
-    fn check_access(&self, existing: &Attributes) -> Result<(), Errno> {
-        let is_plain_own_file = existing.user_id == self.permissions.user_id && existing.mode & 0o6600 == 0o600;
+    async fn check_access(&self, client: &Client, existing: &Attributes) -> Result<(), Errno> {
+        let user_id = self.permissions.permissions.user_id;
+        let is_plain_own_file = existing.user_id == user_id && existing.mode & 0o6600 == 0o600;
         match existing.file_type {
             FileType::Regular if is_plain_own_file => Ok(()),
             FileType::Regular if self.is_repetition => {
-                let user = read_user(self.thread_id, self.permissions.user_id).ok_or(Errno::ESTALE)?;
-                user.may_access(existing.get_permissions(), get_access_bits(self.flags))
-                    .then_some(())
-                    .ok_or(Errno::EACCES)
+                let user = read_user(self.thread_id, user_id).ok_or(Errno::ESTALE)?;
+                let acl = client.resolve_acl(existing.inode_id, existing.mode, existing.acl_ids, AclKind::Access).await;
+                user.may_access(
+                    existing.get_permissions(),
+                    acl.map_err(convert_error)?.as_ref(),
+                    get_access_bits(self.flags),
+                )
+                .then_some(())
+                .ok_or(Errno::EACCES)
             }
             FileType::Directory => Err(Errno::EISDIR),
             _ => Err(Errno::ESTALE),
@@ -62,9 +68,9 @@ impl MountState {
                 Err(error) if matches!(error.get_errno(), libc::ENOENT | libc::ESTALE) => continue,
                 result => result.map_err(convert_error)?,
             };
-            request.check_access(&attributes)?;
+            request.check_access(&self.client, &attributes).await?;
             let has_set_id_bits = remove_set_id_bits(attributes.mode) != attributes.mode;
-            let should_clear_set_id_bits = has_set_id_bits && options.truncate && permissions.user_id != 0;
+            let should_clear_set_id_bits = has_set_id_bits && options.truncate && permissions.permissions.user_id != 0;
             match self.open_file(attributes.inode_id, flags, should_clear_set_id_bits).await {
                 Err(errno) if errno == Errno::ESTALE => {}
                 // The kernel may have no copy of the inode before this reply.

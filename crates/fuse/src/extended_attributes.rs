@@ -12,7 +12,7 @@ use crate::convert_error;
 
 const PRIVILEGED_PREFIX: &[u8] = b"trusted.";
 
-/// Returns `name` if its namespace is stored. Storing an ACL, capability or security label would be a false success,
+/// Returns `name` if its namespace is stored. Storing a capability or security label would be a false success,
 /// because nothing enforces it. Refusing them here also saves `ls` and `cp` a round trip per file.
 pub fn check_name(name: &OsStr) -> Result<Name, Errno> {
     let name = name.as_bytes();

@@ -1,4 +1,4 @@
-//! The owner and mode with which the kernel checks each inode's permissions.
+//! The owner, mode and ACL with which the kernel checks each inode's permissions.
 //!
 //! The kernel sends a `GETATTR` before each check of a mode, but can discard the reply. It checks the owner for a
 //! `SETATTR` without any request, and never discards that reply.
@@ -8,19 +8,20 @@ mod adoption;
 use std::collections::hash_map::Entry;
 use std::time::SystemTime;
 
-use epochfs_client::metadata::Permissions;
+use epochfs_client::metadata::{AclId, AclIds, Permissions};
 use fuser::{FileAttr, INodeNo, Request};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::access_checks::SET_GROUP_ID_BIT;
 use crate::caller::Caller;
+use crate::replies::KernelAttributes;
 
 /// What is known of the permissions with which the kernel has permitted a request of a user other than 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CheckedPermissions {
-    /// Those of a check of the mode.
-    pub for_access: Option<Permissions>,
+    /// Those of a check of the mode, with the access ACL.
+    pub for_access: Option<(Permissions, Option<AclId>)>,
     /// The user ID and the group ID of a check of the owner.
     pub owner_ids: Option<(u32, u32)>,
 }
@@ -40,6 +41,7 @@ struct InodePermissions {
     lookup_count: u64,
     /// Those of the last reply.
     permissions: Permissions,
+    acl_ids: AclIds,
     /// The highest `st_ctime` of all replies.
     change_time: SystemTime,
     /// Number of changes of `permissions`.
@@ -57,12 +59,28 @@ const INITIAL_PERMISSIONS: Permissions = Permissions { mode: u16::MAX, user_id: 
 impl InodePermissions {
     fn new(permissions: Permissions, adoption: Adoption) -> Self {
         let (change_time, is_owner_known) = (SystemTime::UNIX_EPOCH, adoption != Adoption::Failed);
-        Self { lookup_count: 0, permissions, change_time, change_count: 0, max_link_count: 0, adoption, is_owner_known }
+        Self {
+            lookup_count: 0,
+            permissions,
+            acl_ids: AclIds::default(),
+            change_time,
+            change_count: 0,
+            max_link_count: 0,
+            adoption,
+            is_owner_known,
+        }
     }
 
-    fn record_reply(&mut self, attributes: &FileAttr, sets_permissions: bool) {
+    fn record_reply(
+        &mut self,
+        KernelAttributes { attributes, acl_ids, .. }: &KernelAttributes,
+        sets_permissions: bool,
+    ) {
         let (previous, permissions) = (self.permissions, get_permissions(attributes));
-        if permissions != previous && !sets_permissions {
+        let acl_ids = acl_ids.unwrap_or(self.acl_ids);
+        let has_changed = (permissions, acl_ids.access) != (previous, self.acl_ids.access);
+        self.acl_ids = acl_ids;
+        if has_changed && !sets_permissions {
             self.is_owner_known &= (previous.user_id, previous.group_id) == (attributes.uid, attributes.gid);
             if self.adoption == Adoption::Confirmed {
                 // A delayed reply can replace the confirmed permissions during a check.
@@ -72,7 +90,7 @@ impl InodePermissions {
         if attributes.kind != fuser::FileType::Directory {
             self.max_link_count = self.max_link_count.max(attributes.nlink);
         }
-        self.change_count += u64::from(permissions != previous);
+        self.change_count += u64::from(has_changed);
         (self.permissions, self.change_time) = (permissions, self.change_time.max(attributes.ctime));
     }
 }
@@ -94,12 +112,13 @@ fn get_permissions(attributes: &FileAttr) -> Permissions {
 
 impl KernelPermissions {
     /// Records the reply to a lookup or a create.
-    pub fn record_entry(&self, attributes: &FileAttr) {
+    pub fn record_entry(&self, reply: &KernelAttributes) {
         let mut inodes = self.0.lock();
-        let first_reply = InodePermissions::new(get_permissions(attributes), Adoption::Confirmed);
-        let inode = inodes.entry(attributes.ino).or_insert(first_reply);
+        let first_reply = InodePermissions::new(get_permissions(&reply.attributes), Adoption::Confirmed);
+        let first_reply = InodePermissions { acl_ids: reply.acl_ids.unwrap_or_default(), ..first_reply };
+        let inode = inodes.entry(reply.attributes.ino).or_insert(first_reply);
         inode.lookup_count += 1;
-        inode.record_reply(attributes, false);
+        inode.record_reply(reply, false);
     }
 
     /// Records the reply to the lookup of an alias, whose attributes the kernel ignores.
@@ -109,9 +128,9 @@ impl KernelPermissions {
     }
 
     /// Records the reply to a `GETATTR` or a `SETATTR`. `sets_permissions` is true if the latter sets the owner or mode.
-    pub fn record_attributes(&self, attributes: &FileAttr, sets_permissions: bool) {
-        if let Some(inode) = self.0.lock().get_mut(&attributes.ino) {
-            inode.record_reply(attributes, sets_permissions);
+    pub fn record_attributes(&self, reply: &KernelAttributes, sets_permissions: bool) {
+        if let Some(inode) = self.0.lock().get_mut(&reply.attributes.ino) {
+            inode.record_reply(reply, sets_permissions);
         }
     }
 
@@ -131,6 +150,11 @@ impl KernelPermissions {
         self.0.lock().get(&inode).map(|inode| inode.permissions).filter(|found| *found != INITIAL_PERMISSIONS)
     }
 
+    /// Returns the mode and the ACLs of the last reply.
+    pub fn find_acls(&self, inode: INodeNo) -> Option<(u16, AclIds)> {
+        self.0.lock().get(&inode).map(|inode| (inode.permissions.mode, inode.acl_ids))
+    }
+
     pub fn get_max_link_count(&self, inode: INodeNo) -> u32 {
         self.0.lock().get(&inode).map_or(0, |inode| inode.max_link_count)
     }
@@ -144,7 +168,7 @@ impl KernelPermissions {
     /// Returns the sender of `request`, with the permissions of `inode` that the kernel has checked for it.
     pub fn build_caller(&self, request: &Request, inode: INodeNo) -> Caller {
         let checked_permissions = self.0.lock().get(&inode).map(|inode| CheckedPermissions {
-            for_access: (inode.adoption == Adoption::Confirmed).then_some(inode.permissions),
+            for_access: (inode.adoption == Adoption::Confirmed).then_some((inode.permissions, inode.acl_ids.access)),
             owner_ids: inode.is_owner_known.then_some((inode.permissions.user_id, inode.permissions.group_id)),
         });
         Caller { checked_permissions, ..request.into() }

@@ -157,8 +157,7 @@ impl MountState {
         let results = self.client.lookup_path(directory_id, prefetch.list_names()).await.ok()?;
         let directory = (*results.first()?)?;
         // If the kernel refused the call, the result would remain for the thread's next one.
-        let search_bits = if Some(directory.user_id) == user_id { 0o100 } else { 0o011 };
-        if user_id == Some(0) || directory.mode & search_bits == search_bits {
+        if self.is_search_certain(&directory, user_id).await {
             self.paths.finish_prefetch(thread_id, prefetch, results);
         }
         // Without a lifetime, the next caller asks too.

@@ -177,6 +177,7 @@ mod tests {
         change_time: Timestamp(0),
         contents: None,
         has_writers: false,
+        acl_ids: epochfs_client::metadata::AclIds { access: None, default: None },
         minimum_write_timestamp: Timestamp(0),
     };
 

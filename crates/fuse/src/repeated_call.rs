@@ -160,7 +160,7 @@ impl MountState {
             self.kernel_permissions.find_permissions(inode).filter(|_| is_link).ok_or(errno)?;
         let attributes =
             FileAttr { perm: mode, uid: user_id, gid: group_id, ..build_alias_attributes(InodeId(inode.0), 0) };
-        Ok(KernelAttributes { attributes, lifetime: Duration::ZERO })
+        Ok(KernelAttributes::from_local_copy(attributes))
     }
 
     /// Returns a link's target. A link never changes, so a pinned target is current.

@@ -126,7 +126,10 @@ impl Routes<'_> {
             Ok(attributes.remove(&request.name).ok_or(MetadataError::NoAttribute)?)
         });
         self.add_method("list_extended_attributes", |leader, request: ListExtendedAttributes| async move {
-            Ok(leader.query_state(|state| state.get_extended_attributes(request.inode_id)).await?.into_keys().collect())
+            leader.query_state(|state| state.list_extended_attributes(request.inode_id)).await
+        });
+        self.add_method("get_acls", |leader, request: GetAcls| async move {
+            leader.query_state(|state| state.get_acls(request.inode_id)).await
         });
         self.add_method("find_conflicting_lock", |leader, request: FindConflictingLock| async move {
             let lock = HeldLock { session_id: request.session_id, lock: request.lock };

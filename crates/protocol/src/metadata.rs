@@ -65,6 +65,7 @@
 //! Under an `Exclusive` lease the client knows the size. Otherwise it gets the attributes, and sends a conditional write
 //! at their size. It either holds the [`LockKind::Append`] lock, or sends [`GetAppendStatus`] between the two.
 
+mod acl;
 mod administration;
 mod attributes;
 mod directory_leases;
@@ -80,6 +81,7 @@ mod user;
 
 use std::time::Duration;
 
+pub use acl::*;
 pub use administration::*;
 pub use attributes::*;
 pub use directory_leases::*;
@@ -118,6 +120,7 @@ crate::define_methods! {
     526, Client: ListExtendedAttributes => MetadataResponse<Vec<Name>>;
     527, Client: GetStatistics => MetadataResponse<Statistics>;
     528, Client: LookupPath => MetadataResponse<Vec<Option<Attributes>>>;
+    529, Client: GetAcls => MetadataResponse<InodeAcls>;
     530, Client: FindConflictingLock => MetadataResponse<Option<HeldLock>>;
     531, Client: WaitForLock => MetadataResponse<LockStatus>;
     532, Client: GetAppendStatus => MetadataResponse<AppendStatus>;

@@ -25,6 +25,7 @@ fn build_attributes(inode_id: InodeId, file_type: FileType, size: u64) -> Attrib
         minimum_write_timestamp: time,
         contents: None,
         has_writers: false,
+        acl_ids: Default::default(),
     }
 }
 

@@ -5,9 +5,7 @@
 
 use std::sync::Arc;
 
-use epochfs_protocol::metadata::{
-    AttributeChanges, Attributes, DeferredChanges, Lease, MetadataError, Permissions, Timestamp,
-};
+use epochfs_protocol::metadata::{AttributeChanges, Attributes, DeferredChanges, Lease, MetadataError, Timestamp};
 use epochfs_runtime::start_task;
 
 use super::Inode;
@@ -67,9 +65,16 @@ impl Inode {
         }
     }
 
-    /// Returns the owner and mode in the newest attributes that this client has seen.
-    pub fn get_known_permissions(&self) -> Option<Permissions> {
-        self.state.lock().size.get_permissions()
+    /// Returns the newest attributes that this client has seen.
+    pub fn get_known_attributes(&self) -> Option<Attributes> {
+        self.state.lock().size.get_attributes()
+    }
+
+    /// Commits the deferred changes, which would otherwise replace the mode that a request is about to set.
+    pub async fn commit_deferred_changes(self: &Arc<Self>) -> Result<(), Error> {
+        let has_changes = self.state.lock().size.get_uncommitted_changes().is_some();
+        // The descriptors report a lost write.
+        if has_changes { self.sync(u64::MAX).await } else { Ok(()) }
     }
 
     /// Returns the timestamp of this client's last write.

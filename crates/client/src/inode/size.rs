@@ -1,8 +1,6 @@
 //! The changes of a file that the metadata service has yet to learn, and their effect on its replies.
 
-use epochfs_protocol::metadata::{
-    AttributeChanges, Attributes, Contents, DeferredChanges, Permissions, SizeCommit, Timestamp,
-};
+use epochfs_protocol::metadata::{AttributeChanges, Attributes, Contents, DeferredChanges, SizeCommit, Timestamp};
 use epochfs_types::Epoch;
 
 use super::attributes::apply_changes;
@@ -97,8 +95,8 @@ impl SizeState {
         self.attributes.map(|attributes| attributes.user_id)
     }
 
-    pub fn get_permissions(&self) -> Option<Permissions> {
-        self.attributes.map(|attributes| attributes.get_permissions())
+    pub fn get_attributes(&self) -> Option<Attributes> {
+        self.attributes
     }
 
     pub fn get_uncommitted_changes(&self) -> Option<DeferredChanges> {
@@ -194,6 +192,7 @@ mod tests {
             contents: Some(build_contents(generation)),
             minimum_write_timestamp: Timestamp(1),
             has_writers: true,
+            acl_ids: Default::default(),
         }
     }
 

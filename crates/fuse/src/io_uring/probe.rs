@@ -32,7 +32,11 @@ pub struct OffsetDefects {
 
 pub fn build_probe_attributes() -> KernelAttributes {
     let attributes = build_alias_attributes(PROBE_INODE_ID, PROBE_CONTENTS.len() as u64);
-    KernelAttributes { attributes: FileAttr { perm: 0o444, ..attributes }, lifetime: Duration::from_secs(3600) }
+    KernelAttributes {
+        attributes: FileAttr { perm: 0o444, ..attributes },
+        lifetime: Duration::from_secs(3600),
+        acl_ids: None,
+    }
 }
 
 /// Runs the probe, while the mount is serving requests. After [`PROBE_TIMEOUT`], it continues in the background.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_client::metadata::{InodeId, Permissions};
-use fuser::{FileAttr, INodeNo};
+use fuser::INodeNo;
 use rustix::fs::AtFlags;
 
 use super::{Adoption, KernelPermissions};
@@ -14,6 +14,7 @@ use crate::caller::Caller;
 use crate::kernel_calls::run_kernel_call;
 use crate::mount_state::MountState;
 use crate::path_descriptors::query_attributes;
+use crate::replies::KernelAttributes;
 
 /// The kernel discards each reply that overlaps a write, so no number of attempts is sure to succeed.
 const MAX_ATTEMPT_COUNT: usize = 8;
@@ -43,10 +44,10 @@ impl KernelPermissions {
 }
 
 impl MountState {
-    /// Call it before the reply with `attributes` to a `GETATTR` of `caller`.
-    pub async fn prepare_permission_check(self: &Arc<Self>, caller: Caller, attributes: &FileAttr) {
-        let inode = attributes.ino;
-        self.kernel_permissions.record_attributes(attributes, false);
+    /// Call it before `reply` is sent to a `GETATTR` of `caller`.
+    pub async fn prepare_permission_check(self: &Arc<Self>, caller: Caller, reply: &KernelAttributes) {
+        let inode = reply.attributes.ino;
+        self.kernel_permissions.record_attributes(reply, false);
         if caller.user_id.unwrap_or(0) == 0 || self.kernel_permissions.find_pending_change(inode).is_none() {
             return;
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use epochfs_protocol::metadata::{
-    AttributeChanges, Attributes, DeferredChanges, InodeId, MetadataError, Name, Timestamp,
+    AclChange, AclKind, AttributeChanges, Attributes, DeferredChanges, InodeId, MetadataError, Name, Timestamp,
 };
 use epochfs_types::SessionId;
 
@@ -50,6 +50,7 @@ impl State {
         session_id: SessionId,
         changes: AttributeChanges,
         last_timestamp: Option<Timestamp>,
+        acl_change: Option<Box<AclChange>>,
     ) -> StateResult<Attributes> {
         let mut inode = self.get_inode(inode_id)?;
         let holder_id = self.open_files.get(&inode_id).and_then(|file| file.summary.exclusive_session_id);
@@ -57,6 +58,9 @@ impl State {
         inode.mark_changed(last_timestamp.map_or(self.now, |timestamp| timestamp.get_next().max(self.now)));
         let changes = DeferredChanges::default().add_changes(changes, inode.change_time);
         apply_changes(&mut inode, &changes);
+        if let Some(change) = acl_change {
+            self.change_acl(&mut inode, *change)?;
+        }
         if changes.modification_time.is_some() {
             self.supersede_write_timestamps(inode_id, &inode);
         }
@@ -67,6 +71,15 @@ impl State {
     /// Returns the inode's extended attributes.
     pub fn get_extended_attributes(&self, inode_id: InodeId) -> StateResult<ExtendedAttributes> {
         self.read_extended_attributes(inode_id).map(|(_, attributes)| attributes)
+    }
+
+    /// Returns the names of the inode's extended attributes, with those that present its ACLs.
+    pub fn list_extended_attributes(&self, inode_id: InodeId) -> StateResult<Vec<Name>> {
+        let (inode, mut attributes) = self.read_extended_attributes(inode_id)?;
+        // The library of feature version 3 could store any value under these names.
+        attributes.retain(|name, _| AclKind::from_xattr_name(name).is_none());
+        let acl_kinds = AclKind::ALL.into_iter().filter(|kind| inode.acls.get_ids().select_kind(*kind).is_some());
+        Ok(acl_kinds.map(|kind| kind.get_xattr_name().to_vec()).chain(attributes.into_keys()).collect())
     }
 
     pub(super) fn set_extended_attribute(

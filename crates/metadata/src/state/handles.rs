@@ -1,7 +1,7 @@
 //! Opening and closing files, and the only functions that modify an [`OpenFile`]'s handles and status.
 
 use epochfs_protocol::metadata::{
-    Access, ClaimRanges, EntryName, InodeId, Lease, MetadataError, NewNode, Notification, Opened, Permissions,
+    Access, ClaimRanges, EntryName, InodeId, Lease, MetadataError, NewNode, NewPermissions, Notification, Opened,
     SizeCommit,
 };
 use epochfs_raft::StateError;
@@ -141,7 +141,7 @@ impl State {
         &mut self,
         caller: Caller,
         entry: &EntryName,
-        create: Option<Permissions>,
+        create: Option<NewPermissions>,
         is_exclusive: bool,
         access: Access,
     ) -> StateResult<Opened> {
@@ -161,7 +161,7 @@ impl State {
         caller: Caller,
         entry: &EntryName,
         inode_id: InodeId,
-        permissions: Permissions,
+        permissions: NewPermissions,
         access: Access,
     ) -> StateResult<Opened> {
         self.check_reserved_id(inode_id)?;
@@ -174,7 +174,7 @@ impl State {
         entry: &EntryName,
         location: (Inode, Bucket),
         reserved_id: Option<InodeId>,
-        permissions: Permissions,
+        permissions: NewPermissions,
         access: Access,
     ) -> StateResult<Opened> {
         self.check_open_file_limit(caller.session_id)?;

@@ -1,7 +1,7 @@
 //! The stored form of an inode.
 
 use epochfs_protocol::metadata::{
-    Attributes, Contents, FileType, InodeId, MetadataError, Name, Permissions, Timestamp,
+    Attributes, Contents, FileType, InodeAcls, InodeId, MetadataError, Name, Permissions, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,9 @@ pub struct Inode {
     pub change_time: Timestamp,
     pub has_extended_attributes: bool,
     pub body: Body,
+    /// `permissions` replaces the `mode` of the access ACL.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub acls: InodeAcls,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,6 +67,7 @@ impl Inode {
             change_time,
             has_extended_attributes,
             body,
+            acls: InodeAcls::default(),
         }
     }
 
@@ -127,6 +131,7 @@ impl State {
             minimum_write_timestamp: open_file.map_or(inode.change_time, |file| file.status.minimum_write_timestamp),
             contents: data.map(|data| data.contents),
             has_writers: open_file.is_some_and(|file| file.summary.has_writer),
+            acl_ids: inode.acls.get_ids(),
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Every change is written to [`Rows`]. Sessions and open files are also kept in memory, and are loaded from their rows.
 //! A change validates everything before its first modification, so a refused change has no effect.
 
+mod acls;
 mod attributes;
 mod backup;
 mod command;

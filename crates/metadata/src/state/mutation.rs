@@ -55,6 +55,10 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
             check_name(name)? + check_length(value, MAX_EXTENDED_ATTRIBUTE_BYTES, MetadataError::ValueTooLarge)?
         }
         Operation::RemoveExtendedAttribute { name, .. } => check_name(name)?,
+        Operation::SetAttributes { acl_change: Some(change), .. } => match &change.acl {
+            Some(acl) => acl.check_entries().map(|()| acl.encode_xattr().len())?,
+            None => 0,
+        },
         Operation::AcquireRemovalLease(_) | Operation::CommitRemovals(_) | Operation::ReturnRemovalLease(_) => {
             return Err(MetadataError::Invalid("removal leases are not supported".to_owned()));
         }
@@ -129,9 +133,9 @@ impl State {
             Operation::Resize { inode_id, size, is_grow_only, commit } => {
                 self.resize(inode_id, session_id, size, is_grow_only, commit, end_offset).map(Outcome::Attributes)
             }
-            Operation::SetAttributes { inode_id, changes, last_timestamp, required_owner_id } => {
+            Operation::SetAttributes { inode_id, changes, last_timestamp, required_owner_id, acl_change } => {
                 self.check_owner(inode_id, required_owner_id)?;
-                self.set_attributes(inode_id, session_id, changes, last_timestamp).map(Outcome::Attributes)
+                self.set_attributes(inode_id, session_id, changes, last_timestamp, acl_change).map(Outcome::Attributes)
             }
             Operation::Link { inode_id, entry } => self.link(inode_id, &entry).map(Outcome::Attributes),
             Operation::Unlink(entry, user) => finish(self.remove_entry(&entry, false, user.as_ref())),

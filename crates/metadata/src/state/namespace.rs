@@ -1,10 +1,11 @@
 //! Creation and removal of inodes and their names.
 
 use epochfs_protocol::metadata::{
-    Attributes, EntryName, FileType, InodeId, MAX_LINK_COUNT, MetadataError, NewNode, Permissions, RESERVED_ID_COUNT,
-    User,
+    Attributes, EntryName, FileType, InodeId, MAX_LINK_COUNT, MetadataError, NewNode, NewPermissions, Permissions,
+    RESERVED_ID_COUNT, User,
 };
 
+use super::acls::inherit_acls;
 use super::directory::Bucket;
 use super::inode::{Body, Inode};
 use super::keys::{get_extended_attributes_key, get_inode_key};
@@ -12,7 +13,7 @@ use super::permissions::check_sticky_bit;
 use super::{State, StateResult, require};
 
 pub const MODE_MASK: u16 = 0o7777;
-const SET_GROUP_ID: u16 = 0o2000;
+pub const SET_GROUP_ID: u16 = 0o2000;
 
 fn check_new_node(node: &NewNode) -> StateResult<()> {
     match node {
@@ -56,7 +57,7 @@ impl State {
         &mut self,
         entry: &EntryName,
         node: NewNode,
-        permissions: Permissions,
+        permissions: NewPermissions,
     ) -> StateResult<Attributes> {
         let location = self.locate_entry(entry)?;
         let (inode_id, inode) = self.create_inode(entry, location, None, node, permissions)?;
@@ -70,7 +71,7 @@ impl State {
         (parent, bucket): (Inode, Bucket),
         reserved_id: Option<InodeId>,
         node: NewNode,
-        mut permissions: Permissions,
+        permissions: NewPermissions,
     ) -> StateResult<(InodeId, Inode)> {
         check_new_node(&node)?;
         bucket.check_vacant()?;
@@ -78,6 +79,7 @@ impl State {
             !self.is_full && self.header.inode_count < self.header.settings.max_inode_count,
             MetadataError::NoSpace,
         )?;
+        let (mut permissions, acls) = inherit_acls(&parent, &node, permissions);
         permissions.mode &= MODE_MASK;
         if parent.permissions.mode & SET_GROUP_ID != 0 {
             permissions.group_id = parent.permissions.group_id;
@@ -90,7 +92,7 @@ impl State {
             NewNode::SymbolicLink(target) => Body::SymbolicLink(target),
             NewNode::Special { file_type, device } => Body::Special { file_type, device },
         };
-        let inode = Inode::new(body, permissions, self.now);
+        let inode = Inode { acls, ..Inode::new(body, permissions, self.now) };
         self.header.inode_count += 1;
         self.put_inode(inode_id, &inode);
         self.change_entry(entry.parent_id, (parent, bucket), None, Some((inode_id, &inode)));

@@ -14,7 +14,8 @@ pub fn check_sticky_bit(user: Option<&User>, parent: &Inode, inode: &Inode) -> S
 /// Returns an error if `inode` is a directory whose entry `..` `user` may not change.
 pub fn check_parent_change(user: Option<&User>, inode: &Inode) -> StateResult<()> {
     let Some(user) = user.filter(|_| inode.is_directory()) else { return Ok(()) };
-    require(user.user_id == 0 || user.may_access(inode.permissions, WRITE_ACCESS), MetadataError::AccessDenied)
+    let acl = inode.acls.access.as_ref().map(|(_, acl)| acl);
+    require(user.user_id == 0 || user.may_access(inode.permissions, acl, WRITE_ACCESS), MetadataError::AccessDenied)
 }
 
 impl State {

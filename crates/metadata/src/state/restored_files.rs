@@ -71,7 +71,7 @@ impl State {
         let permissions = Permissions { mode: 0o700, user_id: 0, group_id: 0 };
         match self.locate_entry(&entry)?.1.get_target() {
             Some(inode_id) => Ok(inode_id),
-            None => Ok(self.create(&entry, NewNode::Directory, permissions)?.inode_id),
+            None => Ok(self.create(&entry, NewNode::Directory, permissions.into())?.inode_id),
         }
     }
 

@@ -6,7 +6,7 @@ use epochfs_map::Layout;
 use epochfs_types::{DataId, Epoch, Generation};
 use serde::{Deserialize, Serialize};
 
-use super::{AttributeChanges, NewTime, Permissions};
+use super::{AclIds, AttributeChanges, NewTime, Permissions};
 
 /// Upper limit of the hard links to one file, as on ext4.
 pub const MAX_LINK_COUNT: u32 = 65_000;
@@ -129,6 +129,9 @@ pub struct Attributes {
     pub contents: Option<Contents>,
     /// Whether a handle for writing exists. In a directory listing, the size and times may then be out of date.
     pub has_writers: bool,
+    /// The inode's ACLs. With an access ACL, the group bits of `mode` are its mask.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub acl_ids: AclIds,
 }
 
 impl Attributes {

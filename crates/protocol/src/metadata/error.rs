@@ -79,8 +79,8 @@ pub enum MetadataError {
     /// A lease must end first. Have it recalled, and send the request again.
     #[error("another client has a lease on the file")]
     LeaseHeld,
-    /// The user may not write a directory whose parent would change. `EACCES`.
-    #[error("the user may not write the directory that would move")]
+    /// The mode or the ACL denies the access, or only a directory can have the ACL. `EACCES`.
+    #[error("permission denied")]
     AccessDenied,
     /// The deadline of a `MutateBefore` has passed at this time. An earlier attempt may have taken effect.
     #[error("the request's deadline has passed")]

@@ -5,7 +5,10 @@ use std::time::Duration;
 use epochfs_types::{Epoch, RequestId, SessionId};
 use serde::{Deserialize, Serialize};
 
-use super::{Attributes, FileType, InodeId, Lock, LockStatus, Name, Removal, SizeCommit, Timestamp, User};
+use super::{
+    AclChange, Attributes, FileType, InodeId, Lock, LockStatus, Name, NewPermissions, Removal, SizeCommit, Timestamp,
+    User,
+};
 
 /// Number of slots. Those beyond [`super::SLOT_COUNT`] replace the slots of requests that wait.
 ///
@@ -56,14 +59,14 @@ pub enum Operation {
         /// The type.
         node: NewNode,
         /// Owner and mode.
-        permissions: Permissions,
+        permissions: NewPermissions,
     },
     /// Opens a regular file by name, and creates it if requested. Returns `Opened`.
     OpenEntry {
         /// The entry.
         entry: EntryName,
         /// `O_CREAT`, with the owner and mode of a new file.
-        create: Option<Permissions>,
+        create: Option<NewPermissions>,
         /// `O_EXCL`.
         is_exclusive: bool,
         /// The access mode.
@@ -76,7 +79,7 @@ pub enum Operation {
         /// An ID from `ReserveInodeIds` that no other request has used.
         inode_id: InodeId,
         /// Owner and mode.
-        permissions: Permissions,
+        permissions: NewPermissions,
         /// The access mode.
         access: Access,
     },
@@ -152,7 +155,7 @@ pub enum Operation {
         /// Uncommitted writes, which are committed first.
         commit: Option<SizeCommit>,
     },
-    /// Changes owner, mode or times. Returns `Attributes`.
+    /// Changes owner, mode, times or an ACL. Returns `Attributes`.
     ///
     /// A new modification time replaces that of every earlier write, and every later write replaces it. For that, the
     /// request waits for the other sessions that have the file open for writing.
@@ -168,6 +171,9 @@ pub enum Operation {
         /// The request fails with `NotPermitted` if the inode has another owner.
         #[serde(with = "epochfs_types::since_v3")]
         required_owner_id: Option<u32>,
+        /// Applied after `changes`. The client first commits its deferred changes.
+        #[serde(with = "epochfs_types::since_v4")]
+        acl_change: Option<Box<AclChange>>,
     },
     /// Adds a hard link. Returns `Attributes`.
     Link {
@@ -332,7 +338,7 @@ pub enum NewNode {
 /// Owner and mode of a new inode. A setgid parent overrides the group, and passes that bit on to a directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permissions {
-    /// The low 12 bits of `st_mode`, after the umask.
+    /// The low 12 bits of `st_mode`.
     pub mode: u16,
     /// Owner.
     pub user_id: u32,

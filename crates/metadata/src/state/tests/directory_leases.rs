@@ -27,8 +27,11 @@ fn file_that_left_a_directory_is_deleted_with_its_last_retention_lease() {
     for session_id in session_ids {
         fixture.mutate(session_id, Operation::AcquireRetentionLease(ROOT)).unwrap();
     }
-    let create =
-        Operation::Create { entry: build_entry(ROOT, "other"), node: NewNode::Directory, permissions: PERMISSIONS };
+    let create = Operation::Create {
+        entry: build_entry(ROOT, "other"),
+        node: NewNode::Directory,
+        permissions: PERMISSIONS.into(),
+    };
     let Ok(Outcome::Attributes(other)) = fixture.mutate(session_ids[0], create) else { panic!("no directory") };
     let (source, target) = (build_entry(ROOT, "file"), build_entry(other.inode_id, "file"));
     let rename =

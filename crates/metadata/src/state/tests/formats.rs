@@ -25,8 +25,11 @@ fn build_sample() -> Fixture {
     }
     fixture.open_file(session_id, "unlinked", Access::Read);
     let inode_id = fixture.open_file(session_id, "forecast.nc", Access::Write).inode_id;
-    let build_create =
-        |name, node| Operation::Create { entry: build_entry(InodeId::ROOT, name), node, permissions: PERMISSIONS };
+    let build_create = |name, node| Operation::Create {
+        entry: build_entry(InodeId::ROOT, name),
+        node,
+        permissions: PERMISSIONS.into(),
+    };
     let lock = Lock {
         kind: LockKind::Range,
         owner: 3,

@@ -143,7 +143,7 @@ impl Fixture {
 
     /// Opens or creates `name` in the root directory.
     fn open_file(&mut self, session_id: SessionId, name: &str, access: Access) -> TestHandle {
-        let (entry, create) = (build_entry(InodeId::ROOT, name), Some(PERMISSIONS));
+        let (entry, create) = (build_entry(InodeId::ROOT, name), Some(PERMISSIONS.into()));
         match self.mutate(session_id, Operation::OpenEntry { entry, create, is_exclusive: false, access }) {
             Ok(Outcome::Opened(opened)) => TestHandle { session_id, inode_id: opened.attributes.inode_id, opened },
             result => panic!("expected a handle, got {result:?}"),

@@ -30,8 +30,8 @@ fn build_operation(step: &Step, inode_ids: &[InodeId], model: &Model) -> Operati
     let [entry, target] =
         [0, 1].map(|side| build_entry(*step.parents[side].get(&parent_ids), &step.names[side].to_string()));
     match step.kind {
-        0 | 1 => Operation::Create { entry, node: NewNode::Regular, permissions: PERMISSIONS },
-        2 | 3 => Operation::Create { entry, node: NewNode::Directory, permissions: PERMISSIONS },
+        0 | 1 => Operation::Create { entry, node: NewNode::Regular, permissions: PERMISSIONS.into() },
+        2 | 3 => Operation::Create { entry, node: NewNode::Directory, permissions: PERMISSIONS.into() },
         4 => Operation::Link { inode_id: *step.parents[1].get(inode_ids), entry },
         5 => Operation::Unlink(entry, None),
         6 => Operation::RemoveDirectory(entry, None, None),
@@ -94,7 +94,7 @@ pub(super) fn create_node(
 ) -> Result<Attributes, MetadataError> {
     let session_id = fixture.state.list_sessions(SessionPhase::Active).next().map(|(session_id, _)| session_id);
     let session_id = session_id.unwrap_or_else(|| fixture.open_session());
-    match fixture.mutate(session_id, Operation::Create { entry, node, permissions })? {
+    match fixture.mutate(session_id, Operation::Create { entry, node, permissions: permissions.into() })? {
         Outcome::Attributes(attributes) => Ok(attributes),
         outcome => panic!("expected attributes, got {outcome:?}"),
     }
@@ -194,7 +194,8 @@ fn reserved_id_is_used_once_and_by_no_other_file() {
     assert_eq!(other_id.0, first_id.0 + RESERVED_ID_COUNT);
     let mut create_file = |name, inode_id| {
         let (entry, permissions, access) = (build_entry(InodeId::ROOT, name), PERMISSIONS, Access::Write);
-        fixture.mutate(session_id, Operation::CreateReserved { entry, inode_id, permissions, access })
+        fixture
+            .mutate(session_id, Operation::CreateReserved { entry, inode_id, permissions: permissions.into(), access })
     };
     assert_eq!(create_file("other", first_id), Err(MetadataError::AlreadyExists));
     assert!(matches!(create_file("new", first_id), Ok(Outcome::Opened(Opened { lease: Lease::Exclusive, .. }))));

@@ -70,7 +70,13 @@ fn modification_time_is_the_last_write_unless_it_was_set_later() {
     fixture
         .mutate(
             second.session_id,
-            Operation::SetAttributes { inode_id, changes, last_timestamp: None, required_owner_id: None },
+            Operation::SetAttributes {
+                inode_id,
+                changes,
+                last_timestamp: None,
+                required_owner_id: None,
+                acl_change: None,
+            },
         )
         .unwrap();
     fixture.close_file(first, Some(early_commit));
@@ -278,8 +284,13 @@ fn explicit_time_replaces_timestamps_that_are_ahead_of_the_service() {
     let (inode_id, future_time) = (first.inode_id, Timestamp(1 << 60));
     let commit = SizeCommit { modification_time: future_time, ..fixture.build_commit(first, 10) };
     let changes = AttributeChanges { modification_time: Some(NewTime::At(Timestamp(-5))), ..Default::default() };
-    let operation =
-        Operation::SetAttributes { inode_id, changes, last_timestamp: Some(future_time), required_owner_id: None };
+    let operation = Operation::SetAttributes {
+        inode_id,
+        changes,
+        last_timestamp: Some(future_time),
+        required_owner_id: None,
+        acl_change: None,
+    };
     fixture.mutate(second.session_id, operation).unwrap();
     fixture.close_file(first, Some(commit));
     fixture.close_file(second, None);
