@@ -5,9 +5,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::data::compute_word;
+use crate::slabs;
 
-/// Size of the header of [`Pattern::Irregular`], which is aligned to neither blocks nor pages.
-const HEADER_BYTES: u64 = 2_008;
+/// Size of the header of [`Pattern::Irregular`] and [`Pattern::Slabs`], which is aligned to neither blocks nor pages.
+pub(crate) const HEADER_BYTES: u64 = 2_008;
 
 /// How the ranks' data is arranged in files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -23,16 +24,29 @@ pub enum Pattern {
     /// As a model writes: one file per rank, with uneven sizes, records of all sizes, a header that is rewritten last,
     /// and a rename
     Irregular,
+    /// As NetCDF and HDF5 write: one shared file, in which each rank writes an uneven slab of each large and small
+    /// variable, with holes between the variables and a header that is rewritten last
+    Slabs,
+}
+
+/// Which ranks share a mount or library client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Placement {
+    /// Each client has a block of consecutive ranks
+    Consecutive,
+    /// Consecutive ranks are on different clients
+    RoundRobin,
 }
 
 impl Pattern {
     /// Returns the default size of one write. That of interleaved records is aligned to neither blocks nor pages.
-    /// For irregular records, it is the maximum.
+    /// For irregular records, it is the maximum, and for slabs the mean of the large ones.
     pub fn get_default_record_bytes(self) -> u64 {
         match self {
             Self::FilePerProcess | Self::Segments => 1 << 20,
             Self::Interleaved => 47_008,
-            Self::Irregular => 4 << 20,
+            Self::Irregular | Self::Slabs => 4 << 20,
         }
     }
 }
@@ -50,20 +64,24 @@ pub struct Checkpoint {
     pub seed: u64,
     /// The arrangement in files.
     pub pattern: Pattern,
+    /// The assignment of ranks to clients. It does not affect the files.
+    pub placement: Placement,
     /// Number of writers, on all machines together. It is positive.
     pub rank_count: u32,
     /// Bytes that each rank writes, on average.
     pub rank_bytes: u64,
     /// Bytes per write, which is positive. A rank's last record, and any irregular record, can be shorter.
+    /// Slabs vary around it.
     pub record_bytes: u64,
 }
 
 impl Checkpoint {
-    /// Returns a checkpoint with new data and the pattern's default record size.
+    /// Returns a checkpoint with new data, round-robin ranks and the pattern's default record size.
     pub fn generate(pattern: Pattern, rank_count: u32, rank_bytes: u64) -> Self {
         // JSON readers represent integers below 2^53 exactly.
         let seed = rand::random_range(0..1 << 48);
-        Self { seed, pattern, rank_count, rank_bytes, record_bytes: pattern.get_default_record_bytes() }
+        let record_bytes = pattern.get_default_record_bytes();
+        Self { seed, pattern, placement: Placement::RoundRobin, rank_count, rank_bytes, record_bytes }
     }
 
     /// Returns the directory of the files, relative to the target's directory.
@@ -87,6 +105,9 @@ impl Checkpoint {
     /// Irregular files have 0.25 to 1.75 times the mean size. The deviations of each pair of files cancel, so machines
     /// with the same even number of consecutive ranks write the same number of bytes.
     pub(crate) fn get_file_size(&self, file_index: u32) -> u64 {
+        if self.pattern == Pattern::Slabs {
+            return slabs::iter_variables(*self).last().unwrap_or(slabs::get_header(self)).end;
+        }
         let mean_size = self.get_total_bytes() / u64::from(self.get_file_count());
         if self.pattern != Pattern::Irregular || file_index | 1 >= self.rank_count {
             return mean_size;
@@ -121,19 +142,40 @@ impl Checkpoint {
         }
     }
 
+    /// Returns the ranges of a file that no rank writes, in order.
+    pub(crate) fn list_holes(self) -> Vec<Range<u64>> {
+        if self.pattern == Pattern::Slabs { slabs::iter_holes(self).collect() } else { Vec::new() }
+    }
+
+    /// Returns whether the first record of `rank` is a header, which it rewrites last.
+    pub(crate) fn has_header(&self, rank: u32) -> bool {
+        self.pattern == Pattern::Irregular || (self.pattern == Pattern::Slabs && rank == 0)
+    }
+
     /// Returns the ranges that `rank` writes to its file, in order.
-    pub(crate) fn iter_records(self, rank: u32) -> impl Iterator<Item = Range<u64>> {
+    pub(crate) fn iter_records(self, rank: u32) -> Box<dyn Iterator<Item = Range<u64>> + Send> {
+        let (rank_count, rank_index) = (u64::from(self.rank_count), u64::from(rank));
+        match self.pattern {
+            Pattern::FilePerProcess | Pattern::Irregular => Box::new(self.iter_positions(rank)),
+            Pattern::Segments => Box::new(self.iter_positions(rank).map(move |Range { start, end }| {
+                rank_index * self.rank_bytes + start..rank_index * self.rank_bytes + end
+            })),
+            Pattern::Interleaved => Box::new(self.iter_positions(rank).map(move |Range { start, end }| {
+                let offset = start * rank_count + rank_index * (end - start);
+                offset..offset + (end - start)
+            })),
+            Pattern::Slabs => Box::new(slabs::iter_slabs(self, rank)),
+        }
+    }
+
+    /// Divides the bytes of `rank` into records.
+    fn iter_positions(self, rank: u32) -> impl Iterator<Item = Range<u64>> {
         let rank_bytes = if self.pattern == Pattern::Irregular { self.get_file_size(rank) } else { self.rank_bytes };
         let mut position = 0;
         std::iter::from_fn(move || {
             let length = self.get_record_length(rank, position).min(rank_bytes - position);
-            let offset = match self.pattern {
-                Pattern::FilePerProcess | Pattern::Irregular => position,
-                Pattern::Segments => u64::from(rank) * self.rank_bytes + position,
-                Pattern::Interleaved => position * u64::from(self.rank_count) + u64::from(rank) * length,
-            };
             position += length;
-            (length > 0).then_some(offset..offset + length)
+            (length > 0).then_some(position - length..position)
         })
     }
 }
@@ -145,7 +187,7 @@ mod tests {
     #[test]
     fn ranks_write_every_byte_of_every_file_once() {
         for pattern in [Pattern::FilePerProcess, Pattern::Segments, Pattern::Interleaved, Pattern::Irregular] {
-            let checkpoint = Checkpoint { seed: 1, pattern, rank_count: 3, rank_bytes: 100, record_bytes: 7 };
+            let checkpoint = Checkpoint { seed: 1, record_bytes: 7, ..Checkpoint::generate(pattern, 3, 100) };
             let mut write_counts = Vec::from_iter(
                 (0..checkpoint.get_file_count()).map(|index| vec![0; checkpoint.get_file_size(index) as usize]),
             );

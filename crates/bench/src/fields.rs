@@ -33,10 +33,10 @@ impl FieldTable {
         let mut random = StdRng::seed_from_u64(checkpoint.seed);
         let mut fields = Vec::new();
         for file_index in 0..checkpoint.get_file_count() {
-            let mut offset = 0;
-            while offset < checkpoint.get_file_size(file_index) {
+            let (mut offset, file_size) = (0, checkpoint.get_file_size(file_index));
+            while offset < file_size {
                 let length = random.random_range(MIN_FIELD_BYTES.ln()..MAX_FIELD_BYTES.ln()).exp() as u64;
-                fields.push((file_index, offset..checkpoint.get_file_size(file_index).min(offset + length)));
+                fields.push((file_index, offset..file_size.min(offset + length)));
                 offset += length;
             }
         }

@@ -33,6 +33,14 @@ pub enum FileSystem {
     Library(Client),
 }
 
+/// A writable mode creates the file if it is missing.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum AccessMode {
+    Read,
+    Write,
+    ReadWrite,
+}
+
 pub(crate) enum OpenFile {
     Mount(std::fs::File),
     Library(Box<epochfs_client::File>),
@@ -115,12 +123,12 @@ impl FileSystem {
         }
     }
 
-    /// Opens `path` for reading, or for writing and then creates it if it is missing.
-    pub(crate) async fn open_file(&self, path: &str, is_writable: bool) -> Result<OpenFile> {
+    pub(crate) async fn open_file(&self, path: &str, mode: AccessMode) -> Result<OpenFile> {
+        let is_writable = mode != AccessMode::Read;
         match self {
             Self::Mount(root) => {
                 let (path, mut options) = (root.join(path), std::fs::File::options());
-                let file = options.read(!is_writable).write(is_writable).create(is_writable).open(&path);
+                let file = options.read(mode != AccessMode::Write).write(is_writable).create(is_writable).open(&path);
                 Ok(OpenFile::Mount(file.with_context(|| format!("cannot open {}", path.display()))?))
             }
             Self::Library(client) => {

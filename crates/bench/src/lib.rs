@@ -12,9 +12,10 @@ mod metadata;
 mod phase;
 mod rank;
 mod report;
+mod slabs;
 mod worker;
 
-pub use checkpoint::{Checkpoint, Pattern};
+pub use checkpoint::{Checkpoint, Pattern, Placement};
 pub use file_system::{FileSystem, connect_client};
 pub use metadata::{MetadataBenchmark, MetadataPhase, MetadataReport, MetadataWorkload};
 pub use phase::{Phase, Runner, Target};

@@ -14,12 +14,12 @@ use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 use crate::rank::{Operation, RankResult};
 use crate::report::{PhaseReport, read_machine_cpu_seconds};
 use crate::worker::{Access, Job, Message};
-use crate::{Checkpoint, FileSystem};
+use crate::{Checkpoint, FileSystem, Placement};
 
 /// Library clients beyond this number share processes.
 const MAX_LIBRARY_PROCESS_COUNT: usize = 32;
 
-/// The clients through which ranks access the file system. Rank `r` writes through client `r mod count`.
+/// The clients through which ranks access the file system.
 #[derive(Clone, Debug)]
 pub enum Target {
     /// The same directory in each of at least one mount. Every rank is a process.
@@ -50,10 +50,19 @@ impl Target {
     }
 
     /// Returns, for each process, its clients with their ranks. Reads use the client after the writer's.
-    fn assign_ranks(&self, ranks: Range<u32>, operation: Operation) -> Vec<Vec<(Access, Vec<u32>)>> {
+    fn assign_ranks(
+        &self,
+        ranks: Range<u32>,
+        placement: Placement,
+        operation: Operation,
+    ) -> Vec<Vec<(Access, Vec<u32>)>> {
         let mut processes = BTreeMap::<usize, BTreeMap<usize, Vec<u32>>>::new();
-        for rank in ranks {
-            let client_index = (rank as usize + usize::from(operation != Operation::Write)) % self.get_client_count();
+        for rank in ranks.clone() {
+            let writer_index = match placement {
+                Placement::Consecutive => (rank - ranks.start) as usize * self.get_client_count() / ranks.len(),
+                Placement::RoundRobin => rank as usize,
+            };
+            let client_index = (writer_index + usize::from(operation != Operation::Write)) % self.get_client_count();
             let process_index = match self {
                 Self::Mounts(_) => rank as usize,
                 Self::Library { .. } => client_index % MAX_LIBRARY_PROCESS_COUNT,
@@ -88,7 +97,7 @@ impl Runner {
             })
             .await?;
         }
-        let jobs = self.target.assign_ranks(ranks, operation).into_iter().map(|clients| Job {
+        let jobs = self.target.assign_ranks(ranks, checkpoint.placement, operation).into_iter().map(|clients| Job {
             checkpoint,
             operation,
             clients,

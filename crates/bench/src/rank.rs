@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::data::{count_wrong_bytes, fill_data};
 use crate::fields::FieldTable;
-use crate::file_system::{FileSystem, OpenFile};
+use crate::file_system::{AccessMode, FileSystem, OpenFile};
 use crate::{Checkpoint, Pattern};
 
 /// What every rank does in a phase.
@@ -82,9 +82,10 @@ impl Rank {
         let (path, seed) = (self.checkpoint.get_file_path(file_index), self.checkpoint.get_file_seed(file_index));
         let is_irregular = self.checkpoint.pattern == Pattern::Irregular;
         let temporary_path = is_irregular.then(|| self.checkpoint.get_temporary_path(file_index));
-        let file = self.file_system.open_file(temporary_path.as_ref().unwrap_or(&path), true).await?;
+        let mode = if self.checkpoint.pattern == Pattern::Slabs { AccessMode::ReadWrite } else { AccessMode::Write };
+        let file = self.file_system.open_file(temporary_path.as_ref().unwrap_or(&path), mode).await?;
         let mut records = self.checkpoint.iter_records(self.index);
-        let header = if is_irregular { records.next() } else { None };
+        let header = if self.checkpoint.has_header(self.index) { records.next() } else { None };
         if let Some(header) = &header {
             // The first version has other bytes, so that verification detects a lost rewrite.
             write_range(&file, !seed, header).await?;
@@ -104,9 +105,14 @@ impl Rank {
 
     async fn verify_records(&self, result: &mut RankResult) -> Result<()> {
         let file_index = self.checkpoint.get_file_index(self.index);
-        let file = self.file_system.open_file(&self.checkpoint.get_file_path(file_index), false).await?;
+        let file = self.file_system.open_file(&self.checkpoint.get_file_path(file_index), AccessMode::Read).await?;
+        let holes = self.checkpoint.list_holes();
         for record in self.checkpoint.iter_records(self.index) {
-            self.verify_range(&file, file_index, record, result).await?;
+            self.verify_range(&file, file_index, &holes, record.clone(), result).await?;
+            self.count_bytes(&record, result);
+        }
+        for hole in holes.iter().skip(self.index as usize).step_by(self.checkpoint.rank_count as usize) {
+            self.verify_range(&file, file_index, &holes, hole.clone(), result).await?;
         }
         let size = self.checkpoint.get_file_size(file_index);
         let excess_data = file.read(size..size + 1).await?;
@@ -121,7 +127,7 @@ impl Rank {
         bytes_per_second: Option<f64>,
         result: &mut RankResult,
     ) -> Result<()> {
-        let mut files = BTreeMap::new();
+        let (mut files, holes) = (BTreeMap::new(), self.checkpoint.list_holes());
         let start = Instant::now();
         while start.elapsed() < duration {
             let (file_index, range) = fields.choose_field();
@@ -136,11 +142,12 @@ impl Rank {
             }
             let file = match files.entry(file_index) {
                 Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => {
-                    entry.insert(self.file_system.open_file(&self.checkpoint.get_file_path(file_index), false).await?)
-                }
+                Entry::Vacant(entry) => entry.insert(
+                    self.file_system.open_file(&self.checkpoint.get_file_path(file_index), AccessMode::Read).await?,
+                ),
             };
-            let latency = self.verify_range(file, file_index, range, result).await?;
+            let latency = self.verify_range(file, file_index, &holes, range.clone(), result).await?;
+            self.count_bytes(&range, result);
             result.latencies.push(latency);
         }
         Ok(())
@@ -151,6 +158,7 @@ impl Rank {
         &self,
         file: &OpenFile,
         file_index: u32,
+        holes: &[Range<u64>],
         range: Range<u64>,
         result: &mut RankResult,
     ) -> Result<Duration> {
@@ -159,11 +167,10 @@ impl Rank {
         let latency = read_start.elapsed();
         let mut offset = range.start;
         for chunk in chunks {
-            result.wrong_bytes += count_wrong_bytes(self.checkpoint.get_file_seed(file_index), offset, &chunk);
+            result.wrong_bytes += count_wrong_bytes(self.checkpoint.get_file_seed(file_index), holes, offset, &chunk);
             offset += chunk.len() as u64;
         }
         result.wrong_bytes += range.end.abs_diff(offset);
-        self.count_bytes(&range, result);
         Ok(latency)
     }
 

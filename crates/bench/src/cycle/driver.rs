@@ -255,10 +255,11 @@ impl Driver<'_> {
 
     /// Returns the checkpoint, and its ranks' results without those of the first `paused_worker_count` workers.
     async fn write_checkpoint(&mut self, paused_worker_count: usize) -> Result<(Checkpoint, Vec<RankResult>)> {
-        let CycleSettings { pattern, ranks_per_client, record_bytes, .. } = *self.settings;
+        let CycleSettings { pattern, placement, ranks_per_client, record_bytes, .. } = *self.settings;
         let rank_count = self.workers.get_client_count() * ranks_per_client;
         let rank_bytes = self.settings.checkpoint_bytes / u64::from(rank_count);
-        let checkpoint = Checkpoint { record_bytes, ..Checkpoint::generate(pattern, rank_count, rank_bytes) };
+        let checkpoint =
+            Checkpoint { placement, record_bytes, ..Checkpoint::generate(pattern, rank_count, rank_bytes) };
         self.file_system.create_directory(&checkpoint.get_directory()).await?;
         let responses = self.run_phase(checkpoint, Operation::Write, 1).await?;
         let results: Vec<_> =

@@ -28,7 +28,7 @@ pub use node_control::NodeControl;
 pub use report::{CycleReport, EventRecord, IntervalRecord, Summary};
 pub use worker::{WorkerClients, run_cycle_worker};
 
-use crate::Pattern;
+use crate::{Pattern, Placement};
 
 /// The workload. Its fields have the meanings of the options of `epochfs bench cycle`.
 #[derive(Clone, Debug, Serialize)]
@@ -36,6 +36,7 @@ use crate::Pattern;
 pub struct CycleSettings {
     pub checkpoint_bytes: u64,
     pub pattern: Pattern,
+    pub placement: Placement,
     pub ranks_per_client: u32,
     pub record_bytes: u64,
     pub fill_count: usize,

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use epochfs_runtime::{Buffer, Task};
 
-use crate::FileSystem;
 use crate::data::fill_data;
+use crate::file_system::{AccessMode, FileSystem};
 
 pub(super) const PROBE_PATH: &str = "cycle-probe";
 const WRITE_BYTES: usize = 4096;
@@ -36,7 +36,7 @@ impl Probe {
 }
 
 async fn write_until_stopped(file_system: FileSystem, is_stopped: Arc<AtomicBool>) -> Result<Duration> {
-    let file = file_system.open_file(PROBE_PATH, true).await?;
+    let file = file_system.open_file(PROBE_PATH, AccessMode::Write).await?;
     let mut longest_time = Duration::ZERO;
     while !is_stopped.load(Ordering::Relaxed) {
         let (offset, mut data) = (rand::random_range(0..4096) * OFFSET_STEP, Buffer::allocate(WRITE_BYTES));

@@ -18,7 +18,7 @@ use tokio::net::TcpStream;
 
 use crate::fields::FieldTable;
 use crate::rank::{Operation, Rank, RankResult};
-use crate::{Checkpoint, FileSystem};
+use crate::{Checkpoint, FileSystem, Placement};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
 const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -86,6 +86,7 @@ pub(super) enum Request {
     /// Each library client connects to every server, as it would during its first full-size checkpoint.
     ContactServers,
     /// Each client takes an equal, consecutive part of `ranks`, modulo the rank count. Only multiples of `rank_step` run.
+    /// The checkpoint's placement then permutes them.
     Run {
         checkpoint: Checkpoint,
         operation: Operation,
@@ -193,6 +194,13 @@ async fn handle_request(
                 file_systems.iter().flat_map(|file_system| std::iter::repeat_n(file_system, ranks_per_client));
             let ranks = ranks.clone().map(|index| index % checkpoint.rank_count).zip(file_systems.cloned());
             let tasks = ranks.filter(|(index, _)| index % rank_step == 0).map(|(index, file_system)| {
+                let ranks_per_client = ranks_per_client as u32;
+                let index = match checkpoint.placement {
+                    Placement::Consecutive => index,
+                    Placement::RoundRobin => {
+                        index % ranks_per_client * (checkpoint.rank_count / ranks_per_client) + index / ranks_per_client
+                    }
+                };
                 Rank { index, checkpoint, file_system, progress_bytes: Arc::default() }
                     .spawn_operation(operation, fields.clone())
             });

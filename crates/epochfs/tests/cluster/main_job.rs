@@ -88,12 +88,26 @@ fn paused_mount_is_refused_and_retries_without_an_error() {
 }
 
 #[test]
+fn slabs_are_intact_with_both_placements_of_ranks() {
+    let cluster = TestCluster::start(6, 3);
+    let mount_points = cluster.list_mount_points();
+    for placement in ["consecutive", "round-robin"] {
+        let mut arguments = vec!["bench", "checkpoint", "--pattern", "slabs", "--ranks", "7", "--size", "9MiB"];
+        arguments.extend(["--placement", placement]);
+        arguments.extend(mount_points.iter().map(|path| path.to_str().unwrap()));
+        let report = cluster.run_json(&arguments);
+        assert_eq!(report["verify"]["bytes"], 63 * MIB);
+        assert_eq!(report["wrong_bytes"], 0);
+    }
+}
+
+#[test]
 fn demo_reports_its_figures_and_cleans_up_without_fuse() {
     let directory = tempfile::tempdir().unwrap();
     let mut command = create_command(&["demo", "--library", "--size", "32MiB", "--json", "--directory"]);
     let report: serde_json::Value = serde_json::from_str(&expect_success(command.arg(directory.path()))).unwrap();
     assert_eq!(report["wrong_bytes"], 0);
-    assert!(report["verified_bytes"].as_u64().unwrap() >= 5 * 32 * MIB);
+    assert!(report["verified_bytes"].as_u64().unwrap() >= 7 * 32 * MIB);
     assert!(report["epochs_passed"].as_u64().unwrap() >= 3);
     assert!(report["migrated_bytes"].as_u64().unwrap() > 0);
     assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0);

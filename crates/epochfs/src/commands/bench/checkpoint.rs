@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use epochfs_bench::{Checkpoint, Operation, Pattern, Percentiles, PhaseReport, Runner, Target};
+use epochfs_bench::{Checkpoint, Operation, Pattern, Percentiles, PhaseReport, Placement, Runner, Target};
 use epochfs_types::MAX_FILE_SIZE_BYTES;
 use serde::Serialize;
 
@@ -37,7 +37,10 @@ pub struct WorkloadArguments {
     /// Arrangement of the data in files
     #[arg(long, value_enum, ignore_case = true, default_value = "file-per-process")]
     pattern: Pattern,
-    /// Bytes per write [default: 1MiB; for interleaved, 47008; for irregular, from 1 byte to 4MiB]
+    /// Assignment of ranks to mounts or library clients
+    #[arg(long, value_enum, ignore_case = true, default_value = "round-robin")]
+    placement: Placement,
+    /// Bytes per write [default: 1MiB; for interleaved, 47008; for irregular, from 1 byte to 4MiB; for large slabs, 4MiB on average]
     #[arg(long, value_name = "SIZE")]
     record_size: Option<ByteSize>,
     /// Selects the directory and the data. Runs that share a checkpoint need the same seed [default: random]
@@ -173,6 +176,7 @@ impl WorkloadArguments {
             format!("--size {} times --ranks {} must be from 1 byte to 8 EiB", self.size, self.ranks)
         })?;
         let mut checkpoint = Checkpoint::generate(self.pattern, self.ranks, self.size.0);
+        checkpoint.placement = self.placement;
         checkpoint.seed = self.seed.unwrap_or(checkpoint.seed);
         checkpoint.record_bytes = select_record_bytes(self.record_size, self.pattern)?;
         let ranks = self.only_ranks.unwrap_or(0..self.ranks);
@@ -258,7 +262,7 @@ pub async fn run_with_progress(
 }
 
 fn format_report(report: &BenchReport) -> String {
-    let Checkpoint { seed, pattern, rank_count, rank_bytes, record_bytes } = report.checkpoint;
+    let Checkpoint { seed, pattern, rank_count, rank_bytes, record_bytes, .. } = report.checkpoint;
     let mut lines = vec![format!(
         "{pattern}: {rank_count} ranks of {} on {} clients, records of {record_bytes} bytes, seed {seed}",
         format_bytes(rank_bytes),

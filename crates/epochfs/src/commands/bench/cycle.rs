@@ -10,7 +10,7 @@ use epochfs_admin::Service;
 use epochfs_bench::cycle::{
     CycleReport, CycleSettings, Environment, Event, NodeControl, Summary, WorkerClients, run_cycle, run_cycle_worker,
 };
-use epochfs_bench::{Pattern, Percentiles};
+use epochfs_bench::{Pattern, Percentiles, Placement};
 use epochfs_config::CLIENT_CONFIG_NAME;
 use epochfs_local::{ClusterSize, LocalCluster, LocalSettings};
 use epochfs_protocol::admin::SetMigration;
@@ -35,10 +35,13 @@ pub struct CycleArguments {
     /// Arrangement of a checkpoint in files
     #[arg(long, value_enum, ignore_case = true, default_value = "irregular")]
     pattern: Pattern,
+    /// Assignment of ranks to mounts or library clients
+    #[arg(long, value_enum, ignore_case = true, default_value = "consecutive")]
+    placement: Placement,
     /// Number of ranks of each mount or library client. Through a mount, each is a thread
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=MAX_RANKS_PER_CLIENT), value_name = "COUNT")]
     ranks_per_client: u32,
-    /// Bytes per write [default: 1MiB; for interleaved, 47008; for irregular, from 1 byte to 4MiB]
+    /// Bytes per write [default: 1MiB; for interleaved, 47008; for irregular, from 1 byte to 4MiB; for large slabs, 4MiB on average]
     #[arg(long, value_name = "SIZE")]
     record_size: Option<ByteSize>,
     /// Checkpoints' worth of long-lived data that is written first
@@ -215,6 +218,7 @@ impl CycleArguments {
         let settings = CycleSettings {
             checkpoint_bytes: self.size.0,
             pattern: self.pattern,
+            placement: self.placement,
             ranks_per_client: self.ranks_per_client,
             record_bytes: select_record_bytes(self.record_size, self.pattern)?,
             fill_count: self.fill,

@@ -15,8 +15,8 @@ use crate::output::format_bytes;
 use crate::process::get_core_count;
 
 const MIN_CHECKPOINT_SIZE: ByteSize = ByteSize::mib(16);
-/// Three copies and the fragments of six checkpoints, and slack for migration and for data that awaits deletion.
-const REQUIRED_SPACE_FACTOR: u64 = 40;
+/// Three copies and the fragments of eight checkpoints, and slack for migration and for data that awaits deletion.
+const REQUIRED_SPACE_FACTOR: u64 = 52;
 
 #[derive(clap::Args)]
 pub struct DemoArguments {

@@ -22,12 +22,12 @@ use crate::progress::Progress;
 pub const SERVER_COUNT: usize = 6;
 /// Clients of the timed checkpoints. One more client is paused.
 pub const CLIENT_COUNT: usize = 4;
-pub const PATTERNS: [Pattern; 2] = [Pattern::FilePerProcess, Pattern::Interleaved];
+pub const PATTERNS: [Pattern; 3] = [Pattern::FilePerProcess, Pattern::Slabs, Pattern::Interleaved];
 const RANK_COUNT: u32 = 16;
 const PAUSED_RANK_COUNT: u32 = 4;
 const PAUSE_DURATION: Duration = Duration::from_secs(30);
 const COMPUTE_DURATION: Duration = Duration::from_secs(2);
-const ADDED_SERVER_COUNT: usize = 2;
+const ADDED_SERVER_COUNT: usize = PATTERNS.len() - 1;
 const DRAINED_SERVER_NAME: &str = "storage-0";
 
 struct Scenario<'a> {
@@ -145,18 +145,19 @@ impl<'a> Scenario<'a> {
         Ok(())
     }
 
-    /// Adds servers during one checkpoint and drains a server during the next, and appends both to `kept_checkpoints`.
+    /// Adds or drains a server during one checkpoint of each pattern, and appends those to `kept_checkpoints`.
     /// More checkpoints follow until the migration is complete. Returns the time of the change, and the checkpoints'.
     async fn write_during_change(
         &self,
         kept_checkpoints: &mut Vec<Checkpoint>,
     ) -> Result<(Duration, Vec<TimedCheckpoint>)> {
         let added_names = self.cluster.create_servers(ADDED_SERVER_COUNT, false).await?;
-        print_message(format_args!("Adding {}", added_names.join(" and ")));
-        let additions = added_names.into_iter().map(|name| (name, ServerChange::Add)).collect();
-        let start = Instant::now();
-        let (first, _) =
-            tokio::try_join!(self.write_checkpoint(PATTERNS[0]), self.admin.change_servers(additions, false))?;
+        let (start, mut results) = (Instant::now(), Vec::new());
+        for (name, pattern) in added_names.into_iter().zip(PATTERNS) {
+            print_message(format_args!("Adding {name}"));
+            let addition = self.admin.change_servers(vec![(name, ServerChange::Add)], false);
+            results.push(tokio::try_join!(self.write_checkpoint(pattern), addition)?.0);
+        }
         let is_complete = Cell::new(false);
         let drain = async {
             self.drain_server().await?;
@@ -164,11 +165,12 @@ impl<'a> Scenario<'a> {
             Ok(start.elapsed())
         };
         let writes = async {
-            anyhow::Ok((self.write_checkpoint(PATTERNS[1]).await?, self.repeat_checkpoints(&is_complete).await?))
+            results.push(self.write_checkpoint(PATTERNS[ADDED_SERVER_COUNT]).await?);
+            self.repeat_checkpoints(&is_complete).await
         };
-        let (duration, (second, later_timings)) = tokio::try_join!(drain, writes)?;
-        kept_checkpoints.extend([first.0, second.0]);
-        Ok((duration, [first.1, second.1].into_iter().chain(later_timings).collect()))
+        let (duration, later_timings) = tokio::try_join!(drain, writes)?;
+        kept_checkpoints.extend(results.iter().map(|(checkpoint, _)| *checkpoint));
+        Ok((duration, results.into_iter().map(|(_, timed)| timed).chain(later_timings).collect()))
     }
 
     async fn drain_server(&self) -> Result<()> {
