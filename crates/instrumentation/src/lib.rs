@@ -133,6 +133,18 @@ pub enum Safeguard {
     SaveAnnouncement,
     /// After an invalidation, a client watches the file again before it fills its external cache.
     WatchRenewal,
+    /// The calls that drop a kernel's pages omit the pages of held reads.
+    HeldReadExclusion,
+    /// A truncation is answered during a recall, because the kernel writes no dirty page until then.
+    TruncationDuringRecall,
+    /// A direct change starts after the kernel's pages of its range are dropped.
+    DropBeforeChange,
+    /// A reply with attributes has the kernel's size, or the kernel discards it.
+    UnchangedKernelSize,
+    /// The kernel's size does not change until it shows the stamp of the last forced reply.
+    ReplyStamp,
+    /// On a kernel whose invalidation does not wait for the writes of pages, a null read does.
+    NullRead,
     /// A mutation waits until the read leases on its directories are returned or have expired.
     DirectoryRecall,
     /// A client stops using its read leases on directories when they expire.
