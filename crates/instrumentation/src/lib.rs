@@ -19,6 +19,10 @@ pub enum Safeguard {
     ThirdSync,
     /// Two restarted members wait for the third, unless one of them stopped cleanly.
     ThirdLog,
+    /// A read error at a server's start is no evidence that its directory is a copy.
+    CopyEvidence,
+    /// A copy of a crashed server's files does not count as its current disk.
+    CopyDetection,
     /// A store verifies the payloads that the watermarks of its directories do not confirm.
     DirectoryWatermark,
     /// A store never writes to a sector that has a payload which may be saved.
@@ -127,6 +131,8 @@ pub enum Safeguard {
     ResizeLock,
     /// A restarted member of a service waits for missing members that may have the only current log.
     MemberWait,
+    /// A leader notices without a new entry that its commits no longer need the witness.
+    ExposureUpdate,
     /// The shutdown record of a member of a service is invalid if another member has seen a later incarnation.
     MemberIncarnation,
     /// A save of a shared file waits until the other clients have updated their external caches.

@@ -1,59 +1,24 @@
 //! A file with the identity of the log's files, which exposes a copy of the directory also after a crash.
 
-use std::io::{self, IoSlice};
 use std::sync::Arc;
 
-use epochfs_runtime::Disk;
+use epochfs_runtime::{Disk, IdentityRecord};
 
-use crate::StateError;
-use crate::database::{has_file, run_storage_operation};
+use crate::database::run_storage_operation;
 use crate::member::Member;
 use crate::{commit_counter, log_journal, log_store};
 
 const FILE_NAME: &str = "raft-identity";
 
-/// Combines the identities of all files of the log, because `rsync` replaces only those that have changed.
-fn get_log_identity(disk: &dyn Disk) -> io::Result<u128> {
-    /// Makes the result depend on the order of the identities.
-    const MULTIPLIER: u128 = 0x9e37_79b9_7f4a_7c15;
-    ["", log_journal::FILE_SUFFIX, commit_counter::FILE_SUFFIX].iter().try_fold(0, |identity: u128, suffix| {
-        let file = disk.open_file(&format!("{}{suffix}", log_store::FILE_NAME))?;
-        Ok(identity.wrapping_mul(MULTIPLIER).wrapping_add(file.get_identity()?))
-    })
-}
-
-/// Returns 0 if no identity is recorded.
-fn read_recorded_identity(disk: &dyn Disk) -> Result<u128, StateError> {
-    if !has_file(disk, FILE_NAME)? {
-        return Ok(0);
-    }
-    let file = disk.open_file(FILE_NAME)?;
-    let bytes = file.read_to_vec(0, size_of::<u128>().min(file.get_length()? as usize))?;
-    Ok(bytes.try_into().map_or(0, u128::from_le_bytes))
-}
-
-/// Returns whether the files of `disk` are copies of those for which [`record_identity`] was last called.
-///
-/// A directory of an earlier release has no record, and so cannot show that it is the original.
-pub(crate) fn is_copy(disk: &dyn Disk) -> Result<bool, StateError> {
-    let identity = get_log_identity(disk)?;
-    Ok(identity != 0 && identity != read_recorded_identity(disk)?)
-}
-
-fn write_identity(disk: &dyn Disk) -> Result<(), StateError> {
-    let identity = get_log_identity(disk)?;
-    if identity != 0 && identity != read_recorded_identity(disk)? {
-        let file = disk.open_file(FILE_NAME)?;
-        file.write_at(0, &mut [IoSlice::new(&identity.to_le_bytes())])?;
-        file.sync_data()?;
-        disk.sync_directory()?;
-    }
-    Ok(())
+pub(crate) fn get_identity_record(disk: &dyn Disk) -> IdentityRecord<'_> {
+    let suffixes = ["", log_journal::FILE_SUFFIX, commit_counter::FILE_SUFFIX];
+    let file_names = suffixes.map(|suffix| format!("{}{suffix}", log_store::FILE_NAME)).into();
+    IdentityRecord { disk, record_name: FILE_NAME, file_names }
 }
 
 /// Makes `disk` count as the original. A failure is only logged, because a member must start on a full disk.
 pub(crate) async fn record_identity(disk: Arc<dyn Disk>) {
-    if let Err(error) = run_storage_operation(move || write_identity(&*disk)).await {
+    if let Err(error) = run_storage_operation(move || Ok(get_identity_record(&*disk).write_identities()?)).await {
         tracing::warn!(%error, "cannot write {FILE_NAME}");
     }
 }

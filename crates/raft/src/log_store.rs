@@ -127,7 +127,7 @@ impl LogStore {
         let (database, writer, member_id, cache, is_copy) = run_storage_operation(move || {
             let database = Arc::new(open_database(&*disk, FILE_NAME, DATABASE_CACHE_BYTES)?);
             let member_id = load_member_id(&database, &format, new_member_id)?;
-            let is_copy = crate::identity_record::is_copy(&*disk)? && member_id != new_member_id;
+            let is_copy = crate::identity_record::get_identity_record(&*disk).is_copy()? && member_id != new_member_id;
             let writer = LogWriter::open(disk, FILE_NAME, database.clone())?;
             let cache = load_cache(&database)?;
             Ok((database, writer, member_id, Arc::new(Mutex::new(cache)), is_copy))

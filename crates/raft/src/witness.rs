@@ -7,7 +7,7 @@ use std::fmt::Debug;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use epochfs_runtime::record_coverage;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::LogPosition;
 use futures::future::BoxFuture;
 use openraft::async_runtime::WatchReceiver;
@@ -159,7 +159,12 @@ impl Member {
                     sleep(self.options.heartbeat_interval).await;
                 }
                 _ => {
-                    while self.read_metrics(|metrics| metrics.last_applied) == checked_id {
+                    // Voters also catch up without a new entry, and a leader that refuses clients applies none.
+                    let has_exposure_changed = || {
+                        self.count_holders(checked_id).is_exposed() != counts.is_exposed()
+                            && is_safeguard_enabled(Safeguard::ExposureUpdate)
+                    };
+                    while self.read_metrics(|metrics| metrics.last_applied) == checked_id && !has_exposure_changed() {
                         if metrics.changed().await.is_err() {
                             return std::future::pending().await;
                         }

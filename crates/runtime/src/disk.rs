@@ -111,13 +111,7 @@ pub trait DiskFile: Send + Sync + std::fmt::Debug {
     /// Syncs the file and drops its cached pages. After a failed sync, these can hold writes that the disk lacks.
     fn reload_from_disk(&self) -> io::Result<()>;
     /// Returns a number that survives a reboot, and differs for a copy of the file. A copy of the block device keeps it.
-    fn get_identity(&self) -> io::Result<u128> {
-        Ok(0)
-    }
-    /// Returns whether the last write precedes the file's creation, as in a copy that has kept the original's time.
-    fn is_written_before_creation(&self) -> io::Result<bool> {
-        Ok(false)
-    }
+    fn get_identity(&self) -> io::Result<u128>;
 }
 
 /// A [`Disk`] in a directory of the local file system.
@@ -268,11 +262,6 @@ impl DiskFile for LocalFile {
         // Inode numbers are reused, and some file systems store no creation time.
         let creation_time = metadata.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
         Ok(creation_time.unwrap_or_default().as_nanos() << u64::BITS | u128::from(metadata.ino()))
-    }
-
-    fn is_written_before_creation(&self) -> io::Result<bool> {
-        let metadata = self.file.metadata()?;
-        Ok(Some(metadata.modified()?) < metadata.created().ok())
     }
 
     fn get_length(&self) -> io::Result<u64> {

@@ -75,6 +75,7 @@ fn write_bytes(content: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
 
 #[derive(Clone, Default)]
 struct Inode {
+    identity: u128,
     content: Vec<u8>,
     durable_content: Vec<u8>,
     unsynced_changes: Vec<FileChange>,
@@ -99,6 +100,8 @@ struct DiskState {
     /// Number of power losses. Files that were opened before the last one are unusable.
     boot_count: u64,
     written_bytes: u64,
+    /// The identity of the last file that was created.
+    last_identity: u128,
     entries: Entries,
     /// The entries before each unsynced change of the directory, oldest first.
     earlier_entries: Vec<Entries>,
@@ -127,7 +130,8 @@ impl DiskState {
             let inode = inode.lock();
             let mut content = inode.durable_content.clone();
             inode.unsynced_changes.iter().for_each(|change| change.apply_partly(&mut content, &mut random));
-            let copy = Inode { durable_content: content.clone(), content, ..Inode::default() };
+            let copy =
+                Inode { identity: inode.identity, durable_content: content.clone(), content, ..Inode::default() };
             (name.clone(), Arc::new(Mutex::new(copy)))
         };
         entries.unwrap_or(&self.entries).iter().map(copy_file).collect()
@@ -166,7 +170,17 @@ impl MemoryDisk {
         let copy = Self::new(&self.name, state.size_bytes);
         copy.set_capacity(state.capacity_bytes);
         copy.state.lock().entries = state.copy_surviving_files(seed);
+        copy.state.lock().last_identity = state.last_identity;
         copy
+    }
+
+    /// Gives every file a new identity, as a file-level copy of the directory does.
+    pub fn replace_file_identities(&self) {
+        let DiskState { entries, last_identity, .. } = &mut *self.state.lock();
+        for inode in entries.values() {
+            *last_identity += 1;
+            inode.lock().identity = *last_identity;
+        }
     }
 
     /// Inverts one bit of the file `name`, durably. `bit_index` is taken modulo the file's length in bits.
@@ -222,7 +236,9 @@ impl Disk for MemoryDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut state = self.state.lock();
         if !state.entries.contains_key(name) {
-            state.change_entries()?.insert(name.to_owned(), Arc::default());
+            state.last_identity += 1;
+            let inode = Inode { identity: state.last_identity, ..Inode::default() };
+            state.change_entries()?.insert(name.to_owned(), Arc::new(Mutex::new(inode)));
         }
         Ok(Arc::new(MemoryFile { disk: self.clone(), boot_count: state.boot_count, inode: state.get_inode(name)? }))
     }
@@ -299,6 +315,10 @@ impl std::fmt::Debug for MemoryFile {
 }
 
 impl DiskFile for MemoryFile {
+    fn get_identity(&self) -> io::Result<u128> {
+        Ok(self.inode.lock().identity)
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         check_fault(self.lock_disk()?.faults.fail_reads)?;
         let inode = self.inode.lock();

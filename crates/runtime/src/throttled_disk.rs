@@ -116,10 +116,6 @@ impl DiskFile for ThrottledFile {
         self.file.get_identity()
     }
 
-    fn is_written_before_creation(&self) -> io::Result<bool> {
-        self.file.is_written_before_creation()
-    }
-
     fn get_length(&self) -> io::Result<u64> {
         self.file.get_length()
     }

@@ -143,6 +143,9 @@ pub enum Error {
     /// The store's identity is not in a known format.
     #[error("cannot decode the server record of the data directory: {0}")]
     ServerRecord(String),
+    /// The first directory is a copy, and cannot be marked as the original.
+    #[error("cannot write the file `identity` of the first data directory: {0}")]
+    IdentityRecord(String),
     /// The store belongs to another cluster.
     #[error("the data directory belongs to cluster {stored_cluster_id}, but the credentials to cluster {cluster_id}")]
     ForeignStore {

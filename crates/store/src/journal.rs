@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use epochfs_runtime::{Disk, record_coverage};
+use epochfs_runtime::{Disk, IdentityRecord, record_coverage};
 use epochfs_types::FeatureVersion;
 
 use crate::StoreError;
@@ -18,6 +18,7 @@ use crate::log::{is_same_file_system, measure_space};
 use crate::record::{JournalRecord, decode_value, encode_value};
 
 const NAME_PREFIX: &str = "journal-";
+const IDENTITY_NAME: &str = "identity";
 const MAX_PREALLOCATION_BYTES: u64 = 1 << 20;
 /// Earlier releases read only the journal files of the first directory.
 const OVERFLOW_FORMAT_VERSION: u32 = FeatureVersion::V3 as u32;
@@ -30,11 +31,18 @@ pub(crate) fn parse_file_name(name: &str) -> Option<u64> {
     name.strip_prefix(NAME_PREFIX)?.parse().ok().filter(|&number| get_file_name(number) == name)
 }
 
-/// Returns whether the last journal file of `disk` is a copy. Opening the store changes the result.
-pub fn has_copied_journal(disk: &dyn Disk) -> std::io::Result<bool> {
-    match disk.list_files()?.iter().filter_map(|name| parse_file_name(name)).max() {
-        Some(number) => disk.open_file(&get_file_name(number))?.is_written_before_creation(),
-        None => Ok(false),
+/// Returns the record of the last journal file of the first directory, `disk`, which every commit changes.
+///
+/// The store rewrites the record when it starts another file, so check it before opening the store.
+pub fn find_identity_record(disk: &dyn Disk) -> std::io::Result<IdentityRecord<'_>> {
+    let last_number = disk.list_files()?.iter().filter_map(|name| parse_file_name(name)).max();
+    Ok(IdentityRecord { disk, record_name: IDENTITY_NAME, file_names: Vec::from_iter(last_number.map(get_file_name)) })
+}
+
+/// After a failure, the record names another file, and so proves nothing.
+fn record_identity(disk: &dyn Disk) {
+    if let Err(error) = find_identity_record(disk).and_then(|record| record.write_identities()) {
+        tracing::warn!(%error, "cannot write {IDENTITY_NAME}; a copy is not detected until the next journal file");
     }
 }
 
@@ -98,7 +106,7 @@ pub(crate) struct Journal {
 impl Journal {
     /// Durably creates an empty journal file in the first directory.
     pub fn create(disks: &[Arc<dyn Disk>], store_id: u64, start: JournalStart) -> Result<(), StoreError> {
-        create_file(&disks[0], store_id, start.number).map(drop)
+        create_file(&disks[0], store_id, start.number).map(|_| record_identity(&*disks[0]))
     }
 
     /// Calls `apply_record` for each record after `start`, with its position. Returns the bytes read too.
@@ -230,6 +238,9 @@ impl Journal {
             }
         };
         (self.number, self.directory_index, self.file, self.append_error) = (number, directory_index, file, None);
+        if directory_index == 0 {
+            record_identity(&**disk);
+        }
         Ok(())
     }
 }

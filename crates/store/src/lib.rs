@@ -40,7 +40,7 @@ pub use error::StoreError;
 pub use extent::{ExtentContent, NewExtent, PayloadLocation, StoredExtent};
 pub use fragment_access::{FragmentError, FragmentInfo, InventoryMark, WrittenFragment};
 pub use group::{GroupGuard, GroupMetadata};
-pub use journal::has_copied_journal;
+pub use journal::find_identity_record;
 pub use log::{DirectoryStatistics, LogPosition};
 pub use options::StoreOptions;
 pub use record::Operation;

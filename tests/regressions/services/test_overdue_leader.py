@@ -1,4 +1,4 @@
-"""A metadata member that was paused during an outage of the map service becomes the leader.
+"""The metadata leader is paused or cut off for longer than its confirmation lasts, while the map service is down.
 
 With CONTROL=1, no member is paused.
 """
@@ -10,7 +10,6 @@ from harness.cluster import (
     find_leader_of_complete_service,
     get_mount_path,
     list_names,
-    read_log,
     signal_nodes,
     start_cluster,
     start_nodes,
@@ -18,7 +17,7 @@ from harness.cluster import (
 )
 from harness.environment import IS_CONTROL
 from harness.links import block_links, restore_links, start_filtered_cluster
-from harness.processes import Worker, wait_until
+from harness.processes import Worker
 
 
 def pause_during_outage(names):
@@ -26,10 +25,6 @@ def pause_during_outage(names):
     signal_nodes(signal.SIGSTOP, [] if IS_CONTROL else names)
     time.sleep(21)
     signal_nodes(signal.SIGCONT, names)
-
-
-def count_terms(names):
-    return sum(read_log(name).count("serving as the metadata leader") for name in names)
 
 
 def test_overdue_leader_evicts_no_mount():
@@ -55,13 +50,16 @@ def test_storage_servers_confirm_namespace():
 
 
 def test_overdue_leader_transfers_leadership():
+    """Two followers catch up after the last commit. Then the map service fails, and the leader reaches no server."""
     start_filtered_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
-    leader = find_leader_of_complete_service("metadata")
+    leader, worker = find_leader_of_complete_service("metadata"), Worker()
     followers = [name for name in list_names("metadata") if name != leader]
-    term_count = count_terms(followers)
-    block_links([(leader, name) for name in followers])
-    wait_until(lambda: count_terms(followers) > term_count, 60, "another leader")
-    pause_during_outage(followers)
+    block_links([(leader, name) for name in followers[:2]])
+    assert worker.evaluate_expression(f"os.mkdir('{get_mount_path(0, 'first')}')", 90) is None
+    time.sleep(3)
     restore_links()
-    result = Worker().evaluate_expression(f"os.mkdir('{get_mount_path(0, 'directory')}')", 120)
-    assert result is None, f"mkdir gives {result}, although {leader} can serve"
+    leader = find_leader_of_complete_service("metadata")
+    block_links([(leader, name) for name in list_names("storage")])
+    pause_during_outage([])
+    result = worker.evaluate_expression(f"os.mkdir('{get_mount_path(0, 'second')}')", 120)
+    assert result is None, f"mkdir gives {result}, although the followers of {leader} can serve"

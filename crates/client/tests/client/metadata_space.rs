@@ -50,6 +50,10 @@ impl Disk for SmallDisk {
 struct UnsyncedFile(Arc<dyn DiskFile>);
 
 impl DiskFile for UnsyncedFile {
+    fn get_identity(&self) -> io::Result<u128> {
+        self.0.get_identity()
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.0.read_at(offset, buffer)
     }

@@ -2,7 +2,7 @@
 
 use epochfs_map::{Exclusion, Member, Server, ServerState};
 use epochfs_protocol::map::{CodingStatistics, RegisterServer, RegistrationRefusal, ServerStatistics};
-use epochfs_runtime::record_coverage;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::{Incarnation, ServerId};
 
 use super::{Change, Liveness, MapState, ServerRecord, ServerReport, has_unrepaired_extents, is_full};
@@ -129,7 +129,8 @@ impl MapState {
             record.old_disk_incarnation = server.incarnation;
         }
         server.old_disk_incarnation = record.old_disk_incarnation;
-        if request.is_copy {
+        if request.is_copy && is_safeguard_enabled(Safeguard::CopyDetection) {
+            record_coverage("map: copied disk detected");
             server.copied_disk_incarnation = server.incarnation;
         }
         if record.configured_failure_domain.as_deref() == Some(UNKNOWN_FAILURE_DOMAIN) {

@@ -181,7 +181,10 @@ impl Injector {
         self.cluster.permit_error(libc::EIO);
         match fault {
             Fault::BitFlips => self.flip_bits(node).await,
-            _ => self.roll_back_node(node, DiskLoss::OldDisks, self.cluster.world.draw_duration(5000)).await,
+            _ => {
+                let loss = self.cluster.world.draw_option([DiskLoss::OldDisks, DiskLoss::OldFiles]);
+                self.roll_back_node(node, loss, self.cluster.world.draw_duration(5000)).await;
+            }
         }
     }
 }

@@ -14,8 +14,10 @@ use crate::node::{Node, NodeKind};
 /// What a storage server finds in its directories when it starts again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskLoss {
-    /// All directories are copies from one earlier time.
+    /// All directories are block-level snapshots from one earlier time.
     OldDisks,
+    /// All directories are file-level copies from one earlier time.
+    OldFiles,
     /// One directory is an earlier copy.
     OldDirectory,
     /// All directories are empty.
@@ -53,6 +55,11 @@ impl Injector {
                 world.record_coverage("fault: old disk");
                 disks = copies;
             }
+            DiskLoss::OldFiles => {
+                world.record_coverage("fault: old files");
+                disks = copies;
+                disks.iter().for_each(|disk| disk.replace_file_identities());
+            }
             DiskLoss::OldDirectory => {
                 world.record_coverage("fault: old directory");
                 // A copy from before the store was formatted is refused like an empty directory.
@@ -79,7 +86,7 @@ impl Injector {
     }
 
     pub(super) async fn roll_back_server(&self) {
-        let loss = self.cluster.world.draw_option([DiskLoss::OldDisks, DiskLoss::OldDirectory]);
+        let loss = self.cluster.world.draw_option([DiskLoss::OldDisks, DiskLoss::OldFiles, DiskLoss::OldDirectory]);
         self.roll_back_node(&self.cluster.draw_node(&[NodeKind::Storage]), loss, self.draw_outage()).await;
     }
 
@@ -100,7 +107,7 @@ impl Injector {
     /// Directly after a save, stops all storage servers, and sometimes the services. They start again in any order,
     /// and `damaged_nodes` have old or empty disks or directories.
     pub async fn restart_with_disk_losses(&self, damaged_nodes: [Arc<Node>; 2]) {
-        use DiskLoss::{EmptyDirectory, EmptyDisks, OldDirectory, OldDisks};
+        use DiskLoss::{EmptyDirectory, EmptyDisks, OldDirectory, OldDisks, OldFiles};
         let (cluster, world) = (&self.cluster, &self.cluster.world);
         let backups = damaged_nodes.each_ref().map(DiskBackup::create);
         // The worst case: both disks are newer than the positions that the map service has recorded, and start first.
@@ -125,6 +132,7 @@ impl Injector {
                 OldDisks,
                 OldDisks,
                 OldDisks,
+                OldFiles,
                 OldDirectory,
                 OldDirectory,
                 EmptyDisks,

@@ -81,6 +81,10 @@ struct ProcessFile {
 }
 
 impl DiskFile for ProcessFile {
+    fn get_identity(&self) -> io::Result<u128> {
+        self.file.get_identity()
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.process.observe_disk_result(self.file.read_at(offset, buffer))
     }

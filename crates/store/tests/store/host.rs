@@ -117,6 +117,10 @@ impl Disk for Observed<MemoryDisk> {
 }
 
 impl DiskFile for Observed<Arc<dyn DiskFile>> {
+    fn get_identity(&self) -> io::Result<u128> {
+        self.inner.get_identity()
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.inner.read_at(offset, buffer)
     }
