@@ -13,6 +13,8 @@ use crate::{AdminClient, Service};
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// A service with this many voters survives two crashes.
 const MIN_VOTER_COUNT: usize = 5;
+/// A follower that keeps up lacks fewer entries, also under load. One that needs a snapshot lacks more.
+const MAX_MISSING_ENTRY_COUNT: u64 = 5000;
 
 /// One row of `epochfs member list`. See [`MemberStatus`] for the fields.
 #[derive(Clone, Debug, Serialize)]
@@ -56,6 +58,23 @@ pub(crate) fn diagnose_small_services(members: &[MemberView]) -> Vec<Diagnosis> 
     [Service::Map, Service::Metadata].into_iter().filter_map(diagnose_service).collect()
 }
 
+/// Reports each reachable follower of `members` that lags. It takes no part in commits until it has caught up.
+pub(crate) fn diagnose_lagging_members(members: &[MemberView]) -> impl Iterator<Item = Diagnosis> {
+    let followers = members.iter().filter(|member| member.role == "follower" && member.is_reachable);
+    followers.filter(|member| member.missing_entry_count >= MAX_MISSING_ENTRY_COUNT).map(|member| {
+        let MemberView { service, name, missing_entry_count, .. } = member;
+        Diagnosis {
+            kind: DiagnosisKind::MemberDown,
+            server_names: vec![name.clone()],
+            message: format!("{name}, a member of the {service} service, lacks {missing_entry_count} log entries."),
+            remedy:
+                "Stop no other member until it has caught up. If `epochfs member list` shows no progress, check its \
+                     disk and its network."
+                    .to_owned(),
+        }
+    })
+}
+
 impl AdminClient {
     /// Applies `request`. A replacement of an unknown member is refused, unless it has been made already.
     pub async fn change_members(&self, service: Service, request: &ChangeMembers) -> Result<()> {
@@ -77,5 +96,28 @@ impl AdminClient {
     pub async fn list_members(&self, service: Service) -> Result<Vec<MemberView>> {
         let members = self.call_service(service, &ListMembers).await?;
         Ok(members.into_iter().map(|member| MemberView::new(service, member)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochfs_protocol::admin::Health;
+
+    use super::*;
+
+    #[test]
+    fn only_a_lagging_follower_degrades_the_health() {
+        let rows = [("current", "follower", 300), ("lagging", "follower", 15_820), ("new", "learner", 15_820)];
+        let members = rows.map(|(name, role, missing_entry_count)| MemberView {
+            service: Service::Metadata,
+            name: name.to_owned(),
+            address: String::new(),
+            role,
+            is_reachable: true,
+            missing_entry_count,
+            is_stalled: false,
+        });
+        let results = diagnose_lagging_members(&members).map(|entry| (entry.server_names, entry.kind.get_health()));
+        assert_eq!(Vec::from_iter(results), [(vec!["lagging".to_owned()], Health::Degraded)]);
     }
 }

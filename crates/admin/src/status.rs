@@ -170,6 +170,7 @@ impl StatusView {
             let (kind, server_names) = (DiagnosisKind::MemberDown, vec![name.clone()]);
             self.add_diagnosis(Diagnosis { kind, server_names, message, remedy });
         }
+        crate::members::diagnose_lagging_members(&members).for_each(|diagnosis| self.add_diagnosis(diagnosis));
         self.members.extend(members);
     }
 }

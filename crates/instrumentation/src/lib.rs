@@ -133,6 +133,8 @@ pub enum Safeguard {
     MemberWait,
     /// A leader notices without a new entry that its commits no longer need the witness.
     ExposureUpdate,
+    /// A leader keeps the entries that follow a snapshot until its receiver has them.
+    LogRetention,
     /// The shutdown record of a member of a service is invalid if another member has seen a later incarnation.
     MemberIncarnation,
     /// A save of a shared file waits until the other clients have updated their external caches.

@@ -20,6 +20,7 @@ mod header_copy;
 mod identity_record;
 mod incarnations;
 mod log_journal;
+mod log_retention;
 mod log_store;
 mod log_writer;
 mod member;

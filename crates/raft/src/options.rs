@@ -26,6 +26,8 @@ pub struct Options {
     pub heartbeat_interval: Duration,
     /// Number of log entries after which the state is synced, and number of older entries that the log then keeps.
     pub snapshot_entry_count: u64,
+    /// Upper limit of the further entries that the leader keeps for a member that does not answer.
+    pub unreachable_log_bytes: u64,
     /// Upper limit of the memory that caches the state database.
     pub cache_size_bytes: usize,
     /// Upper limit of the disk space that the member holds back for the time when its file system is full.
@@ -50,6 +52,7 @@ impl Default for Options {
             is_founding_permitted: Arc::new(true.into()),
             heartbeat_interval: Duration::from_millis(150),
             snapshot_entry_count: 5000,
+            unreachable_log_bytes: 256 << 20,
             cache_size_bytes: 512 << 20,
             reserve_bytes: 16 << 20,
             busy_poll: true,
@@ -74,7 +77,8 @@ impl Options {
             election_timeout_min: 3 * heartbeat_milliseconds,
             election_timeout_max: 6 * heartbeat_milliseconds,
             snapshot_policy: SnapshotPolicy::LogsSinceLast(self.snapshot_entry_count),
-            max_in_snapshot_log_to_keep: self.snapshot_entry_count,
+            // `log_retention` purges the log instead.
+            max_in_snapshot_log_to_keep: u64::MAX,
             enable_pre_vote: Some(true),
             backoff: Some("50ms 100ms ...500ms".to_owned()),
             // These three settings let `recovery` handle a member whose directory is old.

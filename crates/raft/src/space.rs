@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::database::run_storage_operation;
+use crate::log_retention::LogRetention;
 use crate::member::Member;
 use crate::network::HEARTBEAT_LANE;
 use crate::state_store::{self, StateStore};
@@ -69,14 +70,14 @@ fn compute_headroom(space: DiskSpace, state_bytes: u64) -> u64 {
 }
 
 impl Member {
-    /// Keeps [`SpaceState::missing_bytes`] current, and reclaims space while the member is full.
+    /// Keeps [`SpaceState::missing_bytes`] current, purges the log, and reclaims space while the member is full.
     pub async fn monitor_space(&self, store: &StateStore) -> io::Result<Infallible> {
         let disk = self.disk.clone();
         let state_file = run_blocking(move || disk.open_file(state_store::FILE_NAME)).await?;
         // The file rarely shrinks. After deletions it has free pages, until it grows beyond this size.
         let mut reusable_until_bytes = 0;
         let (mut next_reclamation_time, mut reclaimed_log_id) = (Instant::now(), None);
-        let mut next_purge_time = Instant::now();
+        let (mut next_purge_time, mut retention) = (Instant::now(), LogRetention::default());
         let (mut last_snapshot_id, mut snapshot_appended_bytes) = (None, 0);
         loop {
             let (disk, file) = (self.disk.clone(), state_file.clone());
@@ -127,6 +128,7 @@ impl Member {
                 self.purge_log_to_snapshot().await;
                 self.request_snapshot().await;
             }
+            self.purge_unneeded_entries(&mut retention, available_bytes.saturating_sub(3 * headroom_bytes)).await;
             sleep(if is_nearly_full { SHORT_CHECK_INTERVAL } else { CHECK_INTERVAL }).await;
         }
     }

@@ -1,5 +1,6 @@
 //! Tests the Raft crate under faults.
 
+mod catch_up;
 mod restarts;
 mod service;
 

@@ -110,6 +110,8 @@ pub struct Service {
     pub has_corrupt_disk: Arc<AtomicBool>,
     /// The numbers whose loss the operator has accepted.
     pub lost_numbers: Range<u64>,
+    /// See [`Options::unreachable_log_bytes`]. It applies to the members that start later.
+    pub unreachable_log_bytes: u64,
     /// By machine.
     shutdown_requests: Vec<Arc<Notify>>,
 }
@@ -129,6 +131,7 @@ impl Service {
             applied_numbers: Arc::default(),
             has_corrupt_disk: Arc::default(),
             lost_numbers: 0..0,
+            unreachable_log_bytes: 0,
             shutdown_requests: (0..=member_count).map(|_| Arc::default()).collect(),
         };
         (0..member_count).for_each(|index| service.start_member(index));
@@ -143,6 +146,7 @@ impl Service {
             address: machine.get_address(),
             initial_members: self.initial_members.clone(),
             snapshot_entry_count: 20,
+            unreachable_log_bytes: self.unreachable_log_bytes,
             reserve_bytes: 4096,
             cache_size_bytes: self.world.draw_option([0, 1 << 20]),
             shutdown_request: self.shutdown_requests[index].clone(),
