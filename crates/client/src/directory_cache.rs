@@ -246,7 +246,7 @@ impl DirectoryCache {
                 self.files.remove(&inode_id);
                 if opened.is_created {
                     // The reply to a repeated request has later attributes, which only this lease keeps unchanged.
-                    let is_unchanged = opened.lease == Lease::Exclusive && access_time == change_time;
+                    let is_unchanged = opened.get_granted_lease() == Lease::Exclusive && access_time == change_time;
                     self.change_entry(entry, Some(inode_id), is_unchanged.then_some(change_time));
                 }
             }

@@ -8,6 +8,9 @@ mod fetch;
 mod growth;
 mod invalidation;
 mod lease;
+mod lease_guards;
+mod lease_queue;
+mod lease_requests;
 mod locks;
 mod losses;
 mod ranges;
@@ -32,12 +35,15 @@ use epochfs_runtime::record_coverage;
 use epochfs_types::{BLOCK_SIZE_BYTES, Epoch, RequestId};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, watch};
+use tokio::time::Instant;
 
 use self::buffer::WriteBuffer;
 use self::conditional_write::StripeToken;
 use self::invalidation::InvalidationState;
 use self::lease::Handle;
 pub use self::lease::LeaseHold;
+use self::lease_guards::GuardSender;
+use self::lease_queue::LeaseQueue;
 use self::locks::LockState;
 use self::ranges::Claims;
 use self::size::SizeState;
@@ -45,7 +51,8 @@ use crate::Error;
 use crate::session::Session;
 use crate::write_budget::FlushTimer;
 
-/// Lock order: a handle's mutex, `recall_lock`, `append_mutex`, `lease_lock`, `buffering_lock`, `commit_mutex`,
+/// Lock order: `append_mutex`, a handle's mutex or `lease_request_mutex`, the guards, `recall_lock`, `lease_lock`,
+/// `buffering_lock`, `commit_mutex`,
 /// `state`, and last the read cache.
 pub(crate) struct Inode {
     pub id: InodeId,
@@ -54,6 +61,10 @@ pub(crate) struct Inode {
     lease_lock: RwLock<()>,
     /// Each [`crate::LeaseHold`] holds it shared, and the return of a lease exclusively.
     recall_lock: Arc<RwLock<()>>,
+    /// Each [`crate::LeaseGuard`] has a receiver. The value says whether they are recalled.
+    guards: watch::Sender<bool>,
+    /// It is held while an action of the lease queue runs.
+    lease_request_mutex: tokio::sync::Mutex<()>,
     /// Makes concurrent syncs share one commit.
     commit_mutex: tokio::sync::Mutex<()>,
     append_mutex: tokio::sync::Mutex<()>,
@@ -69,8 +80,17 @@ pub(crate) struct Inode {
 
 struct State {
     handles: BTreeMap<RequestId, Handle>,
-    /// The lease that reads and writes use. It changes only while the lease lock is held exclusively.
+    /// The lease that reads and writes use. Unless it is `Suspended`, it changes only under the exclusive lease lock.
     lease: Lease,
+    /// Whether `lease` is `Exclusive`, and no other client has the file open.
+    is_unshared: bool,
+    lease_queue: LeaseQueue<GuardSender>,
+    /// Whether a task runs the actions of `lease_queue`.
+    has_lease_task: bool,
+    /// The lease's guards are not recalled before this time.
+    hold_deadline: Option<Instant>,
+    /// No guard is created while it is above 0.
+    guard_recall_count: usize,
     claims: Claims,
     size: SizeState,
     invalidation: InvalidationState,
@@ -91,7 +111,12 @@ impl Inode {
     pub fn new(session: Arc<Session>, id: InodeId, contents: Contents) -> Self {
         let state = State {
             handles: BTreeMap::new(),
-            lease: Lease::Uncached,
+            lease: Lease::Suspended,
+            is_unshared: false,
+            lease_queue: LeaseQueue::default(),
+            has_lease_task: false,
+            hold_deadline: None,
+            guard_recall_count: 0,
             claims: Claims::default(),
             size: SizeState::new(contents),
             invalidation: InvalidationState::default(),
@@ -108,6 +133,8 @@ impl Inode {
             session,
             lease_lock: RwLock::default(),
             recall_lock: Arc::default(),
+            guards: watch::Sender::default(),
+            lease_request_mutex: Default::default(),
             commit_mutex: Default::default(),
             append_mutex: Default::default(),
             buffering_lock: RwLock::default(),

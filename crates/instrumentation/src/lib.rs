@@ -121,6 +121,10 @@ pub enum Safeguard {
     WriteFence,
     /// The `Range` leases of waiting opens end when an `Exclusive` holder becomes `Uncached`.
     RangeRevocation,
+    /// A demand is granted only after the conflicting leases have been released.
+    LeaseRecall,
+    /// A client releases a lease only after all of its guards have been dropped.
+    LeaseGuardWait,
     /// A write that extends a file checks its predecessor before it enters a later configuration.
     PredecessorCheck,
     /// A write that extends a file to the end of a stripe returns only when it is saved.

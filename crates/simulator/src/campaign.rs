@@ -38,6 +38,8 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::TruncateGeneration,
     Safeguard::WriteFence,
     Safeguard::RangeRevocation,
+    Safeguard::LeaseRecall,
+    Safeguard::LeaseGuardWait,
     Safeguard::SaveAnnouncement,
     Safeguard::WatchRenewal,
     Safeguard::DirectoryRecall,

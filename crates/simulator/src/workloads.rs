@@ -1,6 +1,7 @@
 //! Programs that use the file system through the client library, and check what it returns.
 
 mod appends;
+mod demands;
 mod directories;
 mod files;
 mod handovers;
@@ -38,6 +39,7 @@ trait Workload: Send + Sync {
 pub struct ActorCounts {
     pub files: usize,
     pub appends: usize,
+    pub demands: usize,
     pub directories: usize,
     pub handovers: usize,
     pub locks: usize,
@@ -51,9 +53,10 @@ impl ActorCounts {
     /// Draws a mix, which always includes reads and writes.
     pub fn draw(world: &World) -> Self {
         let draw_count = |count| if world.draw_bool(0.25) { count } else { 0 };
-        Self {
+        let counts = Self {
             files: world.draw_value(2..=4),
             appends: draw_count(2),
+            demands: 0,
             directories: draw_count(3),
             handovers: draw_count(2),
             locks: draw_count(2),
@@ -61,7 +64,8 @@ impl ActorCounts {
             namespace: draw_count(1),
             streams: draw_count(4),
             times: draw_count(3),
-        }
+        };
+        Self { demands: 2 * counts.handovers, ..counts }
     }
 }
 
@@ -72,6 +76,8 @@ pub struct Workloads {
     files: Arc<files::FileWorkload>,
     /// Its steps use several clients.
     handovers: Arc<handovers::HandoverWorkload>,
+    /// Each of its actors has its own client.
+    demands: Arc<demands::DemandWorkload>,
     actors: Vec<Task>,
     is_stopping: Arc<AtomicBool>,
 }
@@ -86,6 +92,7 @@ impl Workloads {
             cluster: cluster.clone(),
             files: files.clone(),
             handovers: handovers.clone(),
+            demands: Arc::new(demands::DemandWorkload::new(cluster)),
             workloads: Vec::new(),
             actors: Vec::new(),
             is_stopping: Arc::default(),
@@ -94,6 +101,13 @@ impl Workloads {
         this.add_workload(Arc::new(appends::AppendWorkload::new(cluster)), counts.appends);
         this.add_workload(Arc::new(directories::DirectoryWorkload::new(cluster)), counts.directories);
         this.add_actors(counts.handovers, move || handovers.clone().run_step());
+        for node in cluster.list_nodes(&[NodeKind::Client]).into_iter().take(counts.demands) {
+            let demands = this.demands.clone();
+            this.add_actors(1, move || {
+                let (node, demands) = (node.clone(), demands.clone());
+                async move { _ = node.run_client(|client| demands.run_step(client)).await }
+            });
+        }
         this.add_workload(Arc::new(locks::LockWorkload::new(cluster)), counts.locks);
         this.add_workload(Arc::new(markers::MarkerWorkload(cluster.clone())), counts.markers);
         this.add_workload(Arc::new(namespace::NamespaceWorkload::new(cluster)), counts.namespace.min(1));
@@ -149,8 +163,12 @@ impl Workloads {
     pub async fn check_final_state(&self) {
         self.check_workloads(&self.workloads).await;
         let node = self.cluster.draw_node(&[NodeKind::Client]);
-        let result = node.run_client(|client| self.handovers.clone().check_final_state(client)).await;
-        result.expect("no client crashes after the faults");
+        let (handovers, demands) = (self.handovers.clone(), self.demands.clone());
+        let check_files = |client: Client| async move {
+            handovers.check_final_state(client.clone()).await;
+            demands.check_final_state(client).await;
+        };
+        node.run_client(check_files).await.expect("no client crashes after the faults");
     }
 
     /// Like [`Workloads::check_final_state`], but only for the first workload, whose check writes nothing.

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use epochfs_protocol::metadata::{AttributeChanges, Attributes, DeferredChanges, Lease, MetadataError, Timestamp};
+use epochfs_protocol::metadata::{AttributeChanges, Attributes, DeferredChanges, MetadataError, Timestamp};
 use epochfs_runtime::start_task;
 
 use super::Inode;
@@ -13,7 +13,7 @@ use crate::Error;
 use crate::call_token::begin_change;
 
 impl Inode {
-    /// Records `changes` and returns the new attributes, if a commit under an exclusive lease is due anyway.
+    /// Records `changes` and returns the new attributes, if a commit is due anyway and no other client has the file open.
     /// Otherwise the caller must send them.
     ///
     /// A new owner is committed at once, because the service needs it for the sticky bit.
@@ -42,7 +42,7 @@ impl Inode {
         self.session.wait_valid().await?;
         let (_change_guard, time) = (begin_change()?, self.session.estimate_service_time());
         let mut state = self.state.lock();
-        if state.lease == Lease::Exclusive && !state.size.is_committed(state.size.get_cursor()) {
+        if state.is_unshared && !state.size.is_committed(state.size.get_cursor()) {
             if required_owner_id.is_some() && required_owner_id != state.size.get_user_id() {
                 return Err(MetadataError::NotPermitted.into());
             }
@@ -58,7 +58,7 @@ impl Inode {
     pub async fn wait_for_deferred_changes(self: Arc<Self>) {
         let is_commit_running = {
             let state = self.state.lock();
-            state.lease != Lease::Exclusive && state.size.get_uncommitted_changes().is_some()
+            !state.is_unshared && state.size.get_uncommitted_changes().is_some()
         };
         if is_commit_running {
             start_task(async move { drop(self.lease_lock.read().await) }).await;

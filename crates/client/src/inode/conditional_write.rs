@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochfs_data_client::{DataError, RangeLock, split_into_requests};
 use epochfs_map::Layout;
-use epochfs_protocol::metadata::{Contents, GetAppendStatus, Lease};
+use epochfs_protocol::metadata::{Contents, GetAppendStatus, Lease, LeaseDemand};
 use epochfs_protocol::storage::{AppendToken, Occupation};
 use epochfs_runtime::{Backoff, record_coverage};
 use epochfs_types::{DataId, MAX_FILE_SIZE_BYTES};
@@ -89,7 +89,8 @@ impl Inode {
             }
             // If `size` lies within another append, that one has the lock now, or has written the bytes that follow.
             // Likewise, a change of the size has the lock, is committed, or has yet to fence this append.
-            if !has_lock {
+            // Under a session's lease, both need another lease than this one.
+            if !has_lock && !self.uses_session_lease() {
                 let request = GetAppendStatus { session_id: self.session.id, inode_id: self.id };
                 let status = self.session.call_metadata(&request).await?;
                 if status.is_locked {
@@ -137,7 +138,7 @@ impl Inode {
         Ok((!is_overtaken).then_some(locks))
     }
 
-    async fn lock_piece(&self, layout: Layout, range: Range<u64>) -> Result<RangeLock, Error> {
+    pub(super) async fn lock_piece(&self, layout: Layout, range: Range<u64>) -> Result<RangeLock, Error> {
         self.session.observe_result(run_until_withdrawn(self.session.writer.lock_range(layout, range)).await?)
     }
 
@@ -210,7 +211,7 @@ impl Inode {
         known_error_count: u64,
     ) -> Result<u64, Error> {
         let end_offset = offset + get_total_length(chunks);
-        let _lease_guard = self.lock_lease_shared().await?;
+        let _lease_guard = self.lock_lease_shared(LeaseDemand::UnclaimedWrite).await?;
         let buffering_guard = run_until_withdrawn(self.buffering_lock.write()).await?;
         let counts_holes = self.get_lease() == Lease::Exclusive || self.may_be_outdated_size(offset);
         if counts_holes && offset < self.resolve_size().await?.1 {
@@ -258,7 +259,7 @@ impl Inode {
 
     /// Locks `range` on its storage servers. It ends the `Range` leases, whose writes would not wait for it.
     pub async fn lock_stored_range(self: &Arc<Self>, range: Range<u64>) -> Result<RangeLock, Error> {
-        drop(self.lock_lease_shared().await?);
+        drop(self.lock_lease_shared(LeaseDemand::UnclaimedWrite).await?);
         self.session.observe_result(self.session.writer.lock_range(self.get_layout(), range).await)
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::metadata::{AnnounceChanges, Growth, Lease};
+use epochfs_protocol::metadata::{AnnounceChanges, Growth};
 use epochfs_runtime::spawn;
 use tokio::sync::oneshot;
 
@@ -35,7 +35,9 @@ impl Inode {
         }
         let is_exceeded = |old_end: &Growth| end_offset > old_end.end_offset;
         // The write may have waited for a lease, and then been buffered.
-        let Some(old_end) = old_end.filter(is_exceeded).filter(|_| self.get_lease() == Lease::Uncached) else { return };
+        let Some(old_end) = old_end.filter(is_exceeded).filter(|_| self.state.lock().may_have_readers()) else {
+            return;
+        };
         {
             let state = &mut self.state.lock().invalidation;
             state.growth = Some(Growth { end_offset, ..old_end }.merge(state.growth));

@@ -38,7 +38,8 @@ impl Inode {
     /// The lease lock must not be held: they wait for their reads, which can wait for this client's lease.
     pub async fn announce_save(&self) -> Result<(), Error> {
         let cursor = self.state.lock().size.get_committed_cursor();
-        if self.get_lease() != Lease::Exclusive && is_safeguard_enabled(Safeguard::SaveAnnouncement) {
+        let is_unshared = self.state.lock().is_unshared;
+        if !is_unshared && is_safeguard_enabled(Safeguard::SaveAnnouncement) {
             let request = AnnounceChanges {
                 session_id: self.session.id,
                 inode_id: self.id,

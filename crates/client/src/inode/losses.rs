@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use epochfs_data_client::DataError;
-use epochfs_protocol::metadata::{Operation, Outcome};
+use epochfs_protocol::metadata::{LeaseDemand, Operation, Outcome};
 use epochfs_runtime::{record_coverage, spawn};
 
+use super::lease_requests::ignore_closed_file;
 use super::{Inode, State};
 use crate::Error;
 use crate::session::run_to_completion;
@@ -62,7 +63,7 @@ impl Inode {
                 inode.save_or_discard_writes().await?;
             }
             // The trim waits for the end of all `Range` leases.
-            inode.lock_lease_shared().await.map(drop)
+            ignore_closed_file(inode.lock_lease_shared(LeaseDemand::UnclaimedWrite).await.map(drop))
         })
         .await
     }

@@ -1,4 +1,4 @@
-//! Claims under a `Range` lease, and the entry to reads and writes that this lease does not allow.
+//! Claims under a `Range` lease.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,7 +6,6 @@ use std::sync::Arc;
 use epochfs_protocol::metadata::{ClaimRanges, Lease, RangePattern};
 use epochfs_runtime::record_coverage;
 use futures::future::try_join_all;
-use tokio::sync::{RwLockReadGuard, RwLockWriteGuard};
 
 use super::Inode;
 use crate::Error;
@@ -52,12 +51,14 @@ impl Inode {
 
     /// Answers a recall of the claims.
     pub async fn release_claims(self: &Arc<Self>) {
+        // The notification can be late, and the guards of another lease protect no claim.
+        let _guard_recall = if self.get_lease() == Lease::Range { Some(self.recall_guards().await) } else { None };
         let _lease_guard = self.lease_lock.write().await;
         self.save_writes().await;
         self.state.lock().claims.drop_all();
     }
 
-    /// Returns the `Range` leases, which makes all clients return theirs, and waits until they have.
+    /// Returns the `Range` leases of the handles, which makes all clients return theirs, and waits until they have.
     pub(super) async fn end_range_lease(self: &Arc<Self>) -> Result<(), Error> {
         record_coverage("ranges: lease ended");
         let inode = self.clone();
@@ -69,29 +70,5 @@ impl Inode {
             inode.session.check_active()
         })
         .await
-    }
-
-    /// Holds the lease lock shared, under a lease other than `Range`.
-    pub(super) async fn lock_lease_shared(self: &Arc<Self>) -> Result<RwLockReadGuard<'_, ()>, Error> {
-        self.lock_without_range_lease(|| self.lease_lock.read()).await
-    }
-
-    /// Holds the lease lock exclusively, under a lease other than `Range`.
-    pub(super) async fn lock_lease_exclusively(self: &Arc<Self>) -> Result<RwLockWriteGuard<'_, ()>, Error> {
-        self.lock_without_range_lease(|| self.lease_lock.write()).await
-    }
-
-    async fn lock_without_range_lease<F: Future>(
-        self: &Arc<Self>,
-        acquire_lock: impl Fn() -> F,
-    ) -> Result<F::Output, Error> {
-        loop {
-            let lease_guard = acquire_lock().await;
-            if self.get_lease() != Lease::Range {
-                return Ok(lease_guard);
-            }
-            drop(lease_guard);
-            self.end_range_lease().await?;
-        }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochfs_data_client::{DataError, ReadResult, Reader, split_into_requests};
 use epochfs_map::Layout;
-use epochfs_protocol::metadata::Lease;
+use epochfs_protocol::metadata::{Lease, LeaseDemand};
 use epochfs_runtime::record_coverage;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -44,7 +44,7 @@ impl Inode {
         plan: &ReadPlan,
         ignores_range_locks: bool,
     ) -> Result<Vec<Bytes>, Error> {
-        let _lease_guard = self.lock_lease_shared().await?;
+        let _lease_guard = self.lock_lease_shared(LeaseDemand::Read).await?;
         if self.get_lease() == Lease::Uncached {
             return self.read_uncached(range, ignores_range_locks).await;
         }

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use epochfs_data_client::{DataError, Reader, WriteData};
-use epochfs_protocol::metadata::{Lease, LockMode, MetadataError, Operation, SizeCommit};
+use epochfs_protocol::metadata::{Lease, LeaseDemand, LockMode, MetadataError, Operation, SizeCommit};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
+use futures::FutureExt;
 use futures::future::join_all;
 
 use super::Inode;
@@ -17,31 +18,68 @@ use crate::call_token::{begin_change, run_until_withdrawn};
 impl Inode {
     /// Sets the size. With `is_grow_only`, a larger size is kept. `known_error_count` is for [`Self::check_hole`].
     pub async fn resize(self: &Arc<Self>, size: u64, is_grow_only: bool, known_error_count: u64) -> Result<(), Error> {
+        if !self.uses_session_lease()
+            && self.resize_under_handle_leases(size, is_grow_only, known_error_count).boxed().await?
+        {
+            return Ok(());
+        }
+        // Ranks often all set the same size, which must not take one handover of the exclusive lease for each of them.
+        let is_growth = is_grow_only || size >= self.get_size().await?;
+        let demand = if is_growth { LeaseDemand::Growth } else { LeaseDemand::Exclusive };
+        let mut lease_guard = self.lock_lease_exclusively(demand).await?;
+        if self.get_lease() == Lease::Range {
+            if self.grow_under_range_lease(size, known_error_count).await? {
+                return Ok(());
+            }
+            drop(lease_guard);
+            lease_guard = self.lock_lease_exclusively(LeaseDemand::Exclusive).await?;
+        }
+        let result = self.apply_resize(size, is_grow_only, known_error_count).await;
+        drop(lease_guard);
+        result
+    }
+
+    /// Returns false if a trim waits for the `Range` leases. The lease lock must be held exclusively.
+    async fn grow_under_range_lease(self: &Arc<Self>, size: u64, known_error_count: u64) -> Result<bool, Error> {
+        let (change_guard, time) = (begin_change()?, self.session.estimate_service_time());
+        self.state.lock().size.record_change(0, time);
+        drop(change_guard);
+        match self.send_resize(size, true, known_error_count).await {
+            Err(Error::Metadata(MetadataError::LeaseHeld)) => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
+    /// Like [`Self::resize`], before feature version 4. Returns false if the lease has come to belong to the session.
+    async fn resize_under_handle_leases(
+        self: &Arc<Self>,
+        size: u64,
+        is_grow_only: bool,
+        known_error_count: u64,
+    ) -> Result<bool, Error> {
         // Ranks often all set the size before they write, which must not cost them their `Range` leases.
         let keeps_ranges = self.get_lease() == Lease::Range && (is_grow_only || size >= self.get_size().await?);
         if keeps_ranges
             && let _lease_guard = self.lease_lock.write().await
             && self.state.lock().holds_range_lease()
+            && self.grow_under_range_lease(size, known_error_count).await?
         {
-            let (change_guard, time) = (begin_change()?, self.session.estimate_service_time());
-            self.state.lock().size.record_change(0, time);
-            drop(change_guard);
-            match self.send_resize(size, true, known_error_count).await {
-                Err(Error::Metadata(MetadataError::LeaseHeld)) => {}
-                result => return result,
-            }
+            return Ok(true);
         }
-        let lease_guard = self.lock_lease_exclusively().await?;
+        let lease_guard = self.lock_lease_exclusively(LeaseDemand::UnclaimedWrite).await?;
         if self.get_lease() == Lease::Exclusive || !is_safeguard_enabled(Safeguard::ResizeLock) {
-            return self.apply_resize(size, is_grow_only, known_error_count).await;
+            return self.apply_resize(size, is_grow_only, known_error_count).await.map(|()| true);
         }
         // The holder of the append lock may wait for a recall.
         drop(lease_guard);
         let _append_guard = run_until_withdrawn(self.append_mutex.lock()).await?;
         let resize = async {
-            let _lease_guard = self.lock_lease_exclusively().await?;
+            let _lease_guard = self.lock_lease_exclusively(LeaseDemand::UnclaimedWrite).await?;
+            if self.uses_session_lease() {
+                return Ok(false);
+            }
             run_until_withdrawn(self.fence_appends(size)).await??;
-            self.apply_resize(size, is_grow_only, known_error_count).await
+            self.apply_resize(size, is_grow_only, known_error_count).await.map(|()| true)
         };
         self.run_with_append_lock(LockMode::Shared, Box::pin(resize)).await
     }
@@ -72,7 +110,7 @@ impl Inode {
         is_grow_only: bool,
         known_error_count: u64,
     ) -> Result<(), Error> {
-        if self.get_lease() == Lease::Exclusive {
+        if self.state.lock().is_unshared {
             let (contents, old_size) = self.resolve_size().await?;
             if size >= old_size || is_grow_only {
                 self.check_hole(size, known_error_count).await?;
@@ -98,7 +136,8 @@ impl Inode {
 
     /// Makes `range` read as zeros, and keeps the size.
     pub async fn punch_hole(self: &Arc<Self>, range: Range<u64>) -> Result<(), Error> {
-        let _lease_guard = self.lock_lease_exclusively().await?;
+        let demand = if self.uses_session_lease() { LeaseDemand::Exclusive } else { LeaseDemand::UnclaimedWrite };
+        let _lease_guard = self.lock_lease_exclusively(demand).await?;
         self.save_writes().await;
         // Without the lease, another client could fill the hole before the commit, and `st_blocks` would be too low.
         let freed_bytes = match self.get_lease() {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use epochfs_data_client::split_into_requests;
 use epochfs_map::Layout;
+use epochfs_protocol::metadata::LeaseDemand;
 use epochfs_types::{BLOCK_SIZE_BYTES, MAX_EXTENT_BYTES};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -69,10 +70,9 @@ impl Inode {
         range: Range<u64>,
         is_match: fn(&Range<u64>, u64) -> bool,
     ) -> Result<Option<Range<u64>>, Error> {
-        // Other clients may have buffered writes under their claims.
-        drop(self.lock_lease_shared().await?);
-        let error_count = self.get_error_count();
-        self.sync(error_count).await?;
+        self.sync(self.get_error_count()).await?;
+        // Other clients may have buffered writes.
+        let _lease_guard = self.lock_lease_shared(LeaseDemand::Read).await?;
         let (layout, session, reader) = (self.get_layout(), &self.session, self.get_reader());
         let probe_piece = |piece: Range<u64>| async move {
             let result = session.resources.storage.probe_range(layout, piece.clone(), reader).await;

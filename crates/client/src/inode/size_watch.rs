@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochfs_protocol::metadata::{AnnounceChanges, AnnounceLateGrowth, Growth, Lease};
+use epochfs_protocol::metadata::{AnnounceChanges, AnnounceLateGrowth, Growth};
 use epochfs_runtime::{get_random_u64, spawn};
 use epochfs_types::Epoch;
 use tokio::time::Instant;
@@ -25,7 +25,7 @@ const LATE_GROWTH_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// It is reset at the client's last close of the file.
 #[derive(Default)]
 pub(super) struct SizeWatch {
-    /// Whether this client watches the size. Under the exclusive lease, it tells the service only at the recall.
+    /// Whether this client watches the size. While it alone has the file open, it tells the service only at the recall.
     pub is_requested: bool,
     /// Whether all other clients know that, or will at their opens.
     is_active: bool,
@@ -102,7 +102,7 @@ impl Inode {
             let state = &mut *self.state.lock();
             let watch = &mut state.invalidation.size_watch;
             watch.is_requested = true;
-            watch.is_active |= state.lease == Lease::Exclusive;
+            watch.is_active |= state.is_unshared;
             if watch.is_active {
                 return Ok(());
             }
@@ -130,7 +130,7 @@ impl Inode {
         let growth = {
             let state = self.state.lock();
             let (watch, bounds) = (&state.invalidation.size_watch, &state.size.bounds);
-            if !watch.is_watched_elsewhere || state.lease == Lease::Exclusive {
+            if !watch.is_watched_elsewhere || state.is_unshared {
                 return false;
             }
             if covers_growth(watch.confirmed_growth, growth) {

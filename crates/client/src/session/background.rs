@@ -148,6 +148,11 @@ impl Session {
                 let Some(inode) = self.find_inode(inode_id) else { return Ok(()) };
                 inode.return_lease(handle_id, granted_by).await
             }
+            Notification::RecallLease { inode_id, granted_by } => {
+                self.wait_for_request(granted_by).await;
+                self.find_inode(inode_id).inspect(|inode| inode.recall_lease(granted_by));
+                Ok(())
+            }
             Notification::QuerySize { inode_id, query_id }
             | Notification::QuerySizeAfterLoss { inode_id, query_id } => {
                 if matches!(notification, Notification::QuerySizeAfterLoss { .. }) {

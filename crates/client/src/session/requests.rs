@@ -31,6 +31,10 @@ impl<T> RequestTable<T> {
         request_id
     }
 
+    pub fn get_next_request_id(&self) -> RequestId {
+        self.next_request_id
+    }
+
     /// Returns the retained values that no request in flight needs any more.
     pub fn finish_request(&mut self, request_id: RequestId) -> Vec<(RequestId, T)> {
         self.in_flight.remove(&request_id);

@@ -24,7 +24,7 @@ type FileKey = (InodeId, Option<Name>);
 
 pub(super) struct SlotPermits {
     opens: Semaphore,
-    /// An upgrade holds the mutex of its handle.
+    /// An upgrade or demand precedes all later changes of its lease.
     upgrades: Semaphore,
     /// These requests hold the lease lock, for which the return of a lease waits.
     resizes: Semaphore,
@@ -71,13 +71,16 @@ impl SlotPermits {
             Open { inode_id, .. } => (&self.opens, Some((*inode_id, None))),
             OpenEntry { entry, .. } => (&self.opens, Some((entry.parent_id, Some(entry.name.clone())))),
             CreateReserved { .. } => (&self.opens, None),
-            UpgradeLease { .. } => (&self.upgrades, None),
+            UpgradeLease { .. } | DemandLease { .. } => (&self.upgrades, None),
             Resize { .. } | DiscardWrites { .. } => (&self.resizes, None),
             // No entry has the empty name, so these do not queue behind the file's opens.
             SetAttributes { inode_id, .. } => (&self.changes, Some((*inode_id, Some(Name::new())))),
-            Commit { .. } | Close { .. } | ReturnLease { .. } | SetLock { .. } | CancelLock { .. } => {
-                (&self.releases, None)
-            }
+            Commit { .. }
+            | Close { .. }
+            | ReturnLease { .. }
+            | ReleaseLease { .. }
+            | SetLock { .. }
+            | CancelLock { .. } => (&self.releases, None),
             _ => (&self.changes, None),
         };
         let file_permit = match key {

@@ -6,6 +6,7 @@ mod coding;
 mod conditional_writes;
 mod data;
 mod invalidations;
+mod lease_guards;
 mod locks;
 mod losses;
 mod metadata_space;

@@ -8,13 +8,13 @@ use epochfs_protocol::metadata::{
     Outcome, PromptAttributes, ReadDirectory, ResolvePath, ResolvedPath, Statistics, WaitForLock,
 };
 use epochfs_runtime::get_boot_time;
-use epochfs_types::SessionId;
+use epochfs_types::{FeatureVersion, SessionId};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::directory_leases::TicketGuard;
 use super::proposer::Proposal;
 use super::{Leader, RequestError, RequestResult};
-use crate::state::{Applied, Change, ChangeResult, EndOffset, SizeSource, Topic, check_request_limits};
+use crate::state::{Applied, Change, ChangeResult, EndOffset, SizeSource, State, Topic, check_request_limits};
 
 const MAX_PATH_NAME_COUNT: usize = 2048;
 /// Longest wait of a prompt lookup for a size. It counts from the oldest unanswered query, so that the lookups of a dead
@@ -36,6 +36,10 @@ impl Leader {
                 let informed_id = last_timestamp.map(|_| session_id);
                 *last_timestamp = self.exchange_timestamps(inode_id, informed_id).await?.max(*last_timestamp);
                 timestamp_exchange = Some((inode_id, informed_id));
+            }
+            ref operation if !self.is_supported(operation) => {
+                let message = format!("the operation needs a feature version above {}", self.get_feature_version());
+                return Err(MetadataError::Invalid(message).into());
             }
             _ => {}
         }
@@ -69,7 +73,7 @@ impl Leader {
         let may_wait = match request.operation {
             Operation::Resize { .. } | Operation::Link { .. } => true,
             Operation::SetAttributes { changes, .. } => changes.concerns_writers(),
-            _ => false,
+            ref operation => !self.is_supported(operation),
         };
         let (false, Ok(size_bytes), Ok(permit)) =
             (may_wait, check_request_limits(&request), self.proposals.try_reserve())
@@ -96,6 +100,12 @@ impl Leader {
         let now = self.get_leader_time();
         let has_passed = |deadline: LeaderTime| deadline.term != now.term || deadline.boot_time <= now.boot_time;
         if deadline.is_some_and(has_passed) { Err(MetadataError::Expired(now)) } else { Ok(()) }
+    }
+
+    /// Returns whether every member can decode `operation`.
+    fn is_supported(&self, operation: &Operation) -> bool {
+        !matches!(operation, Operation::ReleaseLease { .. } | Operation::DemandLease { .. })
+            || self.get_feature_version() >= FeatureVersion::V4
     }
 
     /// A refusal for lack of space goes through the log too, because an earlier attempt may have taken effect.
@@ -125,6 +135,15 @@ impl Leader {
                 let topics = [Topic::File(opened.attributes.inode_id), Topic::Session(session_id)];
                 let opened = self.wait_for_state(&topics, |state| state.complete_open(session_id, opened)).await?;
                 Ok(Outcome::Opened(opened))
+            }
+            Outcome::Demanded(result) => {
+                // Each handover changes the file's topic, so only a granted demand waits on it.
+                let topics = [Topic::Session(session_id), Topic::File(result.attributes.inode_id)];
+                let has_left_queue = |state: &State| Ok((!state.is_demand_queued(session_id, &result)?).then_some(()));
+                self.wait_for_state(&topics[..1], has_left_queue).await?;
+                self.wait_for_state(&topics, |state| state.complete_demand(session_id, &result))
+                    .await
+                    .map(Outcome::Demanded)
             }
             Outcome::Attributes(attributes) => {
                 match self.get_current_attributes(attributes.inode_id, Some(session_id)).await {

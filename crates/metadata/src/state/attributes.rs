@@ -53,8 +53,7 @@ impl State {
         acl_change: Option<Box<AclChange>>,
     ) -> StateResult<Attributes> {
         let mut inode = self.get_inode(inode_id)?;
-        let holder_id = self.open_files.get(&inode_id).and_then(|file| file.summary.exclusive_session_id);
-        require(holder_id.is_none_or(|holder_id| holder_id == session_id), MetadataError::LeaseHeld)?;
+        require(!self.may_defer_changes_elsewhere(inode_id, session_id), MetadataError::LeaseHeld)?;
         inode.mark_changed(last_timestamp.map_or(self.now, |timestamp| timestamp.get_next().max(self.now)));
         let changes = DeferredChanges::default().add_changes(changes, inode.change_time);
         apply_changes(&mut inode, &changes);

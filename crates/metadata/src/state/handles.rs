@@ -9,15 +9,15 @@ use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::{RequestId, SessionId};
 
 use super::directory::Bucket;
+use super::holder_index::Property;
 use super::inode::Inode;
 use super::keys::RowKind;
 use super::mutation::Caller;
-use super::open_file::{FileStatus, Handle, Holder, OpenFile, Summary};
+use super::open_file::{FileStatus, Handle, Holder, OpenFile, SessionLease, Summary};
 use super::{Event, State, StateResult, Topic, require};
 
 const MAX_OPEN_FILE_COUNT: usize = 1 << 20;
 const MAX_FILE_HANDLE_COUNT: usize = 1 << 14;
-const RECALLABLE_LEASES: [Lease; 3] = [Lease::Exclusive, Lease::Read, Lease::Range];
 
 impl State {
     pub(super) fn load_open_files(&mut self) -> Result<(), StateError> {
@@ -28,7 +28,7 @@ impl State {
             if !holder.queued_locks.is_empty() {
                 self.files_with_queued_locks.insert(inode_id);
             }
-            self.open_files.entry(inode_id).or_default().holders.push(holder);
+            self.open_files.entry(inode_id).or_default().edit_holder(holder.session_id, |entry| *entry = holder);
         }
         for (key, status) in self.rows.scan::<FileStatus>(RowKind::FileStatus.get_keys_from(0, 0), usize::MAX)? {
             self.open_files.entry(InodeId(key.1)).or_default().status = status;
@@ -42,13 +42,7 @@ impl State {
 
     /// Returns the recalls that have not been answered.
     pub fn list_recalls(&self) -> Vec<(SessionId, Notification)> {
-        let mut recalls = Vec::new();
-        for (inode_id, file) in &self.open_files {
-            for lease in RECALLABLE_LEASES.into_iter().filter(|lease| file.summary.is_recalled(*lease)) {
-                recalls.extend(file.build_recalls(*inode_id, lease));
-            }
-        }
-        recalls
+        self.open_files.iter().flat_map(|(inode_id, file)| file.list_recalls(*inode_id, Summary::default())).collect()
     }
 
     /// Returns each file and session that has a `Range` handle.
@@ -56,26 +50,41 @@ impl State {
         let holders = self
             .open_files
             .iter()
-            .flat_map(|(inode_id, file)| file.holders.iter().map(move |holder| (inode_id, holder)));
+            .flat_map(|(inode_id, file)| file.holders.values().map(move |holder| (inode_id, holder)));
         holders
             .filter(|(_, holder)| holder.has_range_lease())
             .map(|(inode_id, holder)| (*inode_id, holder.session_id))
             .collect()
     }
 
+    /// Returns each session with its handles of the file, without the opens that wait for a recall.
+    ///
+    /// The replies to those will have later attributes, and the holder of the recalled lease must not wait for them.
+    fn iter_returned_handles(
+        &self,
+        inode_id: InodeId,
+    ) -> impl Iterator<Item = (SessionId, impl Iterator<Item = &Handle> + Clone)> {
+        self.open_files.get(&inode_id).into_iter().flat_map(|file| {
+            file.holders.iter().map(move |(&session_id, holder)| {
+                (
+                    session_id,
+                    holder.handles.iter().filter(move |handle| !file.is_open_excluded(session_id, handle.is_writer)),
+                )
+            })
+        })
+    }
+
     /// Returns each session that has the file open for writing, with one such handle.
     pub fn list_writers(&self, inode_id: InodeId) -> Vec<(SessionId, RequestId)> {
-        let holders = self.open_files.get(&inode_id).into_iter().flat_map(|file| &file.holders);
-        let find_writer =
-            |holder: &Holder| holder.handles.iter().find(|handle| handle.is_writer).map(|handle| handle.id);
-        holders.filter_map(|holder| Some((holder.session_id, find_writer(holder)?))).collect()
+        let holders = self.iter_returned_handles(inode_id);
+        holders.filter_map(|(id, mut handles)| Some((id, handles.find(|handle| handle.is_writer)?.id))).collect()
     }
 
     /// Returns each session that has the file open, with its oldest handle, and whether it has a read-only one.
     pub fn iter_holders(&self, inode_id: InodeId) -> impl Iterator<Item = (SessionId, RequestId, bool)> {
-        let holders = self.open_files.get(&inode_id).into_iter().flat_map(|file| &file.holders);
-        let is_reader = |holder: &Holder| holder.handles.iter().any(|handle| !handle.is_writer);
-        holders.filter_map(move |holder| Some((holder.session_id, holder.handles.first()?.id, is_reader(holder))))
+        self.iter_returned_handles(inode_id).filter_map(|(session_id, mut handles)| {
+            Some((session_id, handles.clone().next()?.id, handles.any(|handle| !handle.is_writer)))
+        })
     }
 
     /// Returns whether any session has a `Range` handle of the file.
@@ -101,6 +110,13 @@ impl State {
         Ok(has_current_contents && !summary.has_unclaimed_access && !summary.is_exclusive_elsewhere(session_id))
     }
 
+    /// Returns whether a session other than `session_id` can have uncommitted changes of the file's attributes.
+    pub(super) fn may_defer_changes_elsewhere(&self, inode_id: InodeId, session_id: SessionId) -> bool {
+        self.open_files.get(&inode_id).is_some_and(|file| {
+            file.summary.is_exclusive_elsewhere(session_id) && file.index.has_holder(Property::ExcludesOpens)
+        })
+    }
+
     pub(super) fn get_holder(&self, inode_id: InodeId, session_id: SessionId) -> Result<&Holder, MetadataError> {
         self.open_files.get(&inode_id).and_then(|file| file.find_holder(session_id)).ok_or(MetadataError::BadHandle)
     }
@@ -118,9 +134,14 @@ impl State {
     pub(super) fn is_handle_usable(&self, inode_id: InodeId, session_id: SessionId, handle_id: RequestId) -> bool {
         let Ok(handle) = self.get_handle(inode_id, session_id, handle_id) else { return false };
         let file = &self.open_files[&inode_id];
-        let has_conflict = file.summary.is_exclusive_elsewhere(session_id)
-            || (handle.is_uncached_writer() && file.summary.has_read_lease)
-            || (handle.lease == Lease::Uncached && file.summary.has_range_lease);
+        let has_conflict = match handle.lease {
+            Lease::Suspended => file.is_open_excluded(session_id, handle.is_writer),
+            lease => {
+                file.summary.is_exclusive_elsewhere(session_id)
+                    || (handle.is_uncached_writer() && file.summary.has_read_lease)
+                    || (lease == Lease::Uncached && file.summary.has_range_lease)
+            }
+        };
         !has_conflict && !file.status.needs_repair()
     }
 
@@ -128,13 +149,12 @@ impl State {
     pub fn complete_open(&self, session_id: SessionId, opened: Opened) -> StateResult<Option<Opened>> {
         let inode_id = opened.attributes.inode_id;
         self.check_session(session_id)?;
-        let Handle { lease, .. } = self.get_handle(inode_id, session_id, opened.handle_id)?;
+        let handle = self.get_handle(inode_id, session_id, opened.handle_id)?;
         if !self.is_handle_usable(inode_id, session_id, opened.handle_id) {
             return Ok(None);
         }
-        let attributes = self.get_committed_attributes(inode_id)?;
-        let is_size_watched = self.is_size_watched(inode_id, session_id);
-        Ok(Some(Opened { lease, attributes, is_size_watched, minimum_epoch: self.header.minimum_epoch, ..opened }))
+        let current = self.build_opened(session_id, inode_id, &self.get_inode(inode_id)?, handle);
+        Ok(Some(Opened { is_created: opened.is_created, needs_truncation: opened.needs_truncation, ..current }))
     }
 
     pub(super) fn open_entry(
@@ -210,9 +230,19 @@ impl State {
 
     fn add_handle(&mut self, caller: Caller, inode_id: InodeId, inode: &Inode, access: Access) -> StateResult<Opened> {
         let is_writer = access != Access::Read;
-        let lease = self.open_files.entry(inode_id).or_default().select_lease(caller.session_id, is_writer);
+        let file = self.open_files.entry(inode_id).or_default();
+        let (lease, session_lease) = match file.find_holder(caller.session_id) {
+            _ if !file.index.has_holder(Property::UsesSessionLease) => {
+                (file.select_lease(caller.session_id, is_writer), None)
+            }
+            Some(holder) => (Lease::Suspended, holder.session_lease.or(Some(SessionLease::Suspended))),
+            None => (Lease::Suspended, Some(file.select_initial_lease(caller.request_id, is_writer))),
+        };
         let handle = Handle { id: caller.request_id, is_writer, lease, granted_by: caller.request_id };
-        self.update_holder(inode_id, caller.session_id, |holder| holder.handles.push(handle))?;
+        self.update_holder(inode_id, caller.session_id, |holder| {
+            holder.handles.push(handle);
+            holder.session_lease = session_lease;
+        })?;
         if is_writer {
             self.supersede_stored_timestamps(inode_id, inode);
         }
@@ -220,7 +250,9 @@ impl State {
     }
 
     fn build_opened(&self, session_id: SessionId, inode_id: InodeId, inode: &Inode, handle: Handle) -> Opened {
+        let grant = self.get_holder(inode_id, session_id).ok().and_then(Holder::get_grant);
         Opened {
+            grant: grant.filter(|grant| grant.granted_by == handle.id),
             handle_id: handle.id,
             lease: handle.lease,
             attributes: self.build_attributes(inode_id, inode),
@@ -252,6 +284,9 @@ impl State {
     ) -> StateResult<Lease> {
         let handle = self.get_handle(inode_id, caller.session_id, handle_id)?;
         self.commit_size(inode_id, caller.session_id, commit)?;
+        if !handle.has_lease() {
+            return Ok(Lease::Suspended);
+        }
         let keeps_ranges = handle.lease == Lease::Exclusive && !self.open_files[&inode_id].summary.has_unclaimed_access;
         let lease = if keeps_ranges { Lease::Range } else { Lease::Uncached };
         self.replace_handle(inode_id, caller.session_id, Handle { lease, granted_by: caller.request_id, ..handle })?;
@@ -283,7 +318,7 @@ impl State {
     ) -> StateResult<Opened> {
         let mut handle = self.get_handle(inode_id, caller.session_id, handle_id)?;
         let lease = self.open_files[&inode_id].select_lease(caller.session_id, handle.is_writer);
-        if lease > handle.lease {
+        if handle.has_lease() && lease > handle.lease {
             (handle.lease, handle.granted_by) = (lease, caller.request_id);
             self.replace_handle(inode_id, caller.session_id, handle)?;
         }
@@ -309,36 +344,31 @@ impl State {
     ) -> StateResult<()> {
         let file = self.open_files.get_mut(&inode_id).expect("the caller has checked that the file is open");
         let session_files = &mut self.sessions.get_mut(&session_id).expect("a holder has a session").open_files;
-        let search_result = file.search_holder(session_id);
-        let index = search_result.unwrap_or_else(|index| {
-            file.holders.insert(index, Holder { session_id, ..Holder::default() });
-            session_files.insert(inode_id);
-            index
-        });
-        let had_range_lease = file.holders[index].has_range_lease();
-        update(&mut file.holders[index]);
-        let has_lost_range_lease = had_range_lease && !file.holders[index].has_range_lease();
-        let key = RowKind::Holder.get_key(inode_id.0, session_id.0);
-        let mut has_released_locks = false;
-        if file.holders[index].handles.is_empty() {
-            let holder = file.holders.remove(index);
-            has_released_locks = !holder.locks.is_empty() || !holder.queued_locks.is_empty();
+        let old_holder = file.find_holder(session_id);
+        let (is_new, had_range_lease) = (old_holder.is_none(), old_holder.is_some_and(Holder::has_range_lease));
+        let had_demand =
+            old_holder.is_some_and(|holder| matches!(holder.session_lease, Some(SessionLease::Demanded { .. })));
+        let (holder, key) = (file.edit_holder(session_id, update), RowKind::Holder.get_key(inode_id.0, session_id.0));
+        let is_closed = holder.handles.is_empty();
+        let has_lost_range_lease = had_range_lease && (is_closed || !holder.has_range_lease());
+        let has_released_locks = is_closed && (!holder.locks.is_empty() || !holder.queued_locks.is_empty());
+        if is_closed {
+            file.remove_holder(session_id);
             session_files.remove(&inode_id);
             self.events.push(Event::FileClosed(inode_id, session_id));
             self.rows.remove(key);
-        } else if search_result.is_ok() {
-            self.rows.put(key, &file.holders[index]);
+        } else if is_new {
+            session_files.insert(inode_id);
+            self.rows.put_new(key, holder);
         } else {
-            self.rows.put_new(key, &file.holders[index]);
+            self.rows.put(key, holder);
         }
-        let old_summary = file.summary;
-        file.update_summary();
-        let is_trim_due = file.status.has_deferred_trim && !file.summary.has_range_lease;
-        self.emit_lease_events(inode_id, old_summary);
+        let is_trim_due = file.status.has_deferred_trim && !file.index.has_holder(Property::HasRangeLease);
+        self.update_leases(inode_id);
         if is_trim_due {
             self.start_trim(inode_id)?;
         }
-        if has_released_locks || has_lost_range_lease {
+        if has_released_locks || has_lost_range_lease || had_demand {
             self.emit_change(Topic::Session(session_id));
         }
         if has_released_locks {
@@ -347,15 +377,16 @@ impl State {
         self.release_unused_file(inode_id)
     }
 
-    fn emit_lease_events(&mut self, inode_id: InodeId, old_summary: Summary) {
-        let file = &self.open_files[&inode_id];
+    /// Makes the grants, recalls and hints that follow from a change of the file's holders or status.
+    fn update_leases(&mut self, inode_id: InodeId) {
+        let has_new_grants = self.grant_demands(inode_id);
+        let file = self.open_files.get_mut(&inode_id).expect("the caller has checked that the file is open");
+        let old_summary = file.summary;
+        file.update_summary();
         let build_event = |(session_id, notification)| Event::Notify(session_id, notification);
-        // While a lease is recalled, no lease of that type is granted, so each handle needs only one recall.
-        for lease in RECALLABLE_LEASES {
-            if file.summary.is_recalled(lease) && !old_summary.is_recalled(lease) {
-                self.events.extend(file.build_recalls(inode_id, lease).map(build_event));
-            }
-        }
+        let are_grants_recalled = old_summary.are_grants_recalled && !has_new_grants;
+        let recalls = file.list_recalls(inode_id, Summary { are_grants_recalled, ..old_summary });
+        self.events.extend(recalls.into_iter().map(build_event));
         let has_sharing_ended = (old_summary.has_several_sessions && !file.summary.has_several_sessions)
             || (old_summary.has_writer && !file.summary.has_writer);
         if has_sharing_ended {
@@ -369,12 +400,13 @@ impl State {
     /// Changes the status of a file, if it is open.
     pub(super) fn update_status(&mut self, inode_id: InodeId, update: impl FnOnce(&mut FileStatus)) {
         let Some(file) = self.open_files.get_mut(&inode_id) else { return };
-        let (old_status, old_summary) = (file.status, file.summary);
+        let old_status = file.status;
         let had_row = old_status != FileStatus::default();
         update(&mut file.status);
-        if file.status.has_deferred_trim != old_status.has_deferred_trim {
-            file.update_summary();
-            self.emit_lease_events(inode_id, old_summary);
+        if file.status.has_deferred_trim != old_status.has_deferred_trim
+            || (old_status.needs_repair() && !file.status.needs_repair())
+        {
+            self.update_leases(inode_id);
         }
         let file = &self.open_files[&inode_id];
         let key = RowKind::FileStatus.get_key(inode_id.0, 0);

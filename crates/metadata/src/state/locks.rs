@@ -39,12 +39,12 @@ fn can_deadlock(request: &Lock) -> bool {
 
 fn iter_locks(file: &OpenFile) -> impl Iterator<Item = HeldLock> {
     file.holders
-        .iter()
+        .values()
         .flat_map(|holder| holder.locks.iter().map(|lock| HeldLock { session_id: holder.session_id, lock: *lock }))
 }
 
 fn iter_queued_locks(file: &OpenFile) -> impl Iterator<Item = (SessionId, QueuedLock)> {
-    file.holders.iter().flat_map(|holder| holder.queued_locks.iter().map(|queued| (holder.session_id, *queued)))
+    file.holders.values().flat_map(|holder| holder.queued_locks.iter().map(|queued| (holder.session_id, *queued)))
 }
 
 /// Replaces the owner's locks in the range of `request`, and merges adjacent locks of equal mode.
@@ -95,8 +95,7 @@ impl State {
     }
 
     pub fn iter_size_watchers(&self, inode_id: InodeId) -> impl Iterator<Item = SessionId> {
-        let locks = self.open_files.get(&inode_id).into_iter().flat_map(iter_locks);
-        locks.filter(|held| held.lock.kind == LockKind::SizeWatch).map(|held| held.session_id)
+        self.open_files.get(&inode_id).into_iter().flat_map(|file| file.index.size_watcher_ids.iter().copied())
     }
 
     /// Returns whether a session other than `session_id` watches the size of `inode_id`.
@@ -285,8 +284,6 @@ impl State {
 
     fn update_locks(&mut self, inode_id: InodeId, session_id: SessionId, update: impl FnOnce(&mut Holder)) {
         let file = self.open_files.get_mut(&inode_id).expect("the caller has found the holder");
-        let index = file.search_holder(session_id).expect("the caller has found the holder");
-        update(&mut file.holders[index]);
-        self.rows.put(RowKind::Holder.get_key(inode_id.0, session_id.0), &file.holders[index]);
+        self.rows.put(RowKind::Holder.get_key(inode_id.0, session_id.0), file.edit_holder(session_id, update));
     }
 }

@@ -11,6 +11,7 @@ mod data_loss;
 mod deletion;
 mod directory;
 mod handles;
+mod holder_index;
 mod inode;
 mod keys;
 mod locks;
@@ -25,6 +26,7 @@ mod repairs;
 mod restore_report;
 mod restored_files;
 mod retention_leases;
+mod session_leases;
 mod sessions;
 mod size;
 #[cfg(test)]

@@ -93,6 +93,9 @@ impl State {
         match outcome {
             Outcome::Opened(opened) => self.is_handle_usable(opened.attributes.inode_id, session_id, opened.handle_id),
             Outcome::Attributes(attributes) => self.is_size_committed(attributes.inode_id, Some(session_id)),
+            Outcome::Demanded(result) => {
+                result.grant.is_some() && !self.get_status(result.attributes.inode_id).needs_repair()
+            }
             Outcome::Done | Outcome::Lock(_) | Outcome::Lease(_) | Outcome::ReservedIds(_) => true,
         }
     }
@@ -129,6 +132,10 @@ impl State {
             }
             Operation::UpgradeLease { inode_id, handle_id } => {
                 self.upgrade_lease(caller, inode_id, handle_id).map(Outcome::Opened)
+            }
+            Operation::ReleaseLease { inode_id, commit } => finish(self.release_lease(inode_id, session_id, commit)),
+            Operation::DemandLease { inode_id, demand } => {
+                self.demand_lease(caller, inode_id, demand).map(Outcome::Demanded)
             }
             Operation::Resize { inode_id, size, is_grow_only, commit } => {
                 self.resize(inode_id, session_id, size, is_grow_only, commit, end_offset).map(Outcome::Attributes)

@@ -1,9 +1,13 @@
-//! The handles of one file, and the lease rules.
+//! The holders of one file, and the rules for the leases of handles, which opens get before feature version 4.
 
-use epochfs_protocol::metadata::{Contents, InodeId, Lease, Lock, Notification, Timestamp};
+use std::collections::BTreeMap;
+
+use epochfs_protocol::metadata::{Contents, Grant, InodeId, Lease, Lock, Notification, Timestamp};
 use epochfs_types::{Epoch, RequestId, SessionId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use super::holder_index::{HolderIndex, Property};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Handle {
@@ -18,6 +22,23 @@ impl Handle {
     pub fn is_uncached_writer(&self) -> bool {
         self.is_writer && self.lease == Lease::Uncached
     }
+
+    pub fn has_lease(&self) -> bool {
+        self.lease != Lease::Suspended
+    }
+}
+
+/// The lease of a session, for all of its handles of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionLease {
+    Suspended,
+    /// Like `Suspended`. Demands with lower tickets are granted first.
+    Demanded {
+        lease: Lease,
+        ticket: u64,
+        request_id: RequestId,
+    },
+    Granted(Grant),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -35,11 +56,34 @@ pub struct Holder {
     pub handles: SmallVec<[Handle; 1]>,
     pub locks: Vec<Lock>,
     pub queued_locks: Vec<QueuedLock>,
+    /// `None` while only the handles have leases.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub session_lease: Option<SessionLease>,
 }
 
 impl Holder {
+    pub fn get_grant(&self) -> Option<Grant> {
+        if let Some(SessionLease::Granted(grant)) = self.session_lease { Some(grant) } else { None }
+    }
+
+    pub fn has_writer(&self) -> bool {
+        self.handles.iter().any(|handle| handle.is_writer)
+    }
+
+    /// Returns whether the session or one of its handles has `lease`.
+    pub fn has_lease(&self, lease: Lease) -> bool {
+        self.get_grant().is_some_and(|grant| grant.lease == lease)
+            || self.handles.iter().any(|handle| handle.lease == lease)
+    }
+
+    /// Like [`Self::has_lease`], for a handle for writing.
+    pub fn has_write_lease(&self, lease: Lease) -> bool {
+        let is_granted = self.get_grant().is_some_and(|grant| grant.lease == lease);
+        self.handles.iter().any(|handle| handle.is_writer && (is_granted || handle.lease == lease))
+    }
+
     pub fn has_range_lease(&self) -> bool {
-        self.handles.iter().any(|handle| handle.lease == Lease::Range)
+        self.has_lease(Lease::Range)
     }
 
     pub fn find_handle(&self, handle_id: RequestId) -> Option<&Handle> {
@@ -83,17 +127,22 @@ impl FileStatus {
     }
 }
 
-/// What the lease rules need to know about all handles.
+/// The state of a file whose changes cause recalls, and wake the requests that wait.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Summary {
+    /// The session that has an `Exclusive` lease and a handle for writing.
     pub exclusive_session_id: Option<SessionId>,
     pub has_read_lease: bool,
     pub has_range_lease: bool,
-    /// Whether a handle is for reading or `Uncached`, or a trim is deferred. Each rules out `Range` leases.
+    /// Whether a handle with a lease is for reading or `Uncached`, or a trim is deferred. Each rules out `Range` leases.
     pub has_unclaimed_access: bool,
     pub has_writer: bool,
     pub has_uncached_writer: bool,
     pub has_several_sessions: bool,
+    pub is_sharing_exceeded: bool,
+    pub are_grants_recalled: bool,
+    /// Whether handles have leases, although a session needs its own.
+    pub are_handles_suspended: bool,
 }
 
 impl Summary {
@@ -102,7 +151,7 @@ impl Summary {
             Lease::Exclusive => self.exclusive_session_id.is_some() && self.has_several_sessions,
             Lease::Read => self.has_read_lease && self.has_uncached_writer,
             Lease::Range => self.has_range_lease && self.has_unclaimed_access,
-            Lease::Uncached => false,
+            Lease::Uncached | Lease::Suspended => false,
         }
     }
 
@@ -114,45 +163,58 @@ impl Summary {
 
 #[derive(Debug, Default)]
 pub struct OpenFile {
-    /// Ordered by session.
-    pub holders: SmallVec<[Holder; 1]>,
+    /// Only the methods of this type change it.
+    pub holders: BTreeMap<SessionId, Box<Holder>>,
+    pub index: HolderIndex,
     pub status: FileStatus,
-    /// Derived from `holders` and `status`.
+    /// Derived from `index` and `status`.
     pub summary: Summary,
 }
 
 impl OpenFile {
-    /// Returns the index of the session's holder, or the index at which to insert it.
-    pub fn search_holder(&self, session_id: SessionId) -> Result<usize, usize> {
-        self.holders.binary_search_by_key(&session_id, |holder| holder.session_id)
+    pub fn find_holder(&self, session_id: SessionId) -> Option<&Holder> {
+        self.holders.get(&session_id).map(Box::as_ref)
     }
 
-    pub fn find_holder(&self, session_id: SessionId) -> Option<&Holder> {
-        Some(&self.holders[self.search_holder(session_id).ok()?])
+    /// Changes the holder of `session_id`, which it creates if necessary.
+    pub fn edit_holder(&mut self, session_id: SessionId, update: impl FnOnce(&mut Holder)) -> &Holder {
+        let holder =
+            self.holders.entry(session_id).or_insert_with(|| Box::new(Holder { session_id, ..Holder::default() }));
+        self.index.remove_holder(holder);
+        update(holder);
+        self.index.insert_holder(holder);
+        holder
+    }
+
+    pub fn remove_holder(&mut self, session_id: SessionId) -> Option<Box<Holder>> {
+        self.holders.remove(&session_id).inspect(|holder| self.index.remove_holder(holder))
     }
 
     pub fn iter_handles(&self) -> impl Iterator<Item = (SessionId, &Handle)> {
-        self.holders.iter().flat_map(|holder| holder.handles.iter().map(|handle| (holder.session_id, handle)))
+        self.holders.values().flat_map(|holder| holder.handles.iter().map(|handle| (holder.session_id, handle)))
     }
 
     pub fn has_other_session(&self, session_id: SessionId) -> bool {
-        self.holders.iter().any(|holder| holder.session_id != session_id)
+        self.holders.keys().any(|holder_id| *holder_id != session_id)
     }
 
     pub fn update_summary(&mut self) {
-        let mut summary = Summary { has_several_sessions: self.holders.len() > 1, ..Summary::default() };
-        summary.has_unclaimed_access = self.status.has_deferred_trim;
-        for (session_id, handle) in self.iter_handles() {
-            summary.has_read_lease |= handle.lease == Lease::Read;
-            summary.has_range_lease |= handle.lease == Lease::Range;
-            summary.has_unclaimed_access |= handle.lease == Lease::Uncached || !handle.is_writer;
-            summary.has_writer |= handle.is_writer;
-            summary.has_uncached_writer |= handle.is_uncached_writer();
-            if handle.lease == Lease::Exclusive {
-                summary.exclusive_session_id = Some(session_id);
-            }
-        }
-        self.summary = summary;
+        let (index, has_deferred_trim) = (&self.index, self.status.has_deferred_trim);
+        let is_sharing_exceeded = self.is_sharing_exceeded();
+        self.summary = Summary {
+            exclusive_session_id: index.exclusive_holder.and_then(|(id, is_writer)| is_writer.then_some(id)),
+            has_read_lease: index.has_holder(Property::HasReadLease),
+            has_range_lease: index.has_holder(Property::HasRangeLease),
+            has_unclaimed_access: has_deferred_trim || index.has_holder(Property::HasUnclaimedHandle),
+            has_writer: index.has_holder(Property::HasWriter),
+            has_uncached_writer: index.has_holder(Property::IsUncachedWriter),
+            has_several_sessions: self.holders.len() > 1,
+            is_sharing_exceeded,
+            are_grants_recalled: !index.granted_ids.is_empty()
+                && (index.has_demands() || has_deferred_trim || is_sharing_exceeded),
+            are_handles_suspended: index.has_holder(Property::HasHandleLease)
+                && index.has_holder(Property::UsesSessionLease),
+        };
     }
 
     /// Returns the lease that a handle of `session_id` would get now.
@@ -169,20 +231,41 @@ impl OpenFile {
         }
     }
 
-    /// Returns a recall for each handle that has `lease`.
-    pub fn build_recalls(&self, inode_id: InodeId, lease: Lease) -> impl Iterator<Item = (SessionId, Notification)> {
-        self.iter_handles().filter(move |(_, handle)| handle.lease == lease).map(move |(session_id, handle)| {
-            (session_id, Notification::Recall { inode_id, handle_id: handle.id, granted_by: handle.granted_by })
-        })
+    /// Returns the recalls that are outstanding now, and were not with `old_summary`.
+    pub fn list_recalls(&self, inode_id: InodeId, old_summary: Summary) -> Vec<(SessionId, Notification)> {
+        let (summary, mut recalls) = (self.summary, Vec::new());
+        // While a lease is recalled, no lease of that type is granted, so each handle needs only one recall.
+        for lease in [Lease::Exclusive, Lease::Read, Lease::Range] {
+            if self.index.has_holder(Property::HasHandleLease)
+                && summary.is_recalled(lease)
+                && !old_summary.is_recalled(lease)
+            {
+                let handles = self.iter_handles().filter(|(_, handle)| handle.lease == lease);
+                recalls.extend(handles.map(|(session_id, handle)| {
+                    (session_id, Notification::Recall { inode_id, handle_id: handle.id, granted_by: handle.granted_by })
+                }));
+            }
+        }
+        if summary.are_handles_suspended && !old_summary.are_handles_suspended {
+            recalls.extend(self.build_suspensions(inode_id));
+        }
+        if summary.are_grants_recalled && !old_summary.are_grants_recalled {
+            recalls.extend(self.build_grant_recalls(inode_id));
+        }
+        recalls
     }
 
-    /// Returns a hint for each handle that can be upgraded.
+    /// Returns a hint for each `Uncached` handle or session that can get a better lease, when the sharing has ended.
     pub fn build_lease_hints(&self, inode_id: InodeId) -> impl Iterator<Item = (SessionId, Notification)> {
         let handles = self.iter_handles().filter(|(session_id, handle)| {
             handle.lease == Lease::Uncached && self.select_lease(*session_id, handle.is_writer) != Lease::Uncached
         });
-        handles.map(move |(session_id, handle)| {
-            (session_id, Notification::LeaseAvailable { inode_id, handle_id: handle.id })
-        })
+        let uncached_holders = self
+            .holders
+            .values()
+            .filter(|holder| holder.get_grant().is_some_and(|grant| grant.lease == Lease::Uncached));
+        handles.chain(uncached_holders.map(|holder| (holder.session_id, &holder.handles[0]))).map(
+            move |(session_id, handle)| (session_id, Notification::LeaseAvailable { inode_id, handle_id: handle.id }),
+        )
     }
 }

@@ -7,7 +7,7 @@ use epochfs_runtime::record_coverage;
 use epochfs_types::{Epoch, FeatureVersion, SessionId};
 
 use super::inode::{Body, Inode};
-use super::open_file::{FileStatus, Handle, Truncation};
+use super::open_file::{FileStatus, Truncation};
 use super::size::merge_end_offset;
 use super::{EndOffset, State, StateResult, require};
 
@@ -56,8 +56,7 @@ impl State {
         session_id: SessionId,
         epoch: Epoch,
     ) -> StateResult<()> {
-        let handles = &self.get_holder(inode_id, session_id)?.handles;
-        let is_uncached_writer = handles.iter().any(Handle::is_uncached_writer);
+        let is_uncached_writer = self.get_holder(inode_id, session_id)?.has_write_lease(Lease::Uncached);
         let may_buffer = self.may_buffer_writes(inode_id, session_id)?;
         if !is_uncached_writer && !may_buffer {
             return Ok(());
@@ -90,8 +89,8 @@ impl State {
 
     /// Returns whether the session has an `Exclusive` lease, or a `Range` lease that does not wait for one.
     fn may_buffer_writes(&self, inode_id: InodeId, session_id: SessionId) -> StateResult<bool> {
-        let handles = &self.get_holder(inode_id, session_id)?.handles;
-        let has_lease = handles.iter().any(|handle| matches!(handle.lease, Lease::Exclusive | Lease::Range));
+        let holder = self.get_holder(inode_id, session_id)?;
+        let has_lease = holder.has_write_lease(Lease::Exclusive) || holder.has_write_lease(Lease::Range);
         Ok(has_lease && !self.open_files[&inode_id].summary.is_exclusive_elsewhere(session_id))
     }
 

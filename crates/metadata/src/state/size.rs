@@ -1,6 +1,6 @@
 //! The size and modification time of an open file: commits, reports and truncation.
 
-use epochfs_protocol::metadata::{Attributes, InodeId, MetadataError, SizeCommit, StableSize, Timestamp};
+use epochfs_protocol::metadata::{Attributes, InodeId, Lease, MetadataError, SizeCommit, StableSize, Timestamp};
 use epochfs_types::{FeatureVersion, MAX_FILE_SIZE_BYTES, SessionId};
 
 use super::attributes::apply_changes;
@@ -171,8 +171,7 @@ impl State {
     }
 
     fn check_writer(&self, inode_id: InodeId, session_id: SessionId) -> StateResult<()> {
-        let is_writer = self.get_holder(inode_id, session_id)?.handles.iter().any(|handle| handle.is_writer);
-        require(is_writer, MetadataError::BadHandle)
+        require(self.get_holder(inode_id, session_id)?.has_writer(), MetadataError::BadHandle)
     }
 
     pub(super) fn commit_size(
@@ -236,13 +235,15 @@ impl State {
         size: u64,
     ) -> StateResult<()> {
         let file = &self.open_files[&inode_id];
-        let is_quiescent = !file.has_other_session(session_id);
+        let grant = self.get_holder(inode_id, session_id)?.get_grant();
+        let is_quiescent =
+            !file.has_other_session(session_id) || grant.is_some_and(|grant| grant.lease == Lease::Exclusive);
         if size == 0 && is_quiescent {
             return self.replace_data(inode_id, inode);
         }
         // Another writer can store bytes in any group until that group has the new generation.
         let has_other_writer =
-            file.iter_handles().any(|(holder_id, handle)| holder_id != session_id && handle.is_writer);
+            !is_quiescent && file.iter_handles().any(|(holder_id, handle)| holder_id != session_id && handle.is_writer);
         let used_size = if has_other_writer { u64::MAX } else { inode.size };
         self.start_truncation(inode_id, inode, size, used_size, is_quiescent)
     }

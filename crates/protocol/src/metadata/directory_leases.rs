@@ -120,6 +120,8 @@ impl Operation {
             | Self::Close { .. }
             | Self::ReturnLease { .. }
             | Self::UpgradeLease { .. }
+            | Self::ReleaseLease { .. }
+            | Self::DemandLease { .. }
             | Self::Resize { .. }
             | Self::SetLock { .. }
             | Self::CancelLock { .. }

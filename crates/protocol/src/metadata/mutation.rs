@@ -6,8 +6,8 @@ use epochfs_types::{Epoch, RequestId, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AclChange, Attributes, FileType, InodeId, Lock, LockStatus, Name, NewPermissions, Removal, SizeCommit, Timestamp,
-    User,
+    AclChange, Attributes, DemandResult, FileType, Grant, InodeId, Lease, LeaseDemand, Lock, LockStatus, Name,
+    NewPermissions, Removal, SizeCommit, Timestamp, User,
 };
 
 /// Number of slots. Those beyond [`super::SLOT_COUNT`] replace the slots of requests that wait.
@@ -160,7 +160,8 @@ pub enum Operation {
     /// A new modification time replaces that of every earlier write, and every later write replaces it. For that, the
     /// request waits for the other sessions that have the file open for writing.
     ///
-    /// It fails with `LeaseHeld` while another session is `Exclusive`, because that one may have deferred changes.
+    /// It fails with `LeaseHeld` while another session has the only handles and an `Exclusive` lease, because that one
+    /// may have deferred changes.
     SetAttributes {
         /// The inode.
         inode_id: InodeId,
@@ -245,6 +246,23 @@ pub enum Operation {
     AcquireRetentionLease(InodeId),
     /// Ends a retention lease.
     ReturnRetentionLease(InodeId),
+    /// Commits, and makes the session and its handles `Suspended`. It needs feature version 4.
+    ///
+    /// The client has stopped using the lease, and has saved its writes. It is never in flight together with another
+    /// `ReleaseLease` or a `DemandLease` of the same file.
+    ReleaseLease {
+        /// The file.
+        inode_id: InodeId,
+        /// Uncommitted writes.
+        commit: Option<SizeCommit>,
+    },
+    /// Like `ReleaseLease` without a commit, and then waits in the file's queue for a new lease. Returns `Demanded`.
+    DemandLease {
+        /// The file.
+        inode_id: InodeId,
+        /// What the lease must allow.
+        demand: LeaseDemand,
+    },
 }
 
 /// The result of an [`Operation`].
@@ -262,6 +280,8 @@ pub enum Outcome {
     Lease(Lease),
     /// The first of the reserved IDs.
     ReservedIds(InodeId),
+    /// The lease that the session has now.
+    Demanded(DemandResult),
 }
 
 /// A handle and its lease.
@@ -269,9 +289,9 @@ pub enum Outcome {
 pub struct Opened {
     /// The request ID of the open.
     pub handle_id: RequestId,
-    /// The lease.
+    /// The lease of the handle. It is `Suspended` if the file's leases belong to sessions.
     pub lease: Lease,
-    /// The file's attributes, which have `contents`. With an `Uncached` lease, the size is only a lower bound.
+    /// The file's attributes, which have `contents`. Without a `Read` or `Exclusive` lease, the size is only a lower bound.
     pub attributes: Attributes,
     /// Whether the request created the file. Otherwise the kernel has not checked permissions for a FUSE `CREATE`.
     pub is_created: bool,
@@ -282,19 +302,16 @@ pub struct Opened {
     /// Whether another session holds [`super::LockKind::SizeWatch`].
     #[serde(with = "epochfs_types::since_v3")]
     pub is_size_watched: bool,
+    /// The session's lease, if this open has granted it.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub grant: Option<Grant>,
 }
 
-/// What a client may cache. The order is from weakest to strongest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Lease {
-    /// Nothing. Each write has a `shared_write_time`, and returns when it is acknowledged.
-    Uncached,
-    /// Other sessions only write, and not within this session's claims, so writes within those may be buffered.
-    Range,
-    /// No other session writes, so data and size may be cached. The session's own writes are as for `Uncached`.
-    Read,
-    /// No other session reads or writes, so writes may be buffered too.
-    Exclusive,
+impl Opened {
+    /// Returns the lease that the open has granted to its handle or to the session.
+    pub fn get_granted_lease(&self) -> Lease {
+        self.grant.map_or(self.lease, |grant| grant.lease)
+    }
 }
 
 /// The access mode of an open.

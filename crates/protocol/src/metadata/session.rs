@@ -127,11 +127,11 @@ pub enum Notification {
         /// Identifies the recall.
         query_id: u64,
     },
-    /// A hint that `UpgradeLease` would now succeed. The client may ignore it.
+    /// A hint that `UpgradeLease` or `DemandLease` would now replace an `Uncached` lease. The client may ignore it.
     LeaseAvailable {
         /// The file.
         inode_id: InodeId,
-        /// An `Uncached` handle.
+        /// The `Uncached` handle, or any handle of an `Uncached` session.
         handle_id: RequestId,
     },
     /// The file is being shrunk. The client must start no more writes of an older generation than that of `contents`,
@@ -201,6 +201,16 @@ pub enum Notification {
         growth: Growth,
         /// Identifies the notification.
         query_id: u64,
+    },
+    /// The client must send `ReleaseLease` or `DemandLease`, or close all of its handles of the file.
+    ///
+    /// If the request `granted_by` is still in flight, the client first processes its reply. It does nothing if it then
+    /// has a [`super::Grant`] of another request.
+    RecallLease {
+        /// The file.
+        inode_id: InodeId,
+        /// The open or `DemandLease` that granted the lease.
+        granted_by: RequestId,
     },
 }
 

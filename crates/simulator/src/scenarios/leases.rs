@@ -8,8 +8,8 @@ use futures::future::join;
 use tokio::time::sleep;
 
 use super::coded::list_members;
-use super::run_without_error;
-use crate::faults::Injector;
+use super::{FAULT_PERIOD, run_without_error};
+use crate::faults::{Fault, Injector};
 use crate::node::{Node, NodeKind};
 
 const PATH: &str = "/handover";
@@ -102,4 +102,11 @@ pub(super) async fn evicted_write_at_an_isolated_primary(injector: Arc<Injector>
     };
     let ((), _, (first_data, reader_file)) = futures::join!(isolate, write, read);
     assert_eq!(read_data(&reader, reader_file).await.0, first_data, "an evicted write has followed a read of {PATH}");
+}
+
+/// Leases move on demand while clients and leaders crash, pause and lose their connections.
+pub(super) async fn demands_during_faults(injector: Arc<Injector>) {
+    use Fault::*;
+    let faults = [Crash, TriggeredCrash, Pause, Eviction, Partition, BrokenConnections, PacketDelay];
+    injector.inject_faults(&faults, 2 * FAULT_PERIOD).await;
 }

@@ -189,20 +189,27 @@ impl<'a> Handle<'a> {
 
     /// Returns whether the read succeeded.
     pub async fn read(&self, cells: Range<usize>) -> bool {
+        self.read_data(cells).await.is_some()
+    }
+
+    /// Returns `None` after a permitted error.
+    pub async fn read_data(&self, cells: Range<usize>) -> Option<Vec<u8>> {
         let (offsets, start_tick) = (self.get_offsets(&cells), self.cluster.take_tick());
         tracing::info!(
             "{}: read of cells {cells:?} (offsets {offsets:?}) starts at tick {start_tick}",
             self.tracked_file.path
         );
         let data = read_bytes(self.cluster, &self.file, offsets.start, offsets.end - offsets.start).await;
-        if let Some(data) = &data {
-            let mut history = self.tracked_file.history.lock();
-            let ticks = start_tick..self.cluster.take_tick();
-            self.tracked_file.require_valid(history.add_read(cells, data, ticks));
-            tracing::info!("{}: {:?}", self.tracked_file.path, history.reads.last());
-            self.cluster.world.record_coverage("workload: read checked");
-        }
-        data.is_some()
+        data.inspect(|data| self.record_read(cells, data, start_tick))
+    }
+
+    /// Records a read of `cells` that has started at `start_tick`, and returns `data` now.
+    pub fn record_read(&self, cells: Range<usize>, data: &[u8], start_tick: u64) {
+        let mut history = self.tracked_file.history.lock();
+        let ticks = start_tick..self.cluster.take_tick();
+        self.tracked_file.require_valid(history.add_read(cells, data, ticks));
+        tracing::info!("{}: {:?}", self.tracked_file.path, history.reads.last());
+        self.cluster.world.record_coverage("workload: read checked");
     }
 
     pub async fn query_size(&self, client: &Client) {

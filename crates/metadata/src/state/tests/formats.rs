@@ -66,7 +66,7 @@ fn assert_is_sample(state: &State) {
     assert_has_sample_files(state);
     let inode_id = state.lookup(InodeId::ROOT, b"forecast.nc").unwrap().inode_id;
     assert!(matches!(state.get_repair(inode_id).unwrap(), Some(Repair::Truncate { size: 4000, used_size: 5000, .. })));
-    assert_eq!(state.open_files[&inode_id].holders[0].locks[0].last_offset, 6);
+    assert_eq!(state.open_files[&inode_id].holders.values().next().unwrap().locks[0].last_offset, 6);
     assert_eq!((state.list_clients()[0].open_file_count, state.get_sizes().inode_count), (2, 6));
 }
 

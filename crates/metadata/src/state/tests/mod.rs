@@ -9,6 +9,7 @@ mod namespace_model;
 mod permissions;
 mod rows;
 mod schema;
+mod session_leases;
 mod sizes;
 
 use std::time::Duration;

@@ -1,0 +1,17 @@
+//! Shows that the checks detect the absence of each rule for leases that move on demand.
+
+mod detection;
+
+use epochfs_runtime::Safeguard;
+
+use crate::detection::require_failure;
+
+#[test]
+fn grant_before_the_release_of_a_conflicting_lease_is_detected() {
+    require_failure(Safeguard::LeaseRecall, "demands_during_faults", "/demanded-");
+}
+
+#[test]
+fn release_of_a_guarded_lease_is_detected() {
+    require_failure(Safeguard::LeaseGuardWait, "demands_during_faults", "/demanded-");
+}
