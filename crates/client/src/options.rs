@@ -32,6 +32,8 @@ pub struct ClientOptions {
     pub buffer_shared_writes: bool,
     /// Whether a thread polls for the metadata service's replies while mutations are less than 2 ms apart.
     pub busy_poll: bool,
+    /// Whether reads update `st_atime`, as with `relatime`.
+    pub update_access_times: bool,
     /// Owner of the files and directories that the calls by path create. The default is that of the process.
     pub user_id: u32,
     /// Their group.
@@ -49,6 +51,7 @@ impl Default for ClientOptions {
             read_cache_bytes: 256 << 20,
             buffer_shared_writes: false,
             busy_poll: true,
+            update_access_times: true,
             user_id: rustix::process::geteuid().as_raw(),
             group_id: rustix::process::getegid().as_raw(),
         }

@@ -88,9 +88,9 @@ impl Drop for Connection {
 
 /// Returns the flags of the mount, each with its name for the helper.
 fn list_flags(options: &MountOptions) -> Vec<(MountFlags, &'static str)> {
-    let mut flags =
-        vec![(MountFlags::NOATIME, "noatime"), (MountFlags::NOSUID, "nosuid"), (MountFlags::NODEV, "nodev")];
+    let mut flags = vec![(MountFlags::NOSUID, "nosuid"), (MountFlags::NODEV, "nodev")];
     flags.extend(options.read_only.then_some((MountFlags::RDONLY, "ro")));
+    flags.extend(options.no_atime.then_some((MountFlags::NOATIME, "noatime")));
     flags.extend(options.no_exec.then_some((MountFlags::NOEXEC, "noexec")));
     flags
 }

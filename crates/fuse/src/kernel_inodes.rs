@@ -42,6 +42,10 @@ impl KernelInodes {
         self.0.lock().get(&inode).map(|inode| inode.entry.clone())
     }
 
+    pub fn find_attributes(&self, inode: INodeNo) -> Option<FileAttr> {
+        self.0.lock().get(&inode).map(|inode| inode.attributes)
+    }
+
     pub fn record_attributes(&self, attributes: FileAttr) {
         if attributes.kind != FileType::RegularFile
             && let Some(inode) = self.0.lock().get_mut(&attributes.ino)

@@ -32,6 +32,8 @@ pub struct MountOptions {
     pub read_only: bool,
     /// Whether the kernel refuses to run programs from the mount.
     pub no_exec: bool,
+    /// Whether the mount's flags show `noatime`. [`epochfs_client::ClientOptions::update_access_times`] implements it.
+    pub no_atime: bool,
     /// The SELinux context of all files.
     pub security_context: Option<String>,
     /// Number of threads that read requests from the kernel.
@@ -59,6 +61,7 @@ impl Default for MountOptions {
             allow_other: rustix::process::geteuid().is_root(),
             read_only: false,
             no_exec: false,
+            no_atime: false,
             security_context: None,
             thread_count,
             busy_poll: false,
@@ -101,7 +104,7 @@ pub struct Mount {
     state: Arc<MountState>,
     connection: Arc<Connection>,
     session_result: oneshot::Receiver<io::Result<()>>,
-    _tasks: [Task; 3],
+    _tasks: [Task; 4],
 }
 
 impl Mount {
@@ -135,6 +138,7 @@ impl Mount {
             spawn_owned(state.page_cache.clone().send_invalidations()),
             spawn_owned(state.clone().forward_invalidations()),
             spawn_owned(state.clone().publish_deadlines()),
+            spawn_owned(state.clone().record_open_files()),
         ];
         let guard_descriptors = [session.as_fd(), state.guard_table.get_descriptor()];
         let start_watchdog = |id| Watchdog::start(id, options.page_guard_command.clone(), guard_descriptors);

@@ -128,6 +128,9 @@ impl Routes<'_> {
         self.add_method("list_extended_attributes", |leader, request: ListExtendedAttributes| async move {
             leader.query_state(|state| state.list_extended_attributes(request.inode_id)).await
         });
+        self.add_method("record_accesses", |leader, request: RecordAccesses| async move {
+            leader.record_accesses(request).await
+        });
         self.add_method("get_acls", |leader, request: GetAcls| async move {
             leader.query_state(|state| state.get_acls(request.inode_id)).await
         });

@@ -65,6 +65,7 @@
 //! Under an `Exclusive` lease the client knows the size. Otherwise it gets the attributes, and sends a conditional write
 //! at their size. It either holds the [`LockKind::Append`] lock, or sends [`GetAppendStatus`] between the two.
 
+mod access_times;
 mod acl;
 mod administration;
 mod attributes;
@@ -82,6 +83,7 @@ mod user;
 
 use std::time::Duration;
 
+pub use access_times::*;
 pub use acl::*;
 pub use administration::*;
 pub use attributes::*;
@@ -113,6 +115,7 @@ crate::define_methods! {
     504, Client: ClaimRanges => MetadataResponse<Option<RangeGrant>>;
     510, Client: Mutate => MetadataResponse<Outcome>;
     511, Client: MutateBefore => MetadataResponse<Outcome>;
+    515, Client: RecordAccesses => MetadataResponse<()>;
     520, Client: Lookup => MetadataResponse<Attributes>;
     521, Client: ResolvePath => MetadataResponse<ResolvedPath>;
     522, Client: GetAttributes => MetadataResponse<Attributes>;

@@ -35,6 +35,9 @@ pub struct MountArguments {
     /// Refuse to run programs from this mount
     #[arg(long)]
     noexec: bool,
+    /// Keep access times. A purge by access time then selects files that only this mount reads
+    #[arg(long)]
+    noatime: bool,
     /// SELinux context of all files, such as system_u:object_r:nfs_t:s0
     #[arg(long)]
     context: Option<String>,
@@ -90,6 +93,7 @@ pub fn run_mount(global: &GlobalArguments, arguments: MountArguments) -> Result<
     let mut options = MountOptions {
         read_only: arguments.read_only,
         no_exec: arguments.noexec,
+        no_atime: arguments.noatime,
         max_page_count: arguments.max_pages,
         page_guard_command: crate::page_guard::build_command()?,
         security_context: arguments.context.clone(),
@@ -216,6 +220,7 @@ impl MountArguments {
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let name = self.name.clone().unwrap_or_else(|| format!("{host}:{}", mount_point.display()));
         let mut options = config.create_client_options(name);
+        options.update_access_times = !self.noatime;
         options.buffer_shared_writes = self.buffer_shared_writes;
         options.busy_poll = self.busy_poll;
         options.write_buffer_bytes = self.write_buffer.map_or(options.write_buffer_bytes, |size| size.0);

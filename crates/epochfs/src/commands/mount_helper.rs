@@ -23,7 +23,7 @@ const IGNORED_OPTIONS: &[&str] = &[
     "nodev",
     "exec",
     "async",
-    "noatime",
+    "atime",
     "relatime",
     "nodiratime",
     "remount",
@@ -35,6 +35,7 @@ const UNSUPPORTED_OPTIONS: &[&str] =
 const FORWARDED_OPTIONS: &[&str] = &[
     "allow_other",
     "noexec",
+    "noatime",
     "context",
     "name",
     "write_buffer",
@@ -99,7 +100,7 @@ impl HelperArguments {
 
     /// Changes the kernel's flags of the running mount.
     fn change_flags(&self) -> Result<()> {
-        let mut flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
+        let mut flags = MountFlags::NOSUID | MountFlags::NODEV;
         flags.set(MountFlags::RDONLY, self.has_option("ro"));
         flags.set(MountFlags::NOEXEC, self.has_option("noexec"));
         for name in FORWARDED_OPTIONS.iter().filter(|name| **name != "noexec" && self.has_option(name)) {

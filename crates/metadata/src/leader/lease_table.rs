@@ -20,6 +20,11 @@ use crate::state::{Event, Topic};
 const CONTENTION_TIME: Duration = Duration::from_millis(250);
 /// The leases on a directory are recalled this long after its last grant, which frees their memory on both sides.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The leases that show an old access time are recalled once their directory has had no further access for this time.
+/// A reader of all files of a large directory then fetches it again once, and not after each batch of its reads.
+const ACCESS_QUIET_TIME: Duration = Duration::from_millis(1500);
+/// They are recalled after this time in any case.
+const MAX_ACCESS_RECALL_DELAY: Duration = Duration::from_secs(600);
 /// Upper limit of the leased directories and files. At the limit, all read leases are recalled.
 const MAX_INODE_COUNT: usize = 4 << 20;
 const MAX_REPLY_RECALL_COUNT: usize = 4096;
@@ -50,6 +55,8 @@ struct DirectoryLeases {
     /// The files whose attributes a lease has covered.
     file_ids: Vec<InodeId>,
     last_grant_time: Option<Instant>,
+    /// The times of the first and the last change of an access time that the leases do not show.
+    access_times: Option<(Instant, Instant)>,
 }
 
 struct RecentChange {
@@ -216,6 +223,13 @@ impl LeaseTable {
         }
     }
 
+    /// Schedules the recall of the leases that have the old access time of `inode_id`. Nothing waits for it.
+    pub fn record_access(&mut self, inode_id: InodeId, now: Instant) {
+        if let Some(directory) = self.directories.get_mut(&self.get_covering_id(inode_id)) {
+            directory.access_times.get_or_insert((now, now)).1 = now;
+        }
+    }
+
     fn record_change(&mut self, session_id: SessionId, inode_id: InodeId, time: Instant) {
         let change = self.recent_changes.entry(inode_id).or_insert(RecentChange { session_id, time, other_time: None });
         let other_time = if change.session_id == session_id { change.other_time } else { Some(change.time) };
@@ -309,7 +323,11 @@ impl LeaseTable {
                 }
                 return false;
             }
-            if is_full || directory.last_grant_time.is_none_or(|time| time + IDLE_TIMEOUT <= now) {
+            let is_recall_due = |(first_time, last_time): &mut (Instant, Instant)| {
+                now >= (*last_time + ACCESS_QUIET_TIME).min(*first_time + MAX_ACCESS_RECALL_DELAY)
+            };
+            let has_old_times = directory.access_times.take_if(is_recall_due).is_some();
+            if has_old_times || is_full || directory.last_grant_time.is_none_or(|time| time + IDLE_TIMEOUT <= now) {
                 idle_ids.push(*directory_id);
             }
             true

@@ -3,6 +3,7 @@
 //! A [`Leader`] exists for one period of leadership, and nothing in it is replicated. The next one derives recalls,
 //! repairs and evictions from the state, and clients repeat the requests that were waiting.
 
+mod access_times;
 mod awaited_reports;
 mod backup;
 mod confirmation;

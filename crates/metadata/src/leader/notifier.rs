@@ -107,6 +107,10 @@ impl Notifier {
                 links.insert(session_id, SessionLink::new(timeout));
                 Some(Topic::Notifications(session_id))
             }
+            Event::Accessed(inode_id) => {
+                self.leases.lock().record_access(inode_id, Instant::now());
+                None
+            }
             Event::SessionEnded(session_id) => {
                 links.remove(&session_id);
                 self.leases.lock().remove_session(session_id);

@@ -28,7 +28,9 @@ pub(super) fn apply_changes(inode: &mut Inode, changes: &DeferredChanges) {
     permissions.mode = changes.mode.unwrap_or(permissions.mode) & MODE_MASK;
     permissions.user_id = changes.user_id.unwrap_or(permissions.user_id);
     permissions.group_id = changes.group_id.unwrap_or(permissions.group_id);
-    inode.access_time = changes.access_time.unwrap_or(inode.access_time);
+    if let Some(access_time) = changes.access_time {
+        (inode.access_time, inode.access_time_set_at) = (access_time, changes.change_time);
+    }
     inode.modification_time = changes.modification_time.unwrap_or(inode.modification_time);
     inode.change_time = inode.change_time.max(changes.change_time);
 }

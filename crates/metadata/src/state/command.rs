@@ -89,6 +89,8 @@ pub enum Change {
         page_id: u64,
         paths: Vec<AdjustedPath>,
     },
+    /// Inodes that were read, and the times of those reads.
+    RecordAccesses(Vec<(InodeId, Timestamp)>),
 }
 
 /// The leader's options that affect the results of changes.
@@ -146,6 +148,8 @@ pub enum Event {
     Notify(SessionId, Notification),
     SessionOpened(SessionId, Duration),
     SessionEnded(SessionId),
+    /// The inode has a new access time, which the leases that cover it do not show.
+    Accessed(InodeId),
     /// The session has no handle of the file any more.
     FileClosed(InodeId, SessionId),
 }

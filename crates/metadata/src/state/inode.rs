@@ -22,6 +22,9 @@ pub struct Inode {
     /// `permissions` replaces the `mode` of the access ACL.
     #[serde(with = "epochfs_types::since_v4")]
     pub acls: InodeAcls,
+    /// When a call last set `access_time`. The report of an earlier read must not replace that.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub access_time_set_at: Timestamp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +71,7 @@ impl Inode {
             has_extended_attributes,
             body,
             acls: InodeAcls::default(),
+            access_time_set_at: Timestamp::default(),
         }
     }
 

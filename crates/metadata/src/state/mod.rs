@@ -3,6 +3,7 @@
 //! Every change is written to [`Rows`]. Sessions and open files are also kept in memory, and are loaded from their rows.
 //! A change validates everything before its first modification, so a refused change has no effect.
 
+mod access_times;
 mod acls;
 mod attributes;
 mod backup;
@@ -216,6 +217,7 @@ impl State {
             Change::WriteRestoreReport { page_id, paths } => self.append_restore_report(page_id, &paths)?,
             Change::AdjustRestoredFiles(files) => self.adjust_restored_files(&files)?,
             Change::ReleaseUnreferencedData => self.release_unreferenced_data(),
+            Change::RecordAccesses(accesses) => self.record_accesses(&accesses)?,
             Change::RetireDataIds => self.header.last_retired_id = self.header.last_id,
             Change::CommitEndOffset { inode_id, end_offset } => self.commit_end_offset(inode_id, end_offset)?,
             Change::SetUsedSize { inode_id, contents, used_size } => self.set_used_size(inode_id, contents, used_size),

@@ -117,7 +117,7 @@ pub struct Attributes {
     pub committed_size: u64,
     /// An upper bound of the bytes outside holes, at most `size`. `st_blocks` is this divided by 512, rounded up.
     pub allocated_bytes: u64,
-    /// `st_atime`. Reads do not change it.
+    /// `st_atime`. See [`super::RecordAccesses`].
     pub access_time: Timestamp,
     /// `st_mtime`.
     pub modification_time: Timestamp,
