@@ -12,7 +12,7 @@ use epochfs_types::{RequestId, SessionId};
 use super::holder_index::Property;
 use super::keys::RowKind;
 use super::mutation::Caller;
-use super::open_file::{Holder, OpenFile, SessionLease};
+use super::open_file::{Handle, Holder, OpenFile, SessionLease};
 use super::{State, StateResult, Topic};
 
 impl Holder {
@@ -152,7 +152,8 @@ impl State {
         inode_id: InodeId,
         demand: LeaseDemand,
     ) -> StateResult<DemandResult> {
-        if self.get_holder(inode_id, session_id)?.session_lease != Some(SessionLease::Suspended) {
+        let holder = self.get_holder(inode_id, session_id)?;
+        if holder.session_lease != Some(SessionLease::Suspended) || holder.handles.iter().any(Handle::has_lease) {
             self.update_holder(inode_id, session_id, Holder::suspend_leases)?;
         }
         let file = &self.open_files[&inode_id];

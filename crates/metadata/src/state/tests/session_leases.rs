@@ -132,8 +132,9 @@ fn first_demand_after_the_upgrade_suspends_the_handles() {
     fixture.apply(Change::RaiseFeatureVersion(FeatureVersion::V4)).unwrap();
     let demand = demand_lease(&mut fixture, first, LeaseDemand::Exclusive);
     assert_eq!(list_recalled_sessions(fixture.state.list_recalls()), [second.session_id]);
+    assert_eq!(fixture.open_file(second.session_id, "file", Access::Read).opened.lease, Lease::Suspended);
     assert_eq!(find_lease(&fixture, demand), None);
-    release_lease(&mut fixture, second);
+    demand_lease(&mut fixture, second, LeaseDemand::Read);
     assert_eq!(fixture.return_lease(second, None), Lease::Suspended);
     assert_eq!(find_lease(&fixture, demand), Some(Lease::Exclusive));
 }
