@@ -86,6 +86,7 @@ impl AdminClient {
     {
         let client = self.get_service_client(service);
         match tokio::time::timeout(self.timeout, client.call_leader(request, self.attempt_timeout)).await {
+            Ok(Err(error @ epochfs_transport::TransportError::NotCreated)) => Err(error.into()),
             Ok(result) => result.with_context(|| {
                 format!("the {service} service refused the request; check that --config is this cluster's admin.toml")
             }),
@@ -114,6 +115,13 @@ impl AdminClient {
 
     /// Returns the state of the cluster.
     pub async fn get_status(&self) -> Result<Status> {
+        let status = self.get_unchecked_status().await?;
+        anyhow::ensure!(status.groups.total > 0, epochfs_transport::TransportError::NotCreated);
+        Ok(status)
+    }
+
+    /// Like [`Self::get_status`], but an empty map service is no error. Only the diagnoses are meaningful then.
+    pub async fn get_unchecked_status(&self) -> Result<Status> {
         self.call_service(Service::Map, &GetStatus).await
     }
 

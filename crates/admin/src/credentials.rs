@@ -35,7 +35,7 @@ pub fn describe_credential(config: &Config, path: &Path) -> Result<CredentialDes
     let credentials = config.load_credentials()?;
     let kind = match (credentials.get_role(), config.node.as_ref().map(|node| node.role)) {
         (Role::Client, _) => CredentialKind::Client,
-        (Role::Administrator, _) => CredentialKind::Administrator,
+        (Role::Administrator | Role::Authority, _) => CredentialKind::Administrator,
         (Role::Server, Some(NodeRole::Map)) => CredentialKind::Map,
         (Role::Server, Some(NodeRole::Metadata)) => CredentialKind::Metadata,
         (Role::Server, _) => CredentialKind::Storage,

@@ -144,15 +144,20 @@ impl MemberStates {
         Some(Diagnosis { kind: DiagnosisKind::MemberFull, server_names: Vec::from_iter(names), message, remedy })
     }
 
+    /// Returns the diagnosis of a map service whose members have yet to form it.
+    fn diagnose_empty_members(&self) -> Option<Diagnosis> {
+        (!self.states.is_empty() && self.iter_members().next().is_none()).then(|| Diagnosis {
+            kind: DiagnosisKind::CreationAwaited,
+            server_names: Vec::new(),
+            message: "The members of the map service that answer are empty.".to_owned(),
+            remedy: format!("Start all members. {}", epochfs_protocol::admin::CREATION_REMEDY),
+        })
+    }
+
     fn diagnose_missing_map_leader(&self, error: &anyhow::Error) -> Diagnosis {
         let silent_members = self.iter_members().filter(|(address, _)| !self.states.contains_key(*address));
         let names: BTreeSet<_> = silent_members.map(|(_, name)| name.clone()).collect();
         let remedy = match names.is_empty() {
-            true if self.iter_members().next().is_none() => {
-                "The members that answer are empty. Start all of them, and three storage servers; after a loss, run \
-                 `epochfs restore map FILE`."
-                    .to_owned()
-            }
             true => "Check the members' logs, and the network between them.".to_owned(),
             false => format!("Start the members that do not answer: {}.", join_names(&names)),
         };
@@ -186,12 +191,14 @@ impl AdminClient {
         states.filter(|state| state.outdated_connection_count > 0).map(|state| state.name).collect()
     }
 
-    /// Returns the members' answers once `service` waits for a member.
+    /// Returns the members' answers once `service` waits for a member, or the map service has only empty ones.
     async fn poll_until_waiting(&self, service: Service) -> MemberStates {
         loop {
             sleep(POLL_INTERVAL).await;
             let answers = self.fetch_member_states(service).await;
-            if !answers.list_awaited_names().is_empty() {
+            if !answers.list_awaited_names().is_empty()
+                || (service == Service::Map && answers.diagnose_empty_members().is_some())
+            {
                 return answers;
             }
         }
@@ -216,9 +223,12 @@ impl AdminClient {
             }
             Ok(Err(error)) => match self.fetch_member_states(Service::Map).await {
                 map if map.states.is_empty() => return Err(error),
-                map => map.diagnose_wait().or_else(|| Some(map.diagnose_missing_map_leader(&error))),
+                map => map
+                    .diagnose_wait()
+                    .or_else(|| map.diagnose_empty_members())
+                    .or_else(|| Some(map.diagnose_missing_map_leader(&error))),
             },
-            Err(map) => map.diagnose_wait(),
+            Err(map) => map.diagnose_wait().or_else(|| map.diagnose_empty_members()),
         };
         let diagnoses = [map_diagnosis, fetch_metadata_states().await.diagnose_wait()].into_iter().flatten().collect();
         Err(LeaderlessStatus { health: Health::Unavailable, diagnoses, unknown_fields: UnknownFields::default() }

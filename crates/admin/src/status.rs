@@ -87,14 +87,16 @@ impl AdminClient {
     /// Returns the map service's status, with what only the metadata service and the Raft leaders know.
     pub async fn get_status_view(&self) -> anyhow::Result<StatusView> {
         let metadata_client = self.clone().with_timeout(METADATA_TIMEOUT);
-        let (map_result, metadata_result) =
-            tokio::join!(async { tokio::try_join!(self.get_status(), self.list_members(Service::Map)) }, async {
+        let (map_result, metadata_result) = tokio::join!(
+            async { tokio::try_join!(self.get_unchecked_status(), self.list_members(Service::Map)) },
+            async {
                 tokio::try_join!(
                     metadata_client.list_clients(),
                     metadata_client.list_members(Service::Metadata),
                     metadata_client.call_metadata(&epochfs_protocol::metadata::GetConnectivity)
                 )
-            },);
+            },
+        );
         let (status, map_members) = map_result?;
         let mut view = StatusView::from(&status);
         view.add_members(map_members);

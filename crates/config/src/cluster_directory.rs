@@ -52,6 +52,17 @@ impl ClusterDirectory {
         Ok(Self { path, authority })
     }
 
+    /// Returns a configuration with the addresses of `admin.toml` in `path`, and a new credential for [`Role::Authority`].
+    pub fn issue_authority_config(path: &Path) -> Result<Config> {
+        ensure!(
+            Self::exists(path),
+            "{} has no {AUTHORITY_FILE_NAME}; pass the directory that `epochfs init` created",
+            path.display()
+        );
+        let files = Self::open_or_generate(path)?;
+        files.issue_config(&Config::load(&files.get_config_path(ADMIN_CONFIG_NAME))?.cluster, Role::Authority)
+    }
+
     /// Returns the path of the file `name`.toml.
     pub fn get_config_path(&self, name: &str) -> PathBuf {
         self.path.join(format!("{name}.toml"))

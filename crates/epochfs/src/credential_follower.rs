@@ -22,7 +22,6 @@ use epochfs_types::CredentialId;
 /// Has one revoked ID per line.
 const FILE_NAME: &str = "revoked-credentials";
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Time between the attempts while the map service runs a version without [`WatchCredentials`].
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct CredentialFollower {
@@ -74,8 +73,8 @@ impl CredentialFollower {
             let kind = match role {
                 Role::Client => CredentialKind::Client,
                 Role::Administrator => CredentialKind::Administrator,
-                // Each node reports its own credential, with its name.
-                Role::Server => return None,
+                // Each node reports its own credential, with its name. That of the authority ends with its command.
+                Role::Server | Role::Authority => return None,
             };
             self.table.get(id).is_none().then(|| CredentialDescription { id, name: String::new(), kind })
         });

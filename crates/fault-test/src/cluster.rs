@@ -1,6 +1,7 @@
 //! A cluster of real processes, each on its own host of a [`Network`], set up with the commands that operators use.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -67,6 +68,7 @@ impl Cluster {
         };
         let roles = [("map", SERVICE_MEMBER_COUNT), ("metadata", SERVICE_MEMBER_COUNT), ("storage", server_count)];
         cluster.create_nodes(&roles)?;
+        cluster.run_admin_with(&["cluster".as_ref(), "create".as_ref(), cluster.directory.join("config").as_ref()])?;
         let server_names = cluster.list_nodes("storage").join(" ");
         retry_until_success(|| cluster.run_admin(&format!("server add {server_names}")))?;
         cluster.wait_until_healthy()?;
@@ -174,8 +176,12 @@ impl Cluster {
 
     /// Runs an administrative command, and returns its output.
     pub fn run_admin(&self, arguments: &str) -> Result<String> {
+        self.run_admin_with(&Vec::from_iter(arguments.split(' ').map(OsStr::new)))
+    }
+
+    fn run_admin_with(&self, arguments: &[&OsStr]) -> Result<String> {
         let mut command = Network::create_command(0, "timeout");
-        command.arg(PROGRESS_TIMEOUT.as_secs().to_string()).arg(&self.binary).args(arguments.split(' '));
+        command.arg(PROGRESS_TIMEOUT.as_secs().to_string()).arg(&self.binary).args(arguments);
         run_command(command.env("EPOCHFS_CONFIG", self.directory.join("config/admin.toml")))
     }
 

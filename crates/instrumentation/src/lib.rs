@@ -85,6 +85,8 @@ pub enum Safeguard {
     StopAfterRecovery,
     /// `remove --lost` keeps the last copy of any data.
     LastCopyCheck,
+    /// An empty map service serves only its creation, the storage servers' offers and its restore.
+    EmptyMapFilter,
     /// A server reports the data that it cannot repair.
     UnrepairableReport,
     /// A dry run does not count a copy that its server already has.

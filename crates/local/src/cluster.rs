@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use epochfs_admin::AdminClient;
 use epochfs_config::{ADMIN_CONFIG_NAME, CLIENT_CONFIG_NAME, Config};
 use epochfs_map::ServerState;
@@ -173,7 +173,16 @@ impl LocalCluster {
         let mut nodes = self.list_stopped_nodes(&manifest)?;
         let admin = self.create_admin_client()?;
         let mut services = self.start_roles(&manifest, &nodes, &[LocalRole::Map, LocalRole::Metadata]).await?;
-        let status = supervise(&mut services, "the map service's election", admin.get_status()).await?;
+        // Once a server has been added, an empty map service has lost its state.
+        if manifest.iter_role(LocalRole::Storage).all(|node| node.is_pending_add) {
+            let authority = AdminClient::from_authority(&self.directory)?;
+            supervise(&mut services, "the creation of the cluster", authority.create_cluster()).await?;
+        }
+        let status = supervise(&mut services, "the map service's election", admin.get_unchecked_status()).await?;
+        if status.groups.total == 0 {
+            self.start_servers(&manifest, &nodes, None).await?;
+            bail!("the map service has lost its state; run `epochfs restore map`, and then this command again");
+        }
         let retired_nodes = nodes.extract_if(.., |node| self.is_retired(node, &status));
         let skipped_names = retired_nodes.map(|node| node.name).collect();
         let mut servers = self.start_servers(&manifest, &nodes, Some(&status)).await?;

@@ -99,6 +99,8 @@ async fn main() -> Result<()> {
         authority.issue_credentials(role).map(|credentials| Endpoint::new(credentials, EndpointOptions::default()))
     };
     let addresses = start_members(&create_endpoint(Role::Server)?, directory.path()).await?;
+    let creator = ServiceClient::new(create_endpoint(Role::Authority)?, addresses.clone());
+    creator.call_leader(&epochfs_protocol::admin::CreateCluster, TIMEOUT).await??;
     let service = ServiceClient::new(create_endpoint(Role::Server)?, addresses.clone());
     let servers = (0..SERVER_COUNT + ROUND_COUNT * REPLACED_COUNT).map(|index| start_server(service.clone(), index));
     let _listeners = futures::future::try_join_all(servers).await?;

@@ -92,7 +92,9 @@ impl Service {
     fn record_offer(&self, offer: OfferMap, caller_id: Option<CredentialId>) -> LeaderResponse<OfferResponse> {
         self.access_observations(|Observations { offers, .. }| {
             let response = offers.record_offer(&self.get_view().state.map, offer, caller_id, Instant::now());
-            self.endpoint.revoke_credentials(offers.revoked_ids.iter().copied());
+            if offers.revocations.is_confirmed() {
+                self.endpoint.revoke_credentials(offers.revocations.iter_reports());
+            }
             response
         })
     }

@@ -23,8 +23,7 @@ impl Service {
         router.add_handler(move |request, responder| service.clone().handle_heartbeat(request, responder));
         self.add_method(router, Self::watch_credentials);
         self.add_method(router, Self::record_credential);
-        let service = self.clone();
-        router.add_handler(move |request, responder| service.clone().handle_revocation(request, responder));
+        self.add_method(router, Self::revoke_credential);
     }
 
     async fn handle_registration(
@@ -32,6 +31,12 @@ impl Service {
         request: Request<RegisterServer>,
         responder: Responder<RegisterServer>,
     ) {
+        // Any other store may have a map to offer.
+        if request.message.stored_incarnation.0 == 0
+            && let Err(error) = self.check_created()
+        {
+            return responder.send_failure(error);
+        }
         let mut response = self.clone().register_server(request.message).await;
         if let Ok(Ok(registration)) = &response {
             let result = self.assign_credential(registration.member, responder.get_caller_credential_id()).await;
@@ -76,32 +81,9 @@ impl Service {
         self.change_credentials(CredentialOperation::Record(vec![request.0])).await
     }
 
-    async fn handle_revocation(
-        self: Arc<Self>,
-        request: Request<RevokeCredential>,
-        responder: Responder<RevokeCredential>,
-    ) {
-        let response = self.revoke_credential(request.message, responder.get_caller_credential_id()).await;
-        responder.send(&response);
-    }
-
-    async fn revoke_credential(
-        &self,
-        request: RevokeCredential,
-        caller_id: Option<CredentialId>,
-    ) -> LeaderResponse<Result<(), AdminRefusal>> {
-        // Only the storage servers can tell an emptied service whether the caller is revoked.
-        if !self.get_view().state.map.is_in_use() {
-            let offers = self.wait_for_offers().await?;
-            if let Err(refusal) = offers.check_caller(caller_id) {
-                return Ok(Err(refusal));
-            }
-            if !offers.newest_map.is_in_use() && self.get_view().state.map.servers.is_empty() {
-                return Ok(Err(AdminRefusal("no storage server is running. Start one, and retry.".to_owned())));
-            }
-        }
+    async fn revoke_credential(self: Arc<Self>, request: RevokeCredential) -> LeaderResponse<Result<(), AdminRefusal>> {
         self.change_credentials(CredentialOperation::Revoke(request.0)).await?;
-        // An emptied service distributes nothing, and its restore keeps the revocation.
+        // A map that is not in use has no servers to distribute it to, and a restore keeps it.
         if self.get_view().state.map.is_in_use() {
             _ = self.wait_for_confirmation().await;
             if self.is_state_lost() {

@@ -79,7 +79,6 @@ impl Service {
         if let Err(reason) = validate_labels(&request) {
             return Ok(Err(RegistrationRefusal::Invalid(reason)));
         }
-        self.founding_witnesses.lock().record_attempt(&request, Instant::now());
         let is_state_lost = self.access_observations(|observations| {
             let map = &self.get_view().state.map;
             let position =
@@ -90,7 +89,7 @@ impl Service {
             observations.offers.record_position(map, request.store_id, position, Instant::now())
         })?;
         // The refusal makes the server offer its saved map. A new store has none, and retries.
-        if is_state_lost && request.stored_incarnation.0 > 0 {
+        if (is_state_lost || !self.is_created()) && request.stored_incarnation.0 > 0 {
             return Ok(Err(RegistrationRefusal::Invalid(LOST_STATE_REFUSAL.to_owned())));
         }
         if let Err(reason) = self.check_identity(&request).await? {
@@ -245,6 +244,7 @@ impl Service {
         })?;
         let mut status = status::create_status(&state, &live_figures);
         let lost_state = self.is_state_lost().then(|| status::diagnose_lost_state(&state));
+        let lost_state = lost_state.or_else(|| (!self.is_created()).then(status::diagnose_missing_creation));
         if let Some(diagnosis) = lost_state.or(self.diagnose_awaited_witnesses()?) {
             status.diagnoses = vec![diagnosis];
             status.health = rank_diagnoses(&mut status.diagnoses);

@@ -62,23 +62,20 @@ impl Observations {
 }
 
 impl Service {
-    pub async fn lead_when_elected(self: &Arc<Self>, format: &Operation) -> Infallible {
+    pub async fn lead_when_elected(self: &Arc<Self>) -> Infallible {
         let mut leadership = self.node.watch_leadership();
         loop {
             let is_leader = leadership.borrow_and_update().is_some();
             tokio::select! {
                 biased;
                 _ = leadership.changed() => {}
-                _ = self.lead_term(format), if is_leader => sleep(TICK_INTERVAL).await,
+                _ = self.lead_term(), if is_leader => sleep(TICK_INTERVAL).await,
             }
             *self.observations.lock() = None;
         }
     }
 
-    async fn lead_term(self: &Arc<Self>, format: &Operation) -> LeaderResponse<Infallible> {
-        if self.get_view().state.map.groups.is_empty() {
-            self.commit_operation(format.clone()).await?;
-        }
+    async fn lead_term(self: &Arc<Self>) -> LeaderResponse<Infallible> {
         tracing::info!(epoch = %self.get_view().state.map.epoch, "this member leads the map service");
         *self.observations.lock() = Some(Observations::new(self.get_view().state.map.revision));
         loop {
@@ -88,6 +85,7 @@ impl Service {
                 never = self.poll_followers() => match never {},
                 result = self.poll_server_epochs() => return result,
             }
+            self.wait_for_creation().await;
             let Err(not_leader) = self.monitor_cluster().await;
             if !self.is_state_lost() {
                 return Err(not_leader);

@@ -6,16 +6,17 @@
 //! | `detector` | The leader's verdicts about which servers are down, partitioned, stalled or slow | No |
 //! | `space_monitor` | The leader's decisions to replace full servers and to change weights | No |
 //! | `coded_reports` | Each group's newest report on its coded extents, and what follows from all of them | No |
-//! | `offers` | The evidence that the service has lost its state, and the storage servers' maps | No |
+//! | `offers`, `offered_revocations` | The evidence that the service has lost its state, and the storage servers' maps | No |
 //! | `traffic` | The leader's bandwidth samples and migration rate | No |
 //! | `status` | Health, diagnoses and `ok-to-stop` | No |
 //! | `replica` | The state's tables, and its published views | Disk |
-//! | `service`, `handlers`, `identity`, `leader`, `progress`, `coding`, `committer`, `backup`, `supersession` | Requests, timers and Raft commands | Yes |
+//! | `service`, `handlers`, `creation`, `identity`, `leader`, `progress`, `coding`, `committer`, `backup`, `supersession` | Requests, timers and Raft commands | Yes |
 
 mod backup;
 mod coded_reports;
 mod coding;
 mod committer;
+mod creation;
 mod credentials;
 mod detector;
 mod handlers;
@@ -23,6 +24,7 @@ mod identity;
 mod leader;
 mod metrics;
 mod namespace;
+mod offered_revocations;
 mod offers;
 mod progress;
 mod replica;

@@ -9,6 +9,8 @@ use epochfs_protocol::map_offer::{OfferMap, OfferResponse};
 use epochfs_types::{CredentialId, Epoch, Revision};
 use tokio::time::Instant;
 
+use crate::offered_revocations::{OfferedRevocations, SenderId};
+
 /// Servers repeat their evidence about twice a second. For a map that is not in use it expires, so that an emptied pool
 /// can form a new cluster.
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(10);
@@ -38,8 +40,11 @@ pub struct MapOffers {
     pub by_store_id: BTreeMap<u64, OfferMap>,
     /// The offered map with the highest [`MapPosition`], or an empty one.
     pub newest_map: ClusterMap,
-    /// The credential with which `newest_map` was offered.
-    source_id: Option<CredentialId>,
+    /// The credentials with which `newest_map` and the entries of `by_store_id` were offered.
+    source_id: SenderId,
+    sender_ids: BTreeMap<u64, SenderId>,
+    pub revocations: OfferedRevocations,
+    /// The revocations in the maps that a restore has from other sources than offers.
     pub revoked_ids: BTreeSet<CredentialId>,
 }
 
@@ -66,7 +71,8 @@ impl MapOffers {
     }
 
     pub fn check_caller(&self, caller_id: Option<CredentialId>) -> Result<(), AdminRefusal> {
-        match caller_id.is_some_and(|id| self.revoked_ids.contains(&id)) {
+        let mut revoked_ids = self.revocations.iter_reports().chain(self.revoked_ids.iter().copied());
+        match revoked_ids.any(|id| Some(id) == caller_id) {
             true => Err(AdminRefusal("the credential in --config is revoked. Use a valid one.".to_owned())),
             false => Ok(()),
         }
@@ -93,12 +99,14 @@ impl MapOffers {
         if !self.record_position(map, offer.registration.store_id, position, now) {
             return OfferResponse::NotNeeded;
         }
-        self.revoked_ids.extend(&offer.revoked_ids);
-        let is_revoked = |id: Option<CredentialId>| id.is_some_and(|id| self.revoked_ids.contains(&id));
-        if is_revoked(self.source_id) {
+        self.revocations.record_offer(caller_id, &offer.revoked_ids);
+        if !self.revocations.is_trusted(self.source_id) {
             (self.newest_map, self.source_id) = Default::default();
         }
-        if is_revoked(caller_id) {
+        for (store_id, _) in self.sender_ids.extract_if(.., |_, sender_id| !self.revocations.is_trusted(*sender_id)) {
+            self.by_store_id.remove(&store_id);
+        }
+        if !self.revocations.is_trusted(caller_id) {
             return OfferResponse::Recorded;
         }
         let delta = offer.map.take();
@@ -106,6 +114,7 @@ impl MapOffers {
             let Some(delta) = delta else { return OfferResponse::NeedsMap };
             (self.newest_map, self.source_id) = (ClusterMap::from_delta(delta), caller_id);
         }
+        self.sender_ids.insert(offer.registration.store_id, caller_id);
         self.by_store_id.insert(offer.registration.store_id, offer);
         OfferResponse::Recorded
     }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochfs_map::{Group, MapDelta, RoutingDelta};
-use epochfs_protocol::raft::MemberChangeError;
 use epochfs_raft::{Changes, StateError, StateMachine, Table};
 use epochfs_types::{Epoch, FeatureVersion, Revision, decode_stored};
 use parking_lot::Mutex;
@@ -144,11 +143,6 @@ impl StateMachine for Replica {
 
     fn get_feature_version(&self) -> FeatureVersion {
         self.view.borrow().state.map.feature_version
-    }
-
-    /// Unlike the other changes of an emptied service, one of its members outlasts the restore.
-    fn check_member_change(&self) -> Result<(), MemberChangeError> {
-        if self.get_view().state.map.servers.is_empty() { Err(MemberChangeError::NoServers) } else { Ok(()) }
     }
 
     fn apply(&self, part: UpdatePart) -> Result<bool, StateError> {

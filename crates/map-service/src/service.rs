@@ -17,7 +17,6 @@ use crate::metrics::Metrics;
 use crate::progress::{MAX_QUEUED_REPORTS, QueuedProgress};
 use crate::replica::{Replica, View};
 use crate::state::{Command, Operation, ServerReport};
-use crate::witnesses::FoundingWitnesses;
 
 /// Settings of one member of the map service.
 #[derive(Clone, Debug)]
@@ -60,11 +59,10 @@ pub struct Service {
     pub node: RaftNode<Replica>,
     pub endpoint: Endpoint,
     pub address: String,
-    /// `Some` while this member is the leader of a formatted cluster.
+    /// `Some` while this member is the leader.
     pub observations: Mutex<Option<Observations>>,
     /// Whether storage servers or another leader have shown, since this member's start, that no newer map exists.
     pub is_map_confirmed: watch::Sender<bool>,
-    pub founding_witnesses: Mutex<FoundingWitnesses>,
     /// Stops the member with [`Error::Replaced`].
     pub replacement_found: Notify,
     /// Makes the leader evaluate its observations before the next tick.
@@ -121,7 +119,6 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     }
     let [disk] = <[_; 1]>::try_from(disks).map_err(|disks| Error::DirectoryCount(disks.len()))?;
     let mut router = Router::default();
-    let founding_witnesses = Mutex::new(FoundingWitnesses::new(options.raft.is_founding_permitted.clone()));
     let address = options.raft.address.clone();
     let node = RaftNode::start(options.raft, Arc::new(Replica::default()), disk, &endpoint, &mut router).await?;
     node.register_metrics(&mut registry.lock());
@@ -134,7 +131,6 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         address,
         observations: Mutex::default(),
         is_map_confirmed: watch::Sender::new(false),
-        founding_witnesses,
         replacement_found: Notify::new(),
         failure_suspected: Notify::new(),
         coded_reports_received: Notify::new(),
@@ -144,16 +140,17 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
     });
     service.register_metrics(&mut registry.lock());
     service.add_handlers(&mut router);
+    let format = Operation::Format { group_count: options.group_count, is_coding_enabled: options.is_coding_enabled };
+    service.add_creation_handlers(&mut router, format);
     let _listener = endpoint.serve(listener, router, ServerOptions::default());
     let _commands = spawn_owned(service.clone().commit_queued_commands(queued_commands));
     let _progress = spawn_owned(service.clone().commit_progress(queued_progress));
-    let format = Operation::Format { group_count: options.group_count, is_coding_enabled: options.is_coding_enabled };
     tokio::select! {
         biased;
         error = service.node.run_until_failed() => Err(error.into()),
         () = service.replacement_found.notified() => Err(Error::Replaced),
         never = service.follow_feature_version() => match never {},
         never = service.adopt_confirmation() => match never {},
-        never = Box::pin(service.lead_when_elected(&format)) => match never {},
+        never = Box::pin(service.lead_when_elected()) => match never {},
     }
 }

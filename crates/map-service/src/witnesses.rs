@@ -3,18 +3,15 @@
 //! Members that have all restarted cannot tell whether their map is the latest. If it is not, any change would start
 //! a second history, in which groups continue from outdated servers.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use epochfs_protocol::LeaderResponse;
 use epochfs_protocol::admin::{AdminRefusal, ContinueWithoutServers, Diagnosis, DiagnosisKind};
-use epochfs_protocol::map::{GetRevision, HEARTBEAT_INTERVAL, RegisterServer};
-use epochfs_types::REPLICA_COUNT;
+use epochfs_protocol::map::{GetRevision, HEARTBEAT_INTERVAL};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::service::Service;
 use crate::state::list_missing_witnesses;
@@ -31,27 +28,6 @@ epochfs_protocol::define_methods! {
 /// Asks a follower for its leader's address, which it returns only if its own map is confirmed.
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct GetConfirmedLeader;
-
-/// Permits the creation of the service once as many new stores as a write needs have found no leader.
-pub struct FoundingWitnesses {
-    is_founding_permitted: Arc<AtomicBool>,
-    /// By store ID, the times of the first and the last registration attempt.
-    attempt_times: BTreeMap<u64, (Instant, Instant)>,
-}
-
-impl FoundingWitnesses {
-    pub fn new(is_founding_permitted: Arc<AtomicBool>) -> Self {
-        Self { is_founding_permitted, attempt_times: BTreeMap::new() }
-    }
-
-    pub fn record_attempt(&mut self, request: &RegisterServer, now: Instant) {
-        if request.stored_incarnation.0 == 0 && !self.is_founding_permitted.load(Ordering::SeqCst) {
-            self.attempt_times.entry(request.store_id).or_insert((now, now)).1 = now;
-            let waiting_stores = self.attempt_times.values().filter(|(first, last)| *last - *first > CONTACT_TIMEOUT);
-            self.is_founding_permitted.store(waiting_stores.count() >= REPLICA_COUNT, Ordering::SeqCst);
-        }
-    }
-}
 
 impl Service {
     /// Sets `is_map_confirmed` once a leader answers, which it does only with a confirmed map.

@@ -2,14 +2,12 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochfs_data_client::StorageClient;
 use epochfs_protocol::Role;
 use epochfs_protocol::map::{Capacity, GetCapacity};
 use epochfs_protocol::metadata::ATTEMPT_TIMEOUT;
-use epochfs_protocol::namespace::NamespaceRecord;
 use epochfs_raft::{RaftError, RaftNode, StateError};
 use epochfs_runtime::{Executor, Workers};
 use epochfs_transport::{Endpoint, NodeResources, Router, ServerOptions, ServiceClient, TransportError};
@@ -110,7 +108,6 @@ pub async fn run(options: Options, resources: NodeResources) -> Result<Infallibl
         result = refresh_capacity(&service) => result,
         never = service.record_follower.refresh_record() => match never {},
         never = limit_backup_space(&service) => match never {},
-        never = permit_founding(&service) => match never {},
         never = follow_feature_version(&replica, &endpoint) => match never {},
         never = follow_leadership(&service) => match never {},
     }
@@ -131,15 +128,6 @@ async fn limit_backup_space(service: &Service) -> Infallible {
         let leader = service.leader.read().clone();
         leader.inspect(|leader| leader.close_backup_if_disk_fills());
     }
-}
-
-/// Permits the creation of the service once the map service has answered that the cluster has no namespace.
-async fn permit_founding(service: &Service) -> Infallible {
-    let mut records = service.record_follower.record.subscribe();
-    let is_new = |record: NamespaceRecord| record.namespace_id.is_none() && !record.has_history;
-    drop(records.wait_for(|record| record.is_some_and(is_new)).await);
-    service.options.raft.is_founding_permitted.store(true, Ordering::SeqCst);
-    std::future::pending().await
 }
 
 async fn follow_feature_version(replica: &Replica, endpoint: &Endpoint) -> Infallible {

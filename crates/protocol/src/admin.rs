@@ -26,8 +26,17 @@ crate::define_methods! {
     409, Administrator: DiscardLostData => LeaderResponse<Option<u32>>;
     430, Administrator: ListCorruptData => LeaderResponse<Vec<CorruptData>>;
     475, Administrator: RaiseMapVersion => LeaderResponse<()>;
+    476, Authority: CreateCluster => LeaderResponse<Result<bool, AdminRefusal>>;
     435, Administrator: ContinueWithoutServers => LeaderResponse<Result<ContinuationReport, AdminRefusal>>;
 }
+
+/// The remedy of [`DiagnosisKind::CreationAwaited`].
+pub const CREATION_REMEDY: &str = "For a new cluster, run `epochfs cluster create DIRECTORY`. After the loss of its \
+    state, start the storage servers and run `epochfs restore map`.";
+
+/// Formats an empty map service, unless storage servers have offered it a map. Returns whether it was empty.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CreateCluster;
 
 /// Raises the map's feature version. The caller has checked that the running nodes support it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -216,6 +225,8 @@ pub enum DiagnosisKind {
     CodedDataUnconfirmed,
     /// The metadata service waits for a restore of the namespace. `epochfs status` adds this kind.
     RestoreAwaited,
+    /// The map service is empty, and no storage server has offered it a map.
+    CreationAwaited,
 }
 
 impl DiagnosisKind {
@@ -228,7 +239,7 @@ impl DiagnosisKind {
             Self::CopiesMissing | Self::DomainShared | Self::CorruptExtents | Self::MemberDown => Health::Degraded,
             Self::FragmentsMissing | Self::CodedDataUnconfirmed => Health::Degraded,
             Self::MemberFull => Health::Degraded,
-            Self::MemberAwaited | Self::MapUnavailable => Health::Unavailable,
+            Self::MemberAwaited | Self::MapUnavailable | Self::CreationAwaited => Health::Unavailable,
             Self::LinkFailed | Self::PeerUnreachable | Self::ClientAwaited => Health::Degraded,
             Self::ServerStalled | Self::ServerOutOfSpace | Self::PoolFull => Health::Degraded,
             Self::ServerDown

@@ -12,12 +12,16 @@ pub enum Role {
     Server,
     /// An operator.
     Administrator,
+    /// An operator who has the authority's key. No file has this role: each command issues its own certificate.
+    Authority,
 }
 
 impl Role {
     /// Returns whether this role may call a method that requires `required_role`. Every role includes `Client`.
     pub fn includes(self, required_role: Role) -> bool {
-        required_role == Role::Client || required_role == self
+        required_role == Role::Client
+            || required_role == self
+            || (self, required_role) == (Role::Authority, Role::Administrator)
     }
 }
 

@@ -14,6 +14,10 @@ define_methods! {
     722, Administrator: CreateService => Result<(), String>;
 }
 
+/// This many initial members cannot all lose their disks within the failure model. If all are empty, they therefore
+/// create their service without a [`CreateService`].
+pub const MIN_BOOTSTRAP_MEMBER_COUNT: usize = 3;
+
 /// Asks one member about itself. It needs no leader.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetMemberState;

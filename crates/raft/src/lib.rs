@@ -7,6 +7,7 @@
 //! member, which the leader swaps in after it has copied the state. `recovery` handles a directory that is old.
 
 mod backend;
+mod bootstrap;
 mod commit_counter;
 mod confirmation;
 mod continuation;
@@ -15,7 +16,6 @@ mod disk_queue;
 mod fence;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
-mod founding;
 mod header_copy;
 mod identity_record;
 mod incarnations;

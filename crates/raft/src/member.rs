@@ -17,7 +17,6 @@ use tokio::sync::watch;
 use crate::Options;
 use crate::continuation::AwaitedMembers;
 use crate::database::run_storage_operation;
-use crate::founding::Contacts;
 use crate::incarnations::Incarnations;
 use crate::log_store::LogStore;
 use crate::messages::{
@@ -50,7 +49,8 @@ pub(crate) struct Member {
     pub has_shutdown_record: AtomicBool,
     pub awaited_members: Mutex<AwaitedMembers>,
     pub witness_state: WitnessState,
-    pub contacts: Mutex<Contacts>,
+    /// When a Raft request for another member ID last arrived, and its sender's address.
+    pub foreign_request: Mutex<Option<(tokio::time::Instant, String)>>,
     /// The reason why the member must stop.
     pub failure: watch::Sender<Option<String>>,
     /// The sender of the last Raft request. It may have joined after the end of this member's log.
@@ -157,10 +157,7 @@ impl Member {
 
     pub fn add_peer_handlers(self: &Arc<Self>, router: &mut Router) {
         let member = self.clone();
-        router.add_method(move |_: Describe| {
-            member.contacts.lock().description_time = Some(tokio::time::Instant::now());
-            std::future::ready(member.describe())
-        });
+        router.add_method(move |_: Describe| std::future::ready(member.describe()));
         let member = self.clone();
         router.add_method(move |request: FenceMembers| member.clone().handle_fence(request));
         let member = self.clone();
@@ -195,8 +192,7 @@ impl Member {
             let member = member.clone();
             async move {
                 if message.member_id != member.log.member_id {
-                    member.contacts.lock().foreign_request =
-                        Some((tokio::time::Instant::now(), message.sender_address));
+                    *member.foreign_request.lock() = Some((tokio::time::Instant::now(), message.sender_address));
                     return Err(PeerError::WrongMember);
                 }
                 *member.last_sender_address.lock() = Some(message.sender_address.clone());

@@ -23,7 +23,7 @@ use crate::types::{MemberId, MemberInfo, StoredMembership};
 type ChangeResult<T> = Option<Result<T, MemberChangeError>>;
 
 impl Member {
-    pub fn add_administration_handlers(self: &Arc<Self>, router: &mut Router, state: Arc<impl crate::StateMachine>) {
+    pub fn add_administration_handlers(self: &Arc<Self>, router: &mut Router) {
         let member = self.clone();
         router.add_method(move |_: GetMemberState| std::future::ready(member.get_member_state()));
         let member = self.clone();
@@ -45,14 +45,8 @@ impl Member {
         });
         let member = self.clone();
         router.add_method(move |request: ChangeMembers| {
-            let (member, state) = (member.clone(), state.clone());
-            async move {
-                member.get_leader_term()?;
-                if let Err(error) = state.check_member_change() {
-                    return Ok(Err(error));
-                }
-                Ok(member.change_members_if(&request, || true).await?.map(|()| member.list_members()))
-            }
+            let member = member.clone();
+            async move { Ok(member.change_members_if(&request, || true).await?.map(|()| member.list_members())) }
         });
     }
 

@@ -104,7 +104,7 @@ impl<S: StateMachine> RaftNode<S> {
         };
         let (member, store) = executor.spawn_owned(start).await?;
         member.add_peer_handlers(router);
-        member.add_administration_handlers(router, state.clone());
+        member.add_administration_handlers(router);
         let served_member = member.clone();
         router.add_service_handlers(&member.endpoint, move || served_member.get_not_leader());
         let member_executor = executor.clone();
@@ -293,7 +293,7 @@ async fn start_member(
         options,
         service_name,
         raft,
-        contacts: Default::default(),
+        foreign_request: Default::default(),
         has_shutdown_record: log.was_shut_down.into(),
         awaited_members: Default::default(),
         witness_state: Default::default(),

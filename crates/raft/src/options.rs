@@ -1,7 +1,6 @@
 //! Settings of one member.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use epochfs_runtime::Executor;
@@ -16,12 +15,8 @@ pub struct Options {
     /// Address, as `host:port`, at which other nodes reach the member.
     pub address: String,
     /// Addresses of the members with which the service is created, once all of them run with empty directories.
-    /// A node that is not among them waits until an operator adds it.
+    /// Fewer than three wait for an operator, as does a node that is not among them.
     pub initial_members: Vec<String>,
-    /// Time without a request from another node after which the first of `initial_members` may create the service.
-    pub founding_delay: Duration,
-    /// The service is not created while this is false. Its owner sets it when other nodes show that the cluster is new.
-    pub is_founding_permitted: Arc<AtomicBool>,
     /// Interval of the leader's heartbeats. An election starts after 9 to 12 intervals without one.
     pub heartbeat_interval: Duration,
     /// Number of log entries after which the state is synced, and number of older entries that the log then keeps.
@@ -48,8 +43,6 @@ impl Default for Options {
             name: String::new(),
             address: String::new(),
             initial_members: Vec::new(),
-            founding_delay: Duration::ZERO,
-            is_founding_permitted: Arc::new(true.into()),
             heartbeat_interval: Duration::from_millis(150),
             snapshot_entry_count: 5000,
             unreachable_log_bytes: 256 << 20,

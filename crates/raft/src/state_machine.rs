@@ -40,11 +40,6 @@ pub trait StateMachine: Send + Sync + 'static {
         FeatureVersion::LATEST
     }
 
-    /// Returns an error if an operator may not change the members in this state. It can run at any time.
-    fn check_member_change(&self) -> Result<(), epochfs_protocol::raft::MemberChangeError> {
-        Ok(())
-    }
-
     /// Applies `command` deterministically.
     fn apply(&self, command: Self::Command) -> Result<Self::Response, StateError>;
 

@@ -218,6 +218,13 @@ impl Cluster {
         AdminClient::from_services(self.endpoint.clone(), self.map_service.clone(), self.metadata_service.clone())
     }
 
+    /// Like [`Cluster::create_admin_client`], with its own connections and a credential for `role`.
+    pub fn create_admin_client_as(&self, role: Role) -> AdminClient {
+        let endpoint = create_endpoint(role);
+        let create_client = |kind| ServiceClient::new(endpoint.clone(), self.settings.list_initial_members(kind));
+        AdminClient::from_services(endpoint.clone(), create_client(NodeKind::Map), create_client(NodeKind::Metadata))
+    }
+
     /// Sends `request` to the map service until it is answered.
     pub async fn call_map_service<T, M: Method<Response = LeaderResponse<T>>>(&self, request: &M) -> T {
         self.call_map_service_with_timeout(request, ATTEMPT_TIMEOUT).await

@@ -36,6 +36,9 @@ async fn run_phases(world: Arc<World>, scenario: &Scenario) {
     (scenario.adjust_settings)(&mut settings);
     tracing::info!("{settings:?}");
     let cluster = Cluster::start(world, settings);
+    let authority = cluster.create_admin_client_as(epochfs_protocol::Role::Authority);
+    assert!(authority.create_cluster().await.expect("no fault has started"));
+    drop(authority);
     let injector = Injector::new(&cluster);
     let operator = &injector.operator;
     let _tasks = [spawn_owned(operator.clone().maintain_servers()), spawn_owned(observe_maps(cluster.clone()))];

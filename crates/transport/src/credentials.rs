@@ -32,13 +32,14 @@ fn add_context<E: ToString>(context: &'static str) -> impl Fn(E) -> CredentialsE
     }
 }
 
-pub(crate) const ROLES: [Role; 3] = [Role::Client, Role::Server, Role::Administrator];
+pub(crate) const ROLES: [Role; 4] = [Role::Client, Role::Server, Role::Administrator, Role::Authority];
 
 fn get_role_label(role: Role) -> &'static str {
     match role {
         Role::Client => "client",
         Role::Server => "server",
         Role::Administrator => "administrator",
+        Role::Authority => "authority-holder",
     }
 }
 

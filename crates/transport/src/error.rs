@@ -36,6 +36,9 @@ pub enum TransportError {
         "the credential of this configuration file is revoked; an operator can replace it with `epochfs credential issue`"
     )]
     Revoked,
+    /// The leader of the map service has no map, and has not executed the request.
+    #[error("the map service is empty. {}", epochfs_protocol::admin::CREATION_REMEDY)]
+    NotCreated,
 }
 
 impl TransportError {

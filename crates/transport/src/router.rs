@@ -60,7 +60,13 @@ impl PendingRequest {
     }
 
     pub fn finish(mut self, frame: Result<Frame, TransportError>) {
-        self.connection.send_frame(frame.unwrap_or_else(|error| Frame::create_failure(self.call_id, &error)));
+        let frame = frame.unwrap_or_else(|error| match error {
+            TransportError::NotCreated if self.version < FeatureVersion::V4 => {
+                Frame::create_failure(self.call_id, &TransportError::Unreachable(error.to_string()))
+            }
+            error => Frame::create_failure(self.call_id, &error),
+        });
+        self.connection.send_frame(frame);
         self.is_answered = true;
     }
 }
@@ -101,6 +107,11 @@ impl<M: Method> Responder<M> {
         self.request.send_reply(response, payload);
     }
 
+    /// Makes the call fail with `error`.
+    pub fn send_failure(self, error: TransportError) {
+        self.request.finish(Err(error));
+    }
+
     /// Returns the ID of the caller's credential. It is `None` only in a simulation.
     pub fn get_caller_credential_id(&self) -> Option<CredentialId> {
         self.request.caller_credential_id
@@ -122,6 +133,8 @@ type Handler = Box<dyn Fn(Request<Bytes>, PendingRequest) + Send + Sync>;
 
 type ExecutorChoice = Box<dyn Fn(Role) -> Option<Arc<Executor>> + Send + Sync>;
 
+type MethodFilter = Box<dyn Fn(u16) -> Result<(), TransportError> + Send + Sync>;
+
 /// The handlers of a server, by method ID.
 #[derive(Default)]
 pub struct Router {
@@ -129,6 +142,7 @@ pub struct Router {
     client_method_ids: FxHashSet<u16>,
     executors: FxHashMap<u16, ExecutorChoice>,
     default_executor: Option<ExecutorChoice>,
+    method_filter: Option<MethodFilter>,
     pub(crate) forwarder: Option<Arc<Forwarder>>,
 }
 
@@ -196,6 +210,11 @@ impl Router {
         self.default_executor = Some(Box::new(choose_executor));
     }
 
+    /// Makes each request fail, without a call of its handler, while `filter` returns an error for its method ID.
+    pub fn set_method_filter(&mut self, filter: impl Fn(u16) -> Result<(), TransportError> + Send + Sync + 'static) {
+        self.method_filter = Some(Box::new(filter));
+    }
+
     /// Returns the role whose budget holds a payload. A write that a server relays must not take the memory of the
     /// records for which writes wait.
     pub(crate) fn get_budget_role(&self, method_id: u16, caller_role: Role) -> Role {
@@ -215,7 +234,10 @@ impl Router {
 
     pub(crate) fn call_handler(&self, method_id: u16, request: Request<Bytes>, pending_request: PendingRequest) {
         match self.handlers.get(&method_id) {
-            Some(handler) => handler(request, pending_request),
+            Some(handler) => match self.method_filter.as_ref().map_or(Ok(()), |filter| filter(method_id)) {
+                Ok(()) => handler(request, pending_request),
+                Err(error) => pending_request.finish(Err(error)),
+            },
             None => pending_request.finish(Err(TransportError::Incompatible(format!(
                 "it does not serve method_id {method_id}; check that the address belongs to the right kind of node"
             )))),

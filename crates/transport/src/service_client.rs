@@ -34,6 +34,7 @@ struct Members {
     leader_address: Option<String>,
     /// The follower through which calls go, while the leader does not answer directly.
     forwarder_address: Option<String>,
+    has_logged_empty_service: bool,
 }
 
 impl Members {
@@ -79,8 +80,13 @@ impl ServiceClient {
 
     /// Creates a client. One of `addresses` must belong to a member, which then reports the others.
     pub fn new(endpoint: Endpoint, addresses: Vec<String>) -> Self {
-        let members =
-            Members { initial_addresses: addresses.clone(), addresses, leader_address: None, forwarder_address: None };
+        let members = Members {
+            initial_addresses: addresses.clone(),
+            addresses,
+            leader_address: None,
+            forwarder_address: None,
+            has_logged_empty_service: false,
+        };
         Self { endpoint, members: Arc::new(Mutex::new(members)), refresh_task: Arc::default() }
     }
 
@@ -137,8 +143,8 @@ impl ServiceClient {
 
     /// Sends `request` until a leader answers it, so the request must be idempotent.
     ///
-    /// It fails only if every known address returns a permanent error, or the caller's credential is revoked. Wrap it
-    /// in a timeout to bound the wait.
+    /// It fails only if every known address returns a permanent error, the caller's credential is revoked, or an
+    /// administrator finds the map service empty. Wrap it in a timeout to bound the wait.
     pub async fn call_leader<T, M: Method<Response = LeaderResponse<T>>>(
         &self,
         request: &M,
@@ -276,6 +282,17 @@ impl ServiceClient {
                     (permanent_error, has_redirect) = (None, true);
                 }
                 Some((Err(TransportError::Revoked), _)) => return Err(TransportError::Revoked),
+                Some((Err(error @ TransportError::NotCreated), address)) => {
+                    if self.endpoint.get_credentials().get_role().includes(Role::Administrator) {
+                        return Err(error);
+                    }
+                    let mut members = self.members.lock();
+                    members.leader_address = Some(address);
+                    if !std::mem::replace(&mut members.has_logged_empty_service, true) {
+                        tracing::warn!("waiting, because {error}");
+                    }
+                    return Ok(None);
+                }
                 Some((Err(error), address)) => {
                     tracing::debug!(address, method_id = M::ID, %error, "call to a service member failed");
                     self.members.lock().demote_address(&address);

@@ -74,7 +74,7 @@ def deploy_cluster():
     start_host_node("metadata", "metadata-0")
     for index in range(SERVER_COUNT):
         start_host_node("storage", f"storage-{index}", f"s{index}")
-    time.sleep(2)
+    run_epochfs("cluster", "create", CLUSTER_DIRECTORY)
     wait_until(lambda: len(list_standby_servers()) == SERVER_COUNT, 30, "the storage servers")
     run_epochfs("server", "add", "--wait", *list_standby_servers())
     for index in range(2):

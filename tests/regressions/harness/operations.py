@@ -117,6 +117,7 @@ def start_other_cluster(storage_address):
         )
         for name in ("map", "metadata", "storage", "storage-1", "storage-2")
     ]
+    run_epochfs("cluster", "create", directory)
     options = ["--config", directory / "admin.toml"]
     wait_until(lambda: len(get_status(*options).get("servers", [])) == 3, 60, "the servers of the other cluster")
     assert all(process.poll() is None for process in processes), "a node of the other cluster has exited"

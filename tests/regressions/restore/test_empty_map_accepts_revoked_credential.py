@@ -1,12 +1,15 @@
-"""An empty map service accepts a revoked credential. With CONTROL=1, it restarts with its directories."""
+"""An empty map service executes no command of a revoked credential. With CONTROL=1, it keeps its state."""
 
 import os
 import time
 
-import pytest
 from harness.cluster import (
     empty_directories,
+    get_json,
+    get_mount_path,
+    get_status,
     list_names,
+    read_log,
     run_epochfs,
     show_epochfs,
     start_cluster,
@@ -14,7 +17,9 @@ from harness.cluster import (
     stop_nodes,
 )
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY
-from harness.processes import poll_until
+from harness.files import read_file, write_file
+from harness.operations import wait_for_command
+from harness.processes import poll_until, wait_until
 
 
 def assert_revoked_command_fails(*arguments, stops_servers, expected_text="revoked"):
@@ -46,10 +51,33 @@ def test_empty_map_accepts_revoked_credential():
 
 def test_revoked_administrator_removes_member():
     assert_revoked_command_fails(
-        "member", "remove", "map", "map-4", stops_servers=True, expected_text="the map has no storage server"
+        "member", "remove", "map", "map-4", stops_servers=True, expected_text="the map service is empty"
     )
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_revoked_administrator_queries_empty_map():
-    assert_revoked_command_fails("coding", "show", stops_servers=True)
+    assert_revoked_command_fails("coding", "show", stops_servers=True, expected_text="the map service is empty")
+
+
+def test_emptied_map_is_not_created_again():
+    start_cluster("--servers", 3, "--mounts", 1, "--groups", 4)
+    write_file(get_mount_path(0, "file"), b"saved")
+    run_epochfs("local", "down", CLUSTER_DIRECTORY)
+    empty_directories(list_names("map"))
+    start_nodes(list_names("map") + list_names("metadata"))
+    wait_until(lambda: "epochfs cluster create" in "".join(map(read_log, list_names("map"))), 60, "the leader's log")
+    assert list_diagnosis_kinds()[0] == "creation_awaited"
+
+    result = show_epochfs("local", "up", CLUSTER_DIRECTORY)
+    assert result.returncode != 0 and "restore map" in result.stderr
+    wait_until(lambda: "creation_awaited" not in list_diagnosis_kinds(), 60, "the offers of the servers")
+    result = show_epochfs("cluster", "create", CLUSTER_DIRECTORY)
+    assert result.returncode != 0 and "has lost its state" in result.stderr
+    wait_for_command("restore", "map")
+    run_epochfs("local", "up", CLUSTER_DIRECTORY)
+    assert read_file(get_mount_path(0, "file")) == b"saved"
+    assert get_json("cluster", "create", CLUSTER_DIRECTORY) == {"is_new": False}
+
+
+def list_diagnosis_kinds():
+    return [diagnosis["kind"] for diagnosis in get_status()["diagnoses"]]

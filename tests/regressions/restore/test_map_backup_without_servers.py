@@ -39,6 +39,7 @@ def test_map_backup_without_servers():
         run_epochfs("local", "down", CLUSTER_DIRECTORY)
         empty_directories(server_names + member_names)
         start_nodes(member_names)
+        run_epochfs("cluster", "create", CLUSTER_DIRECTORY)
         show_epochfs("backup", "map", backup_path)
         start_nodes(server_names)
         wait_for_command("server", "add", *server_names)

@@ -56,6 +56,7 @@ def test_restore_after_member_replacement():
     )
     for name in [f"{role}-{index}" for role in ("map", "metadata") for index in range(5)] + server_names:
         start_node(name)
+    run_epochfs("cluster", "create", directory)
     wait_for_command("server", "add", *server_names)
     wait_for_health()
     if not IS_CONTROL:

@@ -31,7 +31,7 @@ def test_init_omits_host_domains():
     serve_node("map", "map-0")
     serve_node("metadata", "metadata-0")
     servers = [serve_node("storage", f"storage-{index}") for index in range(12)]
-    time.sleep(2)
+    run_epochfs("cluster", "create", CLUSTER_DIRECTORY)
     wait_until(lambda: len(get_status()["servers"]) == 12, 60, "the storage servers")
     run_epochfs("server", "add", "--wait", *(f"storage-{index}" for index in range(12)), timeout=120)
     for index in range(2):

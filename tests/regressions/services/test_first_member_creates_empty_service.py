@@ -46,7 +46,7 @@ def create_cluster(initial_count):
     for index in range(initial_count):
         serve_node("map", f"map-{index}")
         serve_node("metadata", f"metadata-{index}")
-    time.sleep(2)
+    run_epochfs("cluster", "create", CLUSTER_DIRECTORY)
     wait_until(lambda: len(get_status()["servers"]) == 5, 30, "the storage servers")
     run_epochfs("server", "add", "--wait", *(f"storage-{index}" for index in range(5)))
     for index in range(initial_count, 5):

@@ -119,6 +119,13 @@ impl Cluster {
         cluster.spawn_node(epochfs_metadata::run(metadata_options, metadata_resources));
         (cluster.options.map_addresses, cluster.options.metadata_addresses) =
             (vec![map_address], vec![metadata_address]);
+        let endpoint = cluster.create_endpoint(Role::Authority);
+        let [map_service, metadata_service] = [&cluster.options.map_addresses, &cluster.options.metadata_addresses]
+            .map(|addresses| ServiceClient::new(endpoint.clone(), addresses.clone()));
+        epochfs_admin::AdminClient::from_services(endpoint, map_service, metadata_service)
+            .create_cluster()
+            .await
+            .unwrap();
         for index in 0..SERVER_COUNT {
             cluster.start_storage_server(&format!("storage-{index}"), capacity_bytes).await;
         }

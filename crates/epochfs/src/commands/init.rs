@@ -92,7 +92,9 @@ pub fn create_configs(global: &GlobalArguments, arguments: InitArguments) -> Res
         .filter(|(path, ..)| new_paths.contains(path))
         .map(|(path, name, config)| NewFile::new(path, name, config))
         .collect();
-    global.print_result(&new_files, |new_files| format_new_files(new_files))?;
+    global.print_result(&new_files, |new_files| {
+        format_new_files(new_files, (old_node_count == 0).then_some(&arguments.directory))
+    })?;
     print_warnings(&nodes);
     if arguments.rack.is_none() && (1..REPLICA_COUNT).contains(&storage_hosts.len()) {
         print_message(match has_host_domains {
@@ -193,7 +195,7 @@ impl NewFile {
     }
 }
 
-fn format_new_files(files: &[NewFile]) -> String {
+fn format_new_files(files: &[NewFile], new_directory: Option<&PathBuf>) -> String {
     if files.is_empty() {
         return "Every file already exists.".to_owned();
     }
@@ -206,6 +208,9 @@ fn format_new_files(files: &[NewFile]) -> String {
         [file.path.display().to_string(), format!("{machine}:/etc/epochfs/{}.toml", file.role), command]
     });
     let mut text = format_table(["FILE", "COPY TO", "THEN RUN"], rows);
+    if let Some(directory) = new_directory {
+        text += &format!("\n\nWhen the members of both services run: epochfs cluster create {}", directory.display());
+    }
     let server_names: Vec<_> = files.iter().filter(|file| file.role == "storage").map(|file| &*file.name).collect();
     if !server_names.is_empty() {
         text += &format!("\n\nWhen the storage servers run: epochfs server add {}", server_names.join(" "));

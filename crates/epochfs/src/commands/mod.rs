@@ -3,6 +3,7 @@
 mod backup;
 mod bench;
 mod client;
+mod cluster;
 mod coding;
 mod credential;
 mod demo;
@@ -39,6 +40,9 @@ pub enum Command {
     Init(init::InitArguments),
     /// Run one node in the foreground
     Serve(serve::ServeArguments),
+    /// Create a new cluster, once its nodes run
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
     /// Mount the file system
     Mount(mount::MountArguments),
     /// Show whether the data is safe, what is moving, and what needs attention
@@ -93,6 +97,7 @@ impl Command {
             Self::Mount(arguments) => mount::run_mount(global, arguments),
             Self::Demo(arguments) => run_tool(demo::run_demo(global, arguments)),
             Self::Local(command) => run_tool(command.run(global)),
+            Self::Cluster(command) => run_tool(command.run(global)),
             Self::Status(arguments) => run_tool(status::show_status(global, arguments)),
             Self::Server(command) => run_tool(command.run(global)),
             Self::Coding(command) => run_tool(command.run(global)),

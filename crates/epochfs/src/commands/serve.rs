@@ -23,8 +23,6 @@ use crate::process::{
 
 /// Time that a node gets to record its position. Without the record, it restarts as after a crash.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
-/// Time in which an existing service reaches the address of a member that has lost its disk, even after an election.
-const FOUNDING_DELAY: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
 pub struct ServeArguments {
@@ -181,9 +179,6 @@ fn create_raft_options(
     epochfs_raft::Options {
         name: node.name.clone(),
         address: node.address.to_string(),
-        // Three or more initial members cannot all lose their disks within the failure model.
-        founding_delay: if member_addresses.len() < 3 { FOUNDING_DELAY } else { Duration::ZERO },
-        is_founding_permitted: Arc::new((member_addresses.len() >= 3).into()),
         initial_members: if node.join_existing { Vec::new() } else { member_addresses },
         shutdown_request,
         ..Default::default()

@@ -133,7 +133,7 @@ fn commands_are_idempotent_and_refuse_mistakes() {
 fn revocations_survive_the_loss_of_the_map_service() {
     let cluster = TestCluster::start(3, 0);
     let backup_path = cluster.get_directory().join("map.backup");
-    let names = ["before-backup", "after-backup", "before-restore"];
+    let names = ["before-backup", "after-backup", "after-restore"];
     names.iter().for_each(|name| _ = cluster.run_command(&["credential", "issue", name, "--role", "client"]));
     cluster.run_command(&["credential", "revoke", "before-backup"]);
     cluster.run_command(&["backup", "map", backup_path.to_str().unwrap()]);
@@ -151,8 +151,10 @@ fn revocations_survive_the_loss_of_the_map_service() {
     assert!(is_refused(&revoked_config, &member.address.unwrap()));
 
     cluster.run_local("start", &map_names);
-    assert_contains(&cluster.run_refused(&["credential", "revoke", "before-restore"]), "revocation is recorded");
+    assert_contains(&cluster.run_refused(&["credential", "revoke", "after-restore"]), "the map service is empty");
     cluster.run_command(&["restore", "map", backup_path.to_str().unwrap()]);
+    assert_eq!(list_states(&cluster, "after-restore"), ["valid"]);
+    cluster.run_command(&["credential", "revoke", "after-restore"]);
     for name in names {
         assert_eq!(list_states(&cluster, name), ["revoked"]);
         wait_until_refused_by_all_nodes(&cluster, &load_config(&cluster, name));

@@ -79,6 +79,18 @@ fn initialized_cluster_runs_grows_and_replaces_members() {
     let mut replaced_nodes = Vec::from(["map-0", "metadata-0", "storage-0"].map(|name| deployment.start_node(name)));
     let _nodes = ["map-1", "map-2", "metadata-1", "metadata-2", "storage-1", "storage-2"]
         .map(|name| deployment.start_node(name));
+    let directory = deployment.directory.path().join("files");
+    wait_until("the map service waits for its creation", || {
+        let output = deployment.create_command("admin", &["status", "--json"]).output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).is_ok_and(|status| status["epoch"] == 0)
+    });
+    let error = expect_failure(&mut deployment.create_command("admin", &["server", "add", "storage-0"]));
+    assert_contains(&error, "cluster create DIRECTORY");
+    let error = expect_failure(&mut deployment.create_command("admin", &["cluster", "create", "/"]));
+    assert_contains(&error, "has no authority.pem");
+    for expected_is_new in [true, false] {
+        assert_eq!(deployment.run_json(&["cluster", "create", directory.to_str().unwrap()])["is_new"], expected_is_new);
+    }
     deployment.add_servers("storage-0,storage-1,storage-2");
     deployment.run_benchmark("write");
 

@@ -1,4 +1,4 @@
-//! Reports that the storage servers have a map that the service has lost.
+//! Reports that the service has no map, or an older one than the storage servers.
 
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind};
 
@@ -16,5 +16,14 @@ pub fn diagnose_lost_state(state: &MapState) -> Diagnosis {
         server_names: Vec::new(),
         message: "The map service has lost its state: storage servers have a newer map.".to_owned(),
         remedy: remedy.to_owned(),
+    }
+}
+
+pub fn diagnose_missing_creation() -> Diagnosis {
+    Diagnosis {
+        kind: DiagnosisKind::CreationAwaited,
+        server_names: Vec::new(),
+        message: "The map service is empty, and no storage server has offered it a map.".to_owned(),
+        remedy: epochfs_protocol::admin::CREATION_REMEDY.to_owned(),
     }
 }

@@ -22,7 +22,7 @@ use crate::traffic::MigrationRate;
 use availability::{GroupSummary, summarize_groups};
 pub use availability::{list_corrupt_data, list_damaged_groups};
 pub use coding::depends_on_missing_reports;
-pub use lost_state::diagnose_lost_state;
+pub use lost_state::{diagnose_lost_state, diagnose_missing_creation};
 pub use stop::check_stop;
 
 /// The figures that only the leader has.

@@ -273,6 +273,7 @@ fn leader_is_replaced_online_and_unsafe_changes_are_refused() {
         service.machines[leader].erase_disks();
         service.initial_members = vec![service.machines[leader].get_address()];
         service.start_member(leader);
+        service.create_service(leader).await;
         sleep(Duration::from_secs(1)).await;
         service.client = ServiceClient::new(create_endpoint(Role::Administrator), vec!["m3:7000".to_owned()]);
         let result = service.change_members(Some(leader), None).await;

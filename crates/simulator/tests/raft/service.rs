@@ -135,8 +135,20 @@ impl Service {
             shutdown_requests: (0..=member_count).map(|_| Arc::default()).collect(),
         };
         (0..member_count).for_each(|index| service.start_member(index));
+        if member_count < epochfs_protocol::raft::MIN_BOOTSTRAP_MEMBER_COUNT {
+            service.create_service(0).await;
+        }
         service.insert_numbers(1).await;
         service
+    }
+
+    /// Makes the empty member `index` create a service of the initial members.
+    pub async fn create_service(&self, index: usize) {
+        let request = epochfs_protocol::raft::CreateService { addresses: self.initial_members.clone() };
+        let channel = create_endpoint(Role::Administrator).get_channel(&self.machines[index].get_address(), 0);
+        while channel.call(&request, Duration::from_secs(5)).await != Ok(Ok(())) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     }
 
     pub fn start_member(&self, index: usize) {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use epochfs_admin::Service;
 use epochfs_types::{Descriptor, GroupIndex, REPLICA_COUNT};
 use tokio::time::sleep;
 
@@ -29,6 +30,7 @@ pub async fn map_restore_during_a_drain(injector: Arc<Injector>) {
         sleep(REACTION_TIME).await;
         cluster.permit_error(libc::EIO);
         cluster.draw_node(&[NodeKind::Map]).machine.erase_disks();
+        admin.create_empty_service(Service::Map).await.expect("the member runs");
         admin.restore_map(&backup_path).await.expect("the storage servers are up");
     }
     check_statuses(cluster, REACTION_TIME).await;
@@ -74,6 +76,7 @@ pub async fn namespace_restore_after_a_deletion(injector: Arc<Injector>) {
         clients.iter().for_each(|client| client.machine.lose_power());
     };
     injector.block_messages(&metadata_nodes, &members, delete_file).await;
+    admin.create_empty_service(Service::Metadata).await.expect("the member runs");
     let report = admin.restore_namespace(&backup_path, |_, _| {}).await.expect("the storage servers are up");
     drop(client_holds);
     let is_reported = report.omitted_paths.iter().chain(report.quarantine_paths.keys()).any(|path| path == PATH);
