@@ -1,0 +1,144 @@
+"""A cluster that an earlier release has left starts with this one, reads whole, and restores that release's backups.
+
+Each archive in `fixtures/` has a cluster whose processes were killed while a file was open and locked, with log entries
+that its databases lack. Its credentials belong to no other cluster. To add a release, name it in RELEASES, and run its
+case with EPOCHFS_WRITE_FIXTURES=1 and its executable in EPOCHFS_PREVIOUS.
+"""
+
+import fcntl
+import os
+from pathlib import Path
+
+import pytest
+from harness.cluster import (
+    get_json,
+    get_mount_path,
+    list_names,
+    mount_all,
+    run_epochfs,
+    start_cluster,
+    stop_nodes,
+    unmount_all,
+    wait_for_health,
+)
+from harness.environment import CLUSTER_DIRECTORY, KIB, MIB, OLD_BINARY, STATE_DIRECTORY
+from harness.files import read_file, write_file
+from harness.operations import reset_service, restore_namespace, wait_for_command
+from harness.processes import run_program
+
+# The feature version of each release.
+RELEASES = {"d43210b": 1, "75473a1": 2, "5a3ec60": 3}
+FILE_SIZES = {"empty": 0, "small": 100, "blocks": 200 * KIB + 1, "directory/large": 5 * MIB}
+HOLE_END = 3 * MIB
+MODIFICATION_TIME_NS = 1_700_000_000_123_456_789
+BACKUP_DIRECTORY = STATE_DIRECTORY / "backups"
+
+
+def generate_data(name, size):
+    """Returns bytes that compress well, and in which every 4 KiB differ."""
+    blocks = (f"{name} {offset}\n".encode().ljust(4 * KIB, b".") for offset in range(0, size, 4 * KIB))
+    return b"".join(blocks)[:size]
+
+
+def write_tree(root):
+    (root / "directory").mkdir(parents=True)
+    for name, size in FILE_SIZES.items():
+        write_file(root / name, generate_data(f"{root.name}/{name}", size))
+    write_file(root / "sparse", generate_data("sparse", 100 * KIB))
+    os.truncate(root / "sparse", 10)
+    write_file(root / "sparse", b"end", offset=HOLE_END)
+    for index in range(50):
+        write_file(root / f"removed-{index}", b"removed")
+    for path in list(root.glob("removed-*")):
+        path.unlink()
+    os.link(root / "small", root / "old-name")
+    os.rename(root / "old-name", root / "hard-link")
+    os.symlink("directory/large", root / "symbolic-link")
+    os.setxattr(root / "blocks", "user.model", b"icon")
+    os.chown(root / "blocks", 1000, 100)
+    os.chmod(root / "blocks", 0o640)
+    os.utime(root / "blocks", ns=(MODIFICATION_TIME_NS, MODIFICATION_TIME_NS))
+
+
+def check_tree(root):
+    expected_names = {"directory", "sparse", "hard-link", "symbolic-link", *FILE_SIZES}
+    assert {str(path.relative_to(root)) for path in root.rglob("*")} == expected_names
+    for name, size in FILE_SIZES.items():
+        assert read_file(root / name) == generate_data(f"{root.name}/{name}", size), name
+    assert read_file(root / "sparse") == generate_data("sparse", 10).ljust(HOLE_END, b"\0") + b"end"
+    assert os.path.samefile(root / "small", root / "hard-link") and os.stat(root / "small").st_nlink == 2
+    assert os.readlink(root / "symbolic-link") == "directory/large"
+    assert os.getxattr(root / "blocks", "user.model") == b"icon"
+    status = os.stat(root / "blocks")
+    assert (status.st_uid, status.st_gid, status.st_mode) == (1000, 100, 0o100640)
+    assert status.st_mtime_ns == MODIFICATION_TIME_NS
+
+
+def write_fixture(release, archive_path):
+    """Leaves the stopped cluster in CLUSTER_DIRECTORY."""
+    options = ["--servers", 6, "--mounts", 2, "--groups", 16, "--capacity", "1GiB", "--session-timeout", "20s"]
+    start_cluster(*options, binary=OLD_BINARY)
+    write_tree(get_mount_path(0, "stored"))
+    run_epochfs("local", "down", CLUSTER_DIRECTORY, binary=OLD_BINARY)
+    start_cluster(binary=OLD_BINARY)
+    BACKUP_DIRECTORY.mkdir()
+    for kind in ["namespace", "map"]:
+        run_epochfs("backup", kind, BACKUP_DIRECTORY / kind, binary=OLD_BINARY)
+    write_tree(get_mount_path(1, "logged"))
+    if RELEASES[release] > 1:
+        assert '"coded_bytes": 0' not in run_epochfs("coding", "show", "--json", binary=OLD_BINARY).stdout
+    names = list_names("mount", "storage", "metadata", "map")
+    descriptor = os.open(get_mount_path(0, "open"), os.O_RDWR | os.O_CREAT)
+    fcntl.lockf(descriptor, fcntl.LOCK_EX)
+    os.write(descriptor, generate_data("open", MIB))
+    os.fsync(descriptor)
+    stop_nodes(names)
+    run_epochfs("local", "down", CLUSTER_DIRECTORY, binary=OLD_BINARY)
+    # A member creates its reserve again.
+    exclusions = ["--exclude=logs/*", "--exclude=run/*", "--exclude=*reserve*"]
+    run_program("tar", "-cSf", archive_path, "-I", "xz -9", *exclusions, "-C", STATE_DIRECTORY, "cluster", "backups")
+
+
+def check_all_files():
+    for mount_index, name in enumerate(["logged", "stored"]):
+        check_tree(get_mount_path(mount_index, name))
+    with open(get_mount_path(1, "open"), "r+b") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        assert file.read() == generate_data("open", MIB)
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_stopped_cluster(release):
+    archive_path = Path(__file__).parent / "fixtures" / f"{release}.tar.xz"
+    if "EPOCHFS_WRITE_FIXTURES" in os.environ and not archive_path.exists():
+        write_fixture(release, archive_path)
+    else:
+        run_program("tar", "-xf", archive_path, "-C", STATE_DIRECTORY)
+    start_cluster()
+    assert get_json("upgrade", "status")["feature_version"] == 3
+    check_all_files()
+    write_tree(get_mount_path(0, "before-finish"))
+
+    # The command is refused until the sessions of the killed mounts have ended.
+    wait_for_command("upgrade", "finish", timeout=120)
+    status = get_json("upgrade", "status")
+    assert status["feature_version"] == status["latest_feature_version"]
+    write_tree(get_mount_path(0, "after-finish"))
+    run_epochfs("local", "down", CLUSTER_DIRECTORY)
+    start_cluster()
+    check_all_files()
+    for name in ["before-finish", "after-finish"]:
+        check_tree(get_mount_path(1, name))
+    run_epochfs("migration", "wait")
+    run_epochfs("verify")
+
+    unmount_all()
+    reset_service("map")
+    wait_for_command("restore", "map", BACKUP_DIRECTORY / "map")
+    wait_for_health()
+    mount_all()
+    check_all_files()
+    restore_namespace(BACKUP_DIRECTORY / "namespace")
+    assert os.listdir(get_mount_path(0, "")) == ["stored"]
+    check_tree(get_mount_path(0, "stored"))
+    assert get_json("upgrade", "status")["feature_version"] == status["latest_feature_version"]
