@@ -12,6 +12,8 @@ use serde::Serialize;
 use crate::{AdminClient, Service};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Time in which an idle client reconnects to a restarted member. It asks for the members every 3 s.
+const RECONNECT_TIME: Duration = Duration::from_secs(5);
 const MAX_LISTED_NAME_COUNT: usize = 20;
 
 /// The output of `epochfs upgrade status`.
@@ -85,6 +87,19 @@ impl AdminClient {
 
     /// Raises the cluster to the latest feature version, unless an outdated program is connected.
     pub async fn finish_upgrade(&self) -> Result<UpgradeStatus> {
+        let status = self.check_upgraded_programs().await?;
+        if status.feature_version < status.latest_feature_version {
+            // Only its connection shows an evicted client.
+            tokio::time::sleep(RECONNECT_TIME).await;
+            self.check_upgraded_programs().await?;
+        }
+        // The metadata service goes first, because it repeats the check of the clients.
+        self.call_metadata(&RaiseMetadataVersion(FeatureVersion::LATEST)).await?;
+        self.call_service(Service::Map, &RaiseMapVersion(FeatureVersion::LATEST)).await?;
+        Ok(UpgradeStatus { feature_version: status.latest_feature_version, ..status })
+    }
+
+    async fn check_upgraded_programs(&self) -> Result<UpgradeStatus> {
         let status = self.get_upgrade_status().await?;
         let names = &status.outdated_names;
         ensure!(
@@ -101,9 +116,6 @@ impl AdminClient {
              or run this command on another machine",
             status.running_names
         );
-        // The metadata service goes first, because it repeats the check of the clients.
-        self.call_metadata(&RaiseMetadataVersion(FeatureVersion::LATEST)).await?;
-        self.call_service(Service::Map, &RaiseMapVersion(FeatureVersion::LATEST)).await?;
-        Ok(UpgradeStatus { feature_version: status.latest_feature_version, ..status })
+        Ok(status)
     }
 }

@@ -11,7 +11,6 @@ from harness.operations import upgrade_nodes
 from harness.processes import Worker
 
 
-@pytest.mark.xfail(reason="known issue")
 @pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of the previous release")
 def test_mount_evicted_before_upgrade():
     start_cluster("--servers", 4, "--mounts", 1, "--groups", 16, binary=OLD_BINARY)
