@@ -154,7 +154,12 @@ impl AdminClient {
     }
 
     /// Checks the whole file, and then restores it. `show_progress` gets the restored and the total number of parts.
-    pub async fn restore_namespace(&self, path: &Path, show_progress: impl Fn(u64, u64)) -> Result<MissingDataReport> {
+    pub async fn restore_namespace(
+        &self,
+        path: &Path,
+        accepts_lost_mount_changes: bool,
+        show_progress: impl Fn(u64, u64),
+    ) -> Result<MissingDataReport> {
         let cluster_id = self.endpoint.get_credentials().get_cluster_id();
         let (mut reader, mut part_count) = (PartReader::open(path, NAMESPACE_MAGIC, cluster_id)?, 0);
         let survey: BackupSurvey = postcard::from_bytes(&reader.read_section()?).context("the file is damaged")?;
@@ -163,6 +168,7 @@ impl AdminClient {
         }
         self.check_surveyed_groups(&survey).await?;
         self.check_holders().await?;
+        let mut expiry_time = self.check_restore_fence(accepts_lost_mount_changes).await?;
         let (mut reader, mut restored_count) = (PartReader::open(path, NAMESPACE_MAGIC, cluster_id)?, 0);
         reader.read_section()?;
         let mut is_unfinished = false;
@@ -170,8 +176,13 @@ impl AdminClient {
             // The last part admits clients, which must never see a file whose data is gone.
             if is_unfinished && restored_count + 1 == part_count {
                 self.adjust_restored_files(&survey).await?;
+                tokio::time::sleep_until(expiry_time).await;
             }
             is_unfinished = self.call_metadata(&RestoreBackup { bytes }).await?;
+            if is_unfinished && restored_count == 0 {
+                // The first part has committed the fence.
+                expiry_time = self.check_restore_fence(accepts_lost_mount_changes).await?;
+            }
             restored_count += 1;
             show_progress(restored_count, part_count);
         }
@@ -184,12 +195,13 @@ impl AdminClient {
     }
 
     /// Gives an emptied metadata service an empty namespace, in place of the lost one.
-    pub async fn restore_empty_namespace(&self) -> Result<()> {
+    pub async fn restore_empty_namespace(&self, accepts_lost_mount_changes: bool) -> Result<()> {
         let map = self.get_configured_map().await?;
         ensure!(
             map.servers.values().any(|server| server.is_in_service() && server.down_since.is_none()),
             "no storage server is up to learn of the restore; start three, and run this command again"
         );
+        self.check_restore_fence(accepts_lost_mount_changes).await?;
         self.call_metadata(&RestoreEmptyNamespace).await
     }
 }

@@ -67,7 +67,7 @@ pub struct CodedLocation {
 }
 
 /// A file with stripes in groups in which some data has no copy on a server that is up, with unrepairable blocks,
-/// or with coded extents that have too few fragments.
+/// with coded extents that have too few fragments, or with saved writes that only a skipped server has.
 #[derive(Clone, Debug, Serialize)]
 pub struct DamagedFile {
     /// Path from the file system's root.
@@ -80,6 +80,8 @@ pub struct DamagedFile {
     pub is_lost: bool,
     /// Servers that are down, and whose return may make the data readable.
     pub down_servers: BTreeSet<String>,
+    /// Skipped servers that keep saved writes of the file, whose ranges read as older data or zeros.
+    pub diverged_servers: BTreeSet<String>,
 }
 
 /// The coded extents of one file and group that have too few fragments.
@@ -144,8 +146,11 @@ impl AdminClient {
             damage.entry((row.location.group, row.location.data_id)).or_insert(row.down_server_names);
         }
         let coded_damage = self.find_coded_damage(&map, &mut damage).await?;
-        let has_damage =
-            !damage.is_empty() || !coded_damage.is_empty() || rows.iter().any(|row| row.data_loss.is_some());
+        let abandoned_writes = self.find_abandoned_writes(&map).await;
+        let has_damage = !damage.is_empty()
+            || !abandoned_writes.is_empty()
+            || !coded_damage.is_empty()
+            || rows.iter().any(|row| row.data_loss.is_some());
         if has_damage && let Some(refusal) = self.fetch_namespace_refusal().await? {
             bail!("the damaged files cannot be listed: {refusal}");
         }
@@ -161,6 +166,7 @@ impl AdminClient {
                     damaged_stripe_count: 0,
                     is_lost: false,
                     down_servers: BTreeSet::new(),
+                    diverged_servers: BTreeSet::new(),
                 };
                 for (group, stripe_count) in count_stripes_by_group(listed.layout, listed.size, rows.len() as u32) {
                     let is_discarded = rows[group.to_usize()].may_have_lost(listed.layout.data_id, Version::ZERO);
@@ -169,7 +175,10 @@ impl AdminClient {
                     let coded = coded_damage.get(&(group, listed.layout.data_id));
                     file.is_lost |= coded.is_some_and(|coded| coded.is_lost);
                     file.down_servers.extend(coded.into_iter().flat_map(|coded| coded.down_servers.clone()));
-                    if is_discarded || down_servers.is_some() {
+                    let diverged_servers =
+                        [None, Some(listed.layout.data_id)].map(|id| abandoned_writes.get(&(group, id)));
+                    file.diverged_servers.extend(diverged_servers.into_iter().flatten().flatten().cloned());
+                    if is_discarded || down_servers.is_some() || diverged_servers != [None; 2] {
                         file.damaged_stripe_count += stripe_count;
                         file.is_lost |= is_discarded || down_servers.is_some_and(Vec::is_empty);
                         file.down_servers.extend(down_servers.into_iter().flatten().cloned());
@@ -242,10 +251,21 @@ impl AdminClient {
     }
 
     /// Lets the groups that have lost the last copy of some data continue, and returns their number.
-    pub async fn discard_lost_data(&self) -> Result<u32> {
+    ///
+    /// It is refused if that erases a copy of unknown age, unless it `erases_suspected_copies`.
+    pub async fn discard_lost_data(&self, erases_suspected_copies: bool) -> Result<u32> {
         let damaged_extents = self.list_discardable_extents().await?;
         loop {
             let epoch = self.get_status().await?.epoch;
+            let groups = self.call_service(Service::Map, &ListDamagedGroups).await?.into_iter();
+            let names = Vec::from_iter(BTreeSet::from_iter(groups.flat_map(|group| group.suspected_server_names)));
+            ensure!(
+                names.is_empty() || erases_suspected_copies,
+                "this would erase the only data of some groups on {0}, whose disks are copies of unknown age and may \
+                 be intact. To use that data, run `epochfs server continue-without {0} --accept-stale-data`. To get \
+                 EIO instead of possibly outdated data, pass --erase-suspected-copies",
+                names.join(" ")
+            );
             let files = self.call_metadata(&PrepareDataLoss).await?;
             ensure!(
                 files.generations.len() <= ExistingFiles::MAX_GENERATION_COUNT,
@@ -253,7 +273,8 @@ impl AdminClient {
                  or evict their clients, which `epochfs client list` shows",
                 ExistingFiles::MAX_GENERATION_COUNT
             );
-            let request = DiscardLostData { epoch, files, damaged_extents: damaged_extents.clone() };
+            let request =
+                DiscardLostData { epoch, files, damaged_extents: damaged_extents.clone(), erases_suspected_copies };
             if let Some(group_count) = self.call_service(Service::Map, &request).await? {
                 return Ok(group_count);
             }

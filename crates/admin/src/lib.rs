@@ -1,5 +1,6 @@
 //! The operator's client: requests to the services, and the operations that are built from them.
 
+mod abandoned_writes;
 mod backup;
 mod client;
 mod client_view;
@@ -16,6 +17,7 @@ mod member_states;
 mod members;
 mod missing_data;
 mod partial_deletions;
+mod restore_fence;
 mod restore_report;
 #[cfg(test)]
 mod schema_tests;
@@ -32,7 +34,7 @@ pub use coding::CodingView;
 pub use credentials::{CredentialListing, describe_credential};
 pub use drain::are_drained;
 pub use files::{CodedLocation, DamagedFile, FileLocation, StripeLocation};
-pub use member_states::LeaderlessStatus;
+pub use member_states::{AcceptedLoss, LeaderlessStatus};
 pub use members::MemberView;
 pub use restore_report::MissingDataReport;
 pub use status::{MigrationView, ServerView, StatusView};

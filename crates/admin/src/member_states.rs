@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, Health};
 use epochfs_protocol::namespace::{ABANDONED_NAMESPACE_ID, AbandonNamespace, GetNamespaceRecord};
 use epochfs_protocol::raft::{ContinueWithoutMembers, GetMemberState, MemberState};
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::sleep;
@@ -55,13 +56,24 @@ impl std::error::Error for LeaderlessStatus {}
 
 impl Service {
     /// Returns the sentence that states the risk of `epochfs member continue-without`.
-    pub fn describe_continuation_risk(self) -> String {
+    fn describe_continuation_risk(self) -> String {
         let effect = match self {
             Self::Map => "only those that a storage server has seen are recovered",
             Self::Metadata => "saved files can vanish",
         };
         format!("If a running member has an old copy of its disk, the latest changes are then lost: {effect}.")
     }
+}
+
+/// The loss of committed changes that an operator accepts when a service continues without members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AcceptedLoss {
+    /// No member's log is skipped.
+    None,
+    /// The changes that running members lack if they have undetected old disks.
+    IfRestored,
+    /// Also the changes that they are known or suspected to lack.
+    Known,
 }
 
 /// The answers of one service's members.
@@ -112,19 +124,25 @@ impl MemberStates {
         (message, remedy)
     }
 
-    fn diagnose_wait(&self) -> Option<Diagnosis> {
+    /// Returns the message and the remedy for members that cannot verify their disks.
+    fn describe_possible_loss(&self) -> (String, String) {
         let (service, names) = (self.service, self.list_awaited_names());
         let message = format!(
             "The {service} service waits for {}, because its restarted members cannot verify that their disks are current.",
             join_names(&names)
         );
         let remedy = format!(
-            "Start or reconnect each. If that is impossible, run `{}`. {}",
+            "Start or reconnect each. If that is impossible, run `{} --accept-loss-if-restored`. {}",
             format_continuation(service, &names),
             service.describe_continuation_risk()
         );
-        let (message, remedy) = if self.is_behind_witness() { self.describe_known_loss() } else { (message, remedy) };
-        let (kind, server_names) = (DiagnosisKind::MemberAwaited, Vec::from_iter(names));
+        (message, remedy)
+    }
+
+    fn diagnose_wait(&self) -> Option<Diagnosis> {
+        let (message, remedy) =
+            if self.is_behind_witness() { self.describe_known_loss() } else { self.describe_possible_loss() };
+        let (kind, server_names) = (DiagnosisKind::MemberAwaited, Vec::from_iter(self.list_awaited_names()));
         (!server_names.is_empty()).then_some(Diagnosis { kind, server_names, message, remedy })
     }
 
@@ -237,12 +255,12 @@ impl AdminClient {
 
     /// Ends the wait of `service` for the members `names`, and returns its members once it has a leader.
     ///
-    /// If that is known to lose changes, it needs `accepts_data_loss`.
+    /// It is refused unless `accepted_loss` covers what the running members may lack.
     pub async fn continue_without_members(
         &self,
         service: Service,
         names: BTreeSet<String>,
-        accepts_data_loss: bool,
+        accepted_loss: AcceptedLoss,
     ) -> Result<Vec<MemberView>> {
         if service == Service::Metadata {
             self.get_map().await.context("the members need the map service to check their disks")?;
@@ -260,18 +278,23 @@ impl AdminClient {
                 let awaited_names = answers.list_awaited_names();
                 ensure!(
                     awaited_names.is_subset(&request.names),
-                    "the {service} service waits for {}; start each, or run `{}`",
+                    "the {service} service waits for {}; start each, or run `{} --accept-loss-if-restored`",
                     join_names(&awaited_names),
                     format_continuation(service, &awaited_names)
                 );
                 if answers.is_behind_witness() {
                     let (message, remedy) = answers.describe_known_loss();
-                    ensure!(accepts_data_loss, "{message} {remedy}");
+                    ensure!(accepted_loss == AcceptedLoss::Known, "{message} {remedy}");
                     let record = self.call_service(Service::Map, &GetNamespaceRecord).await?;
                     if record.namespace_id != Some(ABANDONED_NAMESPACE_ID) {
                         self.call_service(Service::Map, &AbandonNamespace::from(record)).await?;
                     }
                 }
+                let (message, remedy) = answers.describe_possible_loss();
+                ensure!(
+                    accepted_loss != AcceptedLoss::None || !is_safeguard_enabled(Safeguard::LogSkipConsent),
+                    "{message} {remedy}"
+                );
                 for (address, state) in &answers.states {
                     let result = self.endpoint.get_channel(address, 0).call(&request, STATE_TIMEOUT).await;
                     result

@@ -23,6 +23,12 @@ pub enum Safeguard {
     CopyEvidence,
     /// A copy of a crashed server's files does not count as its current disk.
     CopyDetection,
+    /// `discard-lost-data` does not erase a member that is only suspected of having an old disk.
+    SuspectedCopyRetention,
+    /// A group continues without an awaited log only with a flag that names the possible loss.
+    LogSkipConsent,
+    /// A skipped member keeps the saved records that its group lacks until `discard-lost-data`.
+    DivergedCopyRetention,
     /// A store verifies the payloads that the watermarks of its directories do not confirm.
     DirectoryWatermark,
     /// A store never writes to a sector that has a payload which may be saved.
@@ -109,6 +115,8 @@ pub enum Safeguard {
     LastFragmentCheck,
     /// A map restore requires new reports, for the health and for every drain.
     RestoreReportEpoch,
+    /// A namespace restore is refused while the old members and a majority of their servers may be cut off together.
+    RestoreFenceQuorum,
     /// A namespace restore finds the files whose fragments were deleted.
     RestoreFragmentCheck,
     /// `verify` reads every fragment, and recomputes the parity.

@@ -7,12 +7,13 @@ use epochfs_map::{ClusterMap, MapDelta, MigrationSettings, RoutingDelta};
 use epochfs_protocol::admin::{
     AdminRefusal, ChangeReport, ChangeServers, CheckStop, ContinuationReport, ContinueWithoutServers, CorruptData,
     DamagedGroup, DiscardLostData, GetHistory, GetMap, GetStatus, History, ListCorruptData, ListDamagedGroups,
-    RaiseMapVersion, ServerChange, SetMigration, Status, rank_diagnoses,
+    RaiseMapVersion, SetMigration, Status, rank_diagnoses,
 };
 use epochfs_protocol::map::{
     Capacity, EndSessions, GetCapacity, GetRevision, GetUnrepairableData, Heartbeat, HeartbeatResponse, RegisterServer,
     Registration, RegistrationRefusal, ReportCorruptTail, ReportUnrepairableData, UnrepairableData, WatchMap,
 };
+use epochfs_protocol::skipped_members::ReportSkippedCopies;
 use epochfs_protocol::storage::GetRouting;
 use epochfs_protocol::{LeaderResponse, Method};
 use epochfs_runtime::run_blocking;
@@ -39,6 +40,7 @@ impl Service {
         self.add_method(router, Self::activate_proposals);
         self.add_method(router, Self::report_complete);
         self.add_method(router, Self::report_corrupt_tail);
+        self.add_method(router, Self::report_skipped_copies);
         self.add_method(router, Self::report_unrepairable_data);
         self.add_method(router, Self::get_unrepairable_data);
         self.add_method(router, Self::list_corrupt_data);
@@ -164,6 +166,10 @@ impl Service {
         self.commit_operation(Operation::ReportCorruptTail(report)).await.map(drop)
     }
 
+    async fn report_skipped_copies(self: Arc<Self>, report: ReportSkippedCopies) -> LeaderResponse<()> {
+        self.commit_operation(Operation::ReportSkippedCopies(report)).await.map(drop)
+    }
+
     async fn raise_feature_version(self: Arc<Self>, request: RaiseMapVersion) -> LeaderResponse<()> {
         self.commit_operation(Operation::RaiseFeatureVersion(request.0)).await.map(drop)
     }
@@ -270,10 +276,7 @@ impl Service {
         if let Err(refusal) = self.check_awaited_witnesses(&[]).await? {
             return Ok(Err(refusal));
         }
-        let declares_loss = request
-            .changes
-            .iter()
-            .any(|(_, change)| matches!(change, ServerChange::RemoveLost | ServerChange::RemoveLastCopies));
+        let declares_loss = request.changes.iter().any(|(_, change)| change.declares_loss());
         let (_, coded) =
             self.wait_for_coded_reports(declares_loss && self.get_view().state.may_lack_fragments()).await?;
         let command = self.create_informed_command(Operation::ChangeServers(request.changes, Box::new(coded)))?;

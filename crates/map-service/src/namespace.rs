@@ -4,16 +4,19 @@ use std::sync::Arc;
 
 use epochfs_protocol::LeaderResponse;
 use epochfs_protocol::namespace::{
-    AbandonNamespace, FenceNamespace, GetNamespaceRecord, NamespaceRecord, RecordNamespacePosition, RegisterNamespace,
+    AbandonNamespace, FenceNamespace, GetNamespaceQuorums, GetNamespaceRecord, NamespaceQuorums, NamespaceRecord,
+    RecordNamespacePosition, RecordNamespaceQuorums, RegisterNamespace,
 };
 use epochfs_transport::Router;
 
 use crate::service::Service;
-use crate::state::{NamespaceOperation, Operation};
+use crate::state::{NamespaceOperation, Operation, Outcome};
 
 impl Service {
     pub fn add_namespace_handlers(self: &Arc<Self>, router: &mut Router) {
         self.add_method(router, Self::get_namespace_record);
+        self.add_method(router, Self::get_namespace_quorums);
+        self.add_method(router, Self::record_namespace_quorums);
         self.add_method(router, |service, RegisterNamespace(identity)| {
             service.change_namespace(NamespaceOperation::Register(identity))
         });
@@ -39,6 +42,18 @@ impl Service {
         let is_unconfirmed = self
             .access_observations(|observations| live_ids.any(|id| !observations.offers.confirming_ids.contains(id)))?;
         Ok(NamespaceRecord { is_unconfirmed, ..state.create_namespace_record() })
+    }
+
+    async fn get_namespace_quorums(self: Arc<Self>, _: GetNamespaceQuorums) -> LeaderResponse<NamespaceQuorums> {
+        self.node.confirm_leadership().await?;
+        Ok(self.get_view().state.create_namespace_quorums())
+    }
+
+    async fn record_namespace_quorums(self: Arc<Self>, request: RecordNamespaceQuorums) -> LeaderResponse<bool> {
+        match self.commit_operation(Operation::RecordNamespaceQuorums(request)).await? {
+            Outcome::QuorumsRecorded(is_recorded) => Ok(is_recorded),
+            outcome => unreachable!("recording the quorums has the outcome {outcome:?}"),
+        }
     }
 
     async fn change_namespace(self: Arc<Self>, operation: NamespaceOperation) -> LeaderResponse<NamespaceRecord> {

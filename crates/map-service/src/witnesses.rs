@@ -14,8 +14,8 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::service::Service;
-use crate::state::list_missing_witnesses;
-use crate::text::{join_arguments, join_names};
+use crate::state::{describe_log_skip, list_missing_witnesses};
+use crate::text::join_names;
 
 /// Time in which a server that runs finds a leader.
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -103,17 +103,14 @@ impl Service {
     pub fn diagnose_awaited_witnesses(&self) -> LeaderResponse<Option<Diagnosis>> {
         let mut server_names = self.list_awaited_witnesses()?;
         server_names.sort();
-        let (names, arguments) = (join_names(&server_names), join_arguments(&server_names));
+        let (names, advice) = (join_names(&server_names), describe_log_skip("continue-without", &server_names));
         Ok((!server_names.is_empty()).then(|| Diagnosis {
             kind: DiagnosisKind::DataUnreadable,
             message: format!(
                 "The map service has restarted, and changes nothing while it waits for {names}, which may have a \
                  newer map."
             ),
-            remedy: format!(
-                "Start all but two storage servers, and at least three. If that is not possible, and no member has an \
-                 old copy of its disk, run `epochfs server continue-without {arguments}`."
-            ),
+            remedy: format!("Start all but two storage servers, and at least three. {advice}"),
             server_names,
         }))
     }
@@ -147,6 +144,11 @@ impl Service {
                      --accept-stale-data: what was saved after the copies then reads as older data or zeros.",
                     join_names(&awaited_names)
                 ))));
+            }
+            if !request.has_consent()
+                && let Some(diagnosis) = self.diagnose_awaited_witnesses()?
+            {
+                return Ok(Err(AdminRefusal(format!("{} {}", diagnosis.message, diagnosis.remedy))));
             }
             tracing::warn!(servers = ?awaited_names, "continuing without servers, as an operator has requested");
             self.is_map_confirmed.send_replace(true);

@@ -65,6 +65,19 @@ pub struct FormerMember {
     pub coordinator_log_end: Option<Version>,
 }
 
+/// A member whose log an operator has skipped. Its copy stays as it is, so it cannot be a member of the group meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SkippedMember {
+    /// The server.
+    pub server_id: ServerId,
+    /// The last version of the coordinator that continued without it. Later records of its copy are *abandoned*.
+    pub coordinator_log_end: Version,
+    /// Whether the coordinator's disk was known or suspected to be old, so that any abandoned record may be saved.
+    pub is_coordinator_stale: bool,
+    /// Whether the server has returned, and has reported an abandoned record that is saved.
+    pub is_diverged: bool,
+}
+
 /// The versions that earlier configurations ordered after the previous range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PastRange {
@@ -119,6 +132,9 @@ pub struct Group {
     /// The coded extents that the operator has discarded, other than those with too many lost holders.
     #[serde(with = "epochfs_types::since_v3")]
     pub discarded_versions: BTreeSet<Version>,
+    /// A member leaves this list when it reports no saved abandoned record, when it is lost, or at `discard-lost-data`.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub skipped_members: Vec<SkippedMember>,
 }
 
 impl Group {
@@ -130,6 +146,16 @@ impl Group {
     /// Returns the generation of `data_id` that a lost record may have set.
     pub fn get_lost_generation(&self, data_id: DataId) -> Generation {
         self.data_loss.as_ref().and_then(|loss| loss.files.generations.get(&data_id).copied()).unwrap_or_default()
+    }
+
+    /// Returns the entry of `server_id` in `skipped_members`.
+    pub fn find_skipped_member(&self, server_id: ServerId) -> Option<&SkippedMember> {
+        self.skipped_members.iter().find(|skipped| skipped.server_id == server_id)
+    }
+
+    /// Returns the skipped members that are known to have saved records which the group lacks.
+    pub fn iter_diverged_ids(&self) -> impl Iterator<Item = ServerId> {
+        self.skipped_members.iter().filter(|skipped| skipped.is_diverged).map(|skipped| skipped.server_id)
     }
 
     /// Seals the active configuration with a proposal that nobody carries out, so that the map service replaces it.

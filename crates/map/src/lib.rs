@@ -13,7 +13,9 @@ mod routing;
 pub use cluster_map::{ClusterMap, Exclusion, MapDelta, MigrationSettings, RESTORE_MARGIN, Server, ServerState};
 pub use coding::{CodingSettings, HolderPlacement, WidthLimit};
 pub use credentials::{Credential, CredentialKind, CredentialTable, Revocation};
-pub use group::{Configuration, DataLoss, ExistingFiles, FormerMember, Group, Member, PastRange, Proposal};
+pub use group::{
+    Configuration, DataLoss, ExistingFiles, FormerMember, Group, Member, PastRange, Proposal, SkippedMember,
+};
 pub use placement::Layout;
 pub use planner::{
     Candidate, GroupPlacement, compute_pool_bytes, compute_replica_quotas, limit_weights, plan_placement, round_shares,

@@ -227,6 +227,8 @@ pub enum DiagnosisKind {
     RestoreAwaited,
     /// The map service is empty, and no storage server has offered it a map.
     CreationAwaited,
+    /// A server that `continue-without` has skipped has saved writes that its groups lack.
+    WritesAbandoned,
 }
 
 impl DiagnosisKind {
@@ -238,8 +240,8 @@ impl DiagnosisKind {
             }
             Self::CopiesMissing | Self::DomainShared | Self::CorruptExtents | Self::MemberDown => Health::Degraded,
             Self::FragmentsMissing | Self::CodedDataUnconfirmed => Health::Degraded,
-            Self::MemberFull => Health::Degraded,
             Self::MemberAwaited | Self::MapUnavailable | Self::CreationAwaited => Health::Unavailable,
+            Self::MemberFull | Self::WritesAbandoned => Health::Degraded,
             Self::LinkFailed | Self::PeerUnreachable | Self::ClientAwaited => Health::Degraded,
             Self::ServerStalled | Self::ServerOutOfSpace | Self::PoolFull => Health::Degraded,
             Self::ServerDown
@@ -339,7 +341,7 @@ pub enum ServerChange {
     Remove,
     /// Declares that the data of a server that is down is permanently gone, and forgets the server.
     ///
-    /// It is refused unless all of that data has a valid copy on a server that is up.
+    /// It is refused unless all of that data has a valid copy on a server that is up, and no group waits for its log.
     RemoveLost,
     /// Sets the attributes that are `Some`.
     Configure {
@@ -350,6 +352,15 @@ pub enum ServerChange {
     },
     /// Like `RemoveLost`, and also if that gives up the last copy of some data.
     RemoveLastCopies,
+    /// Like `RemoveLost`, and also if groups wait for the server's log. See [`ContinueWithoutServers::skips_awaited_logs`].
+    RemoveAwaited,
+}
+
+impl ServerChange {
+    /// Returns whether the change declares the server's data permanently gone.
+    pub fn declares_loss(&self) -> bool {
+        matches!(self, Self::RemoveLost | Self::RemoveAwaited | Self::RemoveLastCopies)
+    }
 }
 
 /// Lets the groups that wait for these servers continue from their other members, whose disks may be old.
@@ -361,6 +372,16 @@ pub struct ContinueWithoutServers {
     pub names: Vec<String>,
     /// Also continues the groups in which every member that is up has an old disk, or a copy of unknown age.
     pub accepts_stale_data: bool,
+    /// Accepts the loss of saved writes if the running nodes have undetected old disks. `accepts_stale_data` implies it.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub skips_awaited_logs: bool,
+}
+
+impl ContinueWithoutServers {
+    /// Returns whether the operator permits skipping an awaited log.
+    pub fn has_consent(&self) -> bool {
+        self.skips_awaited_logs || self.accepts_stale_data
+    }
 }
 
 /// The effect of a [`ContinueWithoutServers`].
@@ -448,6 +469,9 @@ pub struct DamagedGroup {
     pub group: GroupIndex,
     /// Names of the servers that are down and may have the data. If it is empty, the data is permanently lost.
     pub down_server_names: Vec<String>,
+    /// The members whose disks are copies of unknown age, if no other disk is left. Discarding the group erases them.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub suspected_server_names: Vec<String>,
 }
 
 /// Returns the data that is corrupt on every holder that is up.
@@ -463,9 +487,10 @@ pub struct CorruptData {
     pub down_server_names: Vec<String>,
 }
 
-/// Lets the groups in which some data has no copy at all continue without their older data.
+/// Lets the groups in which some data has no copy at all continue without their older data, and erases the
+/// diverged copies of skipped members.
 ///
-/// Returns their number, or `None` without a change if `epoch` is no longer current.
+/// Returns the number of the former groups, or `None` without a change if `epoch` is no longer current.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiscardLostData {
     /// The epoch before `files` was read.
@@ -474,6 +499,9 @@ pub struct DiscardLostData {
     pub files: ExistingFiles,
     /// Coded extents that have too few valid fragments, although at most two of their holders are lost.
     pub damaged_extents: Vec<(GroupIndex, Version)>,
+    /// Whether to include the groups that have [`DamagedGroup::suspected_server_names`].
+    #[serde(with = "epochfs_types::since_v4")]
+    pub erases_suspected_copies: bool,
 }
 
 impl DiscardLostData {

@@ -32,6 +32,7 @@ pub mod raft;
 pub mod reclamation;
 pub mod relay;
 pub mod service;
+pub mod skipped_members;
 pub mod storage;
 
 pub use method::{LeaderResponse, Method, NotLeader, Role};

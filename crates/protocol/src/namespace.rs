@@ -2,8 +2,11 @@
 //!
 //! A metadata service cannot tell from its own state that it has been emptied, or that a restore has replaced it.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use epochfs_map::ClusterMap;
-use epochfs_types::{Epoch, FeatureVersion, LogPosition, Revision, SessionId};
+use epochfs_types::{Epoch, FeatureVersion, LogPosition, Revision, ServerId, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::LeaderResponse;
@@ -15,10 +18,16 @@ crate::define_methods! {
     353, Server: RecordNamespacePosition => LeaderResponse<NamespaceRecord>;
     354, Administrator: AbandonNamespace => LeaderResponse<NamespaceRecord>;
     355, Server: GetServerNamespaceRecord => NamespaceRecord;
+    358, Server: RecordNamespaceQuorums => LeaderResponse<bool>;
+    359, Administrator: GetNamespaceQuorums => LeaderResponse<NamespaceQuorums>;
 }
 
 /// Belongs to no namespace, whose IDs are random. The map has it after [`AbandonNamespace`].
 pub const ABANDONED_NAMESPACE_ID: u64 = u64::MAX;
+
+/// Time from a fence until no client of the previous namespace uses its cache. A running leader of that namespace reads
+/// the fence within 2 s, and then renews no lease.
+pub const FENCE_WAIT_TIME: Duration = crate::metadata::MAX_LEASE_TIME.saturating_add(Duration::from_secs(2));
 
 /// Returns the record, as of a time after the request arrived.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -125,5 +134,45 @@ pub struct AbandonNamespace {
 impl From<NamespaceRecord> for AbandonNamespace {
     fn from(NamespaceRecord { log_position, first_unended_session_id, .. }: NamespaceRecord) -> Self {
         Self { log_position, first_unended_session_id }
+    }
+}
+
+/// Replaces the [`NamespaceQuorums`]. Returns `false` without a change if the servers have changed since `epoch`, or if
+/// `identity` is not the cluster's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordNamespaceQuorums {
+    /// The sender's namespace.
+    pub identity: NamespaceIdentity,
+    /// The addresses of its members.
+    pub member_addresses: BTreeSet<String>,
+    /// The service has committed that no leader confirms its namespace through the servers of an earlier map.
+    pub epoch: Epoch,
+}
+
+/// Returns the quorums, as of a time after the request arrived.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetNamespaceQuorums;
+
+/// What a metadata service needs to keep serving without the map service: a majority of its members, and a majority of
+/// the servers that are members of groups in its map. That map is any one since its last [`RecordNamespaceQuorums`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamespaceQuorums {
+    /// The addresses of its members, or none if they are unknown.
+    pub member_addresses: BTreeSet<String>,
+    /// The servers that are members of groups in any of those maps.
+    pub server_ids: BTreeSet<ServerId>,
+    /// The lowest number of such servers in one map.
+    pub min_server_count: usize,
+}
+
+impl NamespaceQuorums {
+    /// Returns whether the members for which `is_emptied` holds leave too few to elect a leader.
+    pub fn has_emptied_majority(&self, is_emptied: impl Fn(&str) -> bool) -> bool {
+        self.member_addresses.iter().filter(|address| is_emptied(address)).count() > self.member_addresses.len() / 2
+    }
+
+    /// Returns whether `unfenced_count` of `server_ids` are too few to confirm the namespace.
+    pub fn has_fenced_majority(&self, unfenced_count: usize) -> bool {
+        unfenced_count <= self.min_server_count / 2
     }
 }

@@ -10,6 +10,7 @@ mod activation;
 mod coded;
 mod coded_commit;
 mod commit;
+mod divergence;
 mod history;
 mod ordering;
 mod read_confirmation;

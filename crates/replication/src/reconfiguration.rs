@@ -35,6 +35,10 @@ impl Replica {
     }
 
     fn plan_membership_update(&self, server_id: ServerId, row: &Group) -> Option<Update> {
+        if self.find_diverged_versions(server_id, row).is_some() {
+            record_coverage("replica: a copy with saved abandoned records is kept");
+            return None;
+        }
         let history = &self.history;
         let membership = row.configuration.as_ref().filter(|active| active.find_member(server_id).is_some());
         let former_membership = row.former_members.iter().find(|former| former.server_id == server_id);
@@ -50,7 +54,7 @@ impl Replica {
             record_coverage("replica: old disk discards its copy");
             return Some(Update::Leave(Version::ZERO));
         }
-        // The operator continued from old disks, which lacked durable records. This copy has reclaimed what those
+        // The operator has discarded durable records that the group lacks. This copy has reclaimed what those
         // superseded, so it differs from the others. It is kept only if they may need its older data.
         if former_membership
             .and_then(|former| former.coordinator_log_end)

@@ -118,14 +118,14 @@ impl Replica {
     /// Returns the part of `ranges` that this copy covers.
     pub fn intersect_coverage(&self, ranges: impl IntoIterator<Item = VersionRange>) -> VersionSet {
         let mut covered = VersionSet::from_iter(ranges);
-        covered.remove(VersionRange { after: self.history.log_end, until: Version::MAX });
+        covered.remove(VersionRange { after: self.get_coverage_end(), until: Version::MAX });
         self.history.gaps.iter().for_each(|gap| covered.remove(gap));
         covered
     }
 
     /// Returns whether this copy covers `version`.
     pub fn covers(&self, version: Version) -> bool {
-        version <= self.history.log_end && !self.history.gaps.iter().any(|gap| gap.contains(version))
+        version <= self.get_coverage_end() && !self.history.gaps.iter().any(|gap| gap.contains(version))
     }
 
     /// Returns the generation and end offset of a file.

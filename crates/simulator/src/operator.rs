@@ -104,7 +104,7 @@ impl Operator {
         }
         sleep(cluster.world.draw_duration(10_000)).await;
         cluster.discarded_server_ids.lock().extend(server_ids);
-        let group_count = cluster.create_admin_client().discard_lost_data().await.expect("the services are up");
+        let group_count = cluster.create_admin_client().discard_lost_data(false).await.expect("the services are up");
         tracing::info!("discarded the lost data of {group_count} groups");
         let groups = cluster.fetch_map().await.groups;
         *cluster.groups_after_discard.lock() = groups;

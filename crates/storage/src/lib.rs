@@ -46,6 +46,7 @@ mod retention;
 mod schema_tests;
 mod scrub;
 mod server;
+mod skipped_copies;
 mod space;
 mod staging;
 mod startup;

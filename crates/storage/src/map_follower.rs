@@ -65,6 +65,8 @@ pub struct GroupSets {
     pub primary: BTreeSet<GroupIndex>,
     /// Groups that it serves, and in which the map does not show it as complete.
     pub incomplete: BTreeSet<GroupIndex>,
+    /// Groups of which it is a skipped member, and in which the map does not show it as diverged.
+    pub unreported_skipped: BTreeSet<GroupIndex>,
 }
 
 #[derive(Default)]
@@ -298,7 +300,9 @@ impl MapUpdater {
     ) -> Result<(), Error> {
         let server_id = self.node.identity.server_id;
         let member_index = row.configuration.as_ref().and_then(|configuration| configuration.find_member(server_id));
+        let skipped = row.find_skipped_member(server_id);
         let is_named = member_index.is_some()
+            || skipped.is_some()
             || row.former_members.iter().any(|former| former.server_id == server_id)
             || row
                 .proposal
@@ -325,6 +329,7 @@ impl MapUpdater {
             (&mut sets.sealed, member_index.is_some() && serving.is_none()),
             (&mut sets.primary, is_primary),
             (&mut sets.incomplete, is_incomplete),
+            (&mut sets.unreported_skipped, skipped.is_some_and(|skipped| !skipped.is_diverged)),
         ] {
             let _ = if is_element { set.insert(group) } else { set.remove(&group) };
         }

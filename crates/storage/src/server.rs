@@ -172,6 +172,7 @@ impl Server {
         routes.add_method(&self.scrubber, Scrubber::handle_verify_groups);
         routes.add_method(&self.node, Node::handle_survey_groups);
         routes.add_method(&self.node, Node::handle_survey_extents);
+        routes.add_method(&self.node, Node::handle_list_abandoned_files);
         routes.add_method(&self.replicator, Replicator::handle_advance_durable);
         routes.add_method(&self.confirmer, Confirmer::handle_confirm_configurations);
         routes.add_method(&self.coordinator, Coordinator::handle_get_log_ends);

@@ -35,7 +35,8 @@ impl Node {
             sorted_data_ids.partition_point(|data_id| locked.get_row().may_have_lost(*data_id, Version::ZERO));
         let indexes = (0..lost_count).chain(locked.extents.find_files(sorted_data_ids));
         let is_primary = locked.get_primary_configuration().is_some();
-        let later_versions = (!is_primary).then(|| VersionRange { after: locked.get_log_end(), until: Version::MAX });
+        let later_versions =
+            (!is_primary).then(|| VersionRange { after: locked.get_coverage_end(), until: Version::MAX });
         StoredFiles {
             group,
             configuration_epoch: locked.get_phase().epoch,

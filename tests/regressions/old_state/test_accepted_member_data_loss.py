@@ -47,7 +47,7 @@ def test_accepted_member_data_loss():
     start_nodes(names[:2] + names[3:], check=False, timeout=5)
     wait_until(lambda: "--accept-data-loss" in run_epochfs("status", check=False).stdout, 60, "the diagnosis")
 
-    command = ["member", "continue-without", "metadata", names[2]]
+    command = ["member", "continue-without", "metadata", names[2], "--accept-loss-if-restored"]
     assert "lack saved changes" in show_epochfs(*command).stderr
     assert "does not have the cluster's current namespace" in run_epochfs(*command, "--accept-data-loss").stderr
     assert start_nodes(["mount-0"], check=False).returncode != 0

@@ -41,9 +41,10 @@ def test_both_services_on_old_disks():
         restore_directory(name)
     start_nodes(select_members(0, 1, 3, 4), check=False, timeout=5)
     wait_for_diagnosis("continue-without map")
-    run_epochfs("member", "continue-without", "map", "map-2")
+    run_epochfs("member", "continue-without", "map", "map-2", "--accept-loss-if-restored")
     wait_for_diagnosis("continue-without metadata")
-    assert "lack saved changes" in show_epochfs("member", "continue-without", "metadata", "metadata-2").stderr
+    refusal = show_epochfs("member", "continue-without", "metadata", "metadata-2", "--accept-loss-if-restored").stderr
+    assert "lack saved changes" in refusal
     start_nodes(["metadata-2"])
     mount_all()
     assert read_file(get_mount_path(0, "new")) == b"new"

@@ -28,12 +28,13 @@ from harness.operations import restore_namespace
 from harness.processes import call_with_timeout, wait_until
 
 PATH, DATA = get_mount_path(0, "file"), b"x" * 200_000
+CONSENT_FLAGS = ("--accept-loss-if-restored",)
 
 
 def is_continuation_offered(names):
     result = run_epochfs("status", "--request-timeout", "3s", check=False)
-    output = (result.stdout + result.stderr).replace(" --accept-data-loss", "")
-    return f"continue-without metadata {' '.join(names)}`" in output
+    output = result.stdout + result.stderr
+    return f"continue-without metadata {' '.join(names)} --accept-" in output
 
 
 def lose_change(change, holder_count, restore_copy=restore_directory):
@@ -63,24 +64,24 @@ def lose_change(change, holder_count, restore_copy=restore_directory):
     return is_saved
 
 
-def continue_or_start_members(holder_count):
+def continue_or_start_members(holder_count, flags=CONSENT_FLAGS):
     missing_names = list_names("metadata")[2:holder_count]
-    if show_epochfs("member", "continue-without", "metadata", *missing_names).returncode:
+    if show_epochfs("member", "continue-without", "metadata", *missing_names, *flags).returncode:
         start_nodes(missing_names)
     find_leader("metadata")
     mount_all()
 
 
 @pytest.mark.parametrize("holder_count", [3, 4])
-def test_change_during_map_outage(holder_count, restore_copy=restore_directory):
+def test_change_during_map_outage(holder_count, restore_copy=restore_directory, flags=CONSENT_FLAGS):
     is_saved = lose_change(lambda path: os.mkdir(path.with_name("directory")), holder_count, restore_copy)
-    continue_or_start_members(holder_count)
+    continue_or_start_members(holder_count, flags)
     assert PATH.with_name("directory").exists() or not is_saved, "a directory whose mkdir has returned is missing"
 
 
-@pytest.mark.xfail(reason="such a snapshot has the same bytes as a disk that has lost power")
 def test_snapshots_hide_change_during_map_outage():
-    test_change_during_map_outage(4, overwrite_directory)
+    """A snapshot has the same bytes as a disk that has lost power, so only the missing flag prevents the loss."""
+    test_change_during_map_outage(4, overwrite_directory, flags=())
 
 
 def test_rsync_copy_passes_as_current():
@@ -92,7 +93,7 @@ def test_copy_from_before_upgrade():
         (STATE_DIRECTORY / name / "raft-identity").unlink(missing_ok=True)
         restore_directory(name)
 
-    test_change_during_map_outage(4, restore_without_identity)
+    test_change_during_map_outage(4, restore_without_identity, flags=())
 
 
 def test_accepted_loss_of_unrecorded_deletion():

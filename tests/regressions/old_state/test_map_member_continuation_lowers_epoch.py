@@ -32,7 +32,7 @@ def test_map_member_continuation_lowers_epoch():
         restore_directory(name)
     start_nodes(names[:2] + names[3:], check=False, timeout=5)
     wait_until(lambda: "continue-without" in run_epochfs("status", check=False).stdout, 60, "the diagnosis")
-    run_epochfs("member", "continue-without", "map", names[2])
+    run_epochfs("member", "continue-without", "map", names[2], "--accept-loss-if-restored")
     wait_until(lambda: (get_json("status")["epoch"] or 0) >= epoch, 60, "the earlier epoch")
     assert read_file(get_mount_path(1, "file")) == data
     states = [server["state"] for server in get_json("status")["servers"]]

@@ -33,7 +33,7 @@ def test_member_continuation_loses_files():
         restore_directory(name)
     start_nodes(names[:2] + names[3:], check=False, timeout=5)
     poll_until(lambda: "continue-without" in run_epochfs("status", check=False).stdout, 20)
-    if show_epochfs("member", "continue-without", "metadata", names[2]).returncode:
+    if show_epochfs("member", "continue-without", "metadata", names[2], "--accept-loss-if-restored").returncode:
         start_nodes([names[2]])
     mount_all()
     result = call_with_timeout(lambda: read_file(paths[1]), 70)

@@ -1,4 +1,4 @@
-"""`server continue-without` accepts two block-level snapshots that are newer than the servers' last reports.
+"""Two servers return on snapshots or copies that are newer than their last reports, and the third is missing.
 
 The map service is stopped meanwhile, so that no report follows the snapshots. With CONTROL=1, the disks are current.
 """
@@ -6,7 +6,6 @@ The map service is stopped meanwhile, so that no report follows the snapshots. W
 import signal
 import subprocess
 
-import pytest
 from harness.cluster import (
     get_mount_path,
     list_names,
@@ -21,31 +20,33 @@ from harness.cluster import (
 from harness.disks import copy_directory, restore_with_rsync
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, KIB
 from harness.files import read_file, write_file
-from harness.processes import call_with_timeout, poll_until
+from harness.processes import call_with_timeout, poll_until, wait_until
 
 
 def run_in_data_directory(command):
     subprocess.run(command, shell=True, check=True, cwd=CLUSTER_DIRECTORY / "data")
 
 
-def continue_without_server(name):
+def skip_server(arguments):
     """Returns whether the file is readable after the command."""
-    run_epochfs("server", "continue-without", name, check=False)
+    run_epochfs("server", *arguments, check=False)
     return isinstance(call_with_timeout(lambda: read_file(get_mount_path(1, "file")), 3), bytes)
 
 
-def check_continuation(names, new_data, timeout=40):
+def check_continuation(names, new_data, commands):
     start_nodes(list_names("map"))
     for name in names[:2]:
         serve_node("storage", name)
-    poll_until(lambda: continue_without_server(names[2]), timeout)
+    wait_until(lambda: "continue-without" in run_epochfs("status", check=False).stdout, 60, "the diagnosis")
+    for command in commands:
+        poll_until(lambda command=command: skip_server([*command, names[2]]), 20)
     result = call_with_timeout(lambda: read_file(get_mount_path(1, "file")), 10)
     is_outdated = isinstance(result, bytes) and result != new_data
     assert not is_outdated, f"saved data reads as {result[:8]} without an error"
 
 
-@pytest.mark.xfail(reason="such a snapshot has the same bytes as a disk that has lost power")
 def test_server_continuation_from_snapshots():
+    """A snapshot has the same bytes as a disk that has lost power, so only the missing flag prevents the loss."""
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
     names, new_data = list_names("storage"), b"b" * 64 * KIB
     stop_nodes(names, signal.SIGTERM)
@@ -62,7 +63,7 @@ def test_server_continuation_from_snapshots():
     stop_nodes(names)
     for name in [] if IS_CONTROL else names[:2]:
         run_in_data_directory(f"umount {name} && mount -o loop {name}.snapshot {name}")
-    check_continuation(names, new_data)
+    check_continuation(names, new_data, [["continue-without"], ["remove", "--lost"]])
 
 
 def test_server_continuation_from_rsync_copies():
@@ -78,4 +79,4 @@ def test_server_continuation_from_rsync_copies():
     stop_nodes(names)
     for name in [] if IS_CONTROL else names[:2]:
         restore_with_rsync(name)
-    check_continuation(names, new_data, 20)
+    check_continuation(names, new_data, [["continue-without", "--accept-loss-if-restored"]])

@@ -33,7 +33,7 @@ def test_server_continuation_reads_old_data():
         restore_directory(name)
     start_nodes(names[:2])
     poll_until(lambda: "continue-without" in run_epochfs("status").stdout, 20)
-    if show_epochfs("server", "continue-without", names[2]).returncode:
+    if show_epochfs("server", "continue-without", names[2], "--accept-loss-if-restored").returncode:
         start_nodes(names[2:])
     result = call_with_timeout(lambda: read_file(paths[1]), 70)
     log_message("read:", repr(result)[:40])

@@ -68,7 +68,7 @@ def start_outdated_nodes(restore_copy, copy_count=5):
     for name in member_names[:copy_count]:
         copy_directory(name)
     start_nodes(member_names[:copy_count])
-    run_epochfs("server", "continue-without", *outdated_names)
+    run_epochfs("server", "continue-without", *outdated_names, "--accept-loss-if-restored")
     write_files()
 
     stop_nodes(member_names, signal.SIGTERM)
@@ -80,8 +80,8 @@ def start_outdated_nodes(restore_copy, copy_count=5):
     wait_until(lambda: is_service_waiting() or get_status().get("health") == "degraded", 90, "a stable status")
 
 
-@pytest.mark.xfail(reason="no running node has seen anything after the snapshots")
 def test_server_continuation_from_map_snapshots():
+    """No running node has seen anything after the snapshots, so only the missing flag prevents the loss."""
     start_outdated_nodes(overwrite_directory)
     if run_epochfs("server", "continue-without", *AWAITED_NAMES, check=False).returncode or IS_CONTROL:
         serve_storage_nodes(AWAITED_NAMES)
@@ -94,7 +94,9 @@ def test_three_outdated_servers_start_first(copy_count):
     if wait_until(get_status, 60, "a status")["health"] == "degraded":
         check_files()
     if not IS_CONTROL:
-        refusal = run_epochfs("server", "continue-without", *AWAITED_NAMES, check=False).stderr
+        refusal = run_epochfs(
+            "server", "continue-without", *AWAITED_NAMES, "--accept-loss-if-restored", check=False
+        ).stderr
         assert "copies of its directories" in refusal, f"the service has not refused its old map: {refusal!r}"
     serve_storage_nodes(AWAITED_NAMES)
     wait_for_health()
@@ -111,5 +113,5 @@ def test_restarted_map_service_continues_without_a_rack():
     start_nodes(list_names("map"))
     serve_storage_nodes(list_names("storage")[:3])
     wait_until(is_service_waiting, 90, "the diagnosis")
-    run_epochfs("server", "continue-without", *AWAITED_NAMES)
+    run_epochfs("server", "continue-without", *AWAITED_NAMES, "--accept-loss-if-restored")
     check_files()

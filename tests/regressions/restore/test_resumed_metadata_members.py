@@ -22,7 +22,7 @@ from harness.cluster import (
 from harness.environment import CLUSTER_DIRECTORY, IS_CONTROL, STATE_DIRECTORY
 from harness.files import write_file
 from harness.links import block_links, start_filtered_cluster
-from harness.processes import Worker
+from harness.processes import Worker, wait_until
 
 
 def start_new_metadata_service(name="new-metadata", address="127.0.0.1:7200"):
@@ -89,3 +89,24 @@ def test_disconnected_members_renew_leases():
     # An error or a blocked call is accepted.
     result = reader.evaluate_expression(read_expression, 5)
     assert result != b"old", "mount-1 has returned data that is older than a saved write"
+
+
+def test_restore_beside_members_that_are_cut_off_with_most_servers():
+    """The other servers replace the two that are cut off, so all holders of the current map answer."""
+    start_filtered_cluster("--servers", 5, "--mounts", 1, "--groups", 1)
+    write_file(get_mount_path(0, "file"), b"data")
+    run_epochfs("migration", "set", "--repair-delay", "1s")
+    run_epochfs("backup", "namespace", STATE_DIRECTORY / "backup")
+    cut_server_names = json.loads(run_epochfs("locate", "/file", "--json").stdout)["stripes"][0]["servers"][:2]
+    other_names = [name for name in list_names("map", "storage") if name not in cut_server_names]
+    block_links([(name, peer) for name in cut_server_names + list_names("metadata", "mount") for peer in other_names])
+    start_new_metadata_service()
+    command = ["restore", "namespace", STATE_DIRECTORY / "backup"]
+
+    def is_refused():
+        result = show_epochfs(*command)
+        assert result.returncode != 0, "the restore has finished beside members that still serve their mounts"
+        return "--accept-lost-mount-changes" in result.stderr
+
+    wait_until(is_refused, 120, "the refusal")
+    show_epochfs(*command, "--accept-lost-mount-changes").check_returncode()

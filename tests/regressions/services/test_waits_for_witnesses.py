@@ -73,7 +73,7 @@ def test_unconfirmed_map_gives_no_empty_damage_list():
     start_nodes(list_names("map"))
     find_leader("map")
     if IS_CONTROL:
-        run_epochfs("server", "continue-without", *lost_names)
+        run_epochfs("server", "continue-without", *lost_names, "--accept-loss-if-restored")
     result = show_epochfs("locate", "--damaged", "--request-timeout", "10s")
     assert "/file" in result.stdout or "map service answered" in result.stderr, "the list omits the lost file"
 

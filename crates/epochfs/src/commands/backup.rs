@@ -32,9 +32,11 @@ pub enum RestoreCommand {
     Namespace {
         /// A file from `epochfs backup namespace`
         file: PathBuf,
+        #[command(flatten)]
+        fence: FenceArguments,
     },
     /// Give up all files of a lost namespace that has no backup, and start with an empty one
-    EmptyNamespace,
+    EmptyNamespace(FenceArguments),
     /// Rebuild an empty map service from a backup and the storage servers' map
     Map {
         /// A file from `epochfs backup map`. Without one, only the storage servers' map is used
@@ -45,6 +47,13 @@ pub enum RestoreCommand {
     },
     /// Let the storage servers delete, irreversibly, the contents of the files that a restore did not bring back
     ReleaseData,
+}
+
+#[derive(clap::Args)]
+pub struct FenceArguments {
+    /// Restore although the previous members may still serve their mounts, whose later changes are then lost
+    #[arg(long)]
+    accept_lost_mount_changes: bool,
 }
 
 impl BackupCommand {
@@ -65,12 +74,12 @@ impl RestoreCommand {
     pub async fn run(self, global: &GlobalArguments) -> Result<()> {
         let client = global.create_admin_client()?;
         match self {
-            Self::Namespace { file } => {
+            Self::Namespace { file, fence } => {
                 client.create_empty_service(Service::Metadata).await?;
                 let progress = Progress::new("restoring");
                 let show_progress =
                     move |count, total| progress.update(count, total, format!("{count} of {total} parts"));
-                let result = client.restore_namespace(&file, show_progress).await;
+                let result = client.restore_namespace(&file, fence.accept_lost_mount_changes, show_progress).await;
                 // The run that finished the restore may have been interrupted before it printed the report.
                 if let Some(MetadataError::Invalid(message)) =
                     result.as_ref().err().and_then(|error| error.downcast_ref())
@@ -85,9 +94,9 @@ impl RestoreCommand {
                 let result = json!({ "inode_count": inode_count, "missing_data": report });
                 global.print_result(&result, |_| format_restore_result(global, inode_count, &report))
             }
-            Self::EmptyNamespace => {
+            Self::EmptyNamespace(fence) => {
                 client.create_empty_service(Service::Metadata).await?;
-                client.restore_empty_namespace().await?;
+                client.restore_empty_namespace(fence.accept_lost_mount_changes).await?;
                 global.print_result(&json!({}), |_| format_restore_result(global, 1, &MissingDataReport::default()))
             }
             Self::Map { file, accept_stale_data } => {

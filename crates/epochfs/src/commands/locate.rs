@@ -46,18 +46,27 @@ pub async fn locate_files(global: &GlobalArguments, arguments: LocateArguments) 
     global.print_result(&location, format_location)
 }
 
-pub async fn discard_lost_data(global: &GlobalArguments) -> Result<()> {
+pub async fn discard_lost_data(global: &GlobalArguments, erases_suspected_copies: bool) -> Result<()> {
     let admin = global.create_admin_client()?;
     let has_damaged_extents = admin.get_status().await?.coding.damaged_file_count > 0;
-    let group_count = admin.discard_lost_data().await?;
-    global.print_advice(&serde_json::json!({ "group_count": group_count }), |_| match group_count {
-        0 if has_damaged_extents => "No group has lost a last copy. Coded data with too few fragments stays unreadable: \
-            delete or overwrite the files that `epochfs locate --damaged` lists.".to_owned(),
+    let diverged_count = admin.get_map().await?.groups.iter().flat_map(|group| group.iter_diverged_ids()).count();
+    let group_count = admin.discard_lost_data(erases_suspected_copies).await?;
+    let mut text = match group_count {
+        0 if has_damaged_extents => {
+            "No group has lost a last copy. Coded data with too few fragments stays unreadable: \
+            delete or overwrite the files that `epochfs locate --damaged` lists."
+                .to_owned()
+        }
         0 => "No group has data without any copy.".to_owned(),
         _ => format!(
             "{group_count} groups continue without their older data. Delete the files that `epochfs locate --damaged` lists."
         ),
-    })
+    };
+    if diverged_count > 0 {
+        text += &format!(" Skipped servers erase {diverged_count} copies with saved writes that their groups lack.");
+    }
+    let result = serde_json::json!({ "group_count": group_count, "diverged_copy_count": diverged_count });
+    global.print_advice(&result, |_| text.clone())
 }
 
 /// Fails if the mount belongs to another cluster. A user who cannot read its file needs the other configuration.
@@ -117,8 +126,12 @@ fn format_damaged_files(files: &[DamagedFile]) -> String {
         return "No file has data without a copy, or enough fragments, on servers that are up.".to_owned();
     }
     let rows = files.iter().map(|file| {
-        let down_servers: Vec<&str> = file.down_servers.iter().map(String::as_str).collect();
-        let state = if file.is_lost { "lost".to_owned() } else { format!("needs {}", down_servers.join(" ")) };
+        let join_names = |names: &BTreeSet<String>| Vec::from_iter(names.iter().map(String::as_str)).join(" ");
+        let state = match file.down_servers.is_empty() {
+            _ if file.is_lost => "lost".to_owned(),
+            true if !file.diverged_servers.is_empty() => format!("newer on {}", join_names(&file.diverged_servers)),
+            _ => format!("needs {}", join_names(&file.down_servers)),
+        };
         [file.path.clone(), format_bytes(file.size_bytes), file.damaged_stripe_count.to_string(), state]
     });
     format_table(["FILE", "SIZE", "DAMAGED STRIPES", "STATE"], rows)

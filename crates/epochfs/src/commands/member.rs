@@ -1,7 +1,7 @@
 //! `epochfs member`.
 
 use anyhow::Result;
-use epochfs_admin::{MemberView, Service};
+use epochfs_admin::{AcceptedLoss, MemberView, Service};
 use epochfs_config::Address;
 use epochfs_protocol::raft::ChangeMembers;
 
@@ -31,14 +31,18 @@ pub enum MemberCommand {
     },
     /// Let a restarted service continue without the members that `epochfs status` says it waits for
     ///
-    /// If a running member has an old copy of its disk, the latest changes are lost. The command is refused if the
-    /// map service knows of such a change. The named members keep their directories, and remain members.
+    /// If a running member has an old copy of its disk, the latest changes are lost, so the command needs
+    /// --accept-loss-if-restored. It needs --accept-data-loss if the map service knows of such a change. The named
+    /// members keep their directories, and remain members.
     ContinueWithout {
         #[arg(value_enum, ignore_case = true)]
         service: Service,
         /// The members' names
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
+        /// Continue although the latest changes are lost if running members were restored from snapshots or copies
+        #[arg(long)]
+        accept_loss_if_restored: bool,
         /// Continue although saved changes are known to be lost. The namespace then needs a backup and a restore
         #[arg(long)]
         accept_data_loss: bool,
@@ -54,13 +58,14 @@ impl MemberCommand {
                     tokio::try_join!(admin.list_members(Service::Map), admin.list_members(Service::Metadata))?;
                 return global.print_result(&[map, metadata].concat(), |members| format_members(members));
             }
-            Self::ContinueWithout { service, names, accept_data_loss } => {
-                print_message(format_args!(
-                    "warning: this ends the {service} service's wait for missing members. {}",
-                    service.describe_continuation_risk()
-                ));
+            Self::ContinueWithout { service, names, accept_loss_if_restored, accept_data_loss } => {
+                let accepted_loss = match (accept_data_loss, accept_loss_if_restored) {
+                    (true, _) => AcceptedLoss::Known,
+                    (false, true) => AcceptedLoss::IfRestored,
+                    (false, false) => AcceptedLoss::None,
+                };
                 let members =
-                    admin.continue_without_members(service, names.into_iter().collect(), accept_data_loss).await?;
+                    admin.continue_without_members(service, names.into_iter().collect(), accepted_loss).await?;
                 if accept_data_loss
                     && service == Service::Metadata
                     && let Err(error) = admin.call_metadata(&epochfs_protocol::metadata::CheckNamespace).await

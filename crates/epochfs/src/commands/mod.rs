@@ -67,7 +67,11 @@ pub enum Command {
     /// Show a file's stripes, groups and servers, or the files that failed servers affect
     Locate(locate::LocateArguments),
     /// Continue after the last copy of some data is lost. The files that `locate --damaged` lists as lost stay unreadable
-    DiscardLostData,
+    DiscardLostData {
+        /// Also erase members whose disks are copies of unknown age, although they may have all saved writes
+        #[arg(long)]
+        erase_suspected_copies: bool,
+    },
     /// Read all data; exit 0 only if every extent has three equal, valid copies, or all of its fragments
     Verify,
     /// Finish a rolling upgrade
@@ -114,7 +118,9 @@ impl Command {
             Self::Credential(arguments) => run_tool(arguments.run(global)),
             Self::Member(command) => run_tool(command.run(global)),
             Self::Locate(arguments) => run_tool(locate::locate_files(global, arguments)),
-            Self::DiscardLostData => run_tool(locate::discard_lost_data(global)),
+            Self::DiscardLostData { erase_suspected_copies } => {
+                run_tool(locate::discard_lost_data(global, erase_suspected_copies))
+            }
             Self::Web(arguments) => run_tool(web::serve_page(global, arguments)),
             Self::Generate(command) => command.run(),
             Self::Upgrade(command) => run_tool(command.run(global)),

@@ -69,6 +69,8 @@ fn suggested_command_continues_without_a_member_that_rejoins_later() {
     assert_contains(&cluster.run_command(&["status"]), "saved files can vanish");
     assert_contains(&cluster.run_refused(&["member", "continue-without", "map", "map-9"]), "has no member map-9");
     assert_contains(&cluster.run_refused(&["member", "continue-without", "map", "map-3"]), "waits for map-4");
+    let refusal = cluster.run_refused(&["member", "continue-without", "map", "map-4"]);
+    assert_contains(&refusal, "--accept-loss-if-restored");
     for command in commands.iter().chain(&commands) {
         cluster.run_command(&Vec::from_iter(command.split(' ').skip(1)));
     }

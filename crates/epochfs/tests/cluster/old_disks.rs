@@ -68,7 +68,7 @@ fn wait_for_continuation_command(cluster: &TestCluster) -> Vec<String> {
     let mut command = None;
     wait_until("the status names the missing member", || {
         let status = cluster.run_command(&["status"]);
-        let is_command = |text: &&str| *text == "epochfs server continue-without storage-2";
+        let is_command = |text: &&str| *text == "epochfs server continue-without storage-2 --accept-loss-if-restored";
         command = status.split('`').find(is_command).map(str::to_owned);
         command.is_some()
     });
@@ -105,6 +105,13 @@ fn copies_are_equal_after_a_continuation_from_old_disks_and_the_return_of_the_th
     check_file(&cluster, &old_data);
     wait_until("every group has new members", || cluster.get_status()["groups"]["changing"] == 0);
     cluster.run_local("start", &["storage-2"]);
+    wait_until("the status names the kept writes", || cluster.run_command(&["status"]).contains("are kept there"));
+    assert_eq!(cluster.get_status()["health"], "degraded");
+    let damaged_files = cluster.run_command(&["locate", "--damaged"]);
+    assert_contains(&damaged_files, "/file");
+    assert_contains(&damaged_files, "newer on storage-2");
+    cluster.run_command(&["discard-lost-data"]);
+    wait_until("the health is ok", || cluster.get_status()["health"] == "ok");
     verify_copies(&cluster);
     assert_eq!(cluster.get_server_status("storage-2")["state"], "active");
 }
@@ -123,7 +130,7 @@ fn data_that_two_old_disks_may_lack_is_listed_and_fails_after_the_loss_of_the_th
     wait_for_continuation_command(&cluster);
     cluster.run_refused(&["server", "remove", "--lost", "storage-2"]);
     cluster.run_command(&["server", "remove", "--lost", "--accept-data-loss", "storage-2"]);
-    cluster.run_command(&["discard-lost-data"]);
+    cluster.run_command(&["discard-lost-data", "--erase-suspected-copies"]);
     cluster.run_command(&["migration", "wait"]);
     assert_contains(&cluster.run_command(&["locate", "--damaged"]), "/file");
     let error = fs::read(cluster.get_mount_point(1).join("file")).map(|data| data.len()).unwrap_err();
@@ -229,7 +236,12 @@ fn old_disks_of_incomplete_members_wait_for_the_servers_that_replaced_one() {
         cluster.run_command(&["status"]).split('`').any(is_command)
     });
     assert_eq!(cluster.get_status()["health"], "unavailable");
-    let refusal = cluster.run_refused(&["server", "continue-without", "storage-0", "storage-1", "storage-2"]);
+    let refusal = cluster.run_refused(&[
+        "server",
+        "continue-without",
+        "storage-0,storage-1,storage-2",
+        "--accept-loss-if-restored",
+    ]);
     assert_contains(&refusal, "may lack saved writes");
     cluster.run_local("start", &["storage-0", "storage-1", "storage-2"]);
     check_file(&cluster, &new_data);

@@ -18,7 +18,10 @@ impl MapState {
     }
 
     pub(super) fn activate_proposals(&mut self, requests: &[ActivateProposals], change: &mut Change) {
-        let mut activated_count = 0;
+        if requests.is_empty() {
+            return;
+        }
+        let (mut activated_count, previous_ids) = (0, self.list_group_members());
         for request in requests {
             for activation in &request.activations {
                 match self.create_configuration(request.coordinator, activation, change) {
@@ -43,6 +46,7 @@ impl MapState {
         if activated_count > 0 {
             change.start_epoch(format!("{ACTIVATION_PREFIX}{activated_count} groups"));
             change.is_activation = true;
+            self.record_group_members(&previous_ids, change);
         }
     }
 
@@ -83,6 +87,7 @@ impl MapState {
         configuration: Configuration,
         coordinator_log_end: Option<Version>,
     ) {
+        self.record_skipped_members(index, coordinator_log_end);
         self.record_copies(index, &configuration);
         if let Some(previous) = self.map.groups[index].configuration.take() {
             for (Member { server_id, .. }, was_complete) in previous.members.into_iter().zip(previous.is_complete) {

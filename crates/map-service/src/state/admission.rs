@@ -34,6 +34,7 @@ impl MapState {
         }
         self.check_remaining_servers(&servers).map_err(AdminRefusal)?;
         let damaged_group_count = self.check_last_copies(changes, coded)?;
+        self.check_removed_logs(changes)?;
         let previous = self.clone();
         self.replace_servers(servers, &mut change);
         self.revoke_removed_servers(changes, &previous, &mut change);
@@ -42,18 +43,18 @@ impl MapState {
     }
 
     fn edit_server(&self, servers: &mut ServerTable, name: &str, server_change: &ServerChange) -> Result<(), String> {
-        use ServerChange::{Add, CancelDrain, Configure, Drain, Remove, RemoveLastCopies, RemoveLost};
+        use ServerChange::{Add, CancelDrain, Configure, Drain, Remove, RemoveAwaited, RemoveLastCopies, RemoveLost};
         use ServerState::{Active, Drained, Draining, Lost, Standby};
 
         let Some((server_id, server)) = self.find_server(name).and_then(|id| Some((id, servers.get_mut(&id)?))) else {
             return match server_change {
-                Remove | RemoveLost | RemoveLastCopies => Ok(()),
+                Remove | RemoveLost | RemoveAwaited | RemoveLastCopies => Ok(()),
                 _ => Err(format!("no server is named {name}. Start it first, or see `epochfs status` for the names.")),
             };
         };
         let (is_up, argument) = (server.down_since.is_none(), join_arguments(std::slice::from_ref(&server.name)));
         match (server_change, server.state) {
-            (Remove | RemoveLost | RemoveLastCopies, Lost)
+            (Remove | RemoveLost | RemoveAwaited | RemoveLastCopies, Lost)
             | (Add | CancelDrain, Active)
             | (Drain, Draining | Drained) => {}
             (_, Lost) => {
@@ -73,17 +74,19 @@ impl MapState {
             (Add | CancelDrain, _) => server.state = Active,
             (Drain, Standby) => server.state = Drained,
             (Drain, Active) => server.state = Draining,
-            (Remove | RemoveLost | RemoveLastCopies, Standby | Drained) => _ = servers.remove(&server_id),
+            (Remove | RemoveLost | RemoveAwaited | RemoveLastCopies, Standby | Drained) => {
+                _ = servers.remove(&server_id)
+            }
             (Remove, _) => {
                 return Err(format!(
                     "server {name} holds data. Run `epochfs server drain --wait {argument}` first, or, if its disks are gone for \
                      good, `epochfs server remove --lost {argument}`."
                 ));
             }
-            (RemoveLost | RemoveLastCopies, _) if is_up => {
+            (RemoveLost | RemoveAwaited | RemoveLastCopies, _) if is_up => {
                 return Err(format!("server {name} is up, so it is not lost. Drain it, or stop it and retry."));
             }
-            (RemoveLost | RemoveLastCopies, _) => server.state = Lost,
+            (RemoveLost | RemoveAwaited | RemoveLastCopies, _) => server.state = Lost,
             (Configure { weight, failure_domain }, _) => configure_server(server, *weight, failure_domain.as_deref())?,
         }
         Ok(())
@@ -174,7 +177,10 @@ impl MapState {
             }
             match (old_server.state, server.state) {
                 (ServerState::Draining, ServerState::Active) => self.restore_targets(server_id),
-                (_, ServerState::Lost) => self.forget_copies(server_id, change),
+                (_, ServerState::Lost) => {
+                    self.forget_copies(server_id, change);
+                    self.forget_skipped_member(server_id, change);
+                }
                 _ => {}
             }
         }

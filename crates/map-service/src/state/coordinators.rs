@@ -12,6 +12,7 @@ use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::{REPLICA_COUNT, ServerId};
 use smallvec::{SmallVec, smallvec};
 
+use super::skipped_members::check_log_skip;
 use super::{Change, Liveness, MapState, has_unrepaired_extents};
 use crate::text::join_names;
 
@@ -101,6 +102,15 @@ impl MapState {
         members
     }
 
+    /// Returns the members whose disks are copies of unknown age, if the group has no current disk. Each may be intact.
+    pub(crate) fn list_suspected_members(&self, group_index: usize) -> Vec<ServerId> {
+        let Some(active) = &self.map.groups[group_index].configuration else { return Vec::new() };
+        let is_needed = self.list_current_disks(&active.members).is_empty()
+            && is_safeguard_enabled(Safeguard::SuspectedCopyRetention);
+        let members = active.members.iter().filter(|member| is_needed && self.has_trusted_disk(**member));
+        members.map(|member| member.server_id).collect()
+    }
+
     /// Returns the candidates of the group's proposal if all of them still run. They are sealed, so they stay eligible.
     fn get_running_candidates(&self, group_index: usize) -> Option<Candidates> {
         let candidates = &self.map.groups[group_index].proposal.as_ref()?.coordinator_candidates;
@@ -165,12 +175,16 @@ impl MapState {
                 .ok_or_else(|| AdminRefusal(format!("no server is named {name}. See `epochfs status`.")))
         };
         let server_ids = request.names.iter().map(find_server).collect::<Result<BTreeSet<_>, _>>()?;
+        let is_covered = |awaited_ids: &[ServerId]| awaited_ids.iter().all(|server_id| server_ids.contains(server_id));
+        let skips = (0..self.map.groups.len()).map(|index| self.list_awaited_servers(index));
+        let skip_count = skips.filter(|awaited_ids| !awaited_ids.is_empty() && is_covered(awaited_ids)).count();
+        check_log_skip("continue-without", &request.names, skip_count, request.has_consent())?;
         let mut report = ContinuationReport::default();
         for index in 0..self.map.groups.len() {
             let awaited_ids = self.list_awaited_servers(index);
             let active = self.map.groups[index].configuration.as_ref().filter(|_| self.is_waiting(index));
             let Some(active) = active else { continue };
-            if !awaited_ids.iter().all(|server_id| server_ids.contains(server_id)) {
+            if !is_covered(&awaited_ids) {
                 report.waiting_group_count += 1;
                 continue;
             }

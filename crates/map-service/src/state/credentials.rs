@@ -92,9 +92,7 @@ impl MapState {
         previous: &MapState,
         change: &mut Change,
     ) {
-        let removals = changes.iter().filter(|(_, kind)| {
-            matches!(kind, ServerChange::Remove | ServerChange::RemoveLost | ServerChange::RemoveLastCopies)
-        });
+        let removals = changes.iter().filter(|(_, kind)| *kind == ServerChange::Remove || kind.declares_loss());
         for (name, _) in removals.filter(|(name, _)| !previous.map.is_removal_finished(name)) {
             let server_id = previous.find_server(name);
             let ids = self.list_credential_ids(|row| {

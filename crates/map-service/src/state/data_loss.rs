@@ -25,7 +25,7 @@ impl MapState {
                 .filter_map(|(name, _)| self.find_server(name))
                 .collect()
         };
-        let lost_ids = list_ids(ServerChange::RemoveLost);
+        let lost_ids = &list_ids(ServerChange::RemoveLost) | &list_ids(ServerChange::RemoveAwaited);
         let last_copies = self.find_last_copies(&lost_ids, coded);
         if last_copies.groups.is_empty() || !is_safeguard_enabled(Safeguard::LastCopyCheck) {
             return Ok(self.find_last_copies(&list_ids(ServerChange::RemoveLastCopies), coded).groups.len() as u32);
@@ -47,8 +47,11 @@ impl MapState {
         if request.epoch != self.map.epoch {
             return None;
         }
-        let mut group_count = 0;
+        let (mut group_count, previous_ids) = (0, self.list_group_members());
         for index in self.list_groups_with_lost_data().iter().map(|group| group.to_usize()) {
+            if !request.erases_suspected_copies && !self.list_suspected_members(index).is_empty() {
+                continue;
+            }
             let active = self.map.groups[index].configuration.clone()?;
             let has_member = !self.list_current_disks(&active.members).is_empty();
             let mut ranges = self.list_past_ranges(index, &active);
@@ -75,9 +78,11 @@ impl MapState {
         }
         if group_count > 0 {
             change.start_epoch(format!("discarded the lost data of {group_count} groups"));
+            self.record_group_members(&previous_ids, &change);
             self.mark_servers_changed(&mut change);
             self.require_new_reports(&change);
         }
+        self.discard_diverged_copies(&mut change);
         self.discard_lost_fragments(&request.damaged_extents, &mut change);
         self.commit_change(change);
         Some(group_count)

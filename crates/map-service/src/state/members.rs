@@ -112,6 +112,7 @@ impl ServerPool {
             other_domains.remove(position);
             let substitutes = self.servers.iter_mut().enumerate().filter(|(_, server)| {
                 server.spare_bytes > self.group_bytes
+                    && group.find_skipped_member(server.member.server_id).is_none()
                     && !server.is_avoided
                     && !server.is_draining
                     && !other_domains.contains(&server.domain_index)
@@ -138,6 +139,7 @@ impl ServerPool {
                 && !self.servers[*index].is_draining
                 && !self.servers[*index].is_full_new_member(group)
         };
+        let is_preferred = |index: &usize| is_preferred(index) && !self.is_skipped(group, *index);
         let mut chosen = target.map(|server_id| self.indexes.get(&server_id).copied().filter(is_preferred));
         for position in 0..REPLICA_COUNT {
             if chosen[position].is_none() {
@@ -166,7 +168,7 @@ impl ServerPool {
                 is_draining,
             }
         };
-        let is_free = |index: &usize| !chosen.contains(&Some(*index));
+        let is_free = |index: &usize| !chosen.contains(&Some(*index)) && !self.is_skipped(group, *index);
         let active_members = group.configuration.iter().flat_map(|configuration| configuration.members);
         let proposed_members = group.proposal.iter().filter_map(|proposal| proposal.members).flatten();
         let related_ids = (active_members.chain(proposed_members).map(|member| member.server_id))
@@ -181,6 +183,11 @@ impl ServerPool {
             let UsableServer { load, weight, .. } = self.servers[*index];
             (get_drawbacks(*index), Some(*index) != related, ((load + 1) << 20) / weight)
         })
+    }
+
+    /// Returns whether the server `index` must keep its copy of `group` as it is, and so cannot be a member.
+    fn is_skipped(&self, group: &Group, index: usize) -> bool {
+        group.find_skipped_member(self.servers[index].member.server_id).is_some()
     }
 
     /// Keeps one complete member if `chosen` has none, so that a group whose members all leave moves in two steps.

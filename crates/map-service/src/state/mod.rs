@@ -13,11 +13,13 @@ mod credentials;
 mod data_loss;
 mod members;
 mod namespace;
+mod quorums;
 mod reconciliation;
 mod redundancy;
 mod registration;
 mod replacement;
 mod restore;
+mod skipped_members;
 mod space;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -37,6 +39,8 @@ use epochfs_protocol::map::{
     ActivateProposals, EndSessions, RegisterServer, Registration, RegistrationRefusal, ReportComplete,
     ReportCorruptTail, ReportUnrepairableData, ServerStatistics,
 };
+use epochfs_protocol::namespace::RecordNamespaceQuorums;
+use epochfs_protocol::skipped_members::ReportSkippedCopies;
 use epochfs_types::{Epoch, FeatureVersion, Incarnation, REPLICA_COUNT, Revision, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -44,9 +48,11 @@ use crate::coded_reports::CodedSummary;
 use change::Change;
 pub use credentials::CredentialOperation;
 pub use namespace::NamespaceOperation;
+use quorums::QuorumRecord;
 use redundancy::CopyHistory;
 pub use registration::validate_labels;
 pub use restore::{Restoration, list_missing_witnesses};
+pub use skipped_members::describe_log_skip;
 pub use space::{FULL_DIVISOR, PoolSpace, ServerSpace, is_full};
 pub use update::StateUpdate;
 
@@ -92,6 +98,7 @@ pub enum Operation {
     EndSessions(EndSessions),
     ChangeCredentials(CredentialOperation),
     ChangeNamespace(NamespaceOperation),
+    RecordNamespaceQuorums(RecordNamespaceQuorums),
     ChangeServers(Vec<(String, ServerChange)>, Box<CodedSummary>),
     SetMigration(SetMigration),
     SetCoding(SetCoding),
@@ -110,6 +117,7 @@ pub enum Operation {
     Restore(Box<Restoration>),
     ReportUnrepairableData(ReportUnrepairableData),
     ReportCorruptTail(ReportCorruptTail),
+    ReportSkippedCopies(ReportSkippedCopies),
     ContinueWithoutServers(ContinueWithoutServers),
     DiscardLostData(DiscardLostData),
     RaiseFeatureVersion(FeatureVersion),
@@ -123,6 +131,7 @@ pub enum Outcome {
     ServersChanged(Result<ChangeReport, AdminRefusal>),
     Restored(Result<Epoch, AdminRefusal>),
     LostDataDiscarded(Option<u32>),
+    QuorumsRecorded(bool),
     Continued(Result<ContinuationReport, AdminRefusal>),
     CodingSet(Result<(), AdminRefusal>),
     MigrationSet(Result<MigrationSettings, AdminRefusal>),
@@ -260,6 +269,8 @@ pub struct MapState {
     /// An entry that the metadata service has committed while some of its members lagged.
     #[serde(with = "epochfs_types::since_v3")]
     pub namespace_position: Option<epochfs_types::LogPosition>,
+    #[serde(with = "epochfs_types::since_v4")]
+    pub quorum_record: QuorumRecord,
 }
 
 impl MapState {
@@ -290,6 +301,9 @@ impl MapState {
             }
             Operation::ChangeCredentials(operation) => self.change_credentials(operation, &mut change),
             Operation::ChangeNamespace(operation) => self.change_namespace(operation, &mut change),
+            Operation::RecordNamespaceQuorums(request) => {
+                return Outcome::QuorumsRecorded(self.record_namespace_quorums(request));
+            }
             Operation::EndSessions(request) => self.end_sessions(&request, &mut change),
             Operation::ChangeServers(changes, coded) => {
                 return Outcome::ServersChanged(self.change_servers(&changes, &coded, change));
@@ -312,6 +326,7 @@ impl MapState {
             Operation::RecordReports => {}
             Operation::BalanceSpace => self.balance_space(&mut change),
             Operation::ReportCorruptTail(report) => self.record_corrupt_tail(report, &mut change),
+            Operation::ReportSkippedCopies(report) => self.record_skipped_copies(&report, &mut change),
             Operation::ReportUnrepairableData(report) => self.record_unrepairable_data(report),
             Operation::Restore(restoration) => return Outcome::Restored(self.restore_backup(*restoration, change)),
             Operation::RecordMigrationRate { bytes_per_second } => {

@@ -101,6 +101,7 @@ impl MapState {
     /// Removes a server that is in no group.
     pub(super) fn forget_server(&mut self, server_id: ServerId, change: &mut Change) {
         self.map.servers.remove(&server_id);
+        self.forget_skipped_member(server_id, change);
         if let Some(record) = self.server_records.remove(&server_id) {
             self.retired_totals.add_statistics(&record.statistics);
         }
@@ -108,11 +109,11 @@ impl MapState {
     }
 }
 
-/// Returns the group's members, former members, proposed members and coordinator candidates.
+/// Returns the group's members, former members, proposed members, coordinator candidates and diverged servers.
 fn iter_server_ids(group: &Group) -> impl Iterator<Item = ServerId> {
     let active_members = group.configuration.iter().flat_map(|configuration| &configuration.members);
     let proposed_members = (group.proposal.iter())
         .flat_map(|proposal| proposal.members.iter().flatten().chain(&proposal.coordinator_candidates));
     let member_ids = active_members.chain(proposed_members).map(|member| member.server_id);
-    member_ids.chain(group.former_members.iter().map(|former| former.server_id))
+    member_ids.chain(group.former_members.iter().map(|former| former.server_id)).chain(group.iter_diverged_ids())
 }

@@ -87,7 +87,11 @@ pub fn list_corrupt_data(state: &MapState) -> Vec<CorruptData> {
 pub fn list_damaged_groups(state: &MapState) -> Vec<DamagedGroup> {
     let groups = state.map.iter_groups().filter(|(index, _)| get_availability(state, *index).copy_count == 0);
     groups
-        .map(|(group, row)| DamagedGroup { group, down_server_names: list_needed_servers(state, group, row) })
+        .map(|(group, row)| DamagedGroup {
+            group,
+            down_server_names: list_needed_servers(state, group, row),
+            suspected_server_names: state.list_server_names(&state.list_suspected_members(group.to_usize())),
+        })
         .collect()
 }
 

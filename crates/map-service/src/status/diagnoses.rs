@@ -8,7 +8,7 @@ use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, ServerStatus, Status};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
 use epochfs_types::REPLICA_COUNT;
 
-use super::awaited_servers::{diagnose_awaited_servers, diagnose_incomplete_continuations};
+use super::awaited_servers::{diagnose_awaited_servers, diagnose_diverged_copies, diagnose_incomplete_continuations};
 use super::{LiveFigures, list_corrupt_data, list_damaged_groups};
 use crate::state::{Liveness, MapState, has_unrepaired_extents};
 use crate::text::{format_bytes, join_arguments, join_names};
@@ -19,6 +19,7 @@ pub fn list_diagnoses(state: &MapState, status: &Status, live_figures: &LiveFigu
     let mut diagnoses = diagnose_servers(state, status);
     diagnoses.extend(diagnose_awaited_servers(state));
     diagnoses.extend(diagnose_incomplete_continuations(state));
+    diagnoses.extend(diagnose_diverged_copies(state));
     diagnoses.extend(diagnose_unreadable_data(state, status));
     diagnoses.extend(diagnose_corrupt_data(state));
     diagnoses.extend(diagnose_missing_copies(status));
@@ -110,25 +111,35 @@ fn diagnose_unreadable_data(state: &MapState, status: &Status) -> Option<Diagnos
     let lost_count = groups.iter().filter(|group| group.down_server_names.is_empty()).count();
     let old_disk_ids =
         BTreeSet::from_iter(groups.iter().flat_map(|entry| state.list_old_disk_members(entry.group.to_usize())));
+    let has_suspected_member = groups.iter().any(|group| !group.suspected_server_names.is_empty());
     let server_names =
         Vec::from_iter(BTreeSet::from_iter(groups.into_iter().flat_map(|group| group.down_server_names)));
-    let remedy = match server_names.is_empty() {
-        true if !old_disk_ids.is_empty() => format!(
-            "List the affected files with `epochfs locate --damaged`. To use the possibly outdated data on old or copied \
-             disks, run `epochfs server continue-without {} --accept-stale-data`. To give it up, run \
-             `epochfs discard-lost-data`.",
-            join_arguments(&state.list_server_names(&old_disk_ids))
+    let (names, arguments) = (join_names(&server_names), join_arguments(&server_names));
+    let old_disk_arguments = join_arguments(&state.list_server_names(&old_disk_ids));
+    let sentences = [
+        (!server_names.is_empty(), format!("Start {names} with their original disks.")),
+        (true, "List the affected files with `epochfs locate --damaged`.".to_owned()),
+        (
+            !old_disk_ids.is_empty(),
+            format!(
+                "To use the possibly outdated data on old or copied disks, run \
+                 `epochfs server continue-without {old_disk_arguments} --accept-stale-data`."
+            ),
         ),
-        true => {
-            "List the affected files with `epochfs locate --damaged`, then run `epochfs discard-lost-data`.".to_owned()
-        }
-        false => format!(
-            "Start {} with their original disks. `epochfs locate --damaged` lists the files. Only if all those disks \
-             are gone, run `epochfs server remove --lost --dry-run {}`, which says how to give up the data.",
-            join_names(&server_names),
-            join_arguments(&server_names)
+        (
+            !server_names.is_empty(),
+            format!(
+                "Only if all those original disks are gone, run `epochfs server remove --lost --dry-run {arguments}`, \
+                 which says how to give up the data."
+            ),
         ),
-    };
+        // A suspected member may have every saved write, and the command would erase it.
+        (
+            server_names.is_empty() && !has_suspected_member,
+            "To give up the data, run `epochfs discard-lost-data`.".to_owned(),
+        ),
+    ];
+    let remedy = Vec::from_iter(sentences.into_iter().filter_map(|(applies, text)| applies.then_some(text))).join(" ");
     let message =
         format!("{group_count} groups have unreadable data; in {lost_count} of them no current copy is left.");
     Some(Diagnosis { kind: DiagnosisKind::DataUnreadable, server_names, message, remedy })

@@ -8,7 +8,7 @@ use epochfs_protocol::metadata::{
     AdjustRestoredFiles, BackupPart, FileAdjustment, MAX_BACKUP_PART_BYTES, MAX_LEASE_TIME, MAX_NAME_BYTES,
     MAX_PAGE_ENTRY_COUNT, MetadataError, Name, ReadBackup, RestoreBackup, WriteRestoreReport,
 };
-use epochfs_protocol::namespace::{FenceNamespace, GetNamespaceRecord, NamespaceIdentity};
+use epochfs_protocol::namespace::{FENCE_WAIT_TIME, FenceNamespace, GetNamespaceRecord, NamespaceIdentity};
 use epochfs_raft::FreeSpace;
 use epochfs_runtime::{get_random_u64, run_blocking};
 use parking_lot::Mutex;
@@ -20,9 +20,6 @@ use crate::state::{BackupReader, Change, NameHash, Part, StateResult};
 
 /// An open backup keeps the database from reusing pages, so an abandoned one must end.
 const BACKUP_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Time within which a running leader of the previous namespace reads the fence, and stops renewing leases.
-const REPLACEMENT_DETECTION_TIME: Duration = Duration::from_secs(2);
 
 /// The identity of the last restore that this leader has fenced, and the time at which it first did so.
 pub type LastRestoreFence = Mutex<Option<(NamespaceIdentity, Instant)>>;
@@ -142,15 +139,14 @@ impl Leader {
     /// Applies the last part, once no client of the previous namespace can use its cache. It can be repeated.
     async fn finish_restore(&self, part: Part) -> RequestResult<()> {
         if let Some(fence_time) = self.fence_predecessor().await? {
-            tokio::time::sleep_until(fence_time + REPLACEMENT_DETECTION_TIME + MAX_LEASE_TIME).await;
+            tokio::time::sleep_until(fence_time + FENCE_WAIT_TIME).await;
         }
         self.propose_small(Change::RestorePart(Box::new(part))).await.map(drop)
     }
 
     /// Returns by how much a lease from now on would outlast a restore that has followed the last confirmation.
     pub(super) fn compute_lease_reduction(confirmation_age: Duration, session_timeout: Duration) -> Duration {
-        (confirmation_age + session_timeout.min(MAX_LEASE_TIME))
-            .saturating_sub(REPLACEMENT_DETECTION_TIME + MAX_LEASE_TIME)
+        (confirmation_age + session_timeout.min(MAX_LEASE_TIME)).saturating_sub(FENCE_WAIT_TIME)
     }
 
     /// Ends the earlier sessions. Returns the time at which this leader first did so, or `None` outside of a restore.

@@ -154,6 +154,7 @@ impl Leader {
             self.report_ended_sessions(),
             self.run_repairs(),
             self.follow_servers(),
+            self.report_quorums(),
             self.transfer_leadership_if_isolated(),
             self.run_batched_truncations(),
             self.sweep_claim_tables()

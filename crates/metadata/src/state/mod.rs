@@ -179,6 +179,11 @@ impl State {
         }
     }
 
+    /// Returns the lowest epoch of a map with which servers delete data, and with which a leader confirms the namespace.
+    pub fn get_eviction_epoch(&self) -> Epoch {
+        self.header.eviction_epoch
+    }
+
     fn raise_eviction_epoch(&mut self, epoch: Epoch) {
         self.header.eviction_epoch = self.header.eviction_epoch.max(epoch);
         self.header.minimum_epoch = self.header.minimum_epoch.max(epoch);

@@ -57,6 +57,8 @@ impl Replica {
                     self.record_fragment_state(*version, key.index.into(), holder.incarnation, state);
             }
         }
+        // An abandoned descriptor of a skipped member may name them.
+        unnamed_entries.retain(|_, entry| entry.is_corrupt || self.row.skipped_members.is_empty());
         for (key, entry) in unnamed_entries {
             if entry.is_offered {
                 fence_commits(key.session_id, key.request_id);

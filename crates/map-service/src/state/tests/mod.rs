@@ -174,7 +174,7 @@ impl Cluster {
             group,
             proposal_revision: proposal.revision,
             base_version,
-            coordinator_log_end: None,
+            coordinator_log_end: Some(Version::ZERO),
             is_complete,
         };
         Some(ActivateProposals { coordinator: proposal.coordinator_candidates[0], activations: vec![activation] })

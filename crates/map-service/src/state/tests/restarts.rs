@@ -3,6 +3,7 @@
 use epochfs_map::ServerState;
 use epochfs_protocol::admin::{ContinuationReport, ContinueWithoutServers, Health, ServerChange};
 use epochfs_protocol::map::{RegisterServer, ReportCorruptTail};
+use epochfs_protocol::skipped_members::ReportSkippedCopies;
 use epochfs_types::{GroupIndex, Incarnation};
 
 use super::{Cluster, get_name};
@@ -37,8 +38,11 @@ impl Cluster {
     }
 
     fn request_continuation(&mut self, indexes: &[u32], accepts_stale_data: bool) -> ContinuationReport {
-        let request =
-            ContinueWithoutServers { names: indexes.iter().copied().map(get_name).collect(), accepts_stale_data };
+        let request = ContinueWithoutServers {
+            names: indexes.iter().copied().map(get_name).collect(),
+            accepts_stale_data,
+            skips_awaited_logs: true,
+        };
         let Outcome::Continued(result) = self.apply(Operation::ContinueWithoutServers(request)) else {
             panic!("wrong outcome")
         };
@@ -191,4 +195,48 @@ fn third_member_coordinates_after_two_corrupt_tails() {
         cluster.apply(Operation::ReportCorruptTail(ReportCorruptTail { coordinator, group, proposal_revision }));
         assert_eq!(cluster.list_candidate_ids(), Some(members[position + 1..].to_vec()));
     }
+}
+
+#[test]
+fn awaited_member_is_declared_lost_only_with_consent() {
+    let (mut cluster, [first, second, third]) = create_stopped_cluster();
+    cluster.start_server(first);
+    cluster.start_server(second);
+    assert!(cluster.find_continuation_remedy().unwrap().contains("--accept-loss-if-restored"));
+    assert!(
+        cluster.change_server(third, ServerChange::RemoveLost).unwrap_err().0.contains("--accept-loss-if-restored")
+    );
+    cluster.change_server(third, ServerChange::RemoveAwaited).unwrap();
+    assert_eq!(cluster.list_candidate_ids(), Some(vec![first, second]));
+}
+
+#[test]
+fn skipped_member_rejoins_only_if_its_copy_has_not_diverged() {
+    for is_diverged in [false, true] {
+        let (mut cluster, [first, second, third]) = create_stopped_cluster();
+        cluster.start_server(first);
+        cluster.start_server(second);
+        cluster.continue_without(&[third]);
+        cluster.activate_proposals();
+        cluster.start_server(third);
+        cluster.activate_proposals();
+        assert!(!cluster.list_member_ids()[0].contains(&third));
+        let report =
+            ReportSkippedCopies { member: cluster.get_member(third), groups: vec![(GroupIndex(0), is_diverged)] };
+        cluster.apply(Operation::ReportSkippedCopies(report));
+        cluster.activate_proposals();
+        assert_eq!(cluster.list_member_ids()[0].contains(&third), !is_diverged);
+        cluster.set_liveness(&[third], Liveness::Down);
+        assert_eq!(cluster.change_server(third, ServerChange::RemoveLost).is_err(), is_diverged);
+    }
+}
+
+#[test]
+fn status_offers_a_continuation_from_a_copy_beside_two_replaced_disks() {
+    let (mut cluster, [first, second, third]) = create_stopped_cluster();
+    cluster.start_server_on_copy(first);
+    cluster.start_server_on_empty_disk(second);
+    cluster.start_server_on_empty_disk(third);
+    let remedy = cluster.find_continuation_remedy().unwrap();
+    assert!(remedy.contains(&format!("continue-without {} --accept-stale-data", get_name(first))), "{remedy}");
 }

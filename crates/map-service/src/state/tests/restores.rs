@@ -2,6 +2,7 @@
 
 use epochfs_map::ExistingFiles;
 use epochfs_protocol::admin::DiscardLostData;
+use epochfs_protocol::namespace::{NamespaceIdentity, RecordNamespaceQuorums};
 
 use super::*;
 use crate::state::Restoration;
@@ -48,6 +49,7 @@ fn discard_ends_with_the_last_range_without_a_holder_also_after_a_restore() {
         for expected_count in [1, 0] {
             let files = ExistingFiles { last_data_id: Default::default(), generations: Default::default() };
             let outcome = cluster.apply(Operation::DiscardLostData(DiscardLostData {
+                erases_suspected_copies: false,
                 epoch: cluster.state.map.epoch,
                 files,
                 damaged_extents: Vec::new(),
@@ -92,4 +94,21 @@ fn new_store_that_registered_with_the_empty_service_replaces_its_predecessor() {
     restored.finish_migration();
     assert_eq!(restored.state.find_server(&get_name(3)), Some(server_id));
     assert!(restored.state.is_in_service(server_id) && restored.get_status().migration.is_complete);
+}
+
+#[test]
+fn replaced_servers_count_until_the_metadata_service_has_a_later_map() {
+    let mut cluster = Cluster::new(6, 1);
+    let (old_epoch, [first, second, _]) = (cluster.state.map.epoch, cluster.list_member_ids()[0]);
+    cluster.set_liveness(&[first, second], Liveness::Down);
+    cluster.activate_proposals();
+    let identity =
+        NamespaceIdentity { namespace_id: 7, last_session_id: epochfs_types::SessionId(1), is_unused: false };
+    let results = [old_epoch, cluster.state.map.epoch].map(|epoch| {
+        let request = RecordNamespaceQuorums { identity, member_addresses: [].into(), epoch };
+        let is_recorded = cluster.state.record_namespace_quorums(request);
+        let quorums = cluster.state.create_namespace_quorums();
+        (is_recorded, quorums.server_ids.len(), quorums.has_fenced_majority(1), quorums.has_fenced_majority(2))
+    });
+    assert_eq!(results, [(false, 5, true, false), (true, 3, true, false)]);
 }

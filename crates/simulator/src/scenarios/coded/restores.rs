@@ -77,7 +77,7 @@ pub async fn namespace_restore_after_a_deletion(injector: Arc<Injector>) {
     };
     injector.block_messages(&metadata_nodes, &members, delete_file).await;
     admin.create_empty_service(Service::Metadata).await.expect("the member runs");
-    let report = admin.restore_namespace(&backup_path, |_, _| {}).await.expect("the storage servers are up");
+    let report = admin.restore_namespace(&backup_path, false, |_, _| {}).await.expect("the storage servers are up");
     drop(client_holds);
     let is_reported = report.omitted_paths.iter().chain(report.quarantine_paths.keys()).any(|path| path == PATH);
     assert!(is_reported, "unreported deletion: {PATH} is restored without its fragments: {report:?}");
