@@ -54,6 +54,10 @@ impl RefusedAcls {
 impl MountState {
     /// Returns the ACL that belongs to the attributes in the last reply for `inode`, or a later one.
     pub async fn get_kernel_acl(&self, inode: INodeNo, kind: AclKind) -> Result<Option<Acl>, Error> {
+        if let (inode_id, Some(_)) = self.nodes.resolve_node(inode) {
+            let Attributes { mode, acl_ids, .. } = self.client.get_attributes(inode_id).await?;
+            return self.client.resolve_acl(inode_id, mode, acl_ids, kind).await;
+        }
         let (mode, acl_ids) = self.kernel_permissions.find_acls(inode).unwrap_or_default();
         self.client.resolve_acl(InodeId(inode.0), mode, acl_ids, kind).await
     }

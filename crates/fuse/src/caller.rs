@@ -107,15 +107,6 @@ impl SystemCall {
         matches!(self.number, libc::SYS_renameat | libc::SYS_renameat2)
     }
 
-    /// Returns whether the call is `rmdir`, or `unlinkat` of a directory.
-    pub fn is_directory_removal(self) -> bool {
-        #[cfg(target_arch = "x86_64")]
-        if self.number == libc::SYS_rmdir {
-            return true;
-        }
-        self.number == libc::SYS_unlinkat && self.arguments[2] as i32 & libc::AT_REMOVEDIR != 0
-    }
-
     /// Returns whether the call is an `openat` with `O_CREAT`.
     pub fn is_creating_open(self) -> bool {
         self.number == libc::SYS_openat && self.arguments[2] & libc::O_CREAT as u64 != 0

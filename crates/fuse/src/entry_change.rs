@@ -1,11 +1,12 @@
 //! `unlink`, `rmdir` and `rename`, for which the metadata service repeats the kernel's checks of the entries.
 
 use epochfs_client::Error;
-use epochfs_client::metadata::{InodeId, MetadataError, Name, RenameMode, User};
+use epochfs_client::metadata::{InodeId, MetadataError, RenameMode, User};
 
 use crate::caller::Caller;
 use crate::credentials::read_user;
 use crate::kernel_inodes::convert_deleted_directory;
+use crate::kernel_nodes::NodeEntry;
 use crate::mount_state::MountState;
 
 impl Caller {
@@ -33,24 +34,16 @@ impl Caller {
 
 impl MountState {
     /// `rmdir` if `is_directory`, and otherwise `unlink`.
-    pub async fn remove_entry(
-        &self,
-        caller: Caller,
-        (parent_id, name): (InodeId, Name),
-        is_directory: bool,
-    ) -> Result<(), Error> {
-        let (entry, client) = ((parent_id, name.as_slice()), &self.client);
-        self.entry_lookups.lock_probes.record_locked_request(parent_id);
-        let removed_id = self.entry_lookups.take_directory(caller.thread_id, entry);
+    pub async fn remove_entry(&self, caller: Caller, entry: NodeEntry, is_directory: bool) -> Result<(), Error> {
+        let removed_id = self.nodes.begin_removal(caller.thread_id, &entry, &[entry.parent]);
+        let (entry @ (parent_id, _), client) = ((entry.name.parent_id, entry.name.name.as_slice()), &self.client);
         let remove = |user| async move {
             match is_directory {
                 true => client.remove_directory_as(user, entry, removed_id).await,
                 false => client.remove_entry_as(user, parent_id, entry.1, false).await,
             }
         };
-        self.replace_entries(&[entry], removed_id, caller.run_as_user(false, remove)).await?;
-        self.entry_lookups.uninspected.lock().record_removal(&(parent_id, name));
-        Ok(())
+        self.replace_entries(&[entry], removed_id, caller.run_as_user(false, remove)).await
     }
 
     /// Like [`Self::change_entries`], for a change that fails if the directory `replaced_id` has moved.
@@ -68,19 +61,14 @@ impl MountState {
     pub async fn rename_entry(
         &self,
         caller: Caller,
-        (parent_id, name): (InodeId, Name),
-        (new_parent_id, new_name): (InodeId, Name),
+        source: NodeEntry,
+        target: NodeEntry,
         mode: RenameMode,
     ) -> Result<(), Error> {
-        let (source, target) = ((parent_id, name.as_slice()), (new_parent_id, new_name.as_slice()));
-        self.entry_lookups.lock_probes.record_locked_request(parent_id);
-        self.entry_lookups.lock_probes.record_locked_request(new_parent_id);
-        let replaced_id =
-            self.entry_lookups.take_directory(caller.thread_id, target).filter(|_| mode == RenameMode::Replace);
+        let replaced_id = self.nodes.begin_removal(caller.thread_id, &target, &[source.parent, target.parent]);
+        let replaced_id = replaced_id.filter(|_| mode == RenameMode::Replace);
+        let [source, target] = [&source.name, &target.name].map(|entry| (entry.parent_id, entry.name.as_slice()));
         let rename = |user| self.client.replace_as(user, source, target, mode, replaced_id);
-        self.replace_entries(&[source, target], replaced_id, caller.run_as_user(parent_id != new_parent_id, rename))
-            .await?;
-        self.entry_lookups.uninspected.lock().record_rename(&(parent_id, name), (new_parent_id, new_name));
-        Ok(())
+        self.replace_entries(&[source, target], replaced_id, caller.run_as_user(source.0 != target.0, rename)).await
     }
 }

@@ -7,17 +7,19 @@ use std::collections::hash_map::Entry;
 use std::time::SystemTime;
 
 use epochfs_client::Error;
-use epochfs_client::metadata::{EntryName, MetadataError};
+use epochfs_client::metadata::MetadataError;
 use fuser::{FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+
+use crate::kernel_nodes::NodeEntry;
 
 struct KernelInode {
     /// The entry replies that the kernel has not forgotten.
     lookup_count: u64,
     attributes: FileAttr,
-    /// The name in the last entry reply.
-    entry: EntryName,
+    /// The name in the last entry reply that had one.
+    entry: Option<NodeEntry>,
 }
 
 /// The kernel's inodes, except regular files.
@@ -25,21 +27,13 @@ struct KernelInode {
 pub struct KernelInodes(Mutex<FxHashMap<INodeNo, KernelInode>>);
 
 impl KernelInodes {
-    /// Call it before each entry reply.
-    pub fn record_entry(&self, entry: EntryName, attributes: FileAttr) {
-        if attributes.kind != FileType::RegularFile {
-            match self.0.lock().entry(attributes.ino) {
-                Entry::Vacant(slot) => _ = slot.insert(KernelInode { lookup_count: 1, attributes, entry }),
-                Entry::Occupied(slot) => {
-                    let inode = slot.into_mut();
-                    (inode.lookup_count, inode.entry) = (inode.lookup_count + 1, entry);
-                }
-            }
-        }
-    }
-
-    pub fn find_entry(&self, inode: INodeNo) -> Option<EntryName> {
-        self.0.lock().get(&inode).map(|inode| inode.entry.clone())
+    /// Call it before each entry reply. Returns the former entry of a directory that had another parent.
+    pub fn record_entry(&self, entry: Option<&NodeEntry>, attributes: FileAttr) -> Option<NodeEntry> {
+        let mut inodes = (attributes.kind != FileType::RegularFile).then(|| self.0.lock())?;
+        let inode = inodes.entry(attributes.ino).or_insert(KernelInode { lookup_count: 0, attributes, entry: None });
+        inode.lookup_count += 1;
+        let entry = entry.filter(|_| attributes.kind == FileType::Directory)?;
+        inode.entry.replace(entry.clone()).filter(|former_entry| former_entry.parent != entry.parent)
     }
 
     pub fn find_attributes(&self, inode: INodeNo) -> Option<FileAttr> {

@@ -15,6 +15,7 @@ const REQUIRED_FEATURES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
     .union(InitFlags::FUSE_POSIX_ACL)
     .union(InitFlags::FUSE_DONT_MASK)
+    .union(InitFlags::FUSE_EXPORT_SUPPORT)
     .union(InitFlags::FUSE_MAX_PAGES);
 
 const OPTIONAL_FEATURES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS

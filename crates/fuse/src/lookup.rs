@@ -4,46 +4,77 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochfs_client::Error;
-use epochfs_client::metadata::{Attributes, EntryName, FileType, InodeId, MetadataError, PromptAttributes};
-use fuser::{Errno, INodeNo};
+use epochfs_client::metadata::{Attributes, FileType, InodeId, MetadataError, PromptAttributes};
+use fuser::{Errno, FileAttr, INodeNo};
 
 use crate::caller::{Caller, PathCall};
 use crate::convert_error;
 use crate::kernel_inodes::convert_deleted_directory;
+use crate::kernel_nodes::NodeEntry;
 use crate::mount_state::MountState;
 use crate::replies::KernelAttributes;
+use crate::secondary_nodes::build_secondary_entry;
 
 impl MountState {
-    pub async fn lookup(
-        self: Arc<Self>,
-        parent_id: InodeId,
-        name: &[u8],
-        caller: Caller,
-    ) -> Result<KernelAttributes, Errno> {
-        self.finish_pending_move(caller.thread_id, parent_id, Some(name)).await;
+    /// The `ino` of the result is its node ID.
+    pub async fn lookup(self: Arc<Self>, entry: NodeEntry, caller: Caller) -> Result<KernelAttributes, Errno> {
+        let (parent_id, name, thread_id) = (entry.name.parent_id, entry.name.name.as_slice(), caller.thread_id);
+        self.finish_pending_moves(thread_id, entry.parent, Some(name)).await;
         let query_time = Instant::now();
-        // Reading the caller's path costs more than a lookup under a lease.
-        let leased_entry = self.find_leased_entry(parent_id, name, caller.thread_id);
-        let call = leased_entry.is_none().then(|| self.inspector.find_path_call(caller.thread_id)).flatten();
-        let result = match leased_entry {
-            Some(entry) => entry.ok_or(MetadataError::NotFound.into()),
-            None => self.query_entry(parent_id, name, caller, call.as_ref()).await,
+        let result = match name {
+            b"." | b".." => self.query_handle(&entry).await,
+            _ => self.query_name(&entry, caller).await,
         };
-        let result = match result {
-            Ok(attributes) => self.clone().pin_for_repetition(parent_id, name, attributes, caller.thread_id).await,
-            error => error,
-        };
-        self.check_entry_lookup(caller.thread_id, (parent_id, name), result.as_ref().ok(), query_time).await?;
-        let attributes = result.map_err(|error| convert_error(convert_deleted_directory(error)))?;
-        if attributes.file_type == FileType::Directory && call.is_some_and(|call| call.system_call.is_rename()) {
-            let entry = EntryName { parent_id, name: name.to_vec() };
-            self.check_moved_directory(caller.thread_id, attributes.inode_id, entry).await?;
+        let (attributes, secondary_node) = result.map_err(|error| convert_error(convert_deleted_directory(error)))?;
+        self.predictor.record_kernel_entry(parent_id, name);
+        if let Some(node) = secondary_node {
+            return Ok(build_secondary_entry(node, &attributes));
         }
         self.order_link_count(&attributes, query_time).await;
         self.lower_size_of_cached_file(attributes.inode_id, attributes.size).await;
         self.raise_size_of_cached_file(&attributes).await;
-        self.predictor.record_kernel_entry(parent_id, name);
         Ok(self.publish_attributes(&attributes))
+    }
+
+    /// Returns the inode of a file handle for the name `.`, or its parent for `..`, with its secondary node.
+    async fn query_handle(&self, entry: &NodeEntry) -> Result<(Attributes, Option<INodeNo>), Error> {
+        if entry.name.name == b"." {
+            let attributes = self.client.get_attributes(entry.name.parent_id).await?;
+            return Ok((attributes, self.reuse_secondary_node(entry.parent)));
+        }
+        let attributes = self.client.lookup(entry.name.parent_id, b"..").await?;
+        Ok((attributes, self.reuse_secondary_node(self.nodes.get_node(attributes.inode_id))))
+    }
+
+    /// Returns the inode at `entry`, with its secondary node.
+    async fn query_name(
+        self: &Arc<Self>,
+        entry: &NodeEntry,
+        caller: Caller,
+    ) -> Result<(Attributes, Option<INodeNo>), Error> {
+        let (parent_id, name, thread_id) = (entry.name.parent_id, entry.name.name.as_slice(), caller.thread_id);
+        // Reading the caller's path costs more than a lookup under a lease.
+        let result = match self.find_leased_entry(parent_id, name, thread_id) {
+            Some(entry) => entry.ok_or(MetadataError::NotFound.into()),
+            None => self.query_entry(parent_id, name, caller, self.inspector.find_path_call(thread_id).as_ref()).await,
+        };
+        let result = match result {
+            Ok(attributes) => self.clone().pin_for_repetition(parent_id, name, attributes, thread_id).await,
+            error => error,
+        };
+        let attributes = result.inspect_err(|_| self.nodes.record_lookup(thread_id, entry.clone(), None))?;
+        Ok((attributes, self.choose_secondary_node(thread_id, entry, &attributes).await?))
+    }
+
+    /// Call it before each entry reply, whose node ID is the `ino` of `attributes`.
+    pub fn record_entry_reply(&self, thread_id: u32, entry: NodeEntry, attributes: &FileAttr, is_lookup: bool) {
+        let (node, has_name) = (attributes.ino, !matches!(&entry.name.name[..], b"." | b".."));
+        if let Some(former_entry) = self.kernel_inodes.record_entry(has_name.then_some(&entry), *attributes) {
+            self.record_directory_move(thread_id, node, former_entry, entry.clone());
+        }
+        if is_lookup && has_name {
+            self.nodes.record_lookup(thread_id, entry, Some((node, attributes.kind == fuser::FileType::Directory)));
+        }
     }
 
     /// Returns the result of a lookup that needs neither a request nor the caller's path.
@@ -56,10 +87,6 @@ impl MountState {
         if attributes.file_type == FileType::Directory
             && self.inspector.find_system_call(thread_id).is_some_and(|call| call.is_creating_open())
         {
-            return None;
-        }
-        let kernel_entry = self.kernel_inodes.find_entry(INodeNo(attributes.inode_id.0));
-        if kernel_entry.is_some_and(|entry| entry.parent_id != parent_id) {
             return None;
         }
         self.attribute_cache.record_lookup(&attributes, thread_id);

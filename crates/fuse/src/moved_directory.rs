@@ -1,86 +1,104 @@
-//! The rename of a directory that another mount has moved to a new parent.
+//! The lookup of a directory that another mount has moved to a new parent.
 //!
 //! The kernel keeps one entry for each directory, and moves it when a lookup finds the directory elsewhere. That needs a
-//! mutex which a rename between directories already holds, so the lookup would fail with `ESTALE` every time. An unused
-//! entry is dropped. One that is in use is moved by the mount's own lookup, before the kernel repeats the call.
+//! mutex which each rename between directories holds, so the lookup of such a rename would fail with `ESTALE` every time.
+//! The mount's own lookup moves the entry before the kernel repeats the call.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochfs_client::metadata::{EntryName, InodeId};
-use fuser::{Errno, INodeNo};
+use epochfs_client::metadata::InodeId;
+use fuser::INodeNo;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustix::io::Errno;
 
 use crate::kernel_calls::run_kernel_call;
+use crate::kernel_nodes::{FOREIGN_THREAD_ID, NodeEntry};
 use crate::mount_state::MountState;
 use crate::path_descriptors::lookup_name;
 
-/// The rename may hold the lock of the former parent. The entry is then dropped before the kernel's repetition.
-const INVALIDATION_TIMEOUT: Duration = Duration::from_millis(100);
 /// Longest wait of a repeated call for the move, and the lifetime of a move whose call was not repeated.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longest wait of a request that can hold the lock which the move needs.
+const LOCKED_MOVE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A move fails while another thread renames between directories, or changes the former parent.
 const MOVE_RETRY_DELAY: Duration = Duration::from_millis(1);
+/// Further moves replace the oldest ones, whose calls have almost always ended.
+const MAX_MOVE_COUNT: usize = 256;
 
-/// The new entry of the directory that each thread's rename has found, with the time of that lookup.
+/// A lookup whose reply the kernel may have failed to apply.
+struct PendingMove {
+    thread_id: u32,
+    node: INodeNo,
+    former_entry: NodeEntry,
+    entry: NodeEntry,
+    time: Instant,
+}
+
 #[derive(Default)]
-pub struct PendingMoves(Mutex<FxHashMap<u32, (EntryName, Instant)>>);
+pub struct PendingMoves(Mutex<Vec<Arc<PendingMove>>>);
 
 impl MountState {
-    /// Call it when a rename finds the directory `inode_id` at `entry`. It fails if the kernel uses another entry of it.
-    pub async fn check_moved_directory(
-        self: &Arc<Self>,
-        thread_id: u32,
-        inode_id: InodeId,
-        entry: EntryName,
-    ) -> Result<(), Errno> {
-        let former_entry = self.kernel_inodes.find_entry(INodeNo(inode_id.0));
-        let Some(former_entry) = former_entry.filter(|former| former.parent_id != entry.parent_id) else {
-            return Ok(());
-        };
-        self.drop_former_entry(former_entry).await;
-        let state = self.clone();
-        let kernel_parent_id = run_kernel_call(move || lookup_name(&state.open_kernel_inode(inode_id)?, b"..").ok());
-        if kernel_parent_id.await.is_none_or(|parent_id| parent_id == entry.parent_id) {
-            return Ok(());
-        }
+    /// Call it before the reply that gives `thread_id` the directory `node` at `entry`, after one at `former_entry`.
+    pub fn record_directory_move(&self, thread_id: u32, node: INodeNo, former_entry: NodeEntry, entry: NodeEntry) {
         // The repetition then sends a request before it takes a lock, also if its path has no other name.
-        self.page_cache.invalidate_attributes(entry.parent_id);
+        self.page_cache.invalidate_attributes(InodeId(entry.parent.0));
         let mut moves = self.pending_moves.0.lock();
-        moves.retain(|_, (_, time)| time.elapsed() < MOVE_TIMEOUT);
-        moves.insert(thread_id, (entry, Instant::now()));
-        Err(Errno::ESTALE)
+        if moves.len() == MAX_MOVE_COUNT {
+            moves.remove(0);
+        }
+        moves.push(Arc::new(PendingMove { thread_id, node, former_entry, entry, time: Instant::now() }));
     }
 
-    async fn drop_former_entry(&self, EntryName { parent_id, name }: EntryName) {
-        // Another directory with that name may be in use.
-        let lookup_result = self.client.lookup(parent_id, &name).await;
-        if lookup_result.is_err_and(|error| matches!(error.get_errno(), libc::ENOENT | libc::ESTALE)) {
-            tokio::time::timeout(INVALIDATION_TIMEOUT, self.page_cache.invalidate_entry(parent_id, name)).await.ok();
+    /// Moves the entries that can have failed the call of `thread_id`.
+    ///
+    /// Call it for each `GETATTR` of a `node`, and for each lookup of a `name` in it.
+    pub async fn finish_pending_moves(self: &Arc<Self>, thread_id: u32, node: INodeNo, name: Option<&[u8]>) {
+        // The kernel repeats the lookup of a name that it had cached without releasing its locks.
+        let is_due = |pending: &&Arc<PendingMove>| {
+            pending.thread_id == thread_id && (pending.entry.parent, Some(&pending.entry.name.name[..])) != (node, name)
+        };
+        let due_moves: Vec<_> = {
+            let mut moves = self.pending_moves.0.lock();
+            moves.retain(|pending| pending.time.elapsed() < MOVE_TIMEOUT);
+            moves.iter().filter(is_due).cloned().collect()
+        };
+        // The request can belong to another foreign thread, whose own rename holds the mutex.
+        let timeout = if thread_id == FOREIGN_THREAD_ID { LOCKED_MOVE_TIMEOUT } else { MOVE_TIMEOUT };
+        for pending in due_moves {
+            tokio::time::timeout(timeout, self.move_entry(&pending)).await.ok();
+            self.pending_moves.0.lock().retain(|other| !Arc::ptr_eq(other, &pending));
         }
     }
 
-    /// Moves the entry that has failed the call of `thread_id`. Call it for each `GETATTR`, and for each lookup of a `name`.
-    pub async fn finish_pending_move(self: &Arc<Self>, thread_id: u32, inode_id: InodeId, name: Option<&[u8]>) {
-        let entry = {
-            let mut moves = self.pending_moves.0.lock();
-            // The kernel repeats the lookup of a name that it had cached without releasing its locks.
-            let is_unlocked =
-                |(entry, _): &(EntryName, _)| (entry.parent_id, Some(&entry.name[..])) != (inode_id, name);
-            moves.get(&thread_id).is_some_and(is_unlocked).then(|| moves.remove(&thread_id)).flatten()
-        };
-        let Some((entry, _)) = entry else { return };
-        let attempts = async {
-            loop {
-                let (state, EntryName { parent_id, name }) = (self.clone(), entry.clone());
-                let error = run_kernel_call(move || lookup_name(&state.open_kernel_inode(parent_id)?, &name).err());
-                if error.await != Some(rustix::io::Errno::STALE) {
-                    return;
-                }
-                tokio::time::sleep(MOVE_RETRY_DELAY).await;
+    async fn move_entry(self: &Arc<Self>, pending: &Arc<PendingMove>) {
+        loop {
+            let (state, shared_move) = (self.clone(), pending.clone());
+            match run_kernel_call(move || state.try_move_entry(&shared_move)).await {
+                Some(Err(Errno::STALE)) => tokio::time::sleep(MOVE_RETRY_DELAY).await,
+                Some(_) => return,
+                None => break,
             }
-        };
-        tokio::time::timeout(MOVE_TIMEOUT, attempts).await.ok();
+        }
+        // Without a descriptor, the mount can only drop the former entry, which suffices if it is unused.
+        let NodeEntry { parent, name } = &pending.former_entry;
+        // Another directory with that name may be in use.
+        let lookup_result = self.client.lookup(name.parent_id, &name.name).await;
+        if lookup_result.is_err_and(|error| matches!(error.get_errno(), libc::ENOENT | libc::ESTALE)) {
+            let invalidation = self.page_cache.invalidate_entry(InodeId(parent.0), name.name.clone());
+            tokio::time::timeout(LOCKED_MOVE_TIMEOUT, invalidation).await.ok();
+        }
+    }
+
+    /// Returns `None` if it cannot open the directories, which needs root.
+    fn try_move_entry(&self, PendingMove { node, former_entry, entry, .. }: &PendingMove) -> Option<Result<(), Errno>> {
+        let parent_number = lookup_name(&self.path_descriptors.open_directory(*node)?, b"..").ok()?;
+        // Two nodes of one parent can have the same number.
+        if former_entry.name.parent_id != entry.name.parent_id
+            && [entry.parent.0, entry.name.parent_id.0].contains(&parent_number.0)
+        {
+            return Some(Ok(()));
+        }
+        Some(lookup_name(&self.path_descriptors.open_directory(entry.parent)?, &entry.name.name).map(drop))
     }
 }

@@ -40,7 +40,7 @@ impl NamePredictor {
         self.kernel_entries.insert(&(parent_id, name));
     }
 
-    pub fn may_be_cached(&self, parent_id: InodeId, name: &[u8]) -> bool {
+    fn may_be_cached(&self, parent_id: InodeId, name: &[u8]) -> bool {
         self.kernel_entries.contains(&(parent_id, name))
     }
 

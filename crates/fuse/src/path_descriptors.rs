@@ -58,6 +58,14 @@ impl PathDescriptors {
         entries.find_map(|entry| self.open_inode_by_path(inode_id, &entry.path()))
     }
 
+    /// Opens the kernel's directory `node` by its handle, which needs root.
+    pub fn open_directory(&self, node: fuser::INodeNo) -> Option<OwnedFd> {
+        self.open_handle(InodeId(node.0), 0).filter(|descriptor| {
+            let found = query_attributes(descriptor, AtFlags::STATX_DONT_SYNC);
+            found.is_ok_and(|found| self.get_device() == Some((found.stx_dev_major, found.stx_dev_minor)))
+        })
+    }
+
     /// Opens `path`, which must refer to `inode_id`.
     pub fn open_inode_by_path(&self, inode_id: InodeId, path: &Path) -> Option<OwnedFd> {
         open_path(path).ok().filter(|descriptor| self.is_inode(descriptor, inode_id))

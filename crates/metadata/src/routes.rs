@@ -111,6 +111,7 @@ impl Routes<'_> {
             "lookup_path",
             |leader, request: LookupPath| async move { leader.lookup_path(request.0).await },
         );
+        self.add_method("check_links", |leader, request: CheckLinks| async move { leader.check_links(request).await });
         self.add_method("get_attributes", |leader, request: GetAttributes| async move {
             leader.get_attributes(request).await
         });

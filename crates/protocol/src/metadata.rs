@@ -133,6 +133,7 @@ crate::define_methods! {
     545, Client: ReportLinks => MetadataResponse<()>;
     546, Administrator: GetConnectivity => MetadataResponse<Connectivity>;
     547, Client: LookupPromptly => MetadataResponse<PromptAttributes>;
+    548, Client: CheckLinks => MetadataResponse<Vec<bool>>;
     550, Administrator: ListClients => MetadataResponse<Vec<ClientStatus>>;
     551, Administrator: EvictClient => MetadataResponse<()>;
     552, Administrator: ListFiles => MetadataResponse<FilePage>;

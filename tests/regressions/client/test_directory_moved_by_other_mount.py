@@ -43,11 +43,15 @@ def test_moved_directory_appears_deleted():
     assert path == str(get_mount_path(0, "second/directory")), f"the path of the descriptor is {path}"
 
 
-@pytest.mark.xfail(reason="known issue")
-def test_uninspected_rename_of_moved_directory():
+@pytest.mark.parametrize("is_open", [False, True])
+def test_uninspected_rename_of_moved_directory(is_open):
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
-    mount_point = mount_outside_pid_namespace()
+    # Only the move of an entry that is in use needs the capability.
+    mount_point = mount_outside_pid_namespace(wrapper=[] if is_open else ["setpriv", "--bounding-set=-dac_read_search"])
     for name in ["first", "second", "third", "first/directory"]:
         os.mkdir(f"{mount_point}/{name}")
+    if is_open:
+        os.open(f"{mount_point}/first/directory", os.O_RDONLY)
     os.rename(get_mount_path(0, "first/directory"), get_mount_path(0, "second/directory"))
     os.rename(f"{mount_point}/second/directory", f"{mount_point}/third/directory")
+    assert os.listdir(get_mount_path(0, "third")) == ["directory"]

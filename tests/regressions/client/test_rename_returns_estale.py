@@ -52,18 +52,11 @@ def count_net_renames(thread_results):
     return sum(counts["ok"] * (1 if index % 2 else -1) for index, counts in enumerate(thread_results))
 
 
-@pytest.mark.parametrize(
-    "has_hard_link",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(reason="known issue")),
-    ],
-)
+@pytest.mark.parametrize("has_hard_link", [False, True])
 def test_uninspected_renames_balance(has_hard_link):
     check_uninspected_renames(has_hard_link)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_uninspected_rename_returns_estale():
     assert not any(counts["ESTALE"] for counts in check_uninspected_renames(False))
 

@@ -17,11 +17,12 @@ from harness.operations import mount_outside_pid_namespace
 FILE_COUNT = 500
 
 
-def claim_jobs(directory, barrier, results, creates_targets):
+def claim_jobs(directory, barrier, results, creates_targets, opens_sources):
     claimed = []
     for index in range(FILE_COUNT):
         if creates_targets:
             open(f"{directory}/running/{index}", "a").close()
+        descriptor = os.open(f"{directory}/pending/{index}", os.O_RDONLY) if opens_sources else None
         barrier.wait()
         time.sleep(random.random() * 0.002)
         try:
@@ -29,6 +30,8 @@ def claim_jobs(directory, barrier, results, creates_targets):
             claimed.append(index)
         except FileNotFoundError:
             pass
+        if opens_sources:
+            os.close(descriptor)
     results.put(claimed)
 
 
@@ -43,17 +46,22 @@ def test_uninspected_rename_succeeds_twice(creates_targets):
     check_claims([mount_outside_pid_namespace(f"container-{index}") for index in range(3)], creates_targets)
 
 
-@pytest.mark.parametrize(
-    "creates_targets",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(reason="known issue")),
-    ],
-)
+@pytest.mark.parametrize("creates_targets", [False, True])
 def test_uninspected_rename_without_file_handles(creates_targets):
     start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
     wrapper = ["setpriv", "--bounding-set=-dac_read_search"]
     check_claims([mount_outside_pid_namespace(f"container-{index}", wrapper) for index in range(3)], creates_targets)
+
+
+@pytest.mark.parametrize("is_inspected", [False, True])
+def test_rename_of_open_file_succeeds_twice(is_inspected):
+    start_cluster("--servers", 3, "--mounts", 3 if is_inspected else 0, "--groups", 16)
+    wrapper = ["setpriv", "--bounding-set=-dac_read_search"]
+    mount_points = [
+        get_mount_point(index) if is_inspected else mount_outside_pid_namespace(f"container-{index}", wrapper)
+        for index in range(3)
+    ]
+    check_claims(mount_points, creates_targets=True, opens_sources=True)
 
 
 def test_uninspected_lookups_of_moved_names_succeed():
@@ -72,7 +80,7 @@ def test_uninspected_lookups_of_moved_names_succeed():
         assert os.stat(f"{local}/current").st_ino == inode_id
 
 
-def check_claims(mount_points, creates_targets=False):
+def check_claims(mount_points, creates_targets=False, opens_sources=False):
     os.mkdir(f"{mount_points[0]}/pending")
     os.mkdir(f"{mount_points[0]}/running")
     for index in range(FILE_COUNT):
@@ -82,7 +90,7 @@ def check_claims(mount_points, creates_targets=False):
     barrier, results = multiprocessing.Barrier(len(mount_points)), multiprocessing.Queue()
     for mount_point in mount_points:
         multiprocessing.Process(
-            target=claim_jobs, args=(mount_point, barrier, results, creates_targets), daemon=True
+            target=claim_jobs, args=(mount_point, barrier, results, creates_targets, opens_sources), daemon=True
         ).start()
     success_counts = collections.Counter(index for _ in mount_points for index in results.get(timeout=200))
     assert len(success_counts) == FILE_COUNT and not os.listdir(f"{mount_points[0]}/pending")

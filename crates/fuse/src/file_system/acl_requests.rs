@@ -8,6 +8,7 @@ use fuser::{Errno, INodeNo, ReplyEmpty, ReplyXattr, Request};
 use super::FileSystem;
 use crate::dispatcher::send_ok;
 use crate::extended_attributes::send_value;
+use crate::kernel_nodes::is_secondary_node;
 use crate::mount_state::MountState;
 
 impl FileSystem {
@@ -20,7 +21,8 @@ impl FileSystem {
         reply: ReplyXattr,
     ) {
         // The kernel asks during most permission checks of a user other than the owner.
-        if self.state.kernel_permissions.find_acls(inode).is_none_or(|(_, ids)| ids.select_kind(kind).is_none()) {
+        let acls = self.state.kernel_permissions.find_acls(inode);
+        if acls.is_none_or(|(_, ids)| ids.select_kind(kind).is_none()) && !is_secondary_node(inode) {
             return reply.error(Errno::ENODATA);
         }
         let call = async move |state: Arc<MountState>| {
@@ -40,6 +42,7 @@ impl FileSystem {
         reply: ReplyEmpty,
     ) {
         let (caller, acl) = (self.state.kernel_permissions.build_caller(request, inode), Acl::decode_xattr(value));
+        let inode = self.state.resolve_node(inode);
         let call = async move |state: Arc<MountState>| {
             state.change_acl(caller, InodeId(inode.0), AclChange { kind, acl: acl?, clears_set_group_id }).await
         };

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    Attributes, DirectoryPage, GetAttributes, LeaderTime, LockStatus, Lookup, MetadataError, Mutate, Operation,
-    Outcome, PromptAttributes, ReadDirectory, ResolvePath, ResolvedPath, Statistics, WaitForLock,
+    Attributes, CheckLinks, DirectoryPage, GetAttributes, LeaderTime, LockStatus, Lookup, MetadataError, Mutate,
+    Operation, Outcome, PromptAttributes, ReadDirectory, ResolvePath, ResolvedPath, Statistics, WaitForLock,
 };
 use epochfs_runtime::get_boot_time;
 use epochfs_types::{FeatureVersion, SessionId};
@@ -215,6 +215,13 @@ impl Leader {
             return Err(MetadataError::NameTooLong.into());
         }
         self.query_state(|state| state.lookup_path(&request)).await
+    }
+
+    pub async fn check_links(&self, CheckLinks { inode_id, entries }: CheckLinks) -> RequestResult<Vec<bool>> {
+        if entries.len() > MAX_PATH_NAME_COUNT {
+            return Err(MetadataError::NameTooLong.into());
+        }
+        self.query_state(|state| entries.iter().map(|entry| state.is_link(entry, inode_id)).collect()).await
     }
 
     pub async fn read_directory(&self, request: ReadDirectory) -> RequestResult<DirectoryPage> {

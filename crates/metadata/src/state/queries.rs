@@ -76,6 +76,10 @@ impl State {
         self.get_committed_attributes(inode_id)
     }
 
+    pub fn is_link(&self, entry: &EntryName, inode_id: InodeId) -> StateResult<bool> {
+        Ok(split_failure(self.lookup(entry.parent_id, &entry.name))?.is_ok_and(|found| found.inode_id == inode_id))
+    }
+
     /// Returns the reply to a `LookupPath`.
     pub fn lookup_path(&self, request: &ResolvePath) -> StateResult<Vec<Option<Attributes>>> {
         let (mut parent_id, mut results) = (request.start_id, Vec::new());

@@ -326,7 +326,7 @@ pub enum Access {
 }
 
 /// A name in a directory.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EntryName {
     /// The directory.
     pub parent_id: InodeId,

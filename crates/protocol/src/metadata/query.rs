@@ -3,7 +3,7 @@
 use epochfs_types::SessionId;
 use serde::{Deserialize, Serialize};
 
-use super::{Attributes, InodeId, Name};
+use super::{Attributes, EntryName, InodeId, Name};
 use crate::map::Capacity;
 
 /// Returns the attributes of a directory entry. `.` and `..` are valid names.
@@ -29,6 +29,15 @@ pub enum PromptAttributes {
     Current(Attributes),
     /// The attributes without the writers' uncommitted changes. [`GetAttributes`] waits for those.
     Committed(Attributes),
+}
+
+/// Returns whether each of `entries` refers to `inode_id`, all in one state. It needs feature version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckLinks {
+    /// The inode.
+    pub inode_id: InodeId,
+    /// At most 2,048 entries.
+    pub entries: Vec<EntryName>,
 }
 
 /// Looks up each of `names` in turn, and stops early at a symbolic link.
