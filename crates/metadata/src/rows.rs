@@ -74,6 +74,11 @@ pub struct RowChanges {
 }
 
 impl RowChanges {
+    #[cfg(test)]
+    pub fn list_journal_changes(&self) -> Vec<JournalChange<'_>> {
+        self.records.iter().flat_map(|record| decode_changes(record)).collect::<Result<_, _>>().unwrap()
+    }
+
     /// Writes the records and the swept rows, and removes the journal records that those make obsolete.
     pub fn write(&self, transaction: &WriteTransaction) -> Result<(), StateError> {
         let mut journal_table = transaction.open_table(JOURNAL_TABLE)?;

@@ -7,6 +7,7 @@ case with EPOCHFS_WRITE_FIXTURES=1 and its executable in EPOCHFS_PREVIOUS.
 
 import fcntl
 import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -17,20 +18,22 @@ from harness.cluster import (
     mount_all,
     run_epochfs,
     start_cluster,
+    start_nodes,
     stop_nodes,
     unmount_all,
     wait_for_health,
 )
 from harness.environment import CLUSTER_DIRECTORY, KIB, MIB, OLD_BINARY, STATE_DIRECTORY
 from harness.files import read_file, write_file
-from harness.operations import reset_service, restore_namespace, wait_for_command
-from harness.processes import run_program
+from harness.operations import reset_service, restore_namespace, upgrade_nodes, wait_for_command
+from harness.processes import run_program, wait_until
 
 # The feature version of each release.
 RELEASES = {"d43210b": 1, "75473a1": 2, "5a3ec60": 3}
 FILE_SIZES = {"empty": 0, "small": 100, "blocks": 200 * KIB + 1, "directory/large": 5 * MIB}
 HOLE_END = 3 * MIB
 MODIFICATION_TIME_NS = 1_700_000_000_123_456_789
+FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 BACKUP_DIRECTORY = STATE_DIRECTORY / "backups"
 
 
@@ -109,7 +112,7 @@ def check_all_files():
 
 @pytest.mark.parametrize("release", RELEASES)
 def test_stopped_cluster(release):
-    archive_path = Path(__file__).parent / "fixtures" / f"{release}.tar.xz"
+    archive_path = FIXTURE_DIRECTORY / f"{release}.tar.xz"
     if "EPOCHFS_WRITE_FIXTURES" in os.environ and not archive_path.exists():
         write_fixture(release, archive_path)
     else:
@@ -142,3 +145,18 @@ def test_stopped_cluster(release):
     assert os.listdir(get_mount_path(0, "")) == ["stored"]
     check_tree(get_mount_path(0, "stored"))
     assert get_json("upgrade", "status")["feature_version"] == status["latest_feature_version"]
+
+
+@pytest.mark.skipif(not OLD_BINARY, reason="EPOCHFS_PREVIOUS does not name a build of the previous release")
+def test_rolling_upgrade_needs_the_finished_previous_one():
+    run_program("tar", "-xf", FIXTURE_DIRECTORY / "75473a1.tar.xz", "-C", STATE_DIRECTORY)
+    start_cluster(binary=OLD_BINARY)
+    for name in ["mount-1", "storage-0"]:
+        stop_nodes([name], signal.SIGTERM)
+        result = start_nodes([name], check=False)
+        assert result.returncode != 0 and "it has feature version 2" in result.stderr, name
+        start_nodes([name], binary=OLD_BINARY)
+    check_all_files()
+    wait_until(lambda: run_epochfs("upgrade", "finish", binary=OLD_BINARY, check=False).returncode == 0, 120, "finish")
+    upgrade_nodes()
+    check_all_files()

@@ -7,6 +7,7 @@ mod locks;
 mod namespace;
 mod namespace_model;
 mod permissions;
+mod released_log;
 mod rows;
 mod schema;
 mod session_leases;
