@@ -118,7 +118,8 @@ def main() -> None:
             paths[0].unlink()
             return
         pids.append(pid)
-    sys.exit(any([os.waitpid(pid, 0)[1] for pid in pids]))
+    failed_pids = [pid for pid in pids if os.waitpid(pid, 0)[1] != 0]
+    sys.exit(len(failed_pids))
 
 
 if __name__ == "__main__":

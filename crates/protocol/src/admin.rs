@@ -323,9 +323,23 @@ pub struct GetMap;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ChangeServers {
     /// Each server's name, with its change. A name appears at most once.
+    #[serde(serialize_with = "serialize_changes")]
     pub changes: Vec<(String, ServerChange)>,
     /// Whether to report the effect without committing it.
     pub is_dry_run: bool,
+}
+
+/// A leader of feature version 3 cannot decode `RemoveAwaited`. Its `RemoveLost` has the same effect.
+fn serialize_changes<S: serde::Serializer>(
+    changes: &[(String, ServerChange)],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(changes.iter().map(|(name, change)| match change {
+        ServerChange::RemoveAwaited if FeatureVersion::get_encoding() < FeatureVersion::V4 => {
+            (name, &ServerChange::RemoveLost)
+        }
+        change => (name, change),
+    }))
 }
 
 /// A change to one server.

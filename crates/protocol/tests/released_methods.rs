@@ -122,3 +122,16 @@ fn methods_of_version_3_are_unchanged() {
     add_methods! { schema: epochfs_protocol::peer_relay::PeerRelayed<epochfs_protocol::peer::Ping>, }
     schema.assert_compatible("fixtures/methods-3.schema");
 }
+
+#[test]
+fn removal_of_an_awaited_server_is_decodable_in_version_3() {
+    use epochfs_protocol::admin::{ChangeServers, ServerChange};
+    let request =
+        ChangeServers { changes: vec![("storage-0".to_owned(), ServerChange::RemoveAwaited)], is_dry_run: false };
+    for (version, expected) in
+        [(FeatureVersion::V3, ServerChange::RemoveLost), (FeatureVersion::V4, ServerChange::RemoveAwaited)]
+    {
+        let decoded: ChangeServers = epochfs_types::decode_stored(&version.encode_stored(&request)).unwrap();
+        assert_eq!(decoded.changes[0].1, expected);
+    }
+}
