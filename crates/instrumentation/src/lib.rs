@@ -123,8 +123,14 @@ pub enum Safeguard {
     FragmentVerification,
     /// The space of fragments counts as available, because conversion frees it.
     FragmentSpace,
+    /// A write does not wait for fragments whose conversions lack space themselves.
+    BlockedConversionReport,
     /// All copies of a write share one deadline for space.
     SharedSpaceDeadline,
+    /// A member copies a group only if all of its missing bytes fit, and otherwise refuses it.
+    BackfillReservation,
+    /// The map service replaces a member that has refused a group.
+    RefusedGroupReturn,
     /// A group refuses a write from before a truncation.
     TruncateGeneration,
     /// A client that has been told of a truncation starts no write of an older generation.

@@ -11,7 +11,8 @@ use epochfs_protocol::admin::{
 };
 use epochfs_protocol::map::{
     Capacity, EndSessions, GetCapacity, GetRevision, GetUnrepairableData, Heartbeat, HeartbeatResponse, RegisterServer,
-    Registration, RegistrationRefusal, ReportCorruptTail, ReportUnrepairableData, UnrepairableData, WatchMap,
+    Registration, RegistrationRefusal, ReportCorruptTail, ReportRefusedGroups, ReportUnrepairableData,
+    UnrepairableData, WatchMap,
 };
 use epochfs_protocol::skipped_members::ReportSkippedCopies;
 use epochfs_protocol::storage::GetRouting;
@@ -41,6 +42,7 @@ impl Service {
         self.add_method(router, Self::report_complete);
         self.add_method(router, Self::report_corrupt_tail);
         self.add_method(router, Self::report_skipped_copies);
+        self.add_method(router, Self::report_refused_groups);
         self.add_method(router, Self::report_unrepairable_data);
         self.add_method(router, Self::get_unrepairable_data);
         self.add_method(router, Self::list_corrupt_data);
@@ -170,6 +172,10 @@ impl Service {
         self.commit_operation(Operation::ReportSkippedCopies(report)).await.map(drop)
     }
 
+    async fn report_refused_groups(self: Arc<Self>, report: ReportRefusedGroups) -> LeaderResponse<()> {
+        self.commit_command(self.create_informed_command(Operation::ReportRefusedGroups(report))?).await.map(drop)
+    }
+
     async fn raise_feature_version(self: Arc<Self>, request: RaiseMapVersion) -> LeaderResponse<()> {
         self.commit_operation(Operation::RaiseFeatureVersion(request.0)).await.map(drop)
     }
@@ -245,7 +251,6 @@ impl Service {
             coded: observations.coded_reports.create_summary(&state),
             overdue_revision: observations.detector.get_overdue_revision(),
             stalls: observations.detector.list_stalls(),
-            space_policy: observations.space_policy,
             client_request_count: self.metrics.client_map_requests.get(),
         })?;
         let mut status = status::create_status(&state, &live_figures);

@@ -179,6 +179,9 @@ pub struct InventoryResponse {
     pub unanswered_groups: Vec<GroupIndex>,
     /// The groups with a fragment that is neither named nor offered. The holder submits them again when it is older.
     pub groups_with_garbage: Vec<GroupIndex>,
+    /// The groups in which the conversion of each of the holder's fragments lacks space. No write waits for those.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub blocked_groups: Vec<GroupIndex>,
 }
 
 /// Asks a holder to send a [`SubmitInventory`] soon. The reply does not wait for it.

@@ -22,6 +22,7 @@ crate::define_methods! {
     308, Server: ReportCorruptTail => LeaderResponse<()>;
     330, Server: ReportUnrepairableData => LeaderResponse<()>;
     331, Server: GetUnrepairableData => LeaderResponse<Vec<UnrepairableData>>;
+    339, Server: ReportRefusedGroups => LeaderResponse<()>;
 }
 
 /// Time between two heartbeats of a storage server.
@@ -148,7 +149,8 @@ pub struct PeerFailure {
 pub struct ServerStatistics {
     /// Bytes of file data in the store.
     pub stored_bytes: u64,
-    /// Bytes of new file data that the store can accept, if necessary after compaction. It is 0 while a write does not fit.
+    /// Bytes of new file data that the store can accept, if necessary after compaction. While a write does
+    /// not fit, it has only the reserved ones.
     pub available_bytes: u64,
     /// Bytes that the server has yet to receive by backfill.
     pub backfill_remaining_bytes: u64,
@@ -170,6 +172,9 @@ pub struct ServerStatistics {
     /// The [`SpacePolicy::write_reserve_permille`] that the server applies. A new leader continues from it.
     #[serde(with = "epochfs_types::since_v3")]
     pub write_reserve_permille: u64,
+    /// The part of `available_bytes` that is reserved for backfill. Writes cannot use it.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub backfill_reserved_bytes: u64,
 }
 
 /// A storage server's gauges and counters of coded writes.
@@ -283,6 +288,26 @@ pub struct ReportComplete {
     pub member: Member,
     /// Each group, with the epoch of the configuration in which the sender is complete.
     pub groups: Vec<(GroupIndex, Epoch)>,
+}
+
+/// Reports the groups whose missing data a member has no space for, and withdraws its earlier report.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportRefusedGroups {
+    /// The sender.
+    pub member: Member,
+    /// The groups. Entries that name another configuration are ignored.
+    pub groups: Vec<RefusedGroup>,
+}
+
+/// An entry of [`ReportRefusedGroups`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RefusedGroup {
+    /// The group.
+    pub group: GroupIndex,
+    /// The epoch of the configuration in which the sender is a member.
+    pub epoch: Epoch,
+    /// The bytes that the sender lacks, with three copies of coded extents.
+    pub missing_bytes: u64,
 }
 
 /// Returns a revision at least as high as every one that was committed before the request arrived.

@@ -231,6 +231,9 @@ pub struct ExtentList {
     pub extents: Vec<Extent>,
     /// Bytes that the receiver stores for the group, if the list was cut off. It serves progress estimates.
     pub stored_bytes: Option<u64>,
+    /// The length of the receiver's coded extents of the group, if the list was cut off. A copy reserves that too.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub coded_bytes: u64,
 }
 
 /// Returns the parts of `extents` that the receiver still holds. Their payloads are concatenated in the reply's.

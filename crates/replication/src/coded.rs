@@ -46,6 +46,8 @@ pub(crate) struct CodedState {
     /// The configuration whose gaps' descriptors are copied.
     copied_epoch: Option<Epoch>,
     extents: BTreeMap<Version, ExtentState>,
+    /// The uptimes of the first and the last conversion that lacked space on a member, since one last succeeded.
+    space_failure_times: Option<(Duration, Duration)>,
     /// The holders that lack space, each with the time at which that statement expires.
     space_needs: BTreeMap<ServerId, (SpaceNeed, Duration)>,
 }

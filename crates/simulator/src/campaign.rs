@@ -92,7 +92,10 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::RestoreFragmentCheck,
     Safeguard::FragmentVerification,
     Safeguard::FragmentSpace,
+    Safeguard::BlockedConversionReport,
     Safeguard::SharedSpaceDeadline,
+    Safeguard::BackfillReservation,
+    Safeguard::RefusedGroupReturn,
 ];
 
 /// A range of seeds of one scenario.

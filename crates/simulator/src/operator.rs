@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use epochfs_admin::are_drained;
 use epochfs_map::{ClusterMap, ServerState};
-use epochfs_protocol::admin::{ChangeReport, ChangeServers, Health, ServerChange, ServerStatus, SetMigration, Status};
+use epochfs_protocol::admin::{
+    ChangeReport, ChangeServers, DiagnosisKind, Health, ServerChange, ServerStatus, SetMigration, Status,
+};
 use epochfs_protocol::coding::SetCoding;
 use epochfs_protocol::raft::ChangeMembers;
 use epochfs_types::{REPLICA_COUNT, ServerId};
@@ -202,9 +204,9 @@ impl Operator {
         old_node.retire();
     }
 
-    /// Returns the node of `row` if its data, with what it has yet to copy, exceeds what must fit.
-    fn find_full_node(&self, row: &ServerStatus) -> Option<Arc<Node>> {
-        let required_bytes = row.statistics.stored_bytes + row.statistics.backfill_remaining_bytes;
+    /// Returns the node of `row` if its data, with what it has yet to copy and `added_bytes`, exceeds what must fit.
+    fn find_full_node(&self, row: &ServerStatus, added_bytes: u64) -> Option<Arc<Node>> {
+        let required_bytes = row.statistics.stored_bytes + row.statistics.backfill_remaining_bytes + added_bytes;
         let node = self.cluster.find_node(&row.server.name).filter(|node| !node.is_enlarged.load(Ordering::Relaxed));
         node.filter(|_| required_bytes > self.cluster.settings.get_guaranteed_bytes())
     }
@@ -214,10 +216,15 @@ impl Operator {
         let guaranteed_bytes = self.cluster.settings.get_guaranteed_bytes();
         loop {
             sleep(RECLAMATION_TIME).await;
-            for row in self.cluster.fetch_status().await.servers {
+            let status = self.cluster.fetch_status().await;
+            for row in &status.servers {
+                // A server that is named for its lack of space has not been given the group, or has returned it.
+                let mut stalls = status.diagnoses.iter().filter(|item| item.kind == DiagnosisKind::MigrationStalled);
+                let is_blocking = stalls.any(|item| item.server_names.contains(&row.server.name));
+                let max_group_bytes = status.servers.iter().map(|row| row.statistics.stored_bytes).max().unwrap_or(0);
                 // A write's whole payload is stored until every byte of it is overwritten. Any other excess must be
                 // reclaimed before the phase times out.
-                if let Some(node) = self.find_full_node(&row)
+                if let Some(node) = self.find_full_node(row, if is_blocking { max_group_bytes } else { 0 })
                     && 3 * self.sum_file_sizes().await > guaranteed_bytes
                 {
                     node.is_enlarged.store(true, Ordering::Relaxed);
@@ -258,7 +265,7 @@ impl Operator {
             let status = self.cluster.fetch_status().await;
             let is_in_service = list_servers(&status, ServerState::Active).len() == status.servers.len()
                 && status.servers.len() == self.cluster.list_nodes(&[NodeKind::Storage]).len();
-            let has_space = status.servers.iter().all(|row| self.find_full_node(row).is_none());
+            let has_space = status.servers.iter().all(|row| self.find_full_node(row, 0).is_none());
             if is_in_service && has_space && status.health == Health::Ok && status.migration.is_complete {
                 return;
             }

@@ -20,3 +20,18 @@ fn write_to_the_sector_of_a_saved_payload_is_detected() {
 fn destroyed_database_header_is_detected() {
     require_failure(Safeguard::HeaderCopy, "power_losses_during_small_writes", "cannot open raft-");
 }
+
+#[test]
+fn copy_without_a_reservation_is_detected() {
+    require_failure(Safeguard::BackfillReservation, "exchange_of_groups_in_a_full_pool", "the migration is deadlocked");
+}
+
+#[test]
+fn refused_group_that_does_not_return_is_detected() {
+    require_failure(Safeguard::RefusedGroupReturn, "group_that_exceeds_its_server", "the migration is deadlocked");
+}
+
+#[test]
+fn wait_for_a_blocked_conversion_is_detected() {
+    require_failure(Safeguard::BlockedConversionReport, "failure_that_blocks_conversions", "a write is blocked");
+}

@@ -1,25 +1,27 @@
 //! Copies the versions that this member lacks, and reports the groups in which it has become complete.
 //!
 //! A round lists the oldest missing extents of every incomplete group, and copies them in order of priority and age.
+//! It copies only the groups whose missing bytes are reserved, and reports those that do not fit.
 //! All progress is in the replicas, so a round can be abandoned at any point.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_map::{Group, MigrationSettings, ServerState};
-use epochfs_protocol::map::ReportComplete;
+use epochfs_protocol::map::{RefusedGroup, ReportComplete, ReportRefusedGroups};
 use epochfs_protocol::peer::{FetchPurpose, PeerRefusal};
 use epochfs_replication::{Phase, Update, VersionSet};
 use epochfs_runtime::{Batcher, get_wall_time, record_coverage, spawn_owned};
-use epochfs_store::Usage;
 use epochfs_types::{
-    Epoch, Extent, ExtentKind, GroupIndex, REPLICA_COUNT, ServerId, Version, VersionRange, split_into_blocks,
+    Epoch, Extent, ExtentKind, FeatureVersion, GroupIndex, REPLICA_COUNT, ServerId, Version, VersionRange,
+    split_into_blocks,
 };
 use futures::{StreamExt, stream};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::backfill_reservations::Demand;
 use crate::map_follower::View;
 use crate::node::{CALL_TIMEOUT, Node};
 use crate::pacer::{Activity, Fetch, Priority};
@@ -44,21 +46,13 @@ struct Job {
     phase: Phase,
     /// `None` while the repair delay lasts.
     priority: Option<Priority>,
-    /// Whether the copy must leave the write reserve of the space policy available.
-    keeps_write_reserve: bool,
+    demand: Demand,
     sources: Vec<Source>,
     extents: Vec<Extent>,
     /// The versions that are covered once `extents` are copied.
     versions: Vec<VersionRange>,
     /// Estimate of the missing bytes beyond `extents`.
     unlisted_bytes: u64,
-}
-
-impl Job {
-    /// A group with nothing to copy finishes at once, whatever its priority.
-    fn is_delayed(&self) -> bool {
-        self.priority.is_none() && !self.extents.is_empty()
-    }
 }
 
 /// Returns the priority of a group's backfill, or `None` while an excluded server may still return with its copy.
@@ -136,6 +130,10 @@ fn sum_payload_bytes(extents: &[Extent]) -> u64 {
     extents.iter().map(Extent::get_payload_bytes).sum()
 }
 
+fn sum_data_bytes(extents: &[Extent]) -> u64 {
+    extents.iter().map(Extent::get_data_bytes).sum()
+}
+
 /// Returns each block of the data extents of `extents`, and each other extent.
 fn split_into_parts(extents: &[Extent]) -> Vec<Extent> {
     let split_extent = |extent: &Extent| match extent.kind {
@@ -163,8 +161,8 @@ struct Round {
     start_time: Instant,
     /// Listing groups must remain a small part of the time.
     min_duration: Duration,
-    /// Whether a repair is waiting for its delay, which a later round must notice the end of.
-    has_delayed_repair: bool,
+    /// Whether a group is waiting for its repair delay, a pause or space, which a later round must notice the end of.
+    has_waiting_job: bool,
 }
 
 impl Round {
@@ -175,7 +173,7 @@ impl Round {
         let is_throttled = (view.migration.is_paused || may_delay_repair) && priority == Priority::Migration;
         let duration = self.start_time.elapsed();
         (view.epoch > self.epoch && duration > self.min_duration)
-            || ((self.has_delayed_repair || is_throttled) && duration > ROUND_INTERVAL)
+            || ((self.has_waiting_job || is_throttled) && duration > ROUND_INTERVAL)
     }
 }
 
@@ -186,6 +184,7 @@ pub struct Backfill {
     fetcher: Arc<Fetcher>,
     repairer: Arc<Repairer>,
     completeness_reports: Batcher<(GroupIndex, Epoch), ()>,
+    refusal_reports: Batcher<Vec<RefusedGroup>, ()>,
     backfill_changed: Notify,
 }
 
@@ -197,6 +196,7 @@ impl Backfill {
             fetcher: fetcher.clone(),
             repairer: repairer.clone(),
             completeness_reports: Default::default(),
+            refusal_reports: Default::default(),
             backfill_changed: Default::default(),
         })
     }
@@ -207,6 +207,7 @@ impl Backfill {
     }
 
     pub async fn run_backfill(self: Arc<Self>) {
+        let mut reported_refusals = Vec::new();
         loop {
             let epoch = self.node.follower.get_view().epoch;
             let groups = self.node.follower.list_groups(|sets| &sets.incomplete);
@@ -215,14 +216,15 @@ impl Backfill {
             let remaining_bytes: u64 =
                 jobs.iter().map(|job| sum_payload_bytes(&job.extents) + job.unlisted_bytes).sum();
             self.node.metrics.backfill_remaining_bytes.set(remaining_bytes as i64);
-            self.space.record_missing_bytes(jobs.iter().flat_map(|job| &job.extents).map(Extent::get_data_bytes).sum());
+            let refusals = self.reserve_space(&groups, &jobs, &reported_refusals);
+            self.report_refusals(refusals, &mut reported_refusals);
             self.node.pacer.update_schedule(
                 Activity::Backfill,
                 !groups.is_empty() && !self.node.follower.get_view().migration.is_paused,
             );
             if groups.is_empty() {
                 self.backfill_changed.notified().await;
-            } else if jobs.len() == groups.len() && jobs.iter().all(Job::is_delayed) {
+            } else if jobs.len() == groups.len() && jobs.iter().all(|job| self.is_waiting(job)) {
                 // Listing them again and again would load the servers that have just taken over these groups.
                 sleep(min_duration).await;
                 _ = timeout(ROUND_INTERVAL, self.backfill_changed.notified()).await;
@@ -230,6 +232,48 @@ impl Backfill {
                 sleep(min_duration).await;
             }
         }
+    }
+
+    /// A group with nothing to copy finishes at once, whatever its priority. Of a last copy, any part is worth copying.
+    fn is_waiting(&self, job: &Job) -> bool {
+        let has_space = job.priority == Some(Priority::LastCopy) || self.space.is_backfill_reserved(job.group);
+        !job.extents.is_empty() && (job.priority.is_none() || !has_space)
+    }
+
+    /// Returns the refused ones of `groups`, in ascending order. Those without a job keep their `previous` refusals.
+    fn reserve_space(&self, groups: &[GroupIndex], jobs: &[Job], previous: &[RefusedGroup]) -> Vec<RefusedGroup> {
+        let epochs = BTreeMap::from_iter(jobs.iter().map(|job| (job.group, job.phase.epoch)));
+        let demands = self.space.reserve_backfill_space(groups, jobs.iter().map(|job| job.demand).collect());
+        let mut refusals = Vec::from_iter(demands.into_iter().map(|Demand { group, missing_bytes, .. }| {
+            let cause = format_args!("group {group} lacks {missing_bytes} bytes, which do not fit");
+            self.node.groups.failure_log.log_failure("copy missing data", cause);
+            RefusedGroup { group, epoch: epochs[&group], missing_bytes }
+        }));
+        let is_unlisted = |group| !epochs.contains_key(&group) && groups.binary_search(&group).is_ok();
+        refusals.extend(previous.iter().filter(|refusal| is_unlisted(refusal.group)));
+        refusals.sort_unstable_by_key(|refusal| refusal.group);
+        refusals
+    }
+
+    /// Sends `refusals` to the map service, unless `reported` names the same configurations.
+    fn report_refusals(self: &Arc<Self>, refusals: Vec<RefusedGroup>, reported: &mut Vec<RefusedGroup>) {
+        let get_key = |refusal: &RefusedGroup| (refusal.group, refusal.epoch);
+        if self.node.follower.get_view().feature_version < FeatureVersion::V4
+            || refusals.iter().map(get_key).eq(reported.iter().map(get_key))
+        {
+            return;
+        }
+        reported.clone_from(&refusals);
+        let backfill = self.clone();
+        self.refusal_reports.submit(refusals, move |reports| backfill.clone().send_refusal_report(reports));
+    }
+
+    async fn send_refusal_report(self: Arc<Self>, mut reports: Vec<Vec<RefusedGroup>>) -> Vec<()> {
+        let report = ReportRefusedGroups { member: self.node.identity, groups: reports.pop().unwrap_or_default() };
+        // The call fails only for reasons that also stop the map follower, and with it the server.
+        let _ = self.node.map_service.call_leader(&report, CALL_TIMEOUT).await;
+        sleep(REPORT_INTERVAL).await;
+        Vec::new()
     }
 
     async fn create_jobs(self: &Arc<Self>, groups: &[GroupIndex]) -> Vec<Job> {
@@ -252,39 +296,52 @@ impl Backfill {
         let mut sources = self.fetcher.list_sources(group, phase);
         let mut list = self.fetcher.list_from_sources(&mut sources, &gaps, &ExtentFilter::All).await?;
         self.fetcher.retain_missing_extents(group, &mut list.extents);
-        let known_bytes = self.node.groups.lock(group).extents.get_stored_bytes() + sum_payload_bytes(&list.extents);
-        let unlisted_bytes = list.stored_bytes.unwrap_or(0).saturating_sub(known_bytes);
-        let (extents, versions) = (list.extents, list.versions);
-        Some(Job { group, phase, priority, keeps_write_reserve, sources, extents, versions, unlisted_bytes })
+        let (stored_bytes, coded_bytes) = {
+            let locked = self.node.groups.lock(group);
+            (locked.extents.get_stored_bytes(), locked.extents.get_coded_bytes())
+        };
+        let (source_bytes, extents, versions) = (list.stored_bytes.unwrap_or(0), list.extents, list.versions);
+        let unlisted_bytes = source_bytes.saturating_sub(stored_bytes + sum_payload_bytes(&extents));
+        let missing_bytes =
+            sum_data_bytes(&extents).max((source_bytes + list.coded_bytes).saturating_sub(stored_bytes + coded_bytes));
+        let has_oldest_data = gaps.iter().next().is_some_and(|gap| gap.after > Version::ZERO);
+        let is_paused = self.node.follower.get_view().migration.is_paused;
+        let demand = Demand {
+            group,
+            priority: priority.filter(|priority| !is_paused || *priority < Priority::Migration),
+            missing_bytes,
+            is_catching_up: has_oldest_data && missing_bytes <= stored_bytes + coded_bytes,
+            keeps_write_reserve,
+        };
+        Some(Job { group, phase, priority, demand, sources, extents, versions, unlisted_bytes })
     }
 
     /// Returns whether a gap has shrunk.
     async fn run_round(self: &Arc<Self>, mut jobs: Vec<Job>, epoch: Epoch, min_duration: Duration) -> bool {
         let job_count = jobs.len();
-        jobs.retain(|job| !job.is_delayed());
+        jobs.retain(|job| !self.is_waiting(job));
         // Data IDs increase with a file's age.
         jobs.sort_by_key(|job| job.extents.first().map(|extent| (job.priority, extent.data_id)));
-        let round =
-            Round { epoch, start_time: Instant::now(), min_duration, has_delayed_repair: jobs.len() < job_count };
+        let round = Round { epoch, start_time: Instant::now(), min_duration, has_waiting_job: jobs.len() < job_count };
         let tasks = stream::iter(jobs).map(|job| spawn_owned(self.clone().run_job(job, round)));
         tasks.buffer_unordered(MAX_CONCURRENT_JOBS).collect::<Vec<_>>().await.contains(&true)
     }
 
     /// Copies the job's extents, and then counts their versions as covered. Returns whether it did.
     async fn run_job(self: Arc<Self>, job: Job, round: Round) -> bool {
-        let Job { group, phase, priority, keeps_write_reserve, sources, extents, versions, .. } = job;
+        let Job { group, phase, priority, sources, extents, versions, .. } = job;
         let copy = async {
             let (mut batches, mut versions) =
                 (VecDeque::from(split_into_fetches(extents)), VersionSet::from_iter(versions));
             while let Some(mut extents) = batches.pop_front() {
-                let mut finished_bytes = sum_payload_bytes(&extents);
+                let (mut finished_bytes, mut released_bytes) = (sum_payload_bytes(&extents), sum_data_bytes(&extents));
                 self.fetcher.retain_missing_extents(group, &mut extents);
                 if !extents.is_empty()
-                    && self.copy_paced(&sources, phase, (priority?, keeps_write_reserve), &extents, round).await?
-                        == CopyOutcome::Corrupt
+                    && self.copy_paced(&sources, phase, priority?, &extents, round).await? == CopyOutcome::Corrupt
                 {
                     // A block without a valid copy must not keep the group's other data from being copied.
                     finished_bytes -= sum_payload_bytes(&extents);
+                    released_bytes -= sum_data_bytes(&extents);
                     match &split_into_parts(&extents)[..] {
                         [Extent { version, .. }] => {
                             record_coverage("backfill: corrupt block skipped");
@@ -295,6 +352,7 @@ impl Backfill {
                     }
                 }
                 self.node.metrics.backfill_remaining_bytes.dec_by(finished_bytes as i64);
+                self.space.release_backfill_space(group, released_bytes);
             }
             let versions = Some(Vec::from_iter(versions.iter())).filter(|versions| !versions.is_empty())?;
             // A crash keeps a prefix of the group's commits, so the coverage is never durable before the extents.
@@ -312,7 +370,7 @@ impl Backfill {
         &self,
         sources: &[Source],
         phase: Phase,
-        (priority, keeps_write_reserve): (Priority, bool),
+        priority: Priority,
         extents: &[Extent],
         round: Round,
     ) -> Option<CopyOutcome> {
@@ -331,8 +389,7 @@ impl Backfill {
                 break (buffer, self.node.pacer.is_urgent(&fetch, &settings));
             }
         };
-        let data_bytes = extents.iter().map(Extent::get_data_bytes).sum();
-        let has_space = || self.has_backfill_space(data_bytes, keeps_write_reserve);
+        let has_space = || self.space.has_backfill_space(sources[0].group, sum_data_bytes(extents));
         if !has_space() {
             return None;
         }
@@ -357,24 +414,6 @@ impl Backfill {
         disk_permit.finish();
         self.node.pacer.record_fetched_bytes(Activity::Backfill, bytes);
         Some(CopyOutcome::Stored)
-    }
-
-    /// No backfill uses the store's own reserve, which is for tails, compaction and writes in flight.
-    fn has_backfill_space(&self, bytes: u64, keeps_write_reserve: bool) -> bool {
-        let Usage { stored_bytes, attainable_bytes, .. } = self.node.groups.store.get_usage();
-        let policy = Some(self.space.get_policy()).filter(|_| keeps_write_reserve && bytes > 0).unwrap_or_default();
-        let reserve_bytes = policy.get_write_reserve_bytes(stored_bytes + attainable_bytes);
-        if bytes.saturating_add(reserve_bytes) > attainable_bytes {
-            record_coverage("backfill: no space");
-            let cause = format_args!("{attainable_bytes} bytes are available, of which writes keep {reserve_bytes}");
-            self.node.groups.failure_log.log_failure("copy missing data", cause);
-            return false;
-        }
-        let has_space = bytes <= self.space.get_available_bytes();
-        if !has_space {
-            self.node.groups.store.request_space();
-        }
-        has_space
     }
 
     /// Tells the map service that `group` has no gap in the configuration of `epoch`, once that is durable.

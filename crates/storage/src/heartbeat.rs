@@ -55,14 +55,16 @@ impl HeartbeatSender {
     }
 
     fn create_heartbeat(&self, stall: Option<StoreStall>) -> Heartbeat {
-        let (usage, metrics) = (self.node.groups.store.get_usage(), &self.node.metrics);
+        let (usage, metrics) = (self.space.get_store_usage(), &self.node.metrics);
         metrics.update_directories(&self.node.groups.store.list_directories());
         metrics.capacity_bytes.set(usage.capacity_bytes as i64);
         metrics.stored_bytes.set(usage.stored_bytes as i64);
         metrics.fragment_bytes.set(usage.fragment_bytes as i64);
         metrics.reserved_bytes.set(usage.reserved_bytes as i64);
         metrics.corrupt_fragments.set(usage.corrupt_fragment_count as i64);
-        let available_bytes = if self.space.has_shortage(&usage) { 0 } else { usage.attainable_bytes };
+        let backfill_reserved_bytes = self.space.get_backfill_reserved_bytes();
+        let max_available_bytes = if self.space.has_shortage() { backfill_reserved_bytes } else { u64::MAX };
+        let available_bytes = usage.attainable_bytes.min(max_available_bytes);
         metrics.available_bytes.set(available_bytes as i64);
         let (mut unreachable_peers, mut peer_latencies) = (Vec::new(), Vec::new());
         let view = self.node.follower.get_view().clone();
@@ -91,6 +93,7 @@ impl HeartbeatSender {
                 available_bytes,
                 write_reserve_permille: self.space.get_policy().write_reserve_permille,
                 backfill_remaining_bytes: metrics.backfill_remaining_bytes.get().max(0) as u64,
+                backfill_reserved_bytes,
                 backfill_moved_bytes: metrics.backfill_moved_bytes.get(),
                 client_written_bytes: metrics.client_written_bytes.get(),
                 client_read_bytes: metrics.client_read_bytes.get(),

@@ -15,6 +15,7 @@
 mod admission;
 mod append;
 mod backfill;
+mod backfill_reservations;
 mod coded;
 mod confirmation;
 mod coordinator;

@@ -40,6 +40,7 @@ pub fn list_lowest_extents(locked: &LockedGroup, versions: Vec<VersionRange>, fi
         if let Some(last) = list.extents.last().filter(|_| stored.len() >= limit) {
             range.until = last.version;
             list.stored_bytes = Some(locked.extents.get_stored_bytes());
+            list.coded_bytes = locked.extents.get_coded_bytes();
         }
         list.versions.push(range);
         if list.stored_bytes.is_some() {

@@ -232,4 +232,9 @@ impl<M: GroupMetadata> GroupGuard<'_, M> {
     pub fn get_stored_bytes(&self) -> u64 {
         self.state.index.get_stored_bytes()
     }
+
+    /// Returns the length of the group's coded extents.
+    pub fn get_coded_bytes(&self) -> u64 {
+        self.state.index.get_coded_bytes()
+    }
 }

@@ -31,6 +31,8 @@ pub(crate) struct ExtentIndex {
     durable_version: Version,
     /// Payload bytes of `extents`.
     stored_bytes: u64,
+    /// Length of `coded_extents`.
+    coded_bytes: u64,
 }
 
 impl ExtentIndex {
@@ -80,6 +82,10 @@ impl ExtentIndex {
 
     pub fn get_stored_bytes(&self) -> u64 {
         self.stored_bytes
+    }
+
+    pub fn get_coded_bytes(&self) -> u64 {
+        self.coded_bytes
     }
 
     pub fn get_extents(&self) -> &BTreeSet<StoredExtent> {
@@ -208,6 +214,7 @@ impl ExtentIndex {
         self.extents.remove(extent);
         if extent.get_descriptor().is_some() {
             self.coded_extents.remove(extent);
+            self.coded_bytes -= extent.get_extent().length;
         }
         self.stored_bytes -= extent.get_extent().get_payload_bytes();
     }
@@ -220,6 +227,7 @@ impl ExtentIndex {
         self.extents.insert(extent.clone());
         if extent.get_descriptor().is_some() {
             self.coded_extents.insert(extent.clone());
+            self.coded_bytes += extent.get_extent().length;
         }
         self.stored_bytes += extent.get_extent().get_payload_bytes();
         if extent.get_extent().version <= self.durable_version {

@@ -1,4 +1,4 @@
-"""In a nearly full pool, a write waits for a minute or more, and repair stops although its copies would fit.
+"""In a nearly full pool, a write waits for a minute or more. Repair used to stop although its copies would fit.
 
 With CONTROL=1 the pool is only a third full.
 """
@@ -46,7 +46,6 @@ def start_four_small_servers():
     return names
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_repair_stops_in_nearly_full_pool():
     names = start_four_small_servers()
     # Three of four servers have room for 75%.

@@ -7,7 +7,8 @@ use epochfs_runtime::record_coverage;
 use epochfs_types::{REPLICA_COUNT, ServerId};
 use rustc_hash::FxHashMap;
 
-use super::{FULL_DIVISOR, MapState, PoolSpace, is_full};
+use super::group_space::{Fit, SpareSpace};
+use super::{MapState, PoolSpace};
 
 /// A server that can be a member.
 struct UsableServer {
@@ -17,34 +18,22 @@ struct UsableServer {
     is_avoided: bool,
     is_draining: bool,
     is_full: bool,
-    /// Whether it is full, and keeps a former copy until another full server has finished its backfill.
-    is_release_blocked: bool,
-    /// The bytes that it can receive before it is full, beside its pending backfill.
-    spare_bytes: u64,
+    /// It excludes the groups for which this pool has chosen the server.
+    spare: SpareSpace,
     /// Groups that target the server, plus those for which this pool has chosen it as a substitute.
     load: u64,
-}
-
-impl UsableServer {
-    /// Such a server may be unable to stage the group's tail, which would leave the group sealed.
-    fn is_full_new_member(&self, group: &Group) -> bool {
-        self.is_full
-            && group.configuration.as_ref().is_some_and(|active| active.find_member(self.member.server_id).is_none())
-    }
-}
-
-fn iter_incomplete_members(group: &Group) -> impl Iterator<Item = ServerId> {
-    let members = group.configuration.iter().flat_map(|active| active.members.iter().zip(active.is_complete));
-    members.filter(|(_, is_complete)| !is_complete).map(|(member, _)| member.server_id)
 }
 
 /// Orders the substitutes for one member. Lower is better.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Drawbacks {
     shares_domain: bool,
-    is_full_new_member: bool,
+    /// It lacks the group, and could not even take its writes or stage its tail.
+    is_full: bool,
     is_avoided: bool,
+    lacks_space: bool,
     is_draining: bool,
+    lacks_margin: bool,
 }
 
 /// The usable servers during one reconciliation.
@@ -64,7 +53,7 @@ impl ServerPool {
         let weights = FxHashMap::from_iter(candidates.iter().map(|candidate| (candidate.server_id, candidate.weight)));
         for (server_id, server, record) in state.iter_servers() {
             if server.is_in_service() && record.liveness.is_usable() {
-                let (domain_count, statistics) = (domain_indexes.len(), &space.servers[&server_id].statistics);
+                let domain_count = domain_indexes.len();
                 pool.indexes.insert(server_id, pool.servers.len());
                 pool.servers.push(UsableServer {
                     member: Member { server_id, incarnation: server.incarnation },
@@ -72,10 +61,8 @@ impl ServerPool {
                     weight: weights.get(&server_id).copied().unwrap_or(server.weight).into(),
                     is_avoided: record.liveness.is_avoided(),
                     is_draining: server.state == ServerState::Draining,
-                    is_full: is_full(server, &record.statistics),
-                    is_release_blocked: false,
-                    spare_bytes: (statistics.available_bytes.saturating_sub(statistics.backfill_remaining_bytes))
-                        .saturating_sub(server.capacity_bytes / FULL_DIVISOR),
+                    is_full: space.servers[&server_id].is_full(),
+                    spare: space.get_spare_space(server_id),
                     load: 0,
                 });
             }
@@ -83,90 +70,70 @@ impl ServerPool {
         for server_id in state.group_records.iter().filter_map(|record| record.target).flatten() {
             pool.indexes.get(&server_id).inspect(|index| pool.servers[**index].load += 1);
         }
-        if pool.servers.iter().any(|server| server.is_full) {
-            state.map.groups.iter().for_each(|group| pool.mark_blocked_releases(group));
-        }
         pool
     }
 
-    fn mark_blocked_releases(&mut self, group: &Group) {
-        let find_full_server = |id| self.indexes.get(&id).copied().filter(|index| self.servers[*index].is_full);
-        if iter_incomplete_members(group).any(|server_id| find_full_server(server_id).is_some()) {
-            let former_indexes = group.former_members.iter().filter_map(|former| find_full_server(former.server_id));
-            for index in Vec::from_iter(former_indexes) {
-                self.servers[index].is_release_blocked = true;
-            }
+    /// Returns what speaks against the server `index` in the group `group_index`, apart from its failure domain.
+    fn get_drawbacks(&self, state: &MapState, group_index: usize, index: usize) -> Drawbacks {
+        let UsableServer { member, is_avoided, is_draining, is_full, spare, .. } = self.servers[index];
+        let fit = state.assess_fit(group_index, member.server_id, spare, self.group_bytes);
+        Drawbacks {
+            shares_domain: false,
+            is_full: is_full && fit != Fit::Ample,
+            is_avoided,
+            lacks_space: fit == Fit::None,
+            is_draining,
+            lacks_margin: fit == Fit::Tight,
         }
     }
 
-    /// Replaces the incomplete members that wait for space which only another full server's backfill can free.
-    ///
-    /// Such servers can wait for each other. A replaced one gets the group back when it is no longer full.
-    fn replace_blocked_members(&mut self, group: &Group, chosen: &mut [usize; REPLICA_COUNT]) {
-        for server_id in iter_incomplete_members(group) {
-            let is_blocked = |index: &usize| {
-                self.servers[*index].member.server_id == server_id && self.servers[*index].is_release_blocked
-            };
-            let Some(position) = chosen.iter().position(is_blocked) else { continue };
-            let mut other_domains = Vec::from(chosen.map(|index| self.servers[index].domain_index));
-            other_domains.remove(position);
-            let substitutes = self.servers.iter_mut().enumerate().filter(|(_, server)| {
-                server.spare_bytes > self.group_bytes
-                    && group.find_skipped_member(server.member.server_id).is_none()
-                    && !server.is_avoided
-                    && !server.is_draining
-                    && !other_domains.contains(&server.domain_index)
-            });
-            let proposed_members = group.proposal.as_ref().and_then(|proposal| proposal.members);
-            let is_proposed = |member| proposed_members.is_some_and(|members| members.contains(&member));
-            if let Some((index, server)) =
-                substitutes.max_by_key(|(_, server)| (is_proposed(server.member), server.spare_bytes))
-            {
-                record_coverage("map: a full incomplete member is replaced");
-                (chosen[position], server.load) = (index, server.load + 1);
-                server.spare_bytes -= self.group_bytes;
-            }
-        }
-    }
-
-    /// Returns `None` if fewer than three servers are usable.
-    pub fn select_members(&mut self, group: &Group, target: &GroupPlacement) -> Option<[Member; REPLICA_COUNT]> {
+    /// Returns the members for the group `group_index`, or `None` if fewer than three servers are usable.
+    pub fn select_members(
+        &mut self,
+        state: &MapState,
+        group_index: usize,
+        target: &GroupPlacement,
+    ) -> Option<[Member; REPLICA_COUNT]> {
         if self.servers.len() < REPLICA_COUNT {
             return None;
         }
         let is_preferred = |index: &usize| {
-            !self.servers[*index].is_avoided
-                && !self.servers[*index].is_draining
-                && !self.servers[*index].is_full_new_member(group)
+            self.get_drawbacks(state, group_index, *index) == Drawbacks::default()
+                && !self.is_skipped(&state.map.groups[group_index], *index)
         };
-        let is_preferred = |index: &usize| is_preferred(index) && !self.is_skipped(group, *index);
         let mut chosen = target.map(|server_id| self.indexes.get(&server_id).copied().filter(is_preferred));
         for position in 0..REPLICA_COUNT {
             if chosen[position].is_none() {
-                let index = self.select_substitute(group, target[position], &chosen)?;
+                let index = self.select_substitute(state, group_index, target[position], &chosen)?;
                 self.servers[index].load += 1;
                 chosen[position] = Some(index);
             }
         }
         let mut chosen = [chosen[0]?, chosen[1]?, chosen[2]?];
-        self.replace_blocked_members(group, &mut chosen);
-        if let Some(configuration) = &group.configuration {
+        if let Some(configuration) = &state.map.groups[group_index].configuration {
             self.keep_complete_member(configuration, &mut chosen);
         }
-        Some(chosen.map(|index| self.servers[index].member))
+        Some(chosen.map(|index| {
+            let UsableServer { member, spare, .. } = &mut self.servers[index];
+            let required_bytes = state.estimate_required_bytes(group_index, member.server_id, self.group_bytes);
+            spare.free_bytes = spare.free_bytes.saturating_sub(required_bytes.unwrap_or(0));
+            *member
+        }))
     }
 
     /// Prefers, among equally suitable servers, one that has data of the group, and then the least loaded.
-    fn select_substitute(&self, group: &Group, target_id: ServerId, chosen: &[Option<usize>]) -> Option<usize> {
+    fn select_substitute(
+        &self,
+        state: &MapState,
+        group_index: usize,
+        target_id: ServerId,
+        chosen: &[Option<usize>],
+    ) -> Option<usize> {
+        let group = &state.map.groups[group_index];
         let get_drawbacks = |index: usize| {
-            let UsableServer { domain_index, is_avoided, is_draining, .. } = self.servers[index];
+            let domain_index = self.servers[index].domain_index;
             let shares_domain = chosen.iter().flatten().any(|other| self.servers[*other].domain_index == domain_index);
-            Drawbacks {
-                shares_domain,
-                is_full_new_member: self.servers[index].is_full_new_member(group),
-                is_avoided,
-                is_draining,
-            }
+            Drawbacks { shares_domain, ..self.get_drawbacks(state, group_index, index) }
         };
         let is_free = |index: &usize| !chosen.contains(&Some(*index)) && !self.is_skipped(group, *index);
         let active_members = group.configuration.iter().flat_map(|configuration| configuration.members);

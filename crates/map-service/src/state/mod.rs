@@ -11,6 +11,7 @@ mod coordinators;
 mod corruption;
 mod credentials;
 mod data_loss;
+mod group_space;
 mod members;
 mod namespace;
 mod quorums;
@@ -37,7 +38,7 @@ use epochfs_protocol::admin::{
 use epochfs_protocol::coding::SetCoding;
 use epochfs_protocol::map::{
     ActivateProposals, EndSessions, RegisterServer, Registration, RegistrationRefusal, ReportComplete,
-    ReportCorruptTail, ReportUnrepairableData, ServerStatistics,
+    ReportCorruptTail, ReportRefusedGroups, ReportUnrepairableData, ServerStatistics,
 };
 use epochfs_protocol::namespace::RecordNamespaceQuorums;
 use epochfs_protocol::skipped_members::ReportSkippedCopies;
@@ -118,6 +119,7 @@ pub enum Operation {
     ReportUnrepairableData(ReportUnrepairableData),
     ReportCorruptTail(ReportCorruptTail),
     ReportSkippedCopies(ReportSkippedCopies),
+    ReportRefusedGroups(ReportRefusedGroups),
     ContinueWithoutServers(ContinueWithoutServers),
     DiscardLostData(DiscardLostData),
     RaiseFeatureVersion(FeatureVersion),
@@ -227,6 +229,8 @@ pub struct GroupRecord {
     /// Whether the last `continue-without` led to a configuration with no complete member, which was not activated.
     #[serde(with = "epochfs_types::since_v2")]
     pub has_incomplete_continuation: bool,
+    #[serde(with = "epochfs_types::since_v4")]
+    pub space_refusals: group_space::SpaceRefusals,
 }
 
 /// Counters since the cluster was formatted.
@@ -275,7 +279,9 @@ pub struct MapState {
 
 impl MapState {
     pub fn apply_command(&mut self, Command { time, reports, operation }: Command) -> Outcome {
-        if self.record_reports(&reports) {
+        // A displaced group may be waiting for space on its target.
+        let may_move_groups = !reports.is_empty() && (0..self.map.groups.len()).any(|index| self.is_displaced(index));
+        if self.record_reports(&reports) || may_move_groups {
             // This is a change of its own, because `operation` may be refused.
             let mut change = Change::new(self, time);
             change.has_server_change = true;
@@ -327,6 +333,7 @@ impl MapState {
             Operation::BalanceSpace => self.balance_space(&mut change),
             Operation::ReportCorruptTail(report) => self.record_corrupt_tail(report, &mut change),
             Operation::ReportSkippedCopies(report) => self.record_skipped_copies(&report, &mut change),
+            Operation::ReportRefusedGroups(report) => self.record_space_refusals(&report, &mut change),
             Operation::ReportUnrepairableData(report) => self.record_unrepairable_data(report),
             Operation::Restore(restoration) => return Outcome::Restored(self.restore_backup(*restoration, change)),
             Operation::RecordMigrationRate { bytes_per_second } => {

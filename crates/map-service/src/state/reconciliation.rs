@@ -21,10 +21,13 @@ impl MapState {
         let mut pool = ServerPool::new(self);
         for index in groups.into_iter().map(GroupIndex::to_usize) {
             if let Some(target) = &self.group_records[index].target {
-                let members = pool.select_members(&self.map.groups[index], target);
+                let members = pool.select_members(self, index, target);
                 let members = members.filter(|_| self.list_write_blocking_servers(index).is_empty());
                 self.update_proposal(index, members, change);
                 self.release_former_members(index, change);
+                if !self.is_displaced(index) && self.has_three_complete_members(&self.map.groups[index]) {
+                    self.group_records[index].space_refusals.clear();
+                }
             }
         }
         self.retire_servers(change);

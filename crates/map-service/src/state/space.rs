@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use epochfs_map::{
     Candidate, Server, ServerState, compute_pool_bytes, compute_replica_quotas, limit_weights, round_shares,
 };
-use epochfs_protocol::map::{Capacity, ServerStatistics};
+use epochfs_protocol::map::{Capacity, ServerStatistics, SpacePolicy};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_types::ServerId;
 use rustc_hash::FxHashMap;
 
+use super::group_space::SpareSpace;
 use super::{Change, Liveness, MapState, ServerRecord, ServerReport};
 
 /// A server, or the pool, is full when less than this part of its capacity is available.
@@ -32,7 +33,8 @@ const QUOTA_TOLERANCE_DIVISOR: usize = 64;
 const USABLE_BYTES_NOISE_DIVISOR: u64 = FULL_DIVISOR;
 
 pub fn is_full(server: &Server, statistics: &ServerStatistics) -> bool {
-    get_attainable_bytes(statistics) < server.capacity_bytes / FULL_DIVISOR
+    get_attainable_bytes(statistics).saturating_sub(statistics.backfill_reserved_bytes)
+        < server.capacity_bytes / FULL_DIVISOR
 }
 
 /// Returns the bytes that fit once the server's fragments are released. A write waits for that before it fails.
@@ -48,13 +50,17 @@ fn get_attainable_bytes(statistics: &ServerStatistics) -> u64 {
 struct RoleCounts {
     /// Groups whose writes it takes, once their proposals are active.
     member: u64,
-    /// Groups of which it has a copy, those in which that is complete, and those that will release it.
+    /// Groups of which it has a copy, those in which that is complete, and those whose move will release it.
     holder: u64,
     complete: u64,
     leaving: u64,
+    /// Groups of which it is a member without a complete copy, and those of them of which it is no holder yet.
+    copying: u64,
+    joining: u64,
 }
 
 pub struct ServerSpace<'a> {
+    pub server_id: ServerId,
     pub server: &'a Server,
     /// The latest ones, which `record` may not have yet. Their available bytes include the fragments.
     pub statistics: ServerStatistics,
@@ -110,7 +116,7 @@ impl<'a> PoolSpace<'a> {
             statistics.available_bytes = get_attainable_bytes(&statistics);
             statistics.coding.fragment_bytes = 0;
             let counts = counts.get(&server_id).copied().unwrap_or_default();
-            (server_id, ServerSpace { server, statistics, record, counts, nominal_bytes: 0 })
+            (server_id, ServerSpace { server_id, server, statistics, record, counts, nominal_bytes: 0 })
         });
         let mut servers: BTreeMap<_, _> = servers.collect();
         set_nominal_bytes(&mut servers);
@@ -123,6 +129,24 @@ impl<'a> PoolSpace<'a> {
 
     fn get_data_bytes(&self) -> u64 {
         self.group_bytes.saturating_mul(self.state.map.groups.len() as u64)
+    }
+
+    /// Returns the space that `server_id` has beside the groups that it copies or is proposed for.
+    pub fn get_spare_space(&self, server_id: ServerId) -> SpareSpace {
+        let space @ ServerSpace { server, statistics, counts, .. } = &self.servers[&server_id];
+        // The server's own figures lack the groups that it has not listed yet.
+        let final_bytes = self.group_bytes.saturating_mul(counts.holder + counts.joining);
+        let estimated_bytes =
+            self.group_bytes.saturating_mul(counts.copying).min(final_bytes.saturating_sub(statistics.stored_bytes));
+        let pending_bytes =
+            statistics.backfill_remaining_bytes.max(statistics.backfill_reserved_bytes).max(estimated_bytes);
+        let policy = SpacePolicy { write_reserve_permille: statistics.write_reserve_permille, ..Default::default() };
+        SpareSpace {
+            free_bytes: statistics.available_bytes.saturating_sub(pending_bytes),
+            margin_bytes: policy
+                .get_write_reserve_bytes(space.get_usable_bytes())
+                .max(server.capacity_bytes / FULL_DIVISOR),
+        }
     }
 
     /// Returns the active ones of `servers` that `is_included` accepts, with their configured weights and nominal bytes.
@@ -241,7 +265,9 @@ impl<'a> PoolSpace<'a> {
         let total_bytes = self.get_pool_bytes(|_| true);
         let available_bytes = self.get_balanced_available_bytes().unwrap_or_else(|| {
             let limits = self.servers.values().filter_map(|space| {
-                (u128::from(space.statistics.available_bytes) * self.state.map.groups.len() as u128)
+                let ServerStatistics { available_bytes, backfill_reserved_bytes, .. } = space.statistics;
+                (u128::from(available_bytes.saturating_sub(backfill_reserved_bytes))
+                    * self.state.map.groups.len() as u128)
                     .checked_div(space.counts.member.into())
             });
             limits.min().unwrap_or(0).min(total_bytes.into()) as u64
@@ -279,18 +305,25 @@ fn set_nominal_bytes(servers: &mut BTreeMap<ServerId, ServerSpace>) {
 
 fn count_roles(state: &MapState) -> FxHashMap<ServerId, RoleCounts> {
     let mut counts = FxHashMap::<ServerId, RoleCounts>::default();
-    for group in &state.map.groups {
+    for (index, group) in state.map.groups.iter().enumerate() {
         let proposed_members = group.proposal.as_ref().and_then(|proposal| proposal.members);
         let Some(members) = proposed_members.or(group.configuration.as_ref().map(|active| active.members)) else {
             continue;
         };
         let member_ids = members.map(|member| member.server_id);
-        member_ids.into_iter().for_each(|server_id| counts.entry(server_id).or_default().member += 1);
+        for server_id in member_ids {
+            let is_complete = group.iter_holders().find(|(id, _)| *id == server_id).map(|(_, is_complete)| is_complete);
+            let counts = counts.entry(server_id).or_default();
+            counts.member += 1;
+            counts.copying += u64::from(is_complete != Some(true));
+            counts.joining += u64::from(is_complete.is_none());
+        }
+        let is_moving = !state.iter_refusing_members(index).any(|server_id| member_ids.contains(&server_id));
         for (server_id, is_complete) in group.iter_holders() {
             let counts = counts.entry(server_id).or_default();
             counts.holder += 1;
             counts.complete += u64::from(is_complete);
-            counts.leaving += u64::from(!member_ids.contains(&server_id));
+            counts.leaving += u64::from(is_moving && !member_ids.contains(&server_id));
         }
     }
     counts

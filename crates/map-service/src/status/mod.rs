@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use epochfs_map::{Group, ServerState};
 use epochfs_protocol::admin::{Health, MigrationStatus, ServerStatus, Status, rank_diagnoses};
-use epochfs_protocol::map::{SpacePolicy, StoreStall};
+use epochfs_protocol::map::StoreStall;
 use epochfs_types::{REPLICA_COUNT, Revision, ServerId};
 
 use crate::coded_reports::CodedSummary;
@@ -33,7 +33,6 @@ pub struct LiveFigures {
     pub stalls: Vec<(ServerId, StoreStall)>,
     /// The proposals up to this revision make no progress.
     pub overdue_revision: Option<Revision>,
-    pub space_policy: SpacePolicy,
     pub coded: CodedSummary,
     pub client_request_count: u64,
 }
@@ -42,7 +41,11 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
     let GroupSummary { counts: groups, shared_domain_count } = summarize_groups(state);
     let totals = state.compute_totals();
     let (space, coded) = (PoolSpace::new(state, &[]), &live_figures.coded);
-    let is_complete = groups.clean == groups.total && coded.is_fully_redundant() && !state.has_leaving_holder();
+    let blocking_ids = state.list_blocking_servers(&space);
+    let is_complete = groups.clean == groups.total
+        && blocking_ids.is_empty()
+        && coded.is_fully_redundant()
+        && !state.has_leaving_holder();
     let remaining_bytes = if is_complete { 0 } else { estimate_remaining_bytes(state, &space, coded) };
     let bytes_per_second = if is_complete { 0 } else { live_figures.migration_rate.get_bytes_per_second() };
     let is_moving =
@@ -79,7 +82,7 @@ pub fn create_status(state: &MapState, live_figures: &LiveFigures) -> Status {
     }
     status.diagnoses = diagnoses::list_diagnoses(state, &status, live_figures);
     status.diagnoses.extend(diagnoses::diagnose_shared_domains(&status, shared_domain_count));
-    status.diagnoses.extend(stores::diagnose_stores(&space, &status, live_figures));
+    status.diagnoses.extend(stores::diagnose_stores(&space, &blocking_ids, &status, live_figures));
     status.diagnoses.extend(coding::diagnose_coded_data(state, &status, coded));
     if let Some(revision) = live_figures.overdue_revision {
         overdue_proposals::report_overdue_proposals(state, revision, &mut status);

@@ -1,5 +1,7 @@
 //! Says which disks hang or are full, and what that means for writes and for repair.
 
+use std::collections::BTreeSet;
+
 use epochfs_protocol::admin::{Diagnosis, DiagnosisKind, Status};
 use epochfs_protocol::map::StoreStall;
 use epochfs_types::{MAX_EXTENT_BYTES, ServerId};
@@ -9,7 +11,13 @@ use crate::detector::MAX_STALL_TIMEOUT;
 use crate::state::{FULL_DIVISOR, Liveness, PoolSpace, ServerSpace};
 use crate::text::{format_bytes, join_arguments, join_names};
 
-pub fn diagnose_stores(space: &PoolSpace, status: &Status, live_figures: &LiveFigures) -> Vec<Diagnosis> {
+/// `blocking_ids` are the servers that lack the space for a repair or a drain.
+pub fn diagnose_stores(
+    space: &PoolSpace,
+    blocking_ids: &BTreeSet<ServerId>,
+    status: &Status,
+    live_figures: &LiveFigures,
+) -> Vec<Diagnosis> {
     let stalls = live_figures.stalls.iter().filter_map(|(server_id, stall)| diagnose_stall(status, *server_id, stall));
     let mut diagnoses: Vec<_> = stalls.collect();
     let mut check = |kind, label: &str, remedy: &str, is_affected: &dyn Fn(&ServerSpace) -> bool| {
@@ -49,18 +57,16 @@ pub fn diagnose_stores(space: &PoolSpace, status: &Status, live_figures: &LiveFi
         },
         &refuses_writes,
     );
-    check(
-        DiagnosisKind::MigrationStalled,
-        "Repair leaves space for writes, and so cannot finish on",
-        "Restart the servers that are down, add servers, or delete files.",
-        &|space| {
-            let reserve_bytes = live_figures.space_policy.get_write_reserve_bytes(space.get_usable_bytes());
-            let repair_bytes = space.statistics.available_bytes.saturating_sub(reserve_bytes);
-            status.groups.degraded > 0
-                && space.server.down_since.is_none()
-                && space.statistics.backfill_remaining_bytes > repair_bytes
-        },
-    );
+    let (label, remedy) = match status.groups.degraded > 0 {
+        true => (
+            "Repair leaves space for writes, and so cannot finish on",
+            "Restart the servers that are down, add servers, or delete files.",
+        ),
+        false => ("The migration waits for space on", "Add servers, or delete files."),
+    };
+    let is_blocking =
+        |space: &ServerSpace| blocking_ids.contains(&space.server_id) && space.server.down_since.is_none();
+    check(DiagnosisKind::MigrationStalled, label, remedy, &is_blocking);
     diagnoses
 }
 

@@ -5,14 +5,16 @@ use std::time::Duration;
 
 use epochfs_instrumentation::{Safeguard, is_safeguard_enabled, record_coverage};
 use epochfs_protocol::peer::{Record, RecordOrigin};
-use epochfs_types::{Extent, ExtentKind, MAX_RANGE_COUNT, Version};
+use epochfs_types::{Descriptor, Extent, ExtentKind, MAX_RANGE_COUNT, ServerId, Version};
 use rangemap::RangeSet;
 
-use super::{Assessment, CodedIndex};
+use super::{Assessment, CodedIndex, LiveDescriptors};
 use crate::Replica;
 
 /// The delay after an extent's first failed conversion. It doubles with each failure.
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Time for which conversions must lack space before no write waits for them. Other conversions can free it meanwhile.
+const MIN_BLOCKED_DURATION: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// The limit while a write waits for the conversion, or the health for the confirmation of damage.
 const MAX_AWAITED_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -53,6 +55,41 @@ impl Replica {
         let state = self.coded.extents.entry(version).or_default();
         state.last_failure_time = uptime;
         state.failed_conversion_count += 1;
+    }
+
+    /// Records that a conversion has lacked space on a member at `uptime`.
+    pub fn record_space_failure(&mut self, uptime: Duration) {
+        let first_time = self.get_space_failure_times(uptime).map_or(uptime, |(first_time, _)| first_time);
+        self.coded.space_failure_times = Some((first_time, uptime));
+    }
+
+    /// Records that a conversion has succeeded.
+    pub fn clear_space_failures(&mut self) {
+        self.coded.space_failure_times = None;
+    }
+
+    /// Returns `None` if the last failure is so old that no conversion has been retried since.
+    fn get_space_failure_times(&self, uptime: Duration) -> Option<(Duration, Duration)> {
+        self.coded.space_failure_times.filter(|(_, last_time)| uptime < *last_time + 3 * MAX_AWAITED_RETRY_DELAY)
+    }
+
+    /// Returns whether `holder_id` has fragments of `descriptors`, and the conversions of all of them lack space.
+    ///
+    /// Every member has reserved the space of an extent above the base version.
+    pub fn are_conversions_blocked(
+        &self,
+        descriptors: &LiveDescriptors,
+        holder_id: ServerId,
+        uptime: Duration,
+    ) -> bool {
+        let is_held =
+            |descriptor: &Descriptor| descriptor.receipts.iter().any(|receipt| receipt.server_id == holder_id);
+        let last_version =
+            descriptors.iter().filter(|(_, descriptor)| is_held(descriptor)).map(|(version, _)| *version).max();
+        let base_version = self.get_primary_configuration().map(|active| active.base_version);
+        self.get_space_failure_times(uptime).is_some_and(|(first, last)| last - first >= MIN_BLOCKED_DURATION)
+            && last_version.is_some_and(|version| Some(version) <= base_version)
+            && is_safeguard_enabled(Safeguard::BlockedConversionReport)
     }
 
     /// Returns the uptime from which the conversion of `version` may start.

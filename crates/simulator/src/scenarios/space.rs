@@ -4,24 +4,129 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_client::{Error, OpenOptions};
-use epochfs_protocol::admin::SetMigration;
+use epochfs_protocol::admin::{ChangeServers, Health, ServerChange, SetMigration};
 use epochfs_runtime::spawn_owned;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::run_without_error;
-use super::stores::{CHUNK_BYTES, REPORT_TIME, count_available_chunks, remove_file, save_file, use_fillable_pool};
+use super::stores::{
+    CHUNK_BYTES, REPORT_TIME, count_available_chunks, remove_file, require_progress, save_file, use_fillable_pool,
+    write_chunks,
+};
+use crate::cluster::Cluster;
 use crate::faults::Injector;
 use crate::node::NodeKind;
 use crate::settings::Settings;
 
 /// The documented limit of a write's wait for space, plus the time to report the error.
 const SPACE_TIMEOUT: Duration = Duration::from_secs(125);
+/// Time in which a scenario's data moves many times over.
+const MIGRATION_TIMEOUT: Duration = Duration::from_secs(200);
 
 /// Three small servers, without coded writes or workloads.
 pub(super) fn use_idle_pool(settings: &mut Settings) {
     use_fillable_pool(settings);
     settings.disable_coding();
     (settings.server_count, settings.actor_counts) = (3, Default::default());
+}
+
+pub(super) fn use_three_racks(settings: &mut Settings) {
+    use_idle_pool(settings);
+    (settings.server_count, settings.domain_count) = (6, Some(3));
+    // The limit makes all groups of a server advance together, as large ones do.
+    (settings.group_count, settings.migration.max_bytes_per_second) = (32, Some(Some(2 << 20)));
+}
+
+/// Only the last server is small. A chunk reaches every group.
+pub(super) fn use_one_small_server(settings: &mut Settings) {
+    use_idle_pool(settings);
+    (settings.server_count, settings.enlarged_server_count, settings.group_count) = (5, 4, 16);
+    settings.migration.repair_delay = Some(Duration::ZERO);
+}
+
+/// One group has coded data. Its members are large, and the fourth holder is small.
+pub(super) fn use_one_small_holder(settings: &mut Settings) {
+    super::coded::use_idle_pool(settings);
+    use_fillable_pool(settings);
+    (settings.server_count, settings.enlarged_server_count, settings.group_count) = (4, 3, 1);
+}
+
+/// Requires that all groups become clean, although nobody deletes a file or enlarges a server.
+async fn require_end_of_migration(cluster: &Cluster) {
+    let start_time = Instant::now();
+    loop {
+        sleep(REPORT_TIME).await;
+        let status = cluster.fetch_status().await;
+        if status.migration.is_complete && status.health == Health::Ok {
+            return;
+        }
+        assert!(start_time.elapsed() < MIGRATION_TIMEOUT, "the migration is deadlocked: {:?}", status.diagnoses);
+    }
+}
+
+/// Two nearly full servers swap their racks, and back. Each must take many groups that the other releases only then.
+pub(super) async fn exchange_of_groups_in_a_full_pool(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    save_file(cluster, "/archive", count_available_chunks(cluster, 85).await).await;
+    sleep(REPORT_TIME).await;
+    let nodes = &cluster.list_nodes(&[NodeKind::Storage])[..2];
+    for domain_indexes in [[1, 0], [0, 1]] {
+        let changes = nodes.iter().zip(domain_indexes).map(|(node, index)| {
+            let failure_domain = Some(nodes[index].failure_domain.clone());
+            (node.machine.name.to_string(), ServerChange::Configure { weight: None, failure_domain })
+        });
+        let request = ChangeServers { changes: changes.collect(), is_dry_run: false };
+        cluster.call_map_service(&request).await.expect("the data fits");
+        require_end_of_migration(cluster).await;
+    }
+    remove_file(cluster, "/archive").await;
+}
+
+/// While a server is down, one of its groups outgrows it. It refuses that group after its restart, and no write waits.
+pub(super) async fn group_that_exceeds_its_server(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    sleep(REPORT_TIME).await;
+    require_end_of_migration(cluster).await;
+    let (node, map) = (cluster.list_nodes(&[NodeKind::Storage]).pop().expect("it has five"), cluster.fetch_map().await);
+    let is_holder = |(server_id, _)| *map.servers[&server_id].name == *node.machine.name;
+    let groups = Vec::from_iter(map.iter_groups().filter(|(_, row)| row.iter_holders().any(is_holder)));
+    // The planner can take this group away, because the data grows.
+    let (group, _) = cluster.world.draw_item(&groups).expect("it has a group");
+    let hold = node.hold_restart();
+    node.machine.lose_power();
+    let (group_count, length) = (map.groups.len() as u32, cluster.settings.store.capacity_bytes.expect("it is set"));
+    run_without_error(&cluster.draw_node(&[NodeKind::Client]), |client| async move {
+        let file = client.open_path("/uneven", OpenOptions::CREATE).await?;
+        let (layout, stripe_bytes) = (file.get_layout(), file.get_layout().stripe_size_bytes as usize);
+        let offsets = (0..).step_by(stripe_bytes).filter(|offset| layout.get_group(*offset, group_count) == group);
+        for offset in offsets.take(length as usize / stripe_bytes) {
+            file.write(offset, vec![1; stripe_bytes].into()).await?;
+        }
+        file.close().await
+    })
+    .await;
+    require_end_of_migration(cluster).await;
+    drop(hold);
+    require_progress(cluster, 2 * REPORT_TIME).await;
+    require_end_of_migration(cluster).await;
+    remove_file(cluster, "/uneven").await;
+}
+
+/// The small holder replaces a failed member. Each conversion takes more space there than it frees, so a write that
+/// needs the space of its fragments fails without waiting for them.
+pub(super) async fn failure_that_blocks_conversions(injector: Arc<Injector>) {
+    let cluster = &injector.cluster;
+    sleep(REPORT_TIME).await;
+    save_file(cluster, "/archive", cluster.settings.store.capacity_bytes.expect("it is set") / CHUNK_BYTES).await;
+    require_end_of_migration(cluster).await;
+    let map = cluster.fetch_map().await;
+    let members = map.groups[0].configuration.as_ref().expect("the cluster is clean").members;
+    let node = cluster.find_server(&map, members[2].server_id).expect("no server was erased");
+    let _hold = node.hold_restart();
+    node.machine.lose_power();
+    write_chunks(&cluster.draw_node(&[NodeKind::Client]), "/next", u64::MAX).await;
+    remove_file(cluster, "/archive").await;
+    remove_file(cluster, "/next").await;
 }
 
 async fn set_migration_rate(injector: &Injector, max_bytes_per_second: Option<u64>) {

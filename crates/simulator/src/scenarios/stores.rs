@@ -39,7 +39,7 @@ pub(super) fn use_fillable_pool(settings: &mut Settings) {
 }
 
 /// Writes up to `chunk_count` chunks to `path`, each within [`SAVE_TIMEOUT`]. Returns their number before `ENOSPC`.
-async fn write_chunks(node: &Node, path: &str, chunk_count: u64) -> u64 {
+pub(super) async fn write_chunks(node: &Node, path: &str, chunk_count: u64) -> u64 {
     let path = path.to_owned();
     run_without_error(node, |client| async move {
         let file = client.open_path(&path, OpenOptions::CREATE).await?;
@@ -73,7 +73,7 @@ pub(super) async fn remove_file(cluster: &Cluster, path: &str) {
 }
 
 /// Saves and removes a chunk twice per second for `duration`.
-async fn require_progress(cluster: &Cluster, duration: Duration) {
+pub(super) async fn require_progress(cluster: &Cluster, duration: Duration) {
     let end_time = Instant::now() + duration;
     while Instant::now() < end_time {
         save_file(cluster, "/progress", 1).await;

@@ -92,12 +92,16 @@ impl Converter {
             locked.find_live_descriptor(&locked, version).map(|descriptor| Job { group, phase, version, descriptor })
         };
         if let Some(job) = job
-            && let Some(Err(Interruption::Failed)) =
+            && let Some(Err(interruption @ (Interruption::Failed | Interruption::NoSpace))) =
                 groups.run_in_phase(group, job.phase, self.convert_extent(&job)).await
         {
             record_coverage("conversion: failed");
             self.node.metrics.failed_conversions.inc();
-            groups.lock(group).record_failed_conversion(version, self.node.start_time.elapsed());
+            let (mut locked, uptime) = (groups.lock(group), self.node.start_time.elapsed());
+            locked.record_failed_conversion(version, uptime);
+            if matches!(interruption, Interruption::NoSpace) {
+                locked.record_space_failure(uptime);
+            }
         }
         self.update_queue(|queue| queue.finish_conversion(&due));
         groups.scan_requests.request_scans([group]);
@@ -137,6 +141,7 @@ impl Converter {
         for ranges in records {
             self.save_record(job, &decoded, &ranges).await?;
         }
+        self.node.groups.lock(job.group).clear_space_failures();
         record_coverage(match assessment.reason {
             Some(ConversionReason::NoRedundancy | ConversionReason::Degraded) => "conversion: repaired",
             Some(ConversionReason::BlockedWrite) => "conversion: freed space for a write",
@@ -266,7 +271,7 @@ impl Converter {
         }
         reserve_peer_space(&peers, needs_space, bytes, purpose).await.map_err(|_| {
             record_coverage("conversion: no space on a new member");
-            Interruption::Failed
+            Interruption::NoSpace
         })
     }
 

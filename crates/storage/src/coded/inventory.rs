@@ -164,6 +164,11 @@ impl InventorySender {
         // A failure of the store stops the server.
         let released_count = store.release_fragments(&response.released_keys, mark).unwrap_or(0);
         self.node.metrics.released_fragments.inc_by(released_count as u64);
+        for group in response.blocked_groups {
+            record_coverage("inventory: conversions blocked");
+            let fragment_bytes = store.list_fragments(group).iter().map(|fragment| fragment.length).sum();
+            self.space.record_blocked_fragments(group, fragment_bytes);
+        }
         if released_count > 0 {
             record_coverage("inventory: fragments released");
         }

@@ -21,6 +21,8 @@ use crate::transfer_source::TransferSource;
 pub enum Interruption {
     /// It is no longer due, or has yielded to clients or to a more urgent one.
     Cancelled,
+    /// A new member has no space for the copy.
+    NoSpace,
     Failed,
 }
 

@@ -36,6 +36,9 @@ pub async fn handle_submit_inventory(
         {
             node.groups.scan_requests.request_scans([group]);
         }
+        let is_blocked = space_need.is_some()
+            && locked.are_conversions_blocked(&descriptors, holder.server_id, node.start_time.elapsed());
+        response.blocked_groups.extend(is_blocked.then_some(group));
         response.released_keys.extend(answer.released_keys);
         response.groups_with_garbage.extend(answer.has_unoffered_garbage.then_some(group));
     }

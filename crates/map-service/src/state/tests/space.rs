@@ -1,6 +1,7 @@
 //! Unequal and full servers, and servers that start without their disks.
 
 use epochfs_protocol::admin::{DiagnosisKind, Health};
+use epochfs_protocol::map::{RefusedGroup, ReportRefusedGroups};
 
 use super::*;
 use crate::space_monitor::{SpaceDecisions, SpaceMonitor};
@@ -169,53 +170,123 @@ fn first_plan_uses_the_space_that_servers_have_registered() {
     assert_eq!([false, true].map(count_corrections), [1, 0]);
 }
 
-/// Returns a cluster in which two full servers each copy a group that the other has left, and those servers.
-fn create_exchange_of_full_servers(other_stored_bytes: u64) -> (Cluster, [ServerId; 2]) {
+/// Reports `stored_mib` for each server as the leader does, which moves the groups that have waited for space.
+fn commit_usage(cluster: &mut Cluster, stored_mib: impl Fn(u32) -> u64) {
+    let reports = (0..cluster.state.map.servers.len() as u32).map(|index| {
+        let stored_bytes = stored_mib(index) * MIB;
+        let statistics =
+            ServerStatistics { stored_bytes, available_bytes: CAPACITY_BYTES - stored_bytes, ..Default::default() };
+        ServerReport { member: cluster.get_member(index), log_position: 100, statistics }
+    });
+    let (reports, operation) = (reports.collect(), Operation::RecordReports);
+    cluster.state.apply_command(Command { time: SystemTime::UNIX_EPOCH, reports, operation });
+    cluster.activate_proposals();
+}
+
+fn count_displaced_groups(cluster: &Cluster) -> usize {
+    (0..cluster.state.map.groups.len()).filter(|index| cluster.state.is_displaced(*index)).count()
+}
+
+/// Returns a cluster in which two empty servers have each become a member of a group that the other has left.
+fn start_exchange() -> (Cluster, [ServerId; 2]) {
     let mut cluster = Cluster::new(8, 2);
     let [first, second] = &mut cluster.state.group_records[..] else { unreachable!("group_count is 2") };
     let [first_id, second_id] = [first, second].map(|record| &mut record.target.as_mut().unwrap()[2]);
     std::mem::swap(first_id, second_id);
-    let full_ids = [*first_id, *second_id];
-    reconcile_groups(&mut cluster);
-    for index in 0..8 {
-        let is_full = full_ids.contains(&ServerId(index));
-        cluster.report_usage(index, if is_full { CAPACITY_BYTES } else { other_stored_bytes });
-    }
-    reconcile_groups(&mut cluster);
-    (cluster, full_ids)
+    let server_ids = [*first_id, *second_id];
+    commit_usage(&mut cluster, |_| 0);
+    assert!(cluster.state.map.groups.iter().all(|group| group.former_members.len() == 1));
+    (cluster, server_ids)
 }
 
-/// Restarts a server, which reconciles all groups, and activates the proposals.
-fn reconcile_groups(cluster: &mut Cluster) {
-    cluster.start_server(0);
+fn refuse_group(cluster: &mut Cluster, server_id: ServerId, index: u32, missing_mib: u64) {
+    let epoch = cluster.state.map.groups[index as usize].configuration.as_ref().unwrap().epoch;
+    let groups = vec![RefusedGroup { group: GroupIndex(index), epoch, missing_bytes: missing_mib * MIB }];
+    cluster
+        .apply(Operation::ReportRefusedGroups(ReportRefusedGroups { member: cluster.get_member(server_id.0), groups }));
     cluster.activate_proposals();
 }
 
-/// Lets all servers except `full_ids` finish their backfill, and requires that this releases every former copy.
-fn require_releases(cluster: &mut Cluster, full_ids: [ServerId; 2]) {
-    let mut completions = cluster.list_completions();
-    completions.retain(|completion| !full_ids.contains(&completion.member.server_id));
-    cluster.apply(Operation::ReportProgress { activations: Vec::new(), completions });
-    let groups = &cluster.state.map.groups;
-    assert!(groups.iter().all(|group| group.former_members.is_empty()), "the migration is deadlocked: {groups:?}");
-}
-
 #[test]
-fn full_servers_exchange_groups_through_servers_with_space() {
-    let (mut cluster, full_ids) = create_exchange_of_full_servers(100 * MIB);
-    require_releases(&mut cluster, full_ids);
-    full_ids.iter().for_each(|server_id| cluster.report_usage(server_id.0, 0));
-    reconcile_groups(&mut cluster);
+fn refused_groups_return_although_no_other_server_can_hold_one_and_move_when_there_is_space() {
+    let (mut cluster, full_ids) = start_exchange();
+    let get_stored_mib = |index| if full_ids.contains(&ServerId(index)) { 1000 } else { 900 };
+    commit_usage(&mut cluster, get_stored_mib);
+    (0..2).for_each(|index| refuse_group(&mut cluster, full_ids[index as usize], index, 900));
+    for (group, returned_id) in cluster.state.map.groups.iter().zip([full_ids[1], full_ids[0]]) {
+        assert!(group.configuration.as_ref().unwrap().find_member(returned_id).is_some(), "{group:?}");
+    }
+    cluster.complete_backfill();
+    commit_usage(&mut cluster, get_stored_mib);
+    assert_eq!((cluster.get_status().groups.clean, count_displaced_groups(&cluster)), (2, 2));
+
+    commit_usage(&mut cluster, |_| 100);
     cluster.finish_migration();
-    assert_eq!(cluster.get_status().groups.clean, 2);
+    assert_eq!(count_displaced_groups(&cluster), 0);
+    assert!(cluster.state.group_records.iter().all(|record| record.space_refusals.is_empty()));
 }
 
-/// Expected failure: see the known issues in the README.
 #[test]
-#[should_panic(expected = "the migration is deadlocked")]
-fn full_servers_exchange_groups_although_no_other_server_can_hold_one() {
-    let (mut cluster, full_ids) = create_exchange_of_full_servers(900 * MIB);
-    require_releases(&mut cluster, full_ids);
+fn group_that_both_full_servers_refuse_goes_to_one_with_space() {
+    let (mut cluster, full_ids) = start_exchange();
+    commit_usage(&mut cluster, |index| if full_ids.contains(&ServerId(index)) { 1000 } else { 100 });
+    full_ids.into_iter().for_each(|server_id| refuse_group(&mut cluster, server_id, 0, 100));
+    let active = cluster.state.map.groups[0].configuration.as_ref().unwrap();
+    assert_eq!(full_ids.map(|server_id| active.find_member(server_id)), [None, None]);
+}
+
+#[test]
+fn refusal_without_a_substitute_is_reported_until_it_is_withdrawn() {
+    let mut cluster = Cluster::new(4, GROUP_COUNT);
+    cluster.set_liveness(&[3], Liveness::Down);
+    cluster.activate_proposals();
+    commit_usage(&mut cluster, |_| 800);
+    let (index, active) = (cluster.state.map.iter_groups())
+        .find_map(|(index, group)| Some((index, group.configuration.clone().filter(|active| !active.is_complete[2])?)))
+        .unwrap();
+    let (server_id, epoch) = (active.members[2].server_id, cluster.state.map.epoch);
+    refuse_group(&mut cluster, server_id, index.0, 100);
+    assert_eq!(cluster.state.map.epoch, epoch, "no other server can take the group");
+    let diagnoses = cluster.get_status().diagnoses;
+    let stall = diagnoses.iter().find(|diagnosis| diagnosis.kind == DiagnosisKind::MigrationStalled).unwrap();
+    assert_eq!(stall.server_names, [get_name(server_id.0)]);
+
+    let report = ReportRefusedGroups { member: active.members[2], groups: Vec::new() };
+    cluster.apply(Operation::ReportRefusedGroups(report));
+    assert!(cluster.get_status().diagnoses.iter().all(|diagnosis| diagnosis.kind != DiagnosisKind::MigrationStalled));
+}
+
+#[test]
+fn drain_starts_only_the_moves_that_fit_and_is_not_complete_before_the_others() {
+    let mut cluster = Cluster::new(4, GROUP_COUNT);
+    commit_usage(&mut cluster, |_| 600);
+    cluster.set_liveness(&[0, 1, 2], Liveness::Down);
+    cluster.state.map.servers.get_mut(&ServerId(3)).unwrap().state = epochfs_map::ServerState::Draining;
+    cluster.state.plan_targets();
+    // Another program has taken most of the free space.
+    for index in 0..3 {
+        let statistics = ServerStatistics { stored_bytes: 600 * MIB, available_bytes: 100 * MIB, ..Default::default() };
+        cluster.state.record_reports(&[ServerReport {
+            member: cluster.get_member(index),
+            log_position: 100,
+            statistics,
+        }]);
+    }
+    cluster.set_liveness(&[0, 1, 2], Liveness::Healthy);
+    cluster.activate_proposals();
+    // A group has 4/3 MiB, so each server can take half of its 150 new ones.
+    assert!((225..=228).contains(&count_displaced_groups(&cluster)), "{}", count_displaced_groups(&cluster));
+    for index in 0..3 {
+        let statistics = ServerStatistics { stored_bytes: 700 * MIB, ..Default::default() };
+        cluster.state.record_reports(&[ServerReport {
+            member: cluster.get_member(index),
+            log_position: 100,
+            statistics,
+        }]);
+    }
+    cluster.complete_backfill();
+    let status = cluster.get_status();
+    assert_eq!((status.groups.clean, status.migration.is_complete), (GROUP_COUNT, false));
 }
 
 #[test]
