@@ -11,6 +11,8 @@ use rustix::fs::OFlags;
 use rustix::io::{Errno, ReadWriteFlags, retry_on_intr};
 use rustix::process::{Resource, getrlimit};
 
+use crate::file_system::identify_free_space;
+
 /// Offsets, lengths and buffer addresses of a file from [`Disk::open_direct_file`] must be multiples of this.
 pub const DIRECT_ALIGNMENT_BYTES: usize = 4096;
 /// The unit in which disks and the page cache write. A torn write can destroy every such unit that it touches.
@@ -121,6 +123,7 @@ pub struct DirectoryDisk {
     /// Holds an exclusive `flock`, so that two nodes cannot use one directory.
     directory: File,
     device_id: u64,
+    file_system_id: u64,
     /// Whether the file system is tmpfs, which has no disk to wait for.
     is_in_memory: bool,
 }
@@ -141,7 +144,8 @@ impl DirectoryDisk {
         open_ancestors(&path, device_id).try_for_each(|ancestor| ancestor?.sync_all()).map_err(add_path)?;
         let is_in_memory =
             rustix::fs::fstatfs(&directory).map_err(|error| add_path(error.into()))?.f_type == TMPFS_TYPE;
-        Ok(Self { path, directory, device_id, is_in_memory })
+        let file_system_id = identify_free_space(&directory, find_mount_point(&path, device_id)).map_err(add_path)?;
+        Ok(Self { path, directory, device_id, file_system_id, is_in_memory })
     }
 
     fn open_with_flags(&self, name: &str, flags: OFlags) -> io::Result<Arc<dyn DiskFile>> {
@@ -156,6 +160,10 @@ impl DirectoryDisk {
 fn iter_ancestors(path: &Path, device_id: u64) -> impl Iterator<Item = &Path> {
     let is_on_device = move |ancestor: &&Path| ancestor.metadata().is_ok_and(|metadata| metadata.dev() == device_id);
     path.ancestors().skip(1).take_while(is_on_device)
+}
+
+fn find_mount_point(path: &Path, device_id: u64) -> &Path {
+    iter_ancestors(path, device_id).last().unwrap_or(path)
 }
 
 /// Opens the directories of [`iter_ancestors`].
@@ -213,11 +221,11 @@ impl Disk for DirectoryDisk {
     }
 
     fn get_mount_point(&self) -> Option<String> {
-        Some(iter_ancestors(&self.path, self.device_id).last().unwrap_or(&self.path).display().to_string())
+        Some(find_mount_point(&self.path, self.device_id).display().to_string())
     }
 
     fn get_file_system_id(&self) -> Option<u64> {
-        Some(self.device_id)
+        Some(self.file_system_id)
     }
 
     fn is_in_memory(&self) -> bool {

@@ -8,6 +8,7 @@ mod batcher;
 mod budgeted_bytes;
 mod buffer;
 mod disk;
+mod file_system;
 mod host;
 mod identity_record;
 mod mapping;
