@@ -70,8 +70,8 @@ impl OpenInode {
         if self.append_offsets.excluded_offset.lock().take() == Some(offset) && offset < known_size {
             return false;
         }
-        let min_offset = self.append_offsets.min_offset.load(Ordering::SeqCst).min(self.kernel_size.get_lower_bound());
-        (min_offset..=self.kernel_size.get_upper_bound()).contains(&offset)
+        let min_offset = self.append_offsets.min_offset.load(Ordering::SeqCst).min(self.kernel_file.get_lower_bound());
+        (min_offset..=self.kernel_file.get_upper_bound()).contains(&offset)
     }
 
     /// Forgets the sizes from before the first open by a caller that cannot be inspected.
@@ -83,20 +83,17 @@ impl OpenInode {
 
     /// Records that no append has chosen its offset without having sent its request.
     pub fn forget_former_sizes(&self) {
-        self.append_offsets.min_offset.store(self.kernel_size.get_lower_bound(), Ordering::SeqCst);
+        self.append_offsets.min_offset.store(self.kernel_file.get_lower_bound(), Ordering::SeqCst);
     }
 }
 
 impl MountState {
     /// Keeps the kernel's size of a writable file current from now on, if `thread_id` cannot be inspected, or can pass
     /// its descriptor to a process outside the mount's PID namespace.
-    pub async fn watch_size_for_caller(&self, new_file: &mut NewFile, thread_id: u32) -> Result<(), Errno> {
-        let NewFile { file, is_writable, kernel_size } = new_file;
+    pub async fn watch_size_for_caller(&self, new_file: &NewFile, thread_id: u32) -> Result<(), Errno> {
+        let NewFile { file, is_writable } = new_file;
         if *is_writable && (self.inspector.has_foreign_callers() || !self.inspector.can_inspect(thread_id)) {
             file.watch_size().await.map_err(convert_error)?;
-            *kernel_size = file.get_known_size();
-            let inode = self.files.find_inode(file.get_inode()).unwrap_or_default();
-            self.raise_kernel_size(file, &inode.kernel_size, *kernel_size).await;
         }
         Ok(())
     }
@@ -107,7 +104,7 @@ impl MountState {
         let guard_creation = offsets.guard_created.notified();
         if file.get_file().is_watching_size()
             && offsets.guard_count.load(Ordering::SeqCst) == 0
-            && offsets.min_offset.load(Ordering::SeqCst) != inode.kernel_size.get_lower_bound()
+            && offsets.min_offset.load(Ordering::SeqCst) != inode.kernel_file.get_lower_bound()
         {
             tokio::select! {
                 () = self.run_call_barrier(file.get_file().get_inode(), inode.clone()) => {}

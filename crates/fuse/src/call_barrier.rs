@@ -5,6 +5,7 @@
 
 use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -61,15 +62,14 @@ impl OpenInode {
 
 impl MountState {
     /// Answers the lookup of an alias without a request to the cluster.
-    pub fn lookup_alias(&self, inode_id: InodeId) -> Result<KernelAttributes, Errno> {
+    pub fn lookup_alias(self: &Arc<Self>, inode_id: InodeId) -> Result<KernelAttributes, Errno> {
         if inode_id == PROBE_INODE_ID {
             return Ok(build_probe_attributes());
         }
-        let file = self.files.find_file(inode_id, |_| true).ok_or(Errno::ENOENT)?;
+        let attributes = self.kernel_files.find_file(inode_id).ok_or(Errno::ENOENT)?.get_last_attributes();
+        self.record_file_entry(attributes);
         // The kernel then ignores all attributes of the reply except the type.
-        self.page_cache.invalidate_attributes(inode_id);
-        let size = file.get_file().get_known_size();
-        let attributes = build_alias_attributes(inode_id, size);
+        self.notifier.invalidate_attributes(inode_id);
         Ok(KernelAttributes::from_local_copy(attributes))
     }
 
@@ -122,6 +122,12 @@ pub fn build_alias_attributes(inode_id: InodeId, size: u64) -> FileAttr {
         blksize: PREFERRED_IO_BYTES,
         flags: 0,
     }
+}
+
+/// Waits for the inode lock of the file that `descriptor` refers to, and returns whether it has got that.
+pub fn send_barrier_through(descriptor: &OwnedFd) -> bool {
+    let path = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
+    rustix::fs::removexattr(path, BARRIER_ATTRIBUTE_NAME) == Err(rustix::io::Errno::OPNOTSUPP)
 }
 
 async fn send_barrier(alias_path: PathBuf) -> rustix::io::Result<()> {

@@ -1,5 +1,7 @@
 //! `O_CREAT` for a name that the kernel has just failed to look up. Another client can have created it since.
 
+use std::sync::Arc;
+
 use epochfs_client::metadata::{AclKind, Attributes, FileType, InodeId, Name, NewPermissions};
 use epochfs_client::{Client, OpenOptions};
 use fuser::{Errno, FopenFlags, OpenFlags};
@@ -49,7 +51,7 @@ impl CreateRequest {
 
 impl MountState {
     /// Creates and opens the file, or without `O_EXCL` opens the one that another client has created.
-    pub async fn create_file(&self, request: CreateRequest) -> Result<(NewFile, Attributes), Errno> {
+    pub async fn create_file(self: &Arc<Self>, request: CreateRequest) -> Result<(NewFile, Attributes), Errno> {
         let CreateRequest { parent_id, ref name, permissions, flags, .. } = request;
         let options = OpenOptions { create: true, exclusive: true, ..convert_open_flags(flags) };
         loop {
@@ -58,7 +60,7 @@ impl MountState {
                 .await
             {
                 Ok((file, attributes)) => {
-                    return Ok((NewFile { file, is_writable: options.write, kernel_size: 0 }, attributes));
+                    return Ok((NewFile { file, is_writable: options.write }, attributes));
                 }
                 Err(error) if error.get_errno() == libc::EEXIST && flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(convert_error(error)),
@@ -76,7 +78,7 @@ impl MountState {
                 // The kernel may have no copy of the inode before this reply.
                 result => {
                     let file = result?;
-                    let size = file.kernel_size;
+                    let size = file.file.get_known_size();
                     return Ok((file, Attributes { size, ..attributes }));
                 }
             }

@@ -13,7 +13,6 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 use crate::mount_state::MountState;
-use crate::thread_progress::MAX_WAKE_TIME;
 
 /// With this size, no read ends at the kernel's size without a request. An append still has room to send its request.
 const FENCE_SIZE_BYTES: u64 = MAX_FILE_SIZE_BYTES - (1 << 32);
@@ -51,24 +50,22 @@ impl KernelGenerations {
 
 impl MountState {
     /// If the open files of `inode_id` belong to an ended session, makes all their reads fail, and starts a generation.
-    pub async fn fence_evicted_files(&self, inode_id: InodeId) {
+    pub async fn fence_evicted_files(self: &Arc<Self>, inode_id: InodeId) {
         if self.files.has_only_evicted_files(inode_id) {
             self.generations.0.write().entry(inode_id).or_default();
         }
         let Some(generation) = self.generations.0.read().get(&inode_id).cloned() else { return };
         let _fence_guard = generation.fence_mutex.lock().await;
-        if self.files.has_only_evicted_files(inode_id) {
+        if let Some(inode) = self.files.find_inode(inode_id).filter(|_| self.files.has_only_evicted_files(inode_id)) {
+            let kernel_file = &inode.kernel_file;
+            kernel_file.detach();
             // No notification reaches the old inode once the kernel has replaced it.
-            let inode = self.files.find_inode(inode_id).unwrap_or_default();
-            let invalidation = self.page_cache.invalidate_inodes(vec![inode_id]);
-            inode.kernel_size.padding.remove_padding(FENCE_SIZE_BYTES, &inode.page_reads, invalidation).await;
-            if inode.kernel_size.seek_replies.has_unobserved_caller() {
-                // `SEEK_END` holds the inode lock until it has read the size. Another holder can wait for this fence.
-                tokio::time::timeout(MAX_WAKE_TIME, self.run_call_barrier(inode_id, inode.clone())).await.ok();
-            }
-            inode.kernel_size.seek_replies.wait_until_returned().await;
+            self.notifier.invalidate_range(inode_id, 0..u64::MAX).await;
+            kernel_file.padding.wait_for_readers(FENCE_SIZE_BYTES, || kernel_file.has_page_reads()).await;
+            kernel_file.wait_for_seeks(self).await;
             self.notify_size(inode_id, FENCE_SIZE_BYTES).await;
             self.files.detach_files(inode_id);
+            self.kernel_files.detach_file(inode_id);
             let _generations_guard = self.generations.0.write();
             generation.is_unsent.store(true, Ordering::SeqCst);
             generation.value.fetch_add(1, Ordering::SeqCst);

@@ -16,6 +16,7 @@ const REQUIRED_FEATURES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_POSIX_ACL)
     .union(InitFlags::FUSE_DONT_MASK)
     .union(InitFlags::FUSE_EXPORT_SUPPORT)
+    .union(InitFlags::FUSE_EXPLICIT_INVAL_DATA)
     .union(InitFlags::FUSE_MAX_PAGES);
 
 const OPTIONAL_FEATURES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
@@ -30,8 +31,8 @@ pub const PREFERRED_PAGE_COUNT: u16 = 4096;
 /// A request must have room for a block from any address.
 const MIN_PAGE_COUNT: u64 = 32;
 const PAGE_LIMIT_PATH: &str = "/proc/sys/fs/fuse/max_pages_limit";
-/// Releases and read-ahead count against it, and a release that waits in the kernel delays its unlocking.
-const MAX_BACKGROUND_REQUEST_COUNT: u16 = 1024;
+/// Releases, read-ahead and the writes of pages count against it, and a recall must not wait behind held reads.
+const MAX_BACKGROUND_REQUEST_COUNT: u16 = u16::MAX;
 
 /// Returns whether the mount accepts a kernel whose `uname -r` is `release`.
 ///

@@ -12,8 +12,8 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::forced_replies::ForcedReplies;
 use crate::mount_state::MountState;
+use crate::thread_progress::PendingReplies;
 
 /// An upper bound of the link count from which a running removal can have started, and the last time of a reply with it.
 #[derive(Default)]
@@ -42,16 +42,16 @@ impl LinkCountBound {
 pub struct Removals {
     /// The sender of each one is dropped after its reply.
     completions: Mutex<Vec<watch::Receiver<()>>>,
-    replies: Arc<ForcedReplies>,
+    replies: Arc<PendingReplies>,
     /// Those of `replies` whose callers have an ID. The wait for any other caller has a fixed length.
-    observed_replies: Arc<ForcedReplies>,
+    observed_replies: Arc<PendingReplies>,
 }
 
 /// A request that can remove a name of a file.
 pub struct Removal {
     _completion: watch::Sender<()>,
-    replies: Arc<ForcedReplies>,
-    observed_replies: Arc<ForcedReplies>,
+    replies: Arc<PendingReplies>,
+    observed_replies: Arc<PendingReplies>,
 }
 
 impl Removal {

@@ -31,8 +31,6 @@ impl MountState {
             return Ok(build_secondary_entry(node, &attributes));
         }
         self.order_link_count(&attributes, query_time).await;
-        self.lower_size_of_cached_file(attributes.inode_id, attributes.size).await;
-        self.raise_size_of_cached_file(&attributes).await;
         Ok(self.publish_attributes(&attributes))
     }
 

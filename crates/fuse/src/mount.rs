@@ -14,10 +14,10 @@ use crate::aborted_connection::drop_pages_through_processes;
 use crate::connection::Connection;
 use crate::file_system::FileSystem;
 use crate::io_uring::probe::run_probe;
+use crate::kernel_file::KernelCache;
 use crate::kernel_settings::{PREFERRED_PAGE_COUNT, choose_request_limit, is_supported_release};
 use crate::mount_state::MountState;
 use crate::page_guard::GuardTable;
-use crate::remote_saves::KernelCache;
 use crate::watchdog::Watchdog;
 
 const MAX_THREAD_COUNT: usize = 8;
@@ -104,7 +104,7 @@ pub struct Mount {
     state: Arc<MountState>,
     connection: Arc<Connection>,
     session_result: oneshot::Receiver<io::Result<()>>,
-    _tasks: [Task; 4],
+    _tasks: [Task; 2],
 }
 
 impl Mount {
@@ -128,18 +128,13 @@ impl Mount {
             connection.open_session(FileSystem::new(state.clone(), limit), options, limit).map_err(refuse_mount)?;
         let clone_device =
             || session.as_fd().try_clone_to_owned().map_err(|error| MountError::Failed(mount_point.clone(), error));
-        state.page_cache.set_connection(session.notifier(), clone_device()?);
+        state.notifier.set_connection(session.notifier(), clone_device()?);
         (state.client.set_external_cache(Arc::new(KernelCache(Arc::downgrade(&state)))))
             .map_err(|error| MountError::Failed(mount_point.clone(), error.into()))?;
         if options.busy_poll {
             state.poller.enable_polling(clone_device()?);
         }
-        let tasks = [
-            spawn_owned(state.page_cache.clone().send_invalidations()),
-            spawn_owned(state.clone().forward_invalidations()),
-            spawn_owned(state.clone().publish_deadlines()),
-            spawn_owned(state.clone().record_open_files()),
-        ];
+        let tasks = [spawn_owned(state.clone().publish_deadlines()), spawn_owned(state.clone().record_open_files())];
         let guard_descriptors = [session.as_fd(), state.guard_table.get_descriptor()];
         let start_watchdog = |id| Watchdog::start(id, options.page_guard_command.clone(), guard_descriptors);
         let watchdog = state.path_descriptors.identify_mount().and_then(start_watchdog).inspect_err(|error| {
@@ -166,7 +161,7 @@ impl Mount {
         let result = tokio::select! {
             result = &mut self.session_result => {
                 if let Some(device) = self.state.path_descriptors.get_device()
-                    && self.state.files.list_files().iter().any(|file| file.get_inode().kernel_size.has_cached_pages())
+                    && self.state.kernel_files.list_files().iter().any(|file| file.has_pages())
                 {
                     epochfs_runtime::run_blocking(move || drop_pages_through_processes(device)).await;
                 }
@@ -174,7 +169,7 @@ impl Mount {
             }
             () = shutdown => epochfs_runtime::run_blocking(move || self.connection.detach()).await,
         };
-        self.state.page_cache.final_drop.set(()).ok();
+        self.state.notifier.final_drop.set(()).ok();
         self.state.close_page_cache().await;
         result.map_err(|error| MountError::Failed(self.mount_point, error))
     }

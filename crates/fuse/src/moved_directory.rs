@@ -42,7 +42,7 @@ impl MountState {
     /// Call it before the reply that gives `thread_id` the directory `node` at `entry`, after one at `former_entry`.
     pub fn record_directory_move(&self, thread_id: u32, node: INodeNo, former_entry: NodeEntry, entry: NodeEntry) {
         // The repetition then sends a request before it takes a lock, also if its path has no other name.
-        self.page_cache.invalidate_attributes(InodeId(entry.parent.0));
+        self.notifier.invalidate_attributes(InodeId(entry.parent.0));
         let mut moves = self.pending_moves.0.lock();
         if moves.len() == MAX_MOVE_COUNT {
             moves.remove(0);
@@ -85,7 +85,7 @@ impl MountState {
         // Another directory with that name may be in use.
         let lookup_result = self.client.lookup(name.parent_id, &name.name).await;
         if lookup_result.is_err_and(|error| matches!(error.get_errno(), libc::ENOENT | libc::ESTALE)) {
-            let invalidation = self.page_cache.invalidate_entry(InodeId(parent.0), name.name.clone());
+            let invalidation = self.notifier.invalidate_entry(InodeId(parent.0), name.name.clone());
             tokio::time::timeout(LOCKED_MOVE_TIMEOUT, invalidation).await.ok();
         }
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use epochfs_runtime::run_blocking;
 use futures::future::join_all;
@@ -14,10 +14,12 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::caller::is_thread_alive;
+use crate::kernel_file::KernelFile;
 use crate::mount_state::MountState;
-use crate::open_inode::OpenInode;
-use crate::remote_saves::{PageReads, STALL_TIME};
 use crate::thread_progress::wait_until_woken;
+
+/// Time after which a reader that waits for a page is assumed to wait for a held read.
+const STALL_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ReaderKind {
@@ -54,27 +56,19 @@ impl PagePadding {
         }
     }
 
-    /// Returns whether a thread other than `thread_id` may refer to a padding.
-    pub fn has_other_readers(&self, thread_id: u32) -> bool {
-        let state = self.0.lock();
-        !state.read_ids_by_offset.is_empty() && state.readers.keys().any(|other_id| *other_id != thread_id)
-    }
-
-    /// Runs `invalidation`, which drops the padded pages below `size`, and waits until no known reader refers to them.
-    pub async fn remove_padding(&self, size: u64, page_reads: &PageReads, invalidation: impl Future<Output = ()>) {
-        let last_read_id = self.0.lock().last_read_id;
-        invalidation.await;
-        let thread_ids = {
+    /// Waits until no known reader refers to a padding below `size`. The padded pages must have been dropped.
+    pub async fn wait_for_readers(&self, size: u64, has_page_reads: impl Fn() -> bool) {
+        let (thread_ids, last_read_id) = {
             let state = &mut *self.0.lock();
             if state.read_ids_by_offset.range(..size).next().is_none() {
                 return;
             }
             state.readers.retain(|thread_id, _| is_thread_alive(*thread_id));
-            Vec::from_iter(state.readers.keys().copied())
+            (Vec::from_iter(state.readers.keys().copied()), state.last_read_id)
         };
         // A reader can wait for the dropped page, which another invalidation has locked, or for a later read.
         let start_time = Instant::now();
-        let is_read_stalled = || start_time.elapsed() >= STALL_TIME && !page_reads.is_empty();
+        let is_read_stalled = || start_time.elapsed() >= STALL_TIME && has_page_reads();
         join_all(thread_ids.into_iter().map(|thread_id| wait_until_woken(thread_id, start_time, is_read_stalled)))
             .await;
         let state = &mut *self.0.lock();
@@ -85,11 +79,11 @@ impl PagePadding {
 
 impl MountState {
     /// Call it before the reply to a short page read of `thread_id`, which ends at `end_offset`.
-    pub async fn record_short_page_read(self: &Arc<Self>, inode: &OpenInode, end_offset: u64, thread_id: u32) {
+    pub async fn record_short_page_read(self: &Arc<Self>, file: &KernelFile, end_offset: u64, thread_id: u32) {
         if !end_offset.is_multiple_of(rustix::param::page_size() as u64) {
             let state = self.clone();
             let is_splicing = run_blocking(move || state.inspector.is_splicing(thread_id)).await;
-            inode.kernel_size.padding.record_read(end_offset, thread_id, is_splicing);
+            file.padding.record_read(end_offset, thread_id, is_splicing);
         }
     }
 }
@@ -97,7 +91,6 @@ impl MountState {
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-    use std::time::Duration;
 
     use futures::FutureExt;
     use rustix::time::{ClockId, clock_gettime};
@@ -105,7 +98,7 @@ mod tests {
     use super::*;
 
     fn is_removed_at_once(padding: &PagePadding, size: u64) -> bool {
-        padding.remove_padding(size, &PageReads::default(), async {}).now_or_never().is_some()
+        padding.wait_for_readers(size, || false).now_or_never().is_some()
     }
 
     #[test]
@@ -115,7 +108,7 @@ mod tests {
         assert!(is_removed_at_once(&padding, 20));
         padding.record_read(20, thread_id, Some(true));
         assert!(is_removed_at_once(&padding, 20));
-        assert!(padding.has_other_readers(0) && !padding.has_other_readers(thread_id));
+        assert!(padding.0.lock().read_ids_by_offset.contains_key(&20));
     }
 
     #[tokio::test]
@@ -133,9 +126,9 @@ mod tests {
             std::thread::yield_now();
         }
         padding.record_read(10, thread_id.load(Ordering::SeqCst), Some(true));
-        padding.remove_padding(20, &PageReads::default(), async {}).await;
+        padding.wait_for_readers(20, || false).await;
         is_removed.store(true, Ordering::SeqCst);
         assert!(reader.join().unwrap() >= Duration::from_millis(10));
-        assert!(!padding.has_other_readers(0));
+        assert!(padding.0.lock().read_ids_by_offset.is_empty());
     }
 }

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 use epochfs_runtime::run_blocking;
 
 use crate::caller::thread_paths::{find_task_path, find_thread_path};
-use crate::kernel_size::BLOCKED_CHECK_INTERVAL;
+use parking_lot::Mutex;
 
+pub const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 /// Time after which a caller is assumed to have run, if `/proc` shows its state, and if it does not.
 pub const MAX_WAKE_TIME: Duration = Duration::from_secs(10);
 const UNOBSERVED_WAKE_TIME: Duration = Duration::from_millis(100);
@@ -43,8 +44,29 @@ pub async fn wait_until_woken(thread_id: u32, start_time: Instant, accepts_page_
     tokio::time::timeout_at((start_time + MAX_WAKE_TIME).into(), wait).await.ok();
 }
 
-pub async fn is_waiting_for_page(thread_id: u32) -> bool {
-    matches!(run_blocking(move || read_scheduling_state(thread_id)).await, Some((SchedulingState::WaitingForPage, _)))
+/// The caller and the time of each reply of one kind that the kernel may not have applied.
+#[derive(Default)]
+pub struct PendingReplies(Mutex<Vec<(u32, Instant)>>);
+
+impl PendingReplies {
+    pub async fn wait_until_applied(&self) {
+        let replies = self.0.lock().clone();
+        for reply @ (thread_id, reply_time) in replies {
+            wait_until_woken(thread_id, reply_time, || true).await;
+            self.0.lock().retain(|other_reply| *other_reply != reply);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
+    pub fn send_reply(&self, thread_id: u32, send: impl FnOnce()) {
+        let mut replies = self.0.lock();
+        send();
+        replies.retain(|(other_id, time)| *other_id != thread_id && time.elapsed() < MAX_WAKE_TIME);
+        replies.push((thread_id, Instant::now()));
+    }
 }
 
 /// Returns the state of `thread_id`, and its CPU time in clock ticks. It needs no permission to trace the thread.

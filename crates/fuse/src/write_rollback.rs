@@ -12,14 +12,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use epochfs_client::metadata::InodeId;
+use epochfs_kernel_cache::Request;
 use fuser::{Errno, SetAttr};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 
+use crate::attribute_change::AttributeRequest;
 use crate::caller::SystemCall;
 use crate::convert_error;
 use crate::mount_state::MountState;
 use crate::open_file::OpenFile;
-use crate::size_changes::SizeChange;
 
 /// Reading the kernel's size takes the root directory's lock, whose holder may be waiting for the truncation.
 const SIZE_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -51,6 +52,7 @@ impl MountState {
     pub async fn prepare_truncation(self: Arc<Self>, inode_id: InodeId, thread_id: u32) {
         let Some(file) = self.files.find_active_file(inode_id) else { return };
         let inode = file.get_inode().clone();
+        inode.kernel_file.submit_request(Request::TruncationNotice, 0).finish().await.ok();
         inode.truncation_notices.0.fetch_add(1, Ordering::SeqCst);
         let is_known_call = |call: SystemCall| call.number != libc::SYS_io_uring_enter;
         if !file.get_file().may_have_remote_changes()
@@ -58,34 +60,36 @@ impl MountState {
         {
             return;
         }
-        let state = self.clone();
         let preparation = async {
-            tokio::spawn(async move { state.refresh_kernel_size(&file).await }).await.ok();
-            if inode.kernel_size.get_min_rollback_size() < inode.kernel_size.get_lower_bound() {
+            tokio::spawn(async move { file.refresh_kernel_size().await }).await.ok();
+            if inode.kernel_file.get_min_rollback_size() < inode.kernel_file.get_lower_bound() {
                 self.run_call_barrier(inode_id, inode).await;
             }
         };
         tokio::time::timeout(PREPARATION_TIMEOUT, preparation).await.ok();
     }
 
-    /// Returns the changes of `request` that remain to be applied. A possible rollback never shrinks the file.
+    /// Call it for a `request` without a size. A change of the owner starts with the same query as a truncation.
+    pub fn discard_truncation_notice(&self, AttributeRequest { inode_id, changes, .. }: &AttributeRequest) {
+        if let Some(inode) = self.files.find_inode(*inode_id).filter(|_| changes.uid.is_some() || changes.gid.is_some())
+        {
+            inode.truncation_notices.take_notice();
+        }
+    }
+
+    /// Returns the changes of a truncation that remain to be applied. A possible rollback never shrinks the file.
     ///
-    /// `file` is the request's descriptor.
+    /// A rollback has at least `min_rollback_size`.
     pub async fn filter_write_rollback(
-        self: &Arc<Self>,
-        inode_id: InodeId,
-        file: Option<&Arc<OpenFile>>,
-        mut request: SetAttr,
-        thread_id: u32,
-        size_change: Option<&SizeChange<'_>>,
+        &self,
+        request: &AttributeRequest,
+        min_rollback_size: u64,
     ) -> Result<SetAttr, Errno> {
-        // A change of the owner starts with the same query.
-        let has_notice = (request.size.is_some() || request.uid.is_some() || request.gid.is_some())
-            && self.files.find_inode(inode_id).is_some_and(|inode| inode.truncation_notices.take_notice());
-        let (Some(file), Some(size), Some(size_change)) = (file, request.size, size_change) else { return Ok(request) };
-        let kernel_size = &file.get_inode().kernel_size;
-        let may_be_former_size = size >= kernel_size.get_min_rollback_size();
-        kernel_size.record_exclusive_lock();
+        let (inode_id, thread_id, file) = (request.inode_id, request.caller.thread_id, request.file.as_ref());
+        let has_notice = self.files.find_inode(inode_id).is_some_and(|inode| inode.truncation_notices.take_notice());
+        let mut request = request.changes;
+        let (Some(file), Some(size)) = (file, request.size) else { return Ok(request) };
+        let may_be_former_size = size >= min_rollback_size;
         if self.inspector.find_system_call(thread_id).is_some_and(SystemCall::is_ftruncate) {
             return Ok(request);
         }
@@ -95,11 +99,11 @@ impl MountState {
             return Err(Errno::EOPNOTSUPP);
         }
         if size >= file.get_file().get_size().await.map_err(convert_error)? {
-            size_change.extend_file(file.get_file(), size).await.map_err(convert_error)?;
+            file.get_file().allocate(0, size).await.map_err(convert_error)?;
             request.size = None;
             return Ok(request);
         }
-        let is_below_bound = size < kernel_size.get_lower_bound();
+        let is_below_bound = size < file.get_inode().kernel_file.get_lower_bound();
         if !(may_be_former_size && file.get_file().may_have_remote_changes())
             && self.query_kernel_size(inode_id).await.map_or(is_below_bound, |kernel_size| kernel_size != size)
         {
@@ -107,8 +111,8 @@ impl MountState {
         }
         // An application can repeat its call, which succeeds once the kernel has the current size.
         file.get_inode().truncation_notices.0.fetch_max(1, Ordering::SeqCst);
-        let (state, file) = (self.clone(), file.clone());
-        epochfs_runtime::spawn(async move { state.refresh_kernel_size(&file).await.ok() });
+        let file = file.clone();
+        epochfs_runtime::spawn(async move { file.refresh_kernel_size().await.ok() });
         Err(Errno::EINTR)
     }
 
@@ -117,5 +121,14 @@ impl MountState {
         let query = || rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
         let result = tokio::time::timeout(SIZE_QUERY_TIMEOUT, epochfs_runtime::run_blocking(query)).await;
         Some(result.ok()?.ok()?.stx_size)
+    }
+}
+
+impl OpenFile {
+    /// Makes the kernel's size include all writes that have returned.
+    async fn refresh_kernel_size(&self) -> Result<(), Errno> {
+        self.get_file().get_size().await.map_err(convert_error)?;
+        self.get_inode().kernel_file.update_size().await;
+        Ok(())
     }
 }

@@ -13,7 +13,7 @@ use std::ops::{Range, RangeInclusive};
 
 use rangemap::RangeSet;
 
-use self::changes::Change;
+use self::changes::{Change, Stage};
 use self::lease::HeldLease;
 use self::page_reads::PageRead;
 use self::replies::Waiter;
@@ -98,9 +98,14 @@ impl InodeCache {
         self.kernel_size.get_expected_sizes()
     }
 
-    /// Returns whether the driver can close its descriptor of the file, because no call that needs it is expected.
-    pub fn is_idle(&self) -> bool {
-        self.page_drop.is_none() && !self.kernel_size.is_observing()
+    /// Returns whether the file has a descriptor or a mapping.
+    pub fn is_open(&self) -> bool {
+        self.open_count > 0
+    }
+
+    /// Returns whether the kernel may not have applied the reply to a `SETATTR`, `LINK`, `CREATE` or hole punch.
+    pub fn has_unconfirmed_reply(&self) -> bool {
+        self.kernel_size.has_unconfirmed_reply()
     }
 
     /// Applies `event`, and returns the actions that the driver must start, in their order.
@@ -135,7 +140,8 @@ impl InodeCache {
                 self.expire_change(id);
             }
             Event::ChangeApplied { id, end_offset, is_delivered } => self.finish_change(id, end_offset, is_delivered),
-            Event::TruncationApplied(id) => self.record_truncation(id),
+            Event::AnnouncementStarted(id) => self.record_truncation(id, Stage::Announcing),
+            Event::TruncationApplied(id) => self.record_truncation(id, Stage::Applied),
             Event::Finished(id) => {
                 self.finish_read(id);
                 self.changes.retain(|change| change.id != id);

@@ -141,8 +141,13 @@ impl KernelSize {
         self.raise.is_some()
     }
 
-    pub fn is_observing(&self) -> bool {
-        [self.query, self.refresh, self.barrier].iter().any(Option::is_some) || self.retry_timer.is_some()
+    /// Returns whether only the inode lock can show that the last reply is complete.
+    pub fn needs_barrier(&self) -> bool {
+        self.punch.is_some() || self.reply.as_ref().is_some_and(|reply| reply.kind == ReplyKind::Resize)
+    }
+
+    pub fn has_unconfirmed_reply(&self) -> bool {
+        self.reply.is_some() || self.punch.is_some()
     }
 
     /// Returns whether the kernel has adopted each reply whose size it can adopt.
@@ -296,6 +301,10 @@ impl KernelSize {
             start_probe(&mut self.barrier, KernelCall::Barrier, punch.caller);
         }
         if let Some(reply) = &self.reply {
+            // The stamp never appears if the kernel has replaced the inode of a closed file since.
+            if reply.holds_inode_lock && !reply.is_adopted && self.retry_delay == MAX_RETRY_DELAY {
+                start_probe(&mut self.barrier, KernelCall::Barrier, reply.caller);
+            }
             match reply.kind {
                 _ if !reply.is_adopted && needs_adoption => {
                     start_probe(&mut self.query, KernelCall::ReadStamp, reply.caller)

@@ -19,7 +19,10 @@ pub struct TimerId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallerId(pub u32);
 
-/// A number in a reply's access time. The kernel shows it once it has adopted that reply.
+/// The number of different stamps. One fits into the nanoseconds of a time.
+pub const STAMP_COUNT: u64 = 1_000_000_000;
+
+/// A number below [`STAMP_COUNT`] in a reply's access time. The kernel shows it once it has adopted that reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Stamp(pub u64);
 
@@ -60,7 +63,11 @@ pub enum Request {
     /// which ends it.
     Truncation,
     /// The `GETXATTR` that precedes a truncation. It waits for a recall, which a series of truncations could delay.
+    ///
+    /// The same request precedes `fallocate` and `chown`, under the inode lock.
     TruncationNotice,
+    /// Waits until a lease that is to be released has been.
+    LeaseEnd,
     /// The reply to an `OPEN` or a `CREATE`. The client library has opened the file.
     Open {
         /// Whether the descriptor permits a writable mapping.
@@ -183,6 +190,8 @@ pub enum Event {
         /// False if the caller is being killed, so that it may get an error instead.
         is_delivered: bool,
     },
+    /// A truncation has taken effect, and needs no lease any more. Pages can be read while it waits for other mounts.
+    AnnouncementStarted(RequestId),
     /// A truncation has succeeded, and waits for its reply.
     TruncationApplied(RequestId),
     /// A page read has its reply, or any request has failed or is withdrawn. An unknown ID is ignored.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Action, CallId, CallerId, KernelCall, Stamp, TimerId};
+use crate::{Action, CallId, CallerId, KernelCall, STAMP_COUNT, Stamp, TimerId};
 
 #[derive(Debug, Default)]
 pub struct Outbox {
@@ -17,7 +17,7 @@ impl Outbox {
     }
 
     pub fn allocate_stamp(&mut self) -> Stamp {
-        Stamp(self.allocate_id())
+        Stamp(self.allocate_id() % STAMP_COUNT)
     }
 
     pub fn start_call(&mut self, call: KernelCall, caller: Option<CallerId>) -> CallId {

@@ -10,9 +10,7 @@ from harness.files import write_file
 FILE_BYTES, WRITE_COUNT = 64 * KIB, 200
 
 
-@pytest.mark.parametrize(
-    "call", ["copy_file_range", pytest.param("sendfile", marks=pytest.mark.xfail(reason="known issue"))]
-)
+@pytest.mark.parametrize("call", ["copy_file_range", "sendfile"])
 def test_copy_includes_a_returned_write_of_another_mount(call):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     write_file(get_mount_path(0, "source"), bytes(FILE_BYTES))

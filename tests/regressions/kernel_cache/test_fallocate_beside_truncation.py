@@ -52,7 +52,6 @@ def repeat_load():
         time.sleep(CALL_INTERVAL_SECONDS)
 
 
-@pytest.mark.xfail(reason="known issue")
 @pytest.mark.parametrize("call_name", ["allocate", "punch_hole", "write"])
 def test_mapping_reads_a_byte_below_every_size(call_name):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)

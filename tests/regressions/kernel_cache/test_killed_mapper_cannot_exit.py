@@ -1,4 +1,4 @@
-"""SIGKILL does not end a process with a dirty mapping of a shared file while the storage servers are unavailable.
+"""SIGKILL ends a process with a dirty mapping of a shared file while the storage servers are unavailable.
 
 The process stores to a mapping, and then sleeps. The three servers are stopped, and the process gets SIGKILL.
 With CONTROL=1 it is blocked in pread and has no mapping.
@@ -10,12 +10,10 @@ import signal
 import time
 from pathlib import Path
 
-import pytest
 from harness.cluster import get_mount_path, get_pid, start_cluster
 from harness.environment import IS_CONTROL
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_killed_mapper_cannot_exit():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     with open(get_mount_path(1, "file"), "wb") as file:

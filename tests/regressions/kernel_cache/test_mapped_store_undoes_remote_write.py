@@ -78,7 +78,6 @@ def test_mapping_above_the_limit_of_copies_keeps_its_stores():
     assert [offset for offset in offsets if os.pread(written_descriptor, 3, offset) != b"sw\0"] == []
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_store_of_the_cached_value_replaces_an_unsaved_write():
     start_cluster("--servers", 3, "--mounts", MOUNT_COUNT, "--groups", 16)
     for round_index in range(ROUND_COUNT):

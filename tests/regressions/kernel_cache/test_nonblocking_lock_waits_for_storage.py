@@ -1,17 +1,15 @@
-"""A non-blocking lock without a conflict waits for paused storage servers. CONTROL=1 leaves the page clean."""
+"""A non-blocking lock without a conflict does not wait for paused storage servers. CONTROL=1 leaves the page clean."""
 
 import fcntl
 import mmap
 import os
 import signal
 
-import pytest
 from harness.cluster import get_mount_path, get_pid, list_names, start_cluster
 from harness.environment import IS_CONTROL, log_message
 from harness.processes import call_with_timeout
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_nonblocking_lock_returns():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     server_pids = [get_pid(name) for name in list_names("storage")]

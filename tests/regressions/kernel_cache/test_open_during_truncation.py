@@ -8,7 +8,6 @@ import os
 import random
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, KIB
 from harness.processes import Worker
@@ -16,7 +15,6 @@ from harness.processes import Worker
 FILE_BYTES, READ_OFFSET, DURATION_SECONDS, MAX_DELAY_SECONDS = 64 * KIB, 8 * KIB, 20, 0.003
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_mapping_has_no_removed_bytes_after_an_open_during_the_truncation():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     worker, end_time, round_count, stale_count = Worker(), time.monotonic() + DURATION_SECONDS, 0, 0

@@ -1,13 +1,10 @@
-"""`close` replaces the time that `futimens` has set after the last mapped store. With CONTROL=1, msync precedes it."""
+"""`close` keeps the time that `futimens` has set after the last mapped store. With CONTROL=1, msync precedes it."""
 
 import mmap
 import os
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
-
-pytestmark = pytest.mark.xfail(reason="known issue")
 
 EXPECTED_TIME = 1_000_000_000
 

@@ -1,11 +1,10 @@
-"""`sendfile` fails with EIO while two mounts move the file's end. CONTROL=1 runs both truncations on its mount."""
+"""`sendfile` succeeds while two mounts move the file's end. CONTROL=1 runs both truncations on its mount."""
 
 import mmap
 import os
 import random
 import time
 
-import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 from harness.files import write_file
@@ -23,7 +22,6 @@ def repeat_truncation(mount_index):
             os.ftruncate(descriptor, random.randrange(FILE_BYTES))
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_sendfile_beside_truncations_succeeds():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     write_file(get_mount_path(0, "file"), b"a" * FILE_BYTES)

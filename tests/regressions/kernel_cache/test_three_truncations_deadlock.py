@@ -26,7 +26,6 @@ def truncate_file(descriptor, size, barrier, delay_seconds):
     return "ok" if libc.ftruncate(descriptor, ctypes.c_long(size)) == 0 else os.strerror(ctypes.get_errno())
 
 
-@pytest.mark.xfail(reason="known issue")
 @pytest.mark.parametrize("delay_seconds", [0.3, 0])
 def test_truncations_on_three_mounts_succeed(delay_seconds):
     start_cluster("--servers", 3, "--mounts", 3, "--groups", 8)

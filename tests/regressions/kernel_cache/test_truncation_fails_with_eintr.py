@@ -12,7 +12,6 @@ import signal
 import threading
 import time
 
-import pytest
 from harness.cluster import get_mount_path, signal_nodes, start_cluster
 from harness.environment import IS_CONTROL, MIB
 from harness.files import write_file
@@ -30,7 +29,6 @@ def repeat_store(mount_index):
         time.sleep(0.001)
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_truncation_beside_a_paused_mount_is_only_delayed():
     start_cluster("--servers", 3, "--mounts", 3, "--groups", 8)
     write_file(get_mount_path(0, "file"), bytes(2 * MIB))
@@ -63,7 +61,6 @@ def repeat_truncation(mount_index, barrier, deadline):
         barrier.abort()
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_truncations_beside_dirty_pages_on_two_mounts_succeed():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 8)
     write_file(get_mount_path(0, "file"), bytes(2 * MIB))

@@ -40,7 +40,7 @@ def repeat_load(path, page_count):
 
 @pytest.mark.parametrize(
     ("page_count", "is_inspected"),
-    [(1, True), (4, True), pytest.param(1, False, marks=pytest.mark.xfail(reason="known issue"))],
+    [(1, True), (4, True), (1, False)],
 )
 def test_mapping_reads_a_byte_below_every_size(page_count, is_inspected):
     start_cluster("--servers", 3, "--mounts", 2 if is_inspected else 0, "--groups", 8)

@@ -14,6 +14,7 @@ mod kernel_races;
 mod kernel_size;
 mod killed_calls;
 mod locks;
+mod page_leases;
 mod permissions;
 mod saved_reads;
 mod short_writes;

@@ -13,6 +13,7 @@ use fuser::{FileAttr, FileHandle};
 use io_uring::{IoUring, opcode, types};
 
 use crate::call_barrier::build_alias_attributes;
+use crate::kernel_file::build_probe_time;
 use crate::mount_state::MountState;
 use crate::replies::KernelAttributes;
 
@@ -33,7 +34,7 @@ pub struct OffsetDefects {
 pub fn build_probe_attributes() -> KernelAttributes {
     let attributes = build_alias_attributes(PROBE_INODE_ID, PROBE_CONTENTS.len() as u64);
     KernelAttributes {
-        attributes: FileAttr { perm: 0o444, ..attributes },
+        attributes: FileAttr { perm: 0o444, atime: build_probe_time(), ..attributes },
         lifetime: Duration::from_secs(3600),
         acl_ids: None,
     }
@@ -44,6 +45,7 @@ pub fn run_probe(state: Arc<MountState>) {
     let (end_sender, end_receiver) = mpsc::channel::<()>();
     let result = std::thread::Builder::new().name("io-uring-probe".to_owned()).spawn(move || {
         let _end_sender = end_sender;
+        state.probe_kernel_calls();
         match detect_defects(&state.inode_aliases.get_path(PROBE_INODE_ID)) {
             Ok(defects) => {
                 tracing::debug!(?defects, "tested whether io_uring operations advance their offsets");

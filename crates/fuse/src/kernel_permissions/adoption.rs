@@ -53,13 +53,8 @@ impl MountState {
         }
         // The requests of the adoption itself then have user ID 0.
         if rustix::process::geteuid().is_root() {
-            let adoption = async {
-                if let Some(open_inode) = self.files.find_inode(InodeId(inode.0)) {
-                    open_inode.kernel_size.forced_replies.wait_until_applied().await;
-                }
-                let state = self.clone();
-                run_kernel_call(move || state.adopt_permissions(inode)).await
-            };
+            let state = self.clone();
+            let adoption = run_kernel_call(move || state.adopt_permissions(inode));
             tokio::time::timeout(ADOPTION_TIMEOUT, adoption).await.ok();
         }
         self.kernel_permissions.fail_pending_adoption(inode);

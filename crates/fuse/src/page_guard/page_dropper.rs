@@ -19,7 +19,7 @@ use rustix::param::page_size;
 use super::split_page_range;
 use super::thread_limit::read_max_thread_count;
 use crate::kernel_calls::start_kernel_call;
-use crate::kernel_size::BLOCKED_CHECK_INTERVAL;
+use crate::thread_progress::BLOCKED_CHECK_INTERVAL;
 
 /// Time without progress after which the running notifications are assumed to wait for the mount.
 const STALL_TIME: Duration = Duration::from_millis(20);

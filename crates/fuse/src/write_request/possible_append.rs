@@ -30,7 +30,7 @@ impl CallRequest {
             epochfs_runtime::spawn(async move { open_file.get_file().watch_size().await });
             // No barrier has ruled out the former sizes, so they would include those of all saves since the open.
             if append_flag.is_none()
-                && self.position.offset < self.file.get_inode().kernel_size.get_lower_bound()
+                && self.position.offset < self.file.get_inode().kernel_file.get_lower_bound()
                 && !self.may_have_submitted_append(system_call).await
             {
                 return Ok(false);
@@ -66,12 +66,12 @@ impl CallRequest {
         if self.is_at_kernel_size || !file.is_watching_size() || file.is_cacheable() {
             return;
         }
-        let mut size = inode.kernel_size.get_lower_bound();
+        let mut size = inode.kernel_file.get_lower_bound();
         if size <= self.end_offset
             && let Ok(current_size) = file.get_size().await
         {
             size = current_size;
-            self.state.raise_kernel_size(file, &inode.kernel_size, size).await;
+            inode.kernel_file.update_size().await;
         }
         if size > self.end_offset {
             inode.append_offsets.exclude_offset(self.end_offset);
@@ -103,15 +103,5 @@ impl CallRequest {
         let (thread_id, inode_id) = (self.position.thread_id, self.file.get_file().get_inode());
         system_call.filter(|call| call.number == libc::SYS_io_uring_enter)?;
         run_blocking(move || find_append_flag(thread_id, inode_id)).await
-    }
-
-    /// Gives the kernel the size that a refused request has found. No page range may be locked.
-    pub(super) async fn prepare_repetition(&self, has_failed: bool) {
-        let (file, kernel_size) = (self.file.get_file(), &self.file.get_inode().kernel_size);
-        self.state.raise_kernel_size(file, kernel_size, file.get_known_size()).await;
-        if has_failed && self.is_at_kernel_size {
-            // The kernel's size can include a lost write.
-            self.state.lower_size_unless_changing(&self.file).await;
-        }
     }
 }

@@ -11,12 +11,14 @@ use crate::kernel_size::{ReplyKind, SizeNeeds};
 use crate::page_drop::overlaps;
 use crate::{Action, CallerId, ChangeKind, PageLease, Permit, RequestId};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
     Waiting,
     /// The reads of its range are held, and the pages are being dropped.
     Preparing,
     Running,
+    /// A truncation that has taken effect, and waits for the confirmations of other mounts.
+    Announcing,
     /// A truncation that waits for the plan of its reply.
     Applied,
 }
@@ -96,8 +98,10 @@ impl InodeCache {
         }
     }
 
-    pub(super) fn record_truncation(&mut self, id: RequestId) {
-        self.changes.iter_mut().filter(|change| change.id == id).for_each(|change| change.stage = Stage::Applied);
+    pub(super) fn record_truncation(&mut self, id: RequestId, stage: Stage) {
+        for change in self.changes.iter_mut().filter(|change| change.id == id) {
+            (change.stage, change.closed_range) = (stage, 0..0);
+        }
     }
 
     /// Returns whether a truncation keeps the kernel from writing dirty pages, so that none can be dropped.

@@ -75,6 +75,11 @@ impl InodeCache {
         if self.writable_count > 0 { PageLease::Exclusive } else { PageLease::Read }
     }
 
+    /// Returns whether a page can be dirty, or its write can be on its way. Each write precedes its file's release.
+    pub fn may_have_dirty_pages(&self) -> bool {
+        self.writable_count > 0 && self.get_lease() == Some(PageLease::Exclusive)
+    }
+
     pub(super) fn update_demand(&mut self) {
         let required_lease = self.has_reads_without_lease().then(|| self.get_required_lease());
         if self.demand.take_if(|lease| Some(*lease) != required_lease).is_some() {
@@ -92,7 +97,7 @@ impl InodeCache {
     fn is_lease_unsuitable(&self, lease: &HeldLease) -> bool {
         let has_truncation = self.changes.iter().any(|change| change.is_truncation());
         let awaits_truncation =
-            self.changes.iter().any(|change| change.is_truncation() && change.stage != Stage::Applied);
+            self.changes.iter().any(|change| change.is_truncation() && change.stage <= Stage::Running);
         self.open_count == 0
             || lease.kind != self.get_required_lease()
             || (lease.kind == PageLease::Read && awaits_truncation)
@@ -151,7 +156,7 @@ impl InodeCache {
         let range = self.find_drop_range().filter(|range| !self.is_serving_reads(range));
         self.page_drop.take_if(|page_drop| Some(&page_drop.range) != range.as_ref());
         let Some(range) = range else { return false };
-        let needs_null_reads = self.kernel.has_late_page_writes && self.get_lease() == Some(PageLease::Exclusive);
+        let needs_null_reads = self.kernel.has_late_page_writes && self.may_have_dirty_pages();
         let held_pages = self.list_held_pages();
         let page_drop = self.page_drop.get_or_insert_with(|| PageDrop::new(range.clone(), needs_null_reads));
         if !page_drop.advance(PageSets { cached: &self.cached_pages, held: &held_pages }, &mut self.outbox) {

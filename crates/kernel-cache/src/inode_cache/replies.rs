@@ -72,7 +72,8 @@ impl InodeCache {
     fn decide_waiter(&mut self, waiter: &Waiter, needs: &mut SizeNeeds) -> Option<Result<Permit, Refusal>> {
         let is_lease_ending = self.lease.as_ref().is_some_and(|lease| lease.is_ending);
         let may_proceed = match waiter.request {
-            Request::TruncationNotice => !is_lease_ending,
+            Request::TruncationNotice => !is_lease_ending || self.kernel_size.needs_barrier(),
+            Request::LeaseEnd => !is_lease_ending,
             // The library's close waits for the lease, if it needs the closed descriptor.
             Request::Close { .. } => {
                 self.get_lease().is_none_or(|lease| self.open_count > 0 && lease == self.get_required_lease())

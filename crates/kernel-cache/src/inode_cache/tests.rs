@@ -199,6 +199,17 @@ fn truncation_interrupts_a_recall_which_then_waits_for_its_second_stamp() {
 }
 
 #[test]
+fn pages_within_the_new_size_are_read_while_a_truncation_is_announced() {
+    let mut driver = Driver::cache_file(4 * PAGE, false);
+    let truncation_id = driver.send_request(Request::Truncation);
+    let read_ids = [0..PAGE, PAGE..2 * PAGE].map(|range| driver.send_request(Request::PageRead(range)));
+    assert_eq!(driver.take_permit(read_ids[0]), None);
+    driver.send_event(Event::SizeLearned(PAGE + 1));
+    driver.send_event(Event::AnnouncementStarted(truncation_id));
+    assert_eq!(read_ids.map(|id| driver.take_permit(id)), [Some(Permit::ReadPages { size_limit: PAGE + 1 }), None]);
+}
+
+#[test]
 fn extending_write_drops_the_last_page_and_holds_its_read_until_the_size_has_risen() {
     let mut driver = Driver::cache_file(PAGE + 10, false);
     let write_id = driver.send_request(Request::Change(ChangeKind::Write, 3 * PAGE..3 * PAGE + 1));
@@ -292,6 +303,9 @@ fn recall_waits_for_the_barrier_of_a_hole_punch() {
     driver.finish_call(KernelCall::Invalidate(0..PAGE), CallResult::Done);
     driver.send_event(Event::ChangeApplied { id, end_offset: 0, is_delivered: true });
     driver.send_event(Event::LeaseRecalled);
+    // The caller of this request can hold the inode lock.
+    let notice_id = driver.send_request(Request::TruncationNotice);
+    assert_eq!(driver.take_permit(notice_id), Some(Permit::Proceed));
     driver.finish_call(KernelCall::Barrier, CallResult::CallerReturned);
     driver.take_calls([KernelCall::Invalidate(PAGE..2 * PAGE)]);
 }

@@ -1,6 +1,4 @@
-//! Invalidation of the kernel's page cache, which `mmap`, `execve` and `sendfile` use despite direct I/O.
-//!
-//! Pages stay cached while the client library may cache the file. Otherwise they are dropped shortly after each read.
+//! The notifications through which the mount drops the kernel's pages, attributes and entries, and raises its sizes.
 
 use std::ffi::OsStr;
 use std::io;
@@ -8,34 +6,27 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use epochfs_client::metadata::{InodeId, Name};
 use fuser::{INodeNo, Notifier};
-use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
 use rustix::event::{PollFd, PollFlags, Timespec};
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::SetOnce;
 
+use crate::caller::get_procfs_thread_id;
 use crate::kernel_calls::{run_kernel_call, start_kernel_call};
+use crate::mount_state::MountState;
+use crate::thread_progress::BLOCKED_CHECK_INTERVAL;
 
-/// Lifetime of the pages of a file that another client may be writing. Without it, each page fault could discard the
-/// pages that the previous one read ahead.
-const INVALIDATION_DELAY: Duration = Duration::from_millis(50);
 const FUSE_NOTIFY_STORE: u32 = 4;
 
 #[derive(Default)]
-pub struct PageCache {
-    stale_inodes: Mutex<FxHashSet<InodeId>>,
-    /// The inodes whose scheduled invalidations have started and not ended.
-    running_inodes: Mutex<FxHashSet<InodeId>>,
-    has_stale_inodes: Notify,
+pub struct KernelNotifier {
     connection: OnceLock<(Notifier, OwnedFd)>,
     /// Set once the mount has dropped the pages that it can reach after the end of the connection.
     pub final_drop: SetOnce<()>,
 }
 
-impl PageCache {
+impl KernelNotifier {
     /// Must be called before the mount serves requests.
     pub fn set_connection(&self, notifier: Notifier, device: OwnedFd) {
         self.connection.get_or_init(|| (notifier, device));
@@ -58,13 +49,15 @@ impl PageCache {
         }
     }
 
-    /// Raises the kernel's size of a file to at least `size`. It blocks while the last page is locked.
+    /// Raises the kernel's size of a file to at least `size`. It then blocks while the last page is locked.
     ///
     /// It sends `FUSE_NOTIFY_STORE` for the last byte, with a null pointer as the data. The kernel raises the size
     /// first, and then fails to copy the byte, so no page changes. fuser can only send valid data.
+    ///
+    /// It returns false if the kernel has no copy of the inode.
     #[allow(unsafe_code)]
-    pub fn raise_size(&self, inode_id: InodeId, size: u64) {
-        let Some(offset) = size.checked_sub(1) else { return };
+    pub fn raise_size(&self, inode_id: InodeId, size: u64) -> bool {
+        let Some(offset) = size.checked_sub(1) else { return true };
         let header = encode_store_header(inode_id, offset);
         let segments = [
             libc::iovec { iov_base: header.as_ptr().cast_mut().cast(), iov_len: header.len() },
@@ -73,10 +66,10 @@ impl PageCache {
         // SAFETY: the kernel only reads the segments, and reports an unmapped one as `EFAULT`.
         let result = unsafe { libc::writev(self.get_connection().1.as_raw_fd(), segments.as_ptr(), 2) };
         let error = io::Error::last_os_error();
-        // `ENOENT` means that the kernel has no copy of the inode.
         if result < 0 && !matches!(error.raw_os_error(), Some(libc::EFAULT | libc::ENOENT)) {
             tracing::warn!(%inode_id, size, %error, "cannot raise the kernel's file size");
         }
+        result >= 0 || error.raw_os_error() == Some(libc::EFAULT)
     }
 
     /// Makes the kernel discard an inode's attributes. It does not block, because it drops no page.
@@ -95,55 +88,33 @@ impl PageCache {
         }
     }
 
-    pub fn schedule_invalidation(&self, inode_id: InodeId) {
-        self.stale_inodes.lock().insert(inode_id);
-        self.has_stale_inodes.notify_one();
-    }
-
-    /// Sends the scheduled invalidations.
-    pub async fn send_invalidations(self: Arc<Self>) {
-        loop {
-            self.has_stale_inodes.notified().await;
-            tokio::time::sleep(INVALIDATION_DELAY).await;
-            // A file whose pages wait for the cluster must not delay the others, or occupy a thread in each round.
-            let mut running_inodes = self.running_inodes.lock();
-            for inode_id in self.stale_inodes.lock().extract_if(|inode_id| running_inodes.insert(*inode_id)) {
-                let page_cache = self.clone();
-                start_kernel_call(move || {
-                    drop_pages(&page_cache.get_connection().0, inode_id, 0..0);
-                    page_cache.running_inodes.lock().remove(&inode_id);
-                    page_cache.has_stale_inodes.notify_one();
-                });
-            }
-        }
-    }
-
-    /// Drops cached pages. It waits until the kernel's reads and writes of these pages are answered.
-    pub async fn invalidate_inodes(&self, inode_ids: Vec<InodeId>) {
-        let notifier = self.get_connection().0.clone();
-        run_kernel_call(move || {
-            inode_ids.into_iter().for_each(|inode_id| drop_pages(&notifier, inode_id, 0..0));
-        })
-        .await;
-    }
-
-    /// Like [`Self::invalidate_inodes`], for the pages of one file that overlap `range`.
+    /// Writes and drops the pages of `range`. It waits until the kernel's reads and writes of them are answered.
     pub async fn invalidate_range(&self, inode_id: InodeId, range: Range<u64>) {
-        let notifier = self.get_connection().0.clone();
-        run_kernel_call(move || drop_pages(&notifier, inode_id, range)).await;
-    }
-
-    /// Like [`Self::invalidate_range`], but it blocks the calling thread.
-    pub fn drop_range(&self, inode_id: InodeId, range: Range<u64>) {
-        drop_pages(&self.get_connection().0, inode_id, range);
+        let (notifier, length) = (self.get_connection().0.clone(), range.end.min(i64::MAX as u64) - range.start);
+        let invalidate = move || notifier.inval_inode(INodeNo(inode_id.0), range.start as i64, length as i64);
+        if let Err(error) = run_kernel_call(invalidate).await {
+            tracing::debug!(%inode_id, %error, "cannot invalidate the page cache");
+        }
     }
 }
 
-/// An empty `range` extends to the end of the file.
-fn drop_pages(notifier: &Notifier, inode_id: InodeId, range: Range<u64>) {
-    if let Err(error) = notifier.inval_inode(INodeNo(inode_id.0), range.start as i64, (range.end - range.start) as i64)
-    {
-        tracing::debug!(%inode_id, %error, "cannot invalidate the page cache");
+impl MountState {
+    /// Like [`KernelNotifier::raise_size`], but it does not wait for the last page, which a held read may have locked.
+    pub async fn notify_size(self: &Arc<Self>, inode_id: InodeId, size: u64) -> bool {
+        let (state, thread_id) = (self.clone(), Arc::new(OnceLock::new()));
+        let shared_thread_id = thread_id.clone();
+        let mut notification = start_kernel_call(move || {
+            shared_thread_id.get_or_init(get_procfs_thread_id);
+            state.notifier.raise_size(inode_id, size)
+        });
+        loop {
+            if let Ok(result) = tokio::time::timeout(BLOCKED_CHECK_INTERVAL, &mut notification).await {
+                return result.unwrap_or(false);
+            }
+            if thread_id.get().is_some_and(|thread_id| self.inspector.is_blocked_in(*thread_id, libc::SYS_writev)) {
+                return true;
+            }
+        }
     }
 }
 

@@ -1,0 +1,259 @@
+//! Drives the state machine of one regular file's kernel inode. See `docs/kernel-cache.md`.
+
+mod calls;
+mod own_descriptors;
+mod pages;
+mod probe;
+mod replies;
+mod table;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use epochfs_client::metadata::{InodeId, Lease};
+use epochfs_kernel_cache::{Action, CallerId, Event, InodeCache, PageLease, Permit, Refusal, Request, RequestId};
+use fuser::{Errno, FileAttr};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
+
+pub use self::own_descriptors::OWN_HANDLE;
+pub use self::pages::KernelCache;
+pub use self::probe::build_probe_time;
+pub use self::replies::EntryKind;
+pub use self::table::KernelFiles;
+use crate::mount_state::MountState;
+use crate::open_file::OpenFile;
+use crate::page_padding::PagePadding;
+use crate::thread_progress::PendingReplies;
+
+struct DriverState {
+    cache: InodeCache,
+    last_request_id: u64,
+    /// The tickets that wait for a permit.
+    waiters: FxHashMap<RequestId, oneshot::Sender<Result<Permit, Refusal>>>,
+    /// The task that demands the lease and then holds it. Its events count only while `lease_index` is unchanged.
+    lease_task: Option<AbortHandle>,
+    lease_index: u64,
+    /// The attributes of the newest reply.
+    attributes: FileAttr,
+    /// The threads of the last request and the last open, through whose descriptors the mount can reach the inode.
+    thread_ids: [u32; 2],
+    /// Number of stamped replies that are planned and not sent.
+    unsent_reply_count: usize,
+    /// Whether the kernel's inode belongs to an ended session, so that the node ID can name another one.
+    is_detached: bool,
+}
+
+pub struct KernelFile {
+    inode_id: InodeId,
+    mount: Weak<MountState>,
+    /// The locks of the file table and of the client library follow this one.
+    state: Mutex<DriverState>,
+    /// The lowest [`Self::get_lower_bound`] since the last request under the exclusive inode lock.
+    min_rollback_size: AtomicU64,
+    /// Each running call that needs a descriptor of the file has a receiver.
+    descriptor_users: tokio::sync::watch::Sender<()>,
+    pub padding: PagePadding,
+    /// The replies to `SEEK_END`, which returns the size that the kernel has when its caller runs again.
+    pub seek_replies: PendingReplies,
+    /// The replies that can change the size of the closed file. Their callers then discard the pages beyond it.
+    resizing_replies: PendingReplies,
+}
+
+/// A request to the state machine. Dropping it ends the request.
+pub struct Ticket {
+    file: Arc<KernelFile>,
+    /// `None` once the request has ended.
+    id: Option<RequestId>,
+    receiver: oneshot::Receiver<Result<Permit, Refusal>>,
+}
+
+impl Ticket {
+    /// It is cancel-safe.
+    pub async fn wait_for_permit(&mut self) -> Result<Permit, Errno> {
+        (&mut self.receiver).await.expect("the sender is removed only to be used").map_err(|_| Errno::EIO)
+    }
+
+    /// Waits for a request that its permit ends.
+    pub async fn finish(mut self) -> Result<Permit, Errno> {
+        let result = self.wait_for_permit().await;
+        self.id = None;
+        result
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            let state = &mut *self.file.state.lock();
+            state.waiters.remove(&id);
+            self.file.apply_event(state, Event::Finished(id));
+        }
+    }
+}
+
+/// The kernel gives all threads outside the mount's PID namespace the ID 0.
+fn convert_thread_id(thread_id: u32) -> Option<CallerId> {
+    (thread_id != 0).then_some(CallerId(thread_id))
+}
+
+impl KernelFile {
+    fn new(mount: &Arc<MountState>, attributes: FileAttr) -> Arc<Self> {
+        let state = DriverState {
+            cache: InodeCache::new(mount.kernel_files.get_properties(), attributes.size),
+            last_request_id: 0,
+            waiters: FxHashMap::default(),
+            lease_task: None,
+            lease_index: 0,
+            attributes,
+            thread_ids: [0; 2],
+            unsent_reply_count: 0,
+            is_detached: false,
+        };
+        Arc::new(Self {
+            inode_id: InodeId(attributes.ino.0),
+            mount: Arc::downgrade(mount),
+            state: Mutex::new(state),
+            min_rollback_size: AtomicU64::new(attributes.size),
+            descriptor_users: Default::default(),
+            padding: PagePadding::default(),
+            seek_replies: PendingReplies::default(),
+            resizing_replies: PendingReplies::default(),
+        })
+    }
+
+    /// Returns a lower bound of the kernel's size once the answered writes have returned.
+    pub fn get_lower_bound(&self) -> u64 {
+        *self.state.lock().cache.get_kernel_sizes().start()
+    }
+
+    pub fn get_upper_bound(&self) -> u64 {
+        *self.state.lock().cache.get_kernel_sizes().end()
+    }
+
+    /// Returns a lower bound of every size that a running write call can have read.
+    pub fn get_min_rollback_size(&self) -> u64 {
+        self.min_rollback_size.load(Ordering::SeqCst)
+    }
+
+    pub fn has_pages(&self) -> bool {
+        self.state.lock().cache.has_pages()
+    }
+
+    pub fn has_page_reads(&self) -> bool {
+        self.state.lock().cache.has_page_reads()
+    }
+
+    /// Records a request under the exclusive inode lock, other than a write. The earlier ones have returned.
+    pub fn record_inode_lock(self: &Arc<Self>) {
+        let state = &mut *self.state.lock();
+        self.apply_event(state, Event::InodeLocked);
+        self.min_rollback_size.store(*state.cache.get_kernel_sizes().start(), Ordering::SeqCst);
+    }
+
+    /// Records that the earlier system calls of `thread_id` have returned.
+    pub fn record_caller(self: &Arc<Self>, thread_id: u32) {
+        if let Some(caller) = convert_thread_id(thread_id) {
+            self.send_event(Event::CallerSeen(caller));
+        }
+    }
+
+    /// Gives the kernel the size that the client library knows. It waits for no lease.
+    pub async fn update_size(self: &Arc<Self>) {
+        self.submit_request(Request::SizeUpdate, 0).finish().await.ok();
+    }
+
+    /// Stops all kernel calls, because the session has ended.
+    pub fn detach(&self) {
+        self.state.lock().is_detached = true;
+    }
+
+    pub fn submit_request(self: &Arc<Self>, request: Request, thread_id: u32) -> Ticket {
+        self.submit_locked(&mut self.state.lock(), request, thread_id)
+    }
+
+    fn submit_locked(self: &Arc<Self>, state: &mut DriverState, request: Request, thread_id: u32) -> Ticket {
+        state.last_request_id += 1;
+        let (id, (sender, receiver)) = (RequestId(state.last_request_id), oneshot::channel());
+        state.waiters.insert(id, sender);
+        if thread_id != 0 {
+            state.thread_ids[usize::from(matches!(request, Request::Open { .. }))] = thread_id;
+        }
+        self.apply_event(state, Event::Requested { id, request, caller: convert_thread_id(thread_id) });
+        Ticket { file: self.clone(), id: Some(id), receiver }
+    }
+
+    fn send_event(self: &Arc<Self>, event: Event) {
+        self.apply_event(&mut self.state.lock(), event);
+    }
+
+    /// Applies the client library's size and then `event`, and starts their actions.
+    fn apply_event(self: &Arc<Self>, state: &mut DriverState, event: Event) {
+        let Some(mount) = self.mount.upgrade() else { return };
+        let size = mount.files.find_known_size(self.inode_id).filter(|_| !state.is_detached);
+        for event in size.map(Event::SizeLearned).into_iter().chain([event]) {
+            for action in state.cache.handle_event(event) {
+                self.start_action(&mount, state, action);
+            }
+        }
+        self.min_rollback_size.fetch_min(*state.cache.get_kernel_sizes().start(), Ordering::SeqCst);
+    }
+
+    fn start_action(self: &Arc<Self>, mount: &Arc<MountState>, state: &mut DriverState, action: Action) {
+        let runtime = &mount.kernel_files.runtime;
+        match action {
+            Action::Admit(id, permit) => {
+                state.unsent_reply_count += usize::from(matches!(permit, Permit::Reply(plan) if plan.stamp.is_some()));
+                state.waiters.remove(&id).map(|sender| sender.send(Ok(permit)));
+            }
+            Action::Refuse(id, refusal) => _ = state.waiters.remove(&id).map(|sender| sender.send(Err(refusal))),
+            Action::StartCall { id, call, caller } => {
+                let (file, mount) = (self.clone(), mount.clone());
+                runtime.spawn(async move {
+                    let result = file.run_call(mount, call, caller).await;
+                    file.send_event(Event::CallFinished(id, result));
+                });
+            }
+            Action::DemandLease(lease) => {
+                let is_suitable =
+                    |file: &OpenFile| file.get_file().is_active() && (file.is_writable() || lease == PageLease::Read);
+                let file = mount.files.find_file(self.inode_id, is_suitable);
+                let file = file
+                    .filter(|_| !state.is_detached && !mount.kernel_files.refuses_page_reads.load(Ordering::SeqCst));
+                let task = self.clone().hold_lease(file, lease, state.lease_index);
+                state.lease_task = Some(runtime.spawn(task).abort_handle());
+            }
+            Action::WithdrawDemand | Action::ReleaseLease => {
+                state.lease_index += 1;
+                state.lease_task.take().inspect(|task| task.abort());
+            }
+            Action::StartTimer(id, duration) => {
+                let file = self.clone();
+                runtime.spawn(async move {
+                    tokio::time::sleep(duration).await;
+                    file.send_event(Event::TimerExpired(id));
+                });
+            }
+        }
+    }
+
+    /// Demands `lease` through `file`, and holds it until this task is aborted.
+    async fn hold_lease(self: Arc<Self>, file: Option<Arc<OpenFile>>, lease: PageLease, lease_index: u64) {
+        let send_event = |event| {
+            let state = &mut *self.state.lock();
+            if state.lease_index == lease_index {
+                self.apply_event(state, event);
+            }
+        };
+        let lease = if lease == PageLease::Read { Lease::Read } else { Lease::Exclusive };
+        self.resizing_replies.wait_until_applied().await;
+        let demand = async move { file?.get_file().demand_lease(lease).await.ok() };
+        let Some(guard) = demand.await else { return send_event(Event::LeaseRefused) };
+        send_event(Event::LeaseGranted);
+        guard.wait_for_recall().await;
+        send_event(Event::LeaseRecalled);
+        std::future::pending().await
+    }
+}

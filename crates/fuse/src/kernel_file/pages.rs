@@ -1,0 +1,156 @@
+//! Reads and writes of the kernel's pages, and the direct changes that are ordered with them.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use epochfs_client::metadata::InodeId;
+use epochfs_client::{ExternalCache, get_total_length, is_call_withdrawn};
+use epochfs_kernel_cache::{ChangeKind, Event, PageLease, Permit, Request};
+use fuser::Errno;
+use futures::future::{BoxFuture, join_all};
+
+use super::{KernelFile, Ticket};
+use crate::convert_error;
+use crate::mount_state::MountState;
+use crate::open_file::OpenFile;
+
+/// Held reads count against the kernel's limit of background requests, which the writes of a recall need too. Beyond this
+/// number, a read of several pages fails, and the kernel reads the one that it needs without that limit.
+const MAX_PAGE_READ_COUNT: usize = 512;
+
+/// Lasts until the reply to a page read is sent.
+pub struct PageReadGuard {
+    mount: Arc<MountState>,
+    ticket: Ticket,
+}
+
+impl Drop for PageReadGuard {
+    fn drop(&mut self) {
+        self.mount.kernel_files.page_read_count.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl KernelFile {
+    /// Runs `change` while the kernel has no pages of `range`. It returns the size to which the reply raises the kernel's.
+    pub async fn run_change(
+        self: &Arc<Self>,
+        (kind, range): (ChangeKind, Range<u64>),
+        thread_id: u32,
+        change: impl Future<Output = Result<u64, Errno>>,
+    ) -> Result<u64, Errno> {
+        let mut ticket = self.submit_request(Request::Change(kind, range.clone()), thread_id);
+        ticket.wait_for_permit().await?;
+        self.padding.wait_for_readers(range.end, || self.has_page_reads()).await;
+        let end_offset = change.await?;
+        let id = ticket.id.take().expect("the change is running");
+        self.send_event(Event::ChangeApplied { id, end_offset, is_delivered: !is_call_withdrawn() });
+        Ok(end_offset)
+    }
+
+    /// Returns whether the kernel can have dirty pages.
+    pub fn has_exclusive_lease(&self) -> bool {
+        self.state.lock().cache.get_lease() == Some(PageLease::Exclusive)
+    }
+}
+
+impl MountState {
+    /// Reads pages for a mapping or for `sendfile`.
+    pub async fn read_pages(
+        self: &Arc<Self>,
+        open_file: &OpenFile,
+        range: Range<u64>,
+        thread_id: u32,
+    ) -> Result<(Vec<Bytes>, PageReadGuard), Errno> {
+        let (file, inode) = (open_file.get_file(), open_file.get_inode());
+        let read_count = self.kernel_files.page_read_count.fetch_add(1, Ordering::Relaxed);
+        let ticket = inode.kernel_file.submit_request(Request::PageRead(range.clone()), thread_id);
+        let mut guard = PageReadGuard { mount: self.clone(), ticket };
+        if read_count >= MAX_PAGE_READ_COUNT && range.end - range.start > rustix::param::page_size() as u64 {
+            return Err(Errno::EIO);
+        }
+        let Permit::ReadPages { size_limit } = guard.ticket.wait_for_permit().await? else {
+            unreachable!("a page read gets no other permit");
+        };
+        let guard_slot = inode.guard_slot.get_or_init(|| {
+            self.files.record_first_page_read(file.get_inode());
+            self.guard_table.insert_inode(file.get_inode())
+        });
+        guard_slot.record_read(range.clone());
+        let length = size_limit.min(range.end).saturating_sub(range.start);
+        let chunks = file.read(range.start, length).await.map_err(convert_error)?;
+        open_file.check_lost_stores()?;
+        // A lost write has cut the file, so the kernel would show zeros up to its size.
+        if get_total_length(&chunks) < length {
+            return Err(Errno::EIO);
+        }
+        if range.start + length < range.end {
+            self.record_short_page_read(&inode.kernel_file, range.start + length, thread_id).await;
+        }
+        // The service can give the lease to another mount once the session's own has expired.
+        self.guard_table.extend_deadline(file.wait_for_valid_session().await.map_err(convert_error)?);
+        if self.kernel_files.refuses_page_reads.load(Ordering::SeqCst) {
+            return Err(Errno::ENOTCONN);
+        }
+        Ok((chunks, guard))
+    }
+
+    /// Writes and drops all pages, and fails later reads of pages.
+    pub async fn close_page_cache(&self) {
+        self.kernel_files.refuses_page_reads.store(true, Ordering::SeqCst);
+        let release_lease = async |file: Arc<KernelFile>| {
+            file.send_event(Event::LeaseRecalled);
+            file.submit_request(Request::LeaseEnd, 0).finish().await.ok();
+        };
+        join_all(self.kernel_files.list_files().into_iter().filter(|file| file.has_pages()).map(release_lease)).await;
+    }
+}
+
+impl OpenFile {
+    /// Writes the dirty `pages` at `offset`. The kernel reports an error only once, and any read can consume that report.
+    pub async fn write_pages(&self, offset: u64, pages: Bytes) -> Result<(), Errno> {
+        let (file, inode) = (self.get_file(), self.get_inode());
+        inode.page_losses.record_write();
+        let write = async {
+            self.check_lost_pages()?;
+            if !inode.kernel_file.has_exclusive_lease() && file.is_active() {
+                tracing::error!(inode_id = %file.get_inode(), offset, "the kernel writes a page without the exclusive lease");
+                return Err(Errno::EIO);
+            }
+            file.write_within_size(offset, pages).await.map_err(convert_error)
+        };
+        write.await.inspect_err(|errno| inode.page_losses.record_loss(*errno))
+    }
+
+    /// Fails if a page could lack a store that a mapping of this descriptor has seen.
+    fn check_lost_stores(&self) -> Result<(), Errno> {
+        let losses = &self.get_inode().page_losses;
+        let is_lost = self.check_lost_pages().is_err() || (losses.has_writes() && self.get_file().has_lost_writes());
+        if is_lost { Err(Errno::EIO) } else { Ok(()) }
+    }
+}
+
+/// Applies other mounts' saves, and evictions, to the kernel.
+pub struct KernelCache(pub Weak<MountState>);
+
+impl ExternalCache for KernelCache {
+    /// The kernel has no pages, because the other mount has had a lease. A file that is being opened gets its size then.
+    fn invalidate_file(&self, inode_id: InodeId, _: u64) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            let Some(state) = self.0.upgrade() else { return };
+            if let Some(file) = state.files.find_active_file(inode_id) {
+                file.get_inode().kernel_file.update_size().await;
+                state.wait_for_started_appends(&file).await;
+            }
+        })
+    }
+
+    fn discard_file(&self, inode_id: InodeId) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            if let Some(state) = self.0.upgrade() {
+                state.fence_evicted_files(inode_id).await;
+            }
+        })
+    }
+}

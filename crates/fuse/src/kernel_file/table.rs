@@ -1,0 +1,93 @@
+//! The regular files that the kernel has looked up and not forgotten.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use epochfs_client::metadata::InodeId;
+use epochfs_kernel_cache::KernelProperties;
+use fuser::{FileAttr, Version};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+
+use super::KernelFile;
+use super::own_descriptors::OwnThreads;
+use crate::mount_state::MountState;
+
+/// From this protocol version on (Linux 6.18), a page is known to stay under writeback until its `WRITE` has its reply.
+const SYNCHRONOUS_WRITEBACK_VERSION: Version = Version(7, 45);
+
+#[derive(Default)]
+struct Entry {
+    /// The entry replies that the kernel has not forgotten, also those of inodes that an eviction has replaced.
+    lookup_count: u64,
+    file: Option<Arc<KernelFile>>,
+}
+
+pub struct KernelFiles {
+    entries: Mutex<FxHashMap<InodeId, Entry>>,
+    has_late_page_writes: AtomicBool,
+    pub(super) runtime: Handle,
+    pub(super) own_threads: OwnThreads,
+    pub(super) page_read_count: AtomicUsize,
+    /// Whether no page may be cached, because the session is about to end, or the kernel has failed a check.
+    pub(super) refuses_page_reads: AtomicBool,
+}
+
+impl KernelFiles {
+    pub fn new(runtime: Handle) -> Self {
+        Self {
+            entries: Mutex::default(),
+            has_late_page_writes: AtomicBool::new(true),
+            runtime,
+            own_threads: OwnThreads::default(),
+            page_read_count: AtomicUsize::new(0),
+            refuses_page_reads: AtomicBool::new(false),
+        }
+    }
+
+    pub fn set_protocol_version(&self, version: Version) {
+        self.has_late_page_writes.store(version < SYNCHRONOUS_WRITEBACK_VERSION, Ordering::Relaxed);
+    }
+
+    pub(super) fn get_properties(&self) -> KernelProperties {
+        KernelProperties {
+            page_size_bytes: rustix::param::page_size() as u64,
+            has_late_page_writes: self.has_late_page_writes.load(Ordering::Relaxed),
+        }
+    }
+
+    pub fn find_file(&self, inode_id: InodeId) -> Option<Arc<KernelFile>> {
+        self.entries.lock().get(&inode_id)?.file.clone()
+    }
+
+    pub fn list_files(&self) -> Vec<Arc<KernelFile>> {
+        self.entries.lock().values().filter_map(|entry| entry.file.clone()).collect()
+    }
+
+    pub fn forget_lookups(&self, inode_id: InodeId, lookup_count: u64) {
+        let mut entries = self.entries.lock();
+        if let Some(entry) = entries.get_mut(&inode_id) {
+            entry.lookup_count = entry.lookup_count.saturating_sub(lookup_count);
+            if entry.lookup_count == 0 {
+                entries.remove(&inode_id);
+            }
+        }
+    }
+
+    /// Gives the next entry reply for `inode_id` a new state, because it makes the kernel create another inode.
+    pub fn detach_file(&self, inode_id: InodeId) {
+        self.entries.lock().entry(inode_id).and_modify(|entry| entry.file = None);
+    }
+}
+
+impl MountState {
+    /// Counts an entry reply for a regular file. Returns its state, and whether that reply is its first.
+    pub fn record_file_entry(self: &Arc<Self>, attributes: FileAttr) -> (Arc<KernelFile>, bool) {
+        let mut entries = self.kernel_files.entries.lock();
+        let entry = entries.entry(InodeId(attributes.ino.0)).or_default();
+        entry.lookup_count += 1;
+        let is_new = entry.file.is_none();
+        (entry.file.get_or_insert_with(|| KernelFile::new(self, attributes)).clone(), is_new)
+    }
+}
