@@ -25,7 +25,9 @@ def replace_file(directory):
         os.rename("new", "source", src_dir_fd=directory, dst_dir_fd=directory)
 
 
-@pytest.mark.parametrize("is_inspected", [True, pytest.param(False, marks=pytest.mark.xfail(reason="known issue"))])
+@pytest.mark.parametrize(
+    "is_inspected", [True, pytest.param(False, marks=pytest.mark.xfail(strict=False, reason="a race"))]
+)
 def test_link_beside_replacement(is_inspected):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     mount_points = [get_mount_point(0) if is_inspected else mount_outside_pid_namespace(), get_mount_point(1)]

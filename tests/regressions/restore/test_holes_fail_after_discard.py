@@ -20,7 +20,7 @@ def create_sparse_file():
         file.truncate(SPARSE_BYTES)
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(raises=OSError, reason="a discarded group cannot tell a hole from lost data")
 def test_holes_fail_after_discard():
     start_cluster("--servers", 6, "--mounts", 1, "--groups", 16)
     write_file(get_mount_path(0, "lost"), os.urandom(4 * KIB))

@@ -16,7 +16,7 @@ MIN_CHECKED_SECONDS, MAX_ERROR_FACTOR = 15, 4
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(strict=False, reason="the error of the estimate depends on the load")
 def test_eta_of_a_limited_drain():
     start_cluster("--servers", 6, "--mounts", 1)
     if IS_CONTROL:

@@ -10,13 +10,14 @@ from harness.cluster import (
     find_leader_of_complete_service,
     get_mount_path,
     list_names,
+    read_log,
     signal_nodes,
     start_cluster,
     start_nodes,
     stop_nodes,
 )
 from harness.environment import IS_CONTROL
-from harness.links import block_links, restore_links, start_filtered_cluster
+from harness.links import apply_rules, block_links, start_filtered_cluster
 from harness.processes import Worker
 
 
@@ -25,6 +26,10 @@ def pause_during_outage(names):
     signal_nodes(signal.SIGSTOP, [] if IS_CONTROL else names)
     time.sleep(21)
     signal_nodes(signal.SIGCONT, names)
+
+
+def count_terms():
+    return sum(read_log(name).count("serving as the metadata leader") for name in list_names("metadata"))
 
 
 def test_overdue_leader_evicts_no_mount():
@@ -57,9 +62,11 @@ def test_overdue_leader_transfers_leadership():
     block_links([(leader, name) for name in followers[:2]])
     assert worker.evaluate_expression(f"os.mkdir('{get_mount_path(0, 'first')}')", 90) is None
     time.sleep(3)
-    restore_links()
-    leader = find_leader_of_complete_service("metadata")
+    # `restore_links` would also remove the rule that marks new connections for the next `block_links`.
+    apply_rules("flush chain ip faults input\n")
+    leader, term_count = find_leader_of_complete_service("metadata"), count_terms()
     block_links([(leader, name) for name in list_names("storage")])
     pause_during_outage([])
     result = worker.evaluate_expression(f"os.mkdir('{get_mount_path(0, 'second')}')", 120)
     assert result is None, f"mkdir gives {result}, although the followers of {leader} can serve"
+    assert count_terms() > term_count, f"{leader} serves without a confirmation"

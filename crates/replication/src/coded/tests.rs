@@ -299,3 +299,20 @@ fn scan_of_newer_versions_keeps_the_evidence_about_older_ones() {
     );
     assert_eq!(primary.get_reason(0), Some(Degraded));
 }
+
+#[test]
+fn valid_fragments_are_kept_while_a_skipped_member_may_name_them() {
+    let mut primary = Primary::new();
+    let skipped = SkippedMember {
+        server_id: ServerId(4),
+        coordinator_log_end: VERSION,
+        is_coordinator_stale: false,
+        is_diverged: false,
+    };
+    primary.replica.row.skipped_members.push(skipped);
+    // The descriptor names both fragments on other holders.
+    let entries = [primary.create_entry(2), InventoryEntry { is_corrupt: true, ..primary.create_entry(3) }];
+    assert_eq!(primary.answer_inventory((1, Incarnation(1)), &entries).released_keys, [entries[1].key]);
+    primary.replica.row.skipped_members.clear();
+    assert_eq!(primary.answer_inventory((1, Incarnation(1)), &entries[..1]).released_keys, [entries[0].key]);
+}

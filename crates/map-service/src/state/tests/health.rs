@@ -1,6 +1,8 @@
 //! What the status, `ok-to-stop` and `remove --lost` conclude about the copies.
 
-use epochfs_protocol::admin::ServerChange::{CancelDrain, Configure, Drain, RemoveLastCopies, RemoveLost};
+use epochfs_protocol::admin::ServerChange::{
+    CancelDrain, Configure, Drain, RemoveAwaited, RemoveLastCopies, RemoveLost,
+};
 use epochfs_protocol::admin::{DiagnosisKind, Health};
 use epochfs_protocol::map::RegisterServer;
 use epochfs_types::{GroupIndex, Incarnation, ServerId};
@@ -89,7 +91,7 @@ fn server_is_declared_lost_only_while_its_data_has_a_copy_on_a_server_that_is_up
     assert_eq!(cluster.change_server(first, RemoveLastCopies).unwrap().damaged_group_count, 1);
     assert!(!cluster.change_server(first, RemoveLost).unwrap().is_changed);
     cluster.start_server(third);
-    assert_eq!(cluster.change_server(second, RemoveLost).unwrap().damaged_group_count, 0);
+    assert_eq!(cluster.change_server(second, RemoveAwaited).unwrap().damaged_group_count, 0);
 }
 
 #[test]

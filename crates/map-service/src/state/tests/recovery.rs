@@ -1,7 +1,7 @@
 //! Failures, restarts, and old, empty and lost disks.
 
 use epochfs_protocol::admin::Health;
-use epochfs_protocol::admin::ServerChange::{Drain, RemoveLastCopies, RemoveLost};
+use epochfs_protocol::admin::ServerChange::{Drain, RemoveAwaited, RemoveLastCopies, RemoveLost};
 use epochfs_protocol::map::{RegisterServer, ReportCorruptTail};
 use epochfs_types::{GroupIndex, Incarnation, ServerId};
 
@@ -118,9 +118,9 @@ fn last_member_coordinates_after_the_others_are_declared_lost() {
         list_damaged_groups(&cluster.state)[0].down_server_names,
         [first.min(second), first.max(second)].map(get_name)
     );
-    cluster.change_server(first, RemoveLost).unwrap();
+    cluster.change_server(first, RemoveAwaited).unwrap();
     assert_eq!(cluster.list_candidate_ids(), None);
-    assert_eq!(cluster.change_server(second, RemoveLost).unwrap().damaged_group_count, 0);
+    assert_eq!(cluster.change_server(second, RemoveAwaited).unwrap().damaged_group_count, 0);
     assert_eq!(cluster.list_candidate_ids(), Some(vec![third]));
     cluster.finish_migration();
     assert_eq!((cluster.get_status().health, cluster.state.map.servers.len()), (Health::Ok, 4));
