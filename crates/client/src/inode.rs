@@ -1,5 +1,6 @@
 //! The state of an open regular file, which all of a session's handles of it share.
 
+mod allocation;
 mod attributes;
 mod buffer;
 mod conditional_write;

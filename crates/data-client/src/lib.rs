@@ -7,6 +7,7 @@
 //!
 //! Invariant: the epoch of the cached map never decreases.
 
+mod allocation;
 mod client;
 mod error;
 mod file_size;

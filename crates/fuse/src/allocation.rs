@@ -10,12 +10,11 @@ use crate::convert_error;
 use crate::open_file::OpenFile;
 
 impl OpenFile {
-    /// No space is reserved, so a call that would do nothing else fails.
     pub async fn allocate_range(&self, range: Range<u64>, mode: FallocateFlags, thread_id: u32) -> Result<(), Errno> {
         let clears_range = mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE);
         let keeps_size = mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
         if keeps_size && !clears_range {
-            return Err(Errno::EOPNOTSUPP);
+            return self.get_file().reserve_space(range.start, range.end - range.start).await.map_err(convert_error);
         }
         let (file, Range { start, end }) = (self.get_file(), range);
         // The change lasts until the reply, because the kernel ignores lower sizes until then.

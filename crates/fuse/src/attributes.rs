@@ -60,7 +60,7 @@ pub fn convert_attributes(attributes: &Attributes) -> FileAttr {
     FileAttr {
         ino: INodeNo(attributes.inode_id.0),
         size: attributes.size,
-        blocks: attributes.allocated_bytes.div_ceil(512),
+        blocks: attributes.get_occupied_bytes().div_ceil(512),
         atime: attributes.access_time.into(),
         mtime: attributes.modification_time.into(),
         ctime: attributes.change_time.into(),

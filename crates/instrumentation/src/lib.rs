@@ -7,6 +7,12 @@ use std::sync::OnceLock;
 pub enum Safeguard {
     /// A server refuses a request with an old epoch.
     EpochCheck,
+    /// An allocation is granted only once the members of its groups withhold its space.
+    AllocationCheck,
+    /// A server keeps other writes out of the space that it withholds, also after its restart.
+    WithheldSpace,
+    /// A commit releases the reserved space that its writes occupy.
+    ReservationRelease,
     /// A server refuses a request from an ended session.
     SessionFence,
     /// A coordinator stops the active configuration before it transfers the tail.

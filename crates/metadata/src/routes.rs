@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use epochfs_protocol::allocation::FindAllocations;
 use epochfs_protocol::metadata::*;
 use epochfs_protocol::reclamation::{AnnounceServer, FindDeletedData, GetDeletions};
 use epochfs_protocol::{LeaderResponse, Method, Role};
@@ -46,6 +47,9 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     });
     routes.add_leader_method("get_deletions", |leader, request: GetDeletions| async move {
         leader.get_deletions(request).await
+    });
+    routes.add_leader_method("find_allocations", |leader, request: FindAllocations| async move {
+        leader.find_allocations(request).await
     });
     routes.add_leader_method("find_deleted_data", |leader, request: FindDeletedData| async move {
         leader.find_deleted_data(request).await

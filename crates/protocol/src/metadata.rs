@@ -68,6 +68,7 @@
 mod access_times;
 mod acl;
 mod administration;
+mod allocation;
 mod attributes;
 mod directory_leases;
 mod error;
@@ -86,6 +87,7 @@ use std::time::Duration;
 pub use access_times::*;
 pub use acl::*;
 pub use administration::*;
+pub use allocation::*;
 pub use attributes::*;
 pub use directory_leases::*;
 pub use error::MetadataError;

@@ -311,6 +311,8 @@ pub enum HoldPurpose {
     Conversion,
     /// A conversion that a write waits for, or whose extent has no redundancy. It may use a part of the store's reserve.
     UrgentConversion,
+    /// A write into an allocated range, which may use the withheld space. It needs feature version 4.
+    AllocatedWrite,
 }
 
 /// Why a write does not fit on a server.

@@ -36,6 +36,8 @@ pub struct Budget {
     pub fragment_bytes: u64,
     /// The part of `free_bytes` that repair leaves for writes.
     pub write_reserve_bytes: u64,
+    /// The part of `free_bytes` that allocated ranges need. Only restoring lost redundancy goes before them.
+    pub withheld_bytes: u64,
     /// Further bytes, for groups that are reserved or catching up. Writes in flight can take a part of a reservation.
     pub overrun_bytes: u64,
 }
@@ -97,6 +99,8 @@ impl BackfillReservations {
                     free_bytes + budget.overrun_bytes
                 } else if demand.keeps_write_reserve && !can_finish {
                     free_bytes.saturating_sub(budget.write_reserve_bytes)
+                } else if !demand.keeps_write_reserve && demand.priority >= Some(Priority::Migration) {
+                    free_bytes.saturating_sub(budget.withheld_bytes)
                 } else {
                     free_bytes
                 }
@@ -131,7 +135,8 @@ mod tests {
 
     /// Returns the indexes of the refused groups.
     fn plan_demands(reservations: &mut BackfillReservations, demands: &[Demand], free_bytes: u64) -> Vec<u32> {
-        let budget = Budget { free_bytes, fragment_bytes: 0, write_reserve_bytes: 40, overrun_bytes: 5 };
+        let budget =
+            Budget { withheld_bytes: 0, free_bytes, fragment_bytes: 0, write_reserve_bytes: 40, overrun_bytes: 5 };
         reservations
             .plan_demands(&GROUPS, demands.to_vec(), budget)
             .refused
@@ -164,7 +169,8 @@ mod tests {
     #[test]
     fn group_that_needs_the_space_of_fragments_waits() {
         let mut reservations = BackfillReservations::default();
-        let budget = Budget { free_bytes: 50, fragment_bytes: 30, write_reserve_bytes: 0, overrun_bytes: 0 };
+        let budget =
+            Budget { withheld_bytes: 0, free_bytes: 50, fragment_bytes: 30, write_reserve_bytes: 0, overrun_bytes: 0 };
         let demands = Vec::from([0, 1, 2].map(|index| create_demand(index, Migration, 30)));
         let unmet = reservations.plan_demands(&GROUPS, demands, budget);
         assert_eq!((reservations.sum_bytes(), unmet.waiting_bytes, unmet.refused.len()), (30, 30, 1));

@@ -17,7 +17,6 @@ use tokio::time::{Instant, sleep};
 use crate::Error;
 use crate::end_offset::EndOffsets;
 use crate::node::{CALL_TIMEOUT, Node};
-use crate::startup::ServerRecord;
 
 /// Time between two checks of all stored files. They find data that a delayed write or copy has restored.
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(600);
@@ -91,9 +90,9 @@ impl Deleter {
         extents
     }
 
-    pub async fn run_deletion(self: Arc<Self>, record: ServerRecord) -> Result<Infallible, Error> {
+    pub async fn run_deletion(self: Arc<Self>) -> Result<Infallible, Error> {
         tokio::select! {
-            result = self.follow_deletion_log(record) => result,
+            result = self.follow_deletion_log() => result,
             never = self.prune_sessions() => match never {},
             never = self.announce_server() => match never {},
         }
@@ -111,15 +110,16 @@ impl Deleter {
         }
     }
 
-    async fn follow_deletion_log(&self, mut record: ServerRecord) -> Result<Infallible, Error> {
+    async fn follow_deletion_log(&self) -> Result<Infallible, Error> {
         let mut reconciliation_time = Instant::now();
         loop {
+            let cursor = self.node.record.lock().await.deletion_cursor;
             // A new store first needs its position in the log, so that no deletion falls between the check and the log.
-            if record.deletion_cursor.is_some() && Instant::now() >= reconciliation_time {
+            if cursor.is_some() && Instant::now() >= reconciliation_time {
                 self.reconcile_stored_files().await?;
                 reconciliation_time = Instant::now() + RECONCILIATION_INTERVAL;
             }
-            let (request, restore_count) = (GetDeletions { cursor: record.deletion_cursor }, self.get_restore_count());
+            let (request, restore_count) = (GetDeletions { cursor }, self.get_restore_count());
             let deletions = self.metadata_service.call_leader(&request, 2 * CALL_TIMEOUT).await?;
             if deletions.has_skipped_entries {
                 record_coverage("deletion: log entries skipped");
@@ -127,9 +127,9 @@ impl Deleter {
                 *self.recent_deletions.lock() = RecentDeletions::default();
                 reconciliation_time = Instant::now();
             }
-            if self.delete_files(deletions.deleted, restore_count).await?
-                && record.deletion_cursor.replace(deletions.next_cursor) != Some(deletions.next_cursor)
-            {
+            if self.delete_files(deletions.deleted, restore_count).await? && cursor != Some(deletions.next_cursor) {
+                let mut record = self.node.record.lock().await;
+                record.deletion_cursor = Some(deletions.next_cursor);
                 record.save(&self.node.groups.store).await?;
             }
         }

@@ -55,7 +55,7 @@ impl HeartbeatSender {
     }
 
     fn create_heartbeat(&self, stall: Option<StoreStall>) -> Heartbeat {
-        let (usage, metrics) = (self.space.get_store_usage(), &self.node.metrics);
+        let (usage, metrics) = (self.space.withheld.apply_to_usage(self.space.get_store_usage()), &self.node.metrics);
         metrics.update_directories(&self.node.groups.store.list_directories());
         metrics.capacity_bytes.set(usage.capacity_bytes as i64);
         metrics.stored_bytes.set(usage.stored_bytes as i64);

@@ -57,6 +57,7 @@ mod transfer;
 mod transfer_source;
 mod unrepairable;
 mod window;
+mod withheld_space;
 mod write;
 
 use std::sync::Arc;

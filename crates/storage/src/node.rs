@@ -37,6 +37,8 @@ const SESSION_SHARD_COUNT: usize = 64;
 pub struct Node {
     pub identity: Member,
     pub start_time: Instant,
+    /// Locked until a change is saved.
+    pub record: tokio::sync::Mutex<crate::startup::ServerRecord>,
     pub groups: Groups,
     pub follower: MapFollower,
     pub map_saver: Arc<MapSaver>,

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use epochfs_protocol::Method;
+use epochfs_protocol::allocation::WithholdSpace;
 use epochfs_protocol::coding::{CheckFragments, PutFragment, ReadFragment};
 use epochfs_protocol::storage::{
     FindStoredFiles, GetEndOffset, GetEndOffsets, LockRange, Read, Truncate, UnlockRange, Write,
@@ -41,6 +42,7 @@ use crate::staging::Stager;
 use crate::transfer::Fetcher;
 use crate::transfer_source::TransferSource;
 use crate::unrepairable::UnrepairableReporter;
+use crate::withheld_space::WithheldSpace;
 use crate::write::Writer;
 
 /// The parts that answer requests or run a task.
@@ -73,11 +75,11 @@ pub struct Server {
 
 impl Server {
     /// `sync_latency` is the time of a sync without a queue.
-    pub fn new(node: Arc<Node>, options: &Options, sync_latency: Duration) -> Self {
+    pub fn new(node: Arc<Node>, options: &Options, sync_latency: Duration, withheld_bytes: Option<u64>) -> Self {
         let budget_bytes = options.get_budget_bytes();
         let read_budget = ReadBudget::new(budget_bytes);
         let metadata_service = ServiceClient::new(node.endpoint.clone(), options.metadata_addresses.clone());
-        let space = Space::new(&node);
+        let space = Space::new(&node, WithheldSpace::new(withheld_bytes, metadata_service.clone()));
         let replicator = Replicator::new(&node, &space, sync_latency);
         let end_offsets = EndOffsets::new(&node, &replicator);
         let deleter = Deleter::new(&node, &end_offsets, metadata_service);
@@ -148,6 +150,7 @@ impl Server {
         routes.add_handler(&self.relay, Relay::handle_relayed::<Write>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<Read>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<Truncate>);
+        routes.add_handler(&self.relay, Relay::handle_relayed::<WithholdSpace>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<GetEndOffset>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<GetEndOffsets>);
         routes.add_handler(&self.relay, Relay::handle_relayed::<FindStoredFiles>);
@@ -179,6 +182,7 @@ impl Server {
         routes.add_method(&self.stager, Stager::handle_stage_tails);
         routes.add_method(&self.transfer_source, TransferSource::handle_list_extents);
         routes.add_method(&self.space, Space::handle_hold_space);
+        routes.add_method(&self.space, Space::handle_withhold_space);
         routes.add_method(&self.space, Space::handle_release_space);
         routes.add_method(&self.space, Space::handle_has_descriptor);
         routes.add_method(&self.node, Node::handle_ping);

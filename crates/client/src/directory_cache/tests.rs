@@ -26,6 +26,7 @@ fn build_attributes(inode_id: InodeId, file_type: FileType, size: u64) -> Attrib
         contents: None,
         has_writers: false,
         acl_ids: Default::default(),
+        allocation: Default::default(),
     }
 }
 

@@ -16,7 +16,7 @@ use crate::Error;
 
 /// The number of request-sized pieces in a search interval. See [`get_search_interval`].
 const INTERVAL_PIECE_COUNT: u64 = 65_536;
-const MAX_CONCURRENT_REQUEST_COUNT: usize = 16;
+pub(super) const MAX_CONCURRENT_REQUEST_COUNT: usize = 16;
 
 /// Returns the distance that limits a search. The block at each of its positive multiples counts as data, so that
 /// `SEEK_DATA` ends there and `SEEK_HOLE` agrees.

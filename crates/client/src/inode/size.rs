@@ -3,6 +3,7 @@
 use epochfs_protocol::metadata::{AttributeChanges, Attributes, Contents, DeferredChanges, SizeCommit, Timestamp};
 use epochfs_types::Epoch;
 
+use super::allocation::WriteTracker;
 use super::attributes::apply_changes;
 use super::size_bounds::{Durability, SizeBounds};
 
@@ -25,6 +26,9 @@ pub(super) struct SizeState {
     attributes: Option<Attributes>,
     /// The latest changes of owner, mode and times, and the point from which a commit includes them.
     deferred: Option<(DeferredChanges, ChangeCursor)>,
+    pub writes: WriteTracker,
+    /// Whether this client has reserved space, which `attributes` may not show.
+    pub has_allocated: bool,
 }
 
 impl SizeState {
@@ -38,6 +42,8 @@ impl SizeState {
             committed,
             attributes,
             deferred,
+            writes: WriteTracker::default(),
+            has_allocated: false,
         }
     }
 
@@ -103,6 +109,10 @@ impl SizeState {
         self.deferred.filter(|(_, cursor)| !self.is_committed(*cursor)).map(|(changes, _)| changes)
     }
 
+    pub fn has_written(&self) -> bool {
+        self.changed.written_bytes > 0
+    }
+
     pub fn get_cursor(&self) -> ChangeCursor {
         self.changed
     }
@@ -117,20 +127,25 @@ impl SizeState {
 
     /// Returns the commit of all changes so far, unless they are committed.
     pub fn build_commit(&self, epoch: Epoch) -> Option<SizeCommit> {
-        (!self.is_committed(self.changed)).then_some(SizeCommit {
+        let written_bytes = self.changed.written_bytes - self.committed.written_bytes;
+        (!self.is_committed(self.changed)).then(|| SizeCommit {
             contents: self.bounds.contents,
             end_offset: self.bounds.get_end_offset(),
-            written_bytes: self.changed.written_bytes - self.committed.written_bytes,
+            written_bytes,
             modification_time: self.last_change_time,
             epoch,
             deferred_changes: self.get_uncommitted_changes(),
             freed_bytes: 0,
+            written_ranges: self.writes.summarize_writes(self.bounds.contents, written_bytes),
         })
     }
 
     pub fn record_commit(&mut self, cursor: ChangeCursor) {
         if !self.is_committed(cursor) {
             self.committed = cursor;
+        }
+        if self.is_committed(self.changed) {
+            self.writes = WriteTracker::default();
         }
     }
 
@@ -193,6 +208,7 @@ mod tests {
             minimum_write_timestamp: Timestamp(1),
             has_writers: true,
             acl_ids: Default::default(),
+            allocation: Default::default(),
         }
     }
 

@@ -30,6 +30,15 @@ impl Inode {
         session.retain_inode(inode);
         let end_offset = session.writer.get_unsettled_end_offset(contents.layout.data_id);
         let (written_bytes, freed_bytes, modification_time, epoch, deferred_changes) = Default::default();
-        SizeCommit { contents, end_offset, written_bytes, freed_bytes, modification_time, epoch, deferred_changes }
+        SizeCommit {
+            contents,
+            end_offset,
+            written_bytes,
+            freed_bytes,
+            modification_time,
+            epoch,
+            deferred_changes,
+            written_ranges: Default::default(),
+        }
     }
 }

@@ -49,6 +49,7 @@ fn is_withdrawable(operation: &Operation) -> bool {
             | OpenEntry { access: Access::Truncate, .. }
             | Open { access: Access::Truncate, .. }
             | Resize { .. }
+            | Allocate(_)
             | SetAttributes { .. }
             | Link { .. }
             | Unlink(..)

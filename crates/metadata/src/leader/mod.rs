@@ -4,6 +4,7 @@
 //! repairs and evictions from the state, and clients repeat the requests that were waiting.
 
 mod access_times;
+mod allocations;
 mod awaited_reports;
 mod backup;
 mod confirmation;
@@ -76,6 +77,7 @@ pub struct Leader {
     open_backup: OpenBackup,
     last_restore_fence: backup::LastRestoreFence,
     claim_tables: ClaimTables,
+    allocations: Arc<allocations::Allocations>,
     upgraded_sessions: upgrade::UpgradedSessions,
     link_reports: LinkReports,
     /// Is set until this leader has found that its namespace is not replaced.
@@ -111,6 +113,7 @@ impl Leader {
             open_backup,
             last_restore_fence: Default::default(),
             claim_tables,
+            allocations: Arc::default(),
             upgraded_sessions: Default::default(),
             link_reports: LinkReports::default(),
             is_suspended: AtomicBool::new(true),
@@ -153,6 +156,7 @@ impl Leader {
             self.run_timeouts(),
             self.report_ended_sessions(),
             self.run_repairs(),
+            self.run_allocations(),
             self.follow_servers(),
             self.report_quorums(),
             self.transfer_leadership_if_isolated(),

@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, oneshot};
 
+use super::allocations::Grant;
 use super::directory_leases::TicketGuard;
 use super::{Leader, RequestError, RequestResult};
 use crate::state::{Applied, Change, ChangeResult, Command};
@@ -45,21 +46,23 @@ impl Proposal {
 impl Leader {
     /// Commits and applies `change`, whose encoding has at most `size_bytes`.
     pub(super) async fn propose(&self, change: Change, size_bytes: usize) -> RequestResult<Applied> {
-        self.propose_with_ticket(change, size_bytes, None).await
+        self.propose_with_ticket(change, size_bytes, None, None).await
     }
 
-    /// Like [`Self::propose`], and finishes the ticket when `change` is applied, also if the caller has gone by then.
+    /// Like [`Self::propose`], and finishes the ticket and the grant when `change` is applied, also if the caller has gone by then.
     pub(super) async fn propose_with_ticket(
         &self,
         change: Change,
         size_bytes: usize,
         ticket: Option<TicketGuard<'_>>,
+        grant: Option<Grant>,
     ) -> RequestResult<Applied> {
         let (result_sender, result_receiver) = oneshot::channel();
         let permit = self.proposals.reserve().await.map_err(|_| RequestError::NotLeader)?;
         let completion = ticket.map(TicketGuard::into_completion);
         permit.send(Proposal::new(change, size_bytes, |result| {
             completion.into_iter().for_each(|finish_ticket| finish_ticket());
+            drop(grant);
             // Sending fails if the request has timed out.
             drop(result_sender.send(result));
         }));

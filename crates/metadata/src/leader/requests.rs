@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochfs_protocol::metadata::{
-    Attributes, CheckLinks, DirectoryPage, GetAttributes, LeaderTime, LockStatus, Lookup, MetadataError, Mutate,
-    Operation, Outcome, PromptAttributes, ReadDirectory, ResolvePath, ResolvedPath, Statistics, WaitForLock,
+    Allocate, Attributes, CheckLinks, DirectoryPage, GetAttributes, LeaderTime, LockStatus, Lookup, MetadataError,
+    Mutate, Operation, Outcome, PromptAttributes, ReadDirectory, ResolvePath, ResolvedPath, Statistics, WaitForLock,
 };
 use epochfs_runtime::get_boot_time;
 use epochfs_types::{FeatureVersion, SessionId};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::allocations::Grant;
 use super::directory_leases::TicketGuard;
 use super::proposer::Proposal;
 use super::{Leader, RequestError, RequestResult};
@@ -25,7 +26,7 @@ impl Leader {
     pub async fn mutate(self: &Arc<Self>, mut request: Mutate, deadline: Option<LeaderTime>) -> RequestResult<Outcome> {
         self.check_deadline(deadline)?;
         let (size_bytes, session_id) = (check_request_limits(&request)?, request.session_id);
-        let (mut end_offset, mut timestamp_exchange) = (None, None);
+        let (mut end_offset, mut timestamp_exchange, mut grant) = (None, None, None);
         match request.operation {
             Operation::Resize { inode_id, is_grow_only, .. } => {
                 end_offset = self.prepare_resize(inode_id, session_id, is_grow_only).await?;
@@ -41,6 +42,11 @@ impl Leader {
                 let message = format!("the operation needs a feature version above {}", self.get_feature_version());
                 return Err(MetadataError::Invalid(message).into());
             }
+            Operation::Allocate(ref mut allocation) => {
+                grant = self.request_grant(Allocate::clone(allocation)).await?;
+                // A refusal goes through the log too, because an earlier attempt may have taken effect.
+                allocation.grant = grant.as_ref().map(Grant::describe_space);
+            }
             _ => {}
         }
         let is_link = matches!(request.operation, Operation::Link { .. });
@@ -49,7 +55,7 @@ impl Leader {
         // The queue of proposals is fair, so no later request can overtake this one from here on.
         self.check_deadline(deadline)?;
         let change = self.create_change(request, end_offset);
-        let applied = self.propose_with_ticket(change, size_bytes, Some(ticket)).await?;
+        let applied = self.propose_with_ticket(change, size_bytes, Some(ticket), grant).await?;
         if let Some((inode_id, informed_id)) = timestamp_exchange {
             self.exchange_timestamps(inode_id, informed_id).await?;
         }
@@ -71,7 +77,7 @@ impl Leader {
         on_result: impl FnOnce(T, ChangeResult) + Send + 'static,
     ) -> Option<(Mutate, T)> {
         let may_wait = match request.operation {
-            Operation::Resize { .. } | Operation::Link { .. } => true,
+            Operation::Resize { .. } | Operation::Link { .. } | Operation::Allocate(_) => true,
             Operation::SetAttributes { changes, .. } => changes.concerns_writers(),
             ref operation => !self.is_supported(operation),
         };
@@ -104,8 +110,13 @@ impl Leader {
 
     /// Returns whether every member can decode `operation`.
     fn is_supported(&self, operation: &Operation) -> bool {
-        !matches!(operation, Operation::ReleaseLease { .. } | Operation::DemandLease { .. })
-            || self.get_feature_version() >= FeatureVersion::V4
+        !matches!(
+            operation,
+            Operation::ReleaseLease { .. }
+                | Operation::DemandLease { .. }
+                | Operation::Allocate(_)
+                | Operation::Deallocate { .. }
+        ) || self.get_feature_version() >= FeatureVersion::V4
     }
 
     /// A refusal for lack of space goes through the log too, because an earlier attempt may have taken effect.

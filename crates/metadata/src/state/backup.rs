@@ -70,6 +70,8 @@ impl Part {
         for record in records {
             if let Record::Inode { inode: Inode { body: Body::Regular(data), size, .. }, .. } = record {
                 data.allocated_bytes = *size;
+                // A backup has no allocated ranges.
+                (data.allocation, data.piece_count) = Default::default();
             }
         }
         self

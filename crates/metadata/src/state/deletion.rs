@@ -22,12 +22,14 @@ impl State {
             allocated_bytes: 0,
             is_written: false,
             has_excess_bytes: false,
+            allocation: Default::default(),
+            piece_count: 0,
         }
     }
 
     /// Empties a file by giving it a new data ID. No client may be using the old one.
     pub(super) fn replace_data(&mut self, inode_id: InodeId, inode: &mut Inode) -> StateResult<()> {
-        self.delete_data(inode_id, &inode.get_data()?);
+        self.delete_data(inode_id, &inode.get_data()?)?;
         (inode.size, inode.body) = (0, Body::Regular(self.create_replacement_data()));
         Ok(())
     }
@@ -46,7 +48,8 @@ impl State {
         self.build_empty_data(data_id)
     }
 
-    pub(super) fn delete_data(&mut self, inode_id: InodeId, data: &FileData) {
+    pub(super) fn delete_data(&mut self, inode_id: InodeId, data: &FileData) -> StateResult<()> {
+        self.release_allocation(&mut { *data }, 0..u64::MAX)?;
         let data_id = data.contents.layout.data_id;
         if data_id.0 != inode_id.0 {
             self.rows.remove(get_replacement_data_key(data_id));
@@ -54,6 +57,7 @@ impl State {
         if data.is_written {
             self.append_deletion(Some(data_id));
         }
+        Ok(())
     }
 
     pub(super) fn release_unreferenced_data(&mut self) {

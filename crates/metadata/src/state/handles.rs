@@ -211,7 +211,7 @@ impl State {
         }
         let needs_truncation = access == Access::Truncate && self.open_files.contains_key(&inode_id);
         if access == Access::Truncate && !needs_truncation {
-            if inode.size > 0 || data.is_written {
+            if inode.size > 0 || data.is_written || data.piece_count > 0 {
                 self.replace_data(inode_id, &mut inode)?;
             }
             inode.mark_modified(self.now);
@@ -442,7 +442,7 @@ impl State {
             self.rows.remove(RowKind::FileStatus.get_key(inode_id.0, 0));
         }
         if !is_kept {
-            self.delete_inode(inode_id, &inode);
+            self.delete_inode(inode_id, &inode)?;
         }
         Ok(())
     }

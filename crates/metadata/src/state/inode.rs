@@ -1,7 +1,7 @@
 //! The stored form of an inode.
 
 use epochfs_protocol::metadata::{
-    Attributes, Contents, FileType, InodeAcls, InodeId, MetadataError, Name, Permissions, Timestamp,
+    Allocation, Attributes, Contents, FileType, InodeAcls, InodeId, MetadataError, Name, Permissions, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,11 @@ pub struct FileData {
     pub is_written: bool,
     /// Whether a restore has left bytes after the size, which growing the file must not reveal.
     pub has_excess_bytes: bool,
+    #[serde(with = "epochfs_types::since_v4")]
+    pub allocation: Allocation,
+    /// Number of the rows of the allocated ranges.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub piece_count: u64,
 }
 
 impl Inode {
@@ -84,6 +89,13 @@ impl Inode {
             Body::Regular(data) => Ok(data),
             Body::Directory { .. } => Err(MetadataError::IsDirectory),
             Body::SymbolicLink(_) | Body::Special { .. } => Err(MetadataError::NotRegularFile),
+        }
+    }
+
+    pub fn get_data_mut(&mut self) -> Result<&mut FileData, MetadataError> {
+        match &mut self.body {
+            Body::Regular(data) => Ok(data),
+            _ => Err(MetadataError::NotRegularFile),
         }
     }
 
@@ -136,6 +148,7 @@ impl State {
             contents: data.map(|data| data.contents),
             has_writers: open_file.is_some_and(|file| file.summary.has_writer),
             acl_ids: inode.acls.get_ids(),
+            allocation: data.map(|data| data.allocation).unwrap_or_default(),
         }
     }
 }

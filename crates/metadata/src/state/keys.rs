@@ -36,6 +36,10 @@ pub enum RowKind {
     RetentionLease = 11,
     /// Directory, file: nothing.
     RetainedFile = 12,
+    /// Data ID, end offset: `Piece`.
+    AllocatedPiece = 16,
+    /// Data ID, end offset: the `Layout` and the `Piece`, if it has unwritten bytes. A member loads only these.
+    UnwrittenPiece = 17,
     /// Page ID, 0: the `AdjustedPath` values.
     RestoreReport = 20,
 }

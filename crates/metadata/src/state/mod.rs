@@ -5,6 +5,7 @@
 
 mod access_times;
 mod acls;
+mod allocations;
 mod attributes;
 mod backup;
 mod command;
@@ -36,6 +37,8 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+pub use allocations::AllocationPlan;
+use allocations::AllocationTotals;
 use backup::Restore;
 pub use backup::{BackupReader, Part};
 pub use command::*;
@@ -118,6 +121,8 @@ struct Header {
     restore: Option<Restore>,
     #[serde(with = "epochfs_types::since_v2")]
     feature_version: FeatureVersion,
+    #[serde(with = "epochfs_types::since_v4")]
+    allocations: AllocationTotals,
 }
 
 /// The namespace, the sessions, and their handles and locks.
@@ -137,6 +142,8 @@ pub struct State {
     files_with_queued_locks: BTreeSet<InodeId>,
     removal_leases: BTreeMap<InodeId, SessionId>,
     retention: retention_leases::Retention,
+    /// The reserved bytes of each group that are not written yet.
+    unwritten_group_bytes: Vec<u64>,
     events: Vec<Event>,
 }
 
@@ -147,6 +154,7 @@ impl State {
         state.rows.feature_version = state.header.feature_version;
         state.load_sessions()?;
         state.load_open_files()?;
+        state.load_allocations()?;
         state.load_retention_leases()?;
         state.load_removal_leases()?;
         Ok(state)

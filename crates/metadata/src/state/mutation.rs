@@ -1,10 +1,12 @@
 //! Exactly-once execution of clients' requests.
 
+use std::ops::Range;
+
 use epochfs_protocol::metadata::{
-    EXTENDED_SLOT_COUNT, MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MAX_USER_LIST_LENGTH,
-    MetadataError, Mutate, NewNode, Operation, Outcome, User,
+    EXTENDED_SLOT_COUNT, MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_LINK_TARGET_BYTES, MAX_NAME_BYTES, MAX_STORED_RANGE_COUNT,
+    MAX_USER_LIST_LENGTH, MetadataError, Mutate, NewNode, Operation, Outcome, User,
 };
-use epochfs_types::{RequestId, SessionId};
+use epochfs_types::{MAX_FILE_SIZE_BYTES, RequestId, SessionId};
 
 use super::keys::RowKind;
 use super::{Applied, EndOffset, State, StateResult, split_failure};
@@ -27,6 +29,17 @@ fn check_user_limits(user: Option<&User>) -> Result<usize, MetadataError> {
         return Err(MetadataError::Invalid(message));
     }
     Ok(lengths.iter().sum::<usize>() * MAX_ELEMENT_BYTES)
+}
+
+/// Refuses invalid ranges of an allocation, and otherwise returns an upper bound of their encoded size.
+fn check_ranges(range: &Range<u64>, stored_ranges: &[Range<u64>]) -> Result<usize, MetadataError> {
+    const MAX_RANGE_BYTES: usize = 20;
+    let is_invalid = |range: &Range<u64>| range.is_empty() || range.end > MAX_FILE_SIZE_BYTES;
+    if is_invalid(range) || stored_ranges.len() > MAX_STORED_RANGE_COUNT || stored_ranges.iter().any(is_invalid) {
+        let message = format!("the range {range:?} or its {} stored_ranges are invalid", stored_ranges.len());
+        return Err(MetadataError::Invalid(message));
+    }
+    Ok(stored_ranges.len() * MAX_RANGE_BYTES)
 }
 
 /// Refuses a request with an oversized field, and otherwise returns an upper bound of its encoded size.
@@ -55,6 +68,8 @@ pub fn check_request_limits(request: &Mutate) -> Result<usize, MetadataError> {
             check_name(name)? + check_length(value, MAX_EXTENDED_ATTRIBUTE_BYTES, MetadataError::ValueTooLarge)?
         }
         Operation::RemoveExtendedAttribute { name, .. } => check_name(name)?,
+        Operation::Allocate(request) => check_ranges(&request.range, &request.stored_ranges)?,
+        Operation::Deallocate { range, .. } => check_ranges(range, &[])?,
         Operation::SetAttributes { acl_change: Some(change), .. } => match &change.acl {
             Some(acl) => acl.check_entries().map(|()| acl.encode_xattr().len())?,
             None => 0,
@@ -144,6 +159,8 @@ impl State {
                 self.check_owner(inode_id, required_owner_id)?;
                 self.set_attributes(inode_id, session_id, changes, last_timestamp, acl_change).map(Outcome::Attributes)
             }
+            Operation::Allocate(request) => finish(self.allocate_range(session_id, &request)),
+            Operation::Deallocate { inode_id, range } => finish(self.deallocate_range(session_id, inode_id, range)),
             Operation::Link { inode_id, entry } => self.link(inode_id, &entry).map(Outcome::Attributes),
             Operation::Unlink(entry, user) => finish(self.remove_entry(&entry, false, user.as_ref())),
             Operation::RemoveDirectory(entry, user, removed_id) => {

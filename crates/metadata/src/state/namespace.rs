@@ -141,8 +141,7 @@ impl State {
         check_sticky_bit(user, &parent, &inode)?;
         check_removable(&inode, is_directory)?;
         self.change_entry(entry.parent_id, (parent, bucket), Some(&inode), None);
-        self.drop_link(inode_id, inode);
-        Ok(())
+        self.drop_link(inode_id, inode)
     }
 
     /// Changes one entry from `old_target` to `new_target`, and updates its directory.
@@ -170,24 +169,26 @@ impl State {
     }
 
     /// Accounts for a removed name of `inode`, and deletes it unless it has another name or is open.
-    pub(super) fn drop_link(&mut self, inode_id: InodeId, mut inode: Inode) {
+    pub(super) fn drop_link(&mut self, inode_id: InodeId, mut inode: Inode) -> StateResult<()> {
         inode.link_count = if inode.is_directory() { 0 } else { inode.link_count - 1 };
         inode.mark_changed(self.now);
         if inode.link_count > 0 || self.is_in_use(inode_id) {
             self.put_inode(inode_id, &inode);
         } else {
-            self.delete_inode(inode_id, &inode);
+            self.delete_inode(inode_id, &inode)?;
         }
+        Ok(())
     }
 
-    pub(super) fn delete_inode(&mut self, inode_id: InodeId, inode: &Inode) {
+    pub(super) fn delete_inode(&mut self, inode_id: InodeId, inode: &Inode) -> StateResult<()> {
         self.rows.remove(get_inode_key(inode_id));
         self.header.inode_count -= 1;
         if inode.has_extended_attributes {
             self.rows.remove(get_extended_attributes_key(inode_id));
         }
         if let Body::Regular(data) = &inode.body {
-            self.delete_data(inode_id, data);
+            self.delete_data(inode_id, data)?;
         }
+        Ok(())
     }
 }

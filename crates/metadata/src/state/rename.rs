@@ -46,8 +46,7 @@ impl State {
         check_removable(&replaced, moved.is_directory())?;
         self.replace_entry(source, Some(&moved), None)?;
         self.move_inode(moved_id, moved, target, Some(&replaced))?;
-        self.drop_link(replaced_id, replaced);
-        Ok(())
+        self.drop_link(replaced_id, replaced)
     }
 
     /// Returns an error if `directory_id` exists, and `entry` does not refer to it.

@@ -91,7 +91,7 @@ impl State {
             self.retention.files.remove(&(file_id.0, directory_id.0));
             let inode = self.get_inode(file_id)?;
             if inode.link_count == 0 && !self.is_in_use(file_id) {
-                self.delete_inode(file_id, &inode);
+                self.delete_inode(file_id, &inode)?;
             }
         }
         Ok(())

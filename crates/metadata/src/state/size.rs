@@ -170,7 +170,7 @@ impl State {
         self.supersede_write_timestamps(inode_id, inode);
     }
 
-    fn check_writer(&self, inode_id: InodeId, session_id: SessionId) -> StateResult<()> {
+    pub(super) fn check_writer(&self, inode_id: InodeId, session_id: SessionId) -> StateResult<()> {
         require(self.get_holder(inode_id, session_id)?.has_writer(), MetadataError::BadHandle)
     }
 
@@ -184,6 +184,10 @@ impl State {
         self.check_writer(inode_id, session_id)?;
         let mut inode = self.get_inode(inode_id)?;
         self.update_status(inode_id, |status| merge_commit(&mut inode, status, &commit));
+        let data = inode.get_data_mut()?;
+        if data.contents == commit.contents {
+            self.fill_allocation(data, commit.written_ranges)?;
+        }
         self.put_inode(inode_id, &inode);
         self.header.minimum_epoch = self.header.minimum_epoch.max(commit.epoch);
         Ok(())
@@ -218,6 +222,7 @@ impl State {
         }
         if !is_grow_only || size > inode.size {
             if size < inode.size {
+                self.release_allocation(inode.get_data_mut()?, size..u64::MAX)?;
                 self.shrink_file(inode_id, &mut inode, session_id, size)?;
             }
             inode.size = size;

@@ -6,7 +6,7 @@ use epochfs_map::Layout;
 use epochfs_types::{DataId, Epoch, Generation};
 use serde::{Deserialize, Serialize};
 
-use super::{AclIds, AttributeChanges, NewTime, Permissions};
+use super::{AclIds, Allocation, AttributeChanges, NewTime, Permissions, WrittenRanges};
 
 /// Upper limit of the hard links to one file, as on ext4.
 pub const MAX_LINK_COUNT: u32 = 65_000;
@@ -115,7 +115,7 @@ pub struct Attributes {
     pub size: u64,
     /// `size` without the writes that are not committed. It falls only with a change of `contents`.
     pub committed_size: u64,
-    /// An upper bound of the bytes outside holes, at most `size`. `st_blocks` is this divided by 512, rounded up.
+    /// An upper bound of the bytes outside holes, at most `size`. See [`Self::get_occupied_bytes`].
     pub allocated_bytes: u64,
     /// `st_atime`. See [`super::RecordAccesses`].
     pub access_time: Timestamp,
@@ -132,6 +132,9 @@ pub struct Attributes {
     /// The inode's ACLs. With an access ACL, the group bits of `mode` are its mask.
     #[serde(with = "epochfs_types::since_v4")]
     pub acl_ids: AclIds,
+    /// The space that `fallocate` has reserved.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub allocation: Allocation,
 }
 
 impl Attributes {
@@ -163,6 +166,9 @@ pub struct SizeCommit {
     /// Bytes that a hole punch has freed after the writes. Only an `Exclusive` holder knows them.
     #[serde(with = "epochfs_types::since_v2")]
     pub freed_bytes: u64,
+    /// The offsets of the writes.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub written_ranges: WrittenRanges,
 }
 
 /// Changes of owner, mode and times whose calls have returned. Each field that is present replaces the inode's.

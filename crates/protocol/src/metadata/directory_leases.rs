@@ -123,6 +123,8 @@ impl Operation {
             | Self::ReleaseLease { .. }
             | Self::DemandLease { .. }
             | Self::Resize { .. }
+            | Self::Allocate(_)
+            | Self::Deallocate { .. }
             | Self::SetLock { .. }
             | Self::CancelLock { .. }
             | Self::AcquireRetentionLease(_)

@@ -46,8 +46,8 @@ pub enum MetadataError {
     /// `EMLINK`.
     #[error("too many links")]
     TooManyLinks,
-    /// The namespace has reached its limit, or the inode's extended attributes have. `ENOSPC`.
-    #[error("the limit of files or of extended attributes is reached")]
+    /// The namespace has reached its limit, the inode's extended attributes have, or an allocation does not fit. `ENOSPC`.
+    #[error("the pool has too little space, or the limit of files or of extended attributes is reached")]
     NoSpace,
     /// `EFBIG`.
     #[error("the size exceeds the maximum file size")]

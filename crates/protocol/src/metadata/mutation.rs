@@ -263,6 +263,15 @@ pub enum Operation {
         /// What the lease must allow.
         demand: LeaseDemand,
     },
+    /// Reserves space. It needs feature version 4.
+    Allocate(Box<super::Allocate>),
+    /// Releases the reserved space of a range. It needs a handle for writing, and feature version 4.
+    Deallocate {
+        /// The file.
+        inode_id: InodeId,
+        /// The file offsets.
+        range: std::ops::Range<u64>,
+    },
 }
 
 /// The result of an [`Operation`].

@@ -1,5 +1,6 @@
 //! Tests of the state machine, on an in-memory database.
 
+mod allocations;
 mod directory_leases;
 mod formats;
 mod leases;
@@ -188,6 +189,7 @@ impl Fixture {
             end_offset,
             written_bytes: end_offset,
             freed_bytes: 0,
+            written_ranges: WrittenRanges::None,
             modification_time,
             epoch: Epoch(1),
             deferred_changes: None,

@@ -1,0 +1,177 @@
+//! Reserves a file's space, and tracks the writes that release it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use epochfs_data_client::split_into_requests;
+use epochfs_protocol::metadata::{
+    Allocate, Contents, EXACT_RANGE_COUNT, GetStatistics, MAX_STORED_RANGE_COUNT, MetadataError, Operation,
+    WrittenRanges,
+};
+use epochfs_types::FeatureVersion;
+use futures::{StreamExt, stream};
+use rangemap::RangeSet;
+
+use super::Inode;
+use super::seek::MAX_CONCURRENT_REQUEST_COUNT;
+use crate::Error;
+use crate::call_token::run_until_withdrawn;
+
+/// Beyond this number of ranges, a repeated write can count as a first one.
+const MAX_TRACKED_RANGE_COUNT: usize = 1024;
+/// Upper limit of the requests with which an allocation looks for existing data. It reserves the rest of its range.
+const MAX_PROBE_COUNT: usize = 1 << 20;
+
+/// The offsets that a client has written since all of its changes were last committed.
+#[derive(Debug, Default)]
+pub(super) struct WriteTracker {
+    contents: Option<Contents>,
+    /// The latest run of consecutive writes, which costs them no tree operation. `ranges` does not have it yet.
+    run: Range<u64>,
+    ranges: RangeSet<u64>,
+    /// The span and the bytes of the ranges that have exceeded [`MAX_TRACKED_RANGE_COUNT`].
+    dropped: Option<(Range<u64>, u64)>,
+}
+
+fn join_spans(first: &Range<u64>, second: &Range<u64>) -> Range<u64> {
+    first.start.min(second.start)..first.end.max(second.end)
+}
+
+/// Returns the span and the bytes of `ranges` and `earlier`.
+fn summarize_ranges(ranges: &RangeSet<u64>, earlier: Option<(Range<u64>, u64)>) -> Option<(Range<u64>, u64)> {
+    let summaries = ranges.iter().map(|range| (range.clone(), range.end - range.start)).chain(earlier);
+    summaries.reduce(|(span, bytes), (other_span, other_bytes)| (join_spans(&span, &other_span), bytes + other_bytes))
+}
+
+impl WriteTracker {
+    pub fn record_write(&mut self, contents: Contents, range: Range<u64>) {
+        if self.contents != Some(contents) {
+            *self = Self { contents: Some(contents), ..Self::default() };
+        }
+        if range.start != self.run.end {
+            self.finish_run();
+            self.run.start = range.start;
+        }
+        self.run.end = range.end;
+    }
+
+    /// Keeps a later commit from releasing the space that an allocation reserves after a hole punch.
+    pub fn record_hole(&mut self, range: Range<u64>) {
+        self.finish_run();
+        if !range.is_empty() {
+            self.ranges.remove(range);
+        }
+    }
+
+    fn finish_run(&mut self) {
+        self.ranges.extend(Some(std::mem::take(&mut self.run)).filter(|run| !run.is_empty()));
+        if self.ranges.len() > MAX_TRACKED_RANGE_COUNT {
+            self.dropped = summarize_ranges(&std::mem::take(&mut self.ranges), self.dropped.take());
+        }
+    }
+
+    /// Returns the writes to `contents` for a commit. An earlier commit can have had all but `uncommitted_bytes` of them.
+    pub fn summarize_writes(&self, contents: Contents, uncommitted_bytes: u64) -> WrittenRanges {
+        let mut ranges = self.ranges.clone();
+        ranges.extend(Some(self.run.clone()).filter(|run| !run.is_empty()));
+        match summarize_ranges(&ranges, self.dropped.clone()).filter(|_| self.contents == Some(contents)) {
+            None => WrittenRanges::None,
+            Some(_) if ranges.len() <= EXACT_RANGE_COUNT && self.dropped.is_none() => {
+                let mut ranges = ranges.iter().map(|range| (range.start, range.end));
+                WrittenRanges::Exact(std::array::from_fn(|_| ranges.next().unwrap_or_default()))
+            }
+            Some((span, bytes)) => WrittenRanges::Scattered {
+                start_offset: span.start,
+                end_offset: span.end,
+                bytes: bytes.min(uncommitted_bytes),
+            },
+        }
+    }
+}
+
+impl Inode {
+    fn has_allocations(&self) -> bool {
+        *self.session.feature_version.lock() >= FeatureVersion::V4
+    }
+
+    /// Reserves the space of `range`. Before feature version 4 it only compares the growth with the free space, and
+    /// returns false.
+    pub async fn reserve_space(self: &Arc<Self>, range: Range<u64>) -> Result<bool, Error> {
+        if !self.has_allocations() {
+            let capacity = run_until_withdrawn(self.session.call_metadata(&GetStatistics)).await??.capacity;
+            let growth_bytes = range.end.saturating_sub(range.start.max(self.get_latest_size()));
+            return if growth_bytes <= capacity.available_bytes {
+                Ok(false)
+            } else {
+                Err(MetadataError::NoSpace.into())
+            };
+        }
+        if !range.is_empty() {
+            let data_id = self.get_layout().data_id;
+            let stored_ranges = run_until_withdrawn(self.list_stored_ranges(range.clone())).await?;
+            self.state.lock().size.has_allocated = true;
+            let request = Allocate { inode_id: self.id, range, stored_ranges, data_id, grant: None };
+            self.session.send_mutation(Operation::Allocate(Box::new(request))).await?;
+        }
+        Ok(true)
+    }
+
+    /// Returns parts of `range` that have data. An omitted part is reserved without need until it is written again.
+    async fn list_stored_ranges(&self, range: Range<u64>) -> Vec<Range<u64>> {
+        let Some(known) = self.get_known_attributes() else { return Vec::new() };
+        let is_allocated = known.allocation.start_offset <= range.start && range.end <= known.allocation.end_offset;
+        let range = range.start..range.end.min(self.get_latest_size());
+        if is_allocated || range.is_empty() || known.allocated_bytes == 0 && !self.state.lock().size.has_written() {
+            return Vec::new();
+        }
+        let (layout, reader) = (self.get_layout(), self.get_reader());
+        let probe_piece = async |piece: Range<u64>| {
+            let probe = self.session.resources.storage.probe_range(layout, piece.clone(), reader).await.ok()?;
+            let is_contiguous = probe.stored_bytes > 0 && piece.start + probe.stored_bytes == probe.data_end_offset;
+            is_contiguous.then_some(piece.start..probe.data_end_offset)
+        };
+        let pieces = stream::iter(split_into_requests(layout, range).take(MAX_PROBE_COUNT));
+        let probes = pieces.map(probe_piece).buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
+        let stored_ranges: RangeSet<u64> = probes.filter_map(std::future::ready).collect().await;
+        stored_ranges.into_iter().take(MAX_STORED_RANGE_COUNT).collect()
+    }
+
+    /// Releases the reserved space of `range`.
+    pub async fn release_space(&self, range: Range<u64>) -> Result<(), Error> {
+        if self.has_allocations() && !range.is_empty() {
+            self.state.lock().size.writes.record_hole(range.clone());
+            self.session.send_mutation(Operation::Deallocate { inode_id: self.id, range }).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the file is known to have, or this client has made, an allocation that may end after `offset`.
+    pub fn may_have_allocation_after(&self, offset: u64) -> bool {
+        let size = &self.state.lock().size;
+        size.has_allocated || size.get_attributes().is_some_and(|known| known.allocation.end_offset > offset)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::inode::size_bounds::tests::build_contents;
+
+    fn summarize_writes(ranges: impl IntoIterator<Item = Range<u64>>) -> WrittenRanges {
+        let mut tracker = WriteTracker::default();
+        tracker.record_write(build_contents(0), 900..1000);
+        ranges.into_iter().for_each(|range| tracker.record_write(build_contents(1), range));
+        tracker.summarize_writes(build_contents(1), u64::MAX)
+    }
+
+    #[test]
+    fn repeated_writes_and_earlier_contents_do_not_count() {
+        let expected = WrittenRanges::Exact([(0, 10), (20, 40), (0, 0)]);
+        assert_eq!(summarize_writes([0..10, 20..30, 30..40, 0..10, 5..8]), expected);
+        let strided_ranges = |count| (0..count).map(|index| 10 * index..10 * index + 4);
+        let expected = WrittenRanges::Scattered { start_offset: 0, end_offset: 94, bytes: 40 };
+        assert_eq!(summarize_writes(strided_ranges(10).chain(strided_ranges(10))), expected);
+        let expected = WrittenRanges::Scattered { start_offset: 0, end_offset: 49_994, bytes: 20_000 };
+        assert_eq!(summarize_writes(strided_ranges(5000)), expected);
+    }
+}

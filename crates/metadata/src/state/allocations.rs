@@ -1,0 +1,306 @@
+//! The ranges that `fallocate` has reserved, and the unwritten bytes that they add up to in each group.
+//!
+//! A file's allocated offsets are disjoint pieces, with one row each. A piece stays after it is written, so that it can
+//! be overwritten in a full pool.
+
+use std::ops::Range;
+
+use epochfs_map::Layout;
+use epochfs_protocol::metadata::{Allocate, Allocation, InodeId, MetadataError, WrittenRanges};
+use epochfs_raft::StateError;
+use epochfs_runtime::{Safeguard, is_safeguard_enabled};
+use epochfs_types::{DataId, SessionId};
+use itertools::Itertools;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::inode::FileData;
+use super::keys::RowKind;
+use super::{State, StateResult, require};
+
+/// From this number of a file's pieces on, writes no longer split them, and count as scattered.
+const MAX_SPLIT_PIECE_COUNT: u64 = 1 << 18;
+/// Number of pieces that one scan reads. Most changes need only one.
+const SCAN_PIECE_COUNT: usize = 4;
+
+/// Allocated offsets of one file. It is a stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub start: u64,
+    pub end: u64,
+    /// Between 0 and the length, it is unknown which bytes these are. They then count as evenly spread.
+    pub unwritten_bytes: u64,
+}
+
+/// The totals over all files. It is a stored format.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct AllocationTotals {
+    piece_count: u64,
+    /// Zero before the first allocation.
+    group_count: u32,
+}
+
+/// The new pieces of an [`Allocate`].
+pub struct AllocationPlan {
+    pub layout: Layout,
+    pub pieces: Vec<Piece>,
+}
+
+impl AllocationPlan {
+    pub fn sum_unwritten_bytes(&self) -> u64 {
+        self.pieces.iter().map(|piece| piece.unwritten_bytes).sum()
+    }
+}
+
+/// Returns `value * numerator / denominator`, rounded up.
+fn scale_bytes(value: u64, numerator: u64, denominator: u64) -> u64 {
+    (u128::from(value) * u128::from(numerator)).div_ceil(denominator.max(1).into()) as u64
+}
+
+impl Piece {
+    fn get_length(self) -> u64 {
+        self.end - self.start
+    }
+
+    fn is_untouched(self) -> bool {
+        self.unwritten_bytes == self.get_length()
+    }
+
+    fn count_overlap(self, range: &Range<u64>) -> u64 {
+        self.end.min(range.end).saturating_sub(self.start.max(range.start))
+    }
+
+    /// Returns the parts before, within and after `range`. Each can be empty.
+    fn split_around(self, range: &Range<u64>) -> [Self; 3] {
+        let [start, end] = [range.start, range.end].map(|offset| offset.clamp(self.start, self.end));
+        let count_unwritten = |offset: u64| scale_bytes(self.unwritten_bytes, offset - self.start, self.get_length());
+        [(self.start, start), (start, end), (end, self.end)].map(|(start, end)| Self {
+            start,
+            end,
+            unwritten_bytes: count_unwritten(end) - count_unwritten(start),
+        })
+    }
+
+    /// Returns the union with `next`, if they are adjacent and both untouched, partly written or written.
+    fn merge_with(self, next: Self) -> Option<Self> {
+        let get_class = |piece: Self| (piece.is_untouched(), piece.unwritten_bytes == 0);
+        let unwritten_bytes = self.unwritten_bytes + next.unwritten_bytes;
+        (self.end == next.start && get_class(self) == get_class(next)).then_some(Self {
+            end: next.end,
+            unwritten_bytes,
+            ..self
+        })
+    }
+
+    /// Returns the unwritten bytes by group index. A group occurs at most once.
+    pub fn iter_group_bytes(self, layout: Layout, group_count: u32) -> impl Iterator<Item = (usize, u64)> {
+        let (stripe_bytes, period) = (u64::from(layout.stripe_size_bytes), u64::from(group_count));
+        let stripe_indexes = self.start / stripe_bytes..self.end.div_ceil(stripe_bytes);
+        let group_count_used = if self.unwritten_bytes == 0 { 0 } else { group_count as usize };
+        let first_group = layout.get_group(self.start, group_count).to_usize();
+        let groups = (first_group..group_count as usize).chain(0..first_group);
+        groups.zip(stripe_indexes).take(group_count_used).map(move |(group, stripe_index)| {
+            // The group has the stripe with this offset in each cycle through the groups.
+            let (cycle_bytes, offset) = (period * stripe_bytes, stripe_index % period * stripe_bytes);
+            let count_bytes_below = |end: u64| {
+                end / cycle_bytes * stripe_bytes + (end % cycle_bytes).saturating_sub(offset).min(stripe_bytes)
+            };
+            let bytes = count_bytes_below(self.end) - count_bytes_below(self.start);
+            (
+                group,
+                if self.is_untouched() { bytes } else { scale_bytes(bytes, self.unwritten_bytes, self.get_length()) },
+            )
+        })
+    }
+}
+
+/// Returns `pieces` after a write of `bytes` distinct bytes within `range`.
+fn fill_pieces(pieces: &[Piece], range: &Range<u64>, mut bytes: u64, may_split: bool) -> Vec<Piece> {
+    let is_exact = bytes >= range.end - range.start;
+    let split_piece = |piece: &Piece| match may_split && piece.is_untouched() {
+        true => piece.split_around(range).to_vec(),
+        false => vec![*piece],
+    };
+    let mut pieces = Vec::from_iter(pieces.iter().flat_map(split_piece));
+    let count_fillable = |piece: &Piece| piece.count_overlap(range).min(piece.unwritten_bytes);
+    let mut fillable_bytes: u64 = pieces.iter().map(count_fillable).sum();
+    for piece in &mut pieces {
+        let limit = count_fillable(piece);
+        let filled_bytes = if is_exact { limit } else { scale_bytes(bytes, limit, fillable_bytes).min(limit) };
+        piece.unwritten_bytes -= filled_bytes;
+        (bytes, fillable_bytes) = (bytes.saturating_sub(filled_bytes), fillable_bytes - limit);
+    }
+    pieces
+}
+
+impl State {
+    pub(super) fn load_allocations(&mut self) -> Result<(), StateError> {
+        let group_count = self.header.allocations.group_count;
+        self.unwritten_group_bytes = vec![0; group_count as usize];
+        for (_, (layout, piece)) in self.rows.scan(RowKind::UnwrittenPiece.get_keys_from(0, 0), usize::MAX)? {
+            for (group, bytes) in Piece::iter_group_bytes(piece, layout, group_count) {
+                self.unwritten_group_bytes[group] += bytes;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the reserved, unwritten bytes by group index, or `None` if no file has an allocated range.
+    pub fn get_unwritten_group_bytes(&self) -> Option<&[u64]> {
+        (self.header.allocations.piece_count > 0).then_some(&self.unwritten_group_bytes)
+    }
+
+    /// Returns the pieces that overlap `range` or are adjacent to it.
+    fn list_pieces(&self, data_id: DataId, range: &Range<u64>) -> StateResult<Vec<Piece>> {
+        let (mut pieces, mut min_end) = (Vec::new(), range.start);
+        loop {
+            let keys = RowKind::AllocatedPiece.get_keys_within(data_id.0, min_end);
+            let rows = self.rows.scan::<Piece>(keys, SCAN_PIECE_COUNT + pieces.len())?;
+            let is_last = rows.len() < SCAN_PIECE_COUNT + pieces.len();
+            min_end = rows.last().map_or(u64::MAX, |(_, piece)| piece.end + 1);
+            pieces.extend(rows.into_iter().map(|(_, piece)| piece).filter(|piece| piece.start <= range.end));
+            if is_last || min_end > range.end.saturating_add(1) {
+                return Ok(pieces);
+            }
+        }
+    }
+
+    /// Replaces the consecutive `old_pieces` of a file with the ascending `new_pieces`.
+    fn replace_pieces(&mut self, data: &mut FileData, old_pieces: &[Piece], new_pieces: Vec<Piece>) {
+        let new_pieces = new_pieces.into_iter().filter(|piece| piece.start < piece.end);
+        let new_pieces = Vec::from_iter(new_pieces.coalesce(|piece, next| piece.merge_with(next).ok_or((piece, next))));
+        for (pieces, other_pieces, is_added) in [(old_pieces, &new_pieces[..], false), (&new_pieces, old_pieces, true)]
+        {
+            for piece in pieces {
+                let index = other_pieces.binary_search_by_key(&piece.start, |other| other.start);
+                if !index.is_ok_and(|index| other_pieces[index] == *piece) {
+                    self.account_piece(data, *piece, is_added);
+                }
+            }
+        }
+        if data.piece_count == 0 {
+            data.allocation = Allocation::default();
+        }
+    }
+
+    /// Adds or removes the rows of `piece`, and its share of each total.
+    fn account_piece(&mut self, data: &mut FileData, piece: Piece, is_added: bool) {
+        let layout = data.contents.layout;
+        let update_total = |total: &mut u64, value| *total = if is_added { *total + value } else { *total - value };
+        update_total(&mut self.header.allocations.piece_count, 1);
+        update_total(&mut data.piece_count, 1);
+        update_total(&mut data.allocation.unwritten_bytes, piece.unwritten_bytes);
+        for (group, bytes) in piece.iter_group_bytes(layout, self.header.allocations.group_count) {
+            update_total(&mut self.unwritten_group_bytes[group], bytes);
+        }
+        let [key, index_key] =
+            [RowKind::AllocatedPiece, RowKind::UnwrittenPiece].map(|kind| kind.get_key(layout.data_id.0, piece.end));
+        match is_added {
+            true => self.rows.put(key, &piece),
+            false => self.rows.remove(key),
+        }
+        match is_added {
+            _ if piece.unwritten_bytes == 0 => {}
+            true => self.rows.put(index_key, &(layout, piece)),
+            false => self.rows.remove(index_key),
+        }
+    }
+
+    /// Returns the pieces for the offsets of `request` that are not allocated yet.
+    pub fn plan_allocation(&self, request: &Allocate) -> StateResult<AllocationPlan> {
+        let (layout, range) = (self.get_inode(request.inode_id)?.get_data()?.contents.layout, &request.range);
+        let mut gaps = RangeSet::from_iter([range.clone()]);
+        self.list_pieces(layout.data_id, range)?.iter().for_each(|piece| gaps.remove(piece.start..piece.end));
+        let stored_ranges = request.stored_ranges.iter().filter(|_| request.data_id == layout.data_id).cloned();
+        let stored_ranges = RangeSet::from_iter(stored_ranges);
+        let mut pieces = Vec::new();
+        for gap in gaps {
+            let stored_parts = stored_ranges.overlapping(&gap).map(|stored| Piece {
+                start: stored.start.max(gap.start),
+                end: stored.end.min(gap.end),
+                unwritten_bytes: 0,
+            });
+            pieces.extend(stored_parts);
+            let holes = stored_ranges.gaps(&gap);
+            pieces.extend(holes.map(|Range { start, end }| Piece { start, end, unwritten_bytes: end - start }));
+        }
+        Ok(AllocationPlan { layout, pieces })
+    }
+
+    pub(super) fn allocate_range(&mut self, session_id: SessionId, request: &Allocate) -> StateResult<()> {
+        let (inode_id, range) = (request.inode_id, &request.range);
+        self.check_writer(inode_id, session_id)?;
+        let plan = self.plan_allocation(request)?;
+        if plan.pieces.is_empty() {
+            return Ok(());
+        }
+        let grant = request.grant.filter(|_| !self.is_full).ok_or(MetadataError::NoSpace)?;
+        require(
+            grant.data_id == plan.layout.data_id && plan.sum_unwritten_bytes() <= grant.bytes,
+            MetadataError::Pending,
+        )?;
+        if self.header.allocations.piece_count == 0 {
+            self.header.allocations.group_count = grant.group_count;
+            self.unwritten_group_bytes = vec![0; grant.group_count as usize];
+        }
+        let mut inode = self.get_inode(inode_id)?;
+        let (data, old_pieces) = (inode.get_data_mut()?, self.list_pieces(plan.layout.data_id, range)?);
+        let Allocation { start_offset, end_offset, .. } = &mut data.allocation;
+        *start_offset = if data.piece_count == 0 { range.start } else { range.start.min(*start_offset) };
+        *end_offset = range.end.max(*end_offset);
+        let mut new_pieces = [plan.pieces, old_pieces.clone()].concat();
+        new_pieces.sort_unstable_by_key(|piece| piece.start);
+        self.replace_pieces(data, &old_pieces, new_pieces);
+        self.put_inode(inode_id, &inode);
+        Ok(())
+    }
+
+    pub(super) fn deallocate_range(
+        &mut self,
+        session_id: SessionId,
+        inode_id: InodeId,
+        range: Range<u64>,
+    ) -> StateResult<()> {
+        self.check_writer(inode_id, session_id)?;
+        let mut inode = self.get_inode(inode_id)?;
+        self.release_allocation(inode.get_data_mut()?, range)?;
+        self.put_inode(inode_id, &inode);
+        Ok(())
+    }
+
+    /// Removes `range` from the allocated ranges of a file.
+    pub(super) fn release_allocation(&mut self, data: &mut FileData, range: Range<u64>) -> StateResult<()> {
+        if data.piece_count > 0 {
+            let old_pieces = self.list_pieces(data.contents.layout.data_id, &range)?;
+            let parts = old_pieces.iter().map(|piece| piece.split_around(&range));
+            if range.end >= data.allocation.end_offset {
+                data.allocation.end_offset = data.allocation.end_offset.min(range.start);
+            }
+            self.replace_pieces(data, &old_pieces, parts.flat_map(|[before, _, after]| [before, after]).collect());
+        }
+        Ok(())
+    }
+
+    /// Releases the reserved space that saved writes now occupy.
+    pub(super) fn fill_allocation(&mut self, data: &mut FileData, written: WrittenRanges) -> StateResult<()> {
+        let writes = match written {
+            _ if data.allocation.unwritten_bytes == 0 || !is_safeguard_enabled(Safeguard::ReservationRelease) => vec![],
+            WrittenRanges::None => vec![],
+            WrittenRanges::Exact(ranges) => ranges.map(|(start, end)| (start..end, end.saturating_sub(start))).to_vec(),
+            WrittenRanges::Scattered { start_offset, end_offset, bytes } => vec![(start_offset..end_offset, bytes)],
+        };
+        for (range, bytes) in writes.into_iter().filter(|(range, _)| !range.is_empty()) {
+            let old_pieces = self.list_pieces(data.contents.layout.data_id, &range)?;
+            let new_pieces = fill_pieces(&old_pieces, &range, bytes, data.piece_count < MAX_SPLIT_PIECE_COUNT);
+            self.replace_pieces(data, &old_pieces, new_pieces);
+        }
+        Ok(())
+    }
+
+    /// Returns an allocated range of `data_id` that contains `range`.
+    pub fn find_allocation(&self, data_id: DataId, range: &Range<u64>) -> StateResult<Option<Range<u64>>> {
+        let pieces = self.list_pieces(data_id, range)?;
+        let ranges = RangeSet::from_iter(pieces.iter().map(|piece| piece.start..piece.end));
+        Ok(ranges.get(&range.start).filter(|allocated| allocated.end >= range.end).cloned())
+    }
+}
