@@ -12,7 +12,7 @@ use epochfs_types::{DataId, FragmentKey, GroupIndex, PARITY_COUNT, ServerId};
 use futures::future::join_all;
 
 use crate::AdminClient;
-use crate::copies::{RETRY_DELAYS, get_batch_size};
+use crate::copies::{ListingBatches, RETRY_DELAYS, get_batch_size};
 use crate::files::get_server_name;
 
 /// Each group's extents, or the reason why its primary has not listed them.
@@ -162,8 +162,12 @@ impl AdminClient {
         loop {
             let (map, mut failures) = (self.get_map().await?, BTreeMap::new());
             // A primary refuses a whole request if one of its groups is not ready.
-            for batch in groups.chunks(if is_retry { 1 } else { get_batch_size(&map) }) {
+            let mut batches = ListingBatches::new(&groups, if is_retry { 1 } else { get_batch_size(&map) });
+            while let Some(batch) = batches.take_batch() {
                 let lists = self.list_coded_extents(&map, batch, None).await;
+                batches.record_items(
+                    lists.values().flatten().flatten().map(|extent| extent.descriptor.receipts.len()).sum(),
+                );
                 let states = self.check_fragments(&map, &lists).await;
                 // A conversion can have released the fragments of an extent after it was listed.
                 let later_lists = self.list_coded_extents(&map, batch, None).await;

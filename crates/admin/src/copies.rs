@@ -30,6 +30,36 @@ pub(crate) fn get_batch_size(map: &ClusterMap) -> usize {
     BATCH_GROUPS_PER_SERVER * map.servers.len().max(1)
 }
 
+/// Divides groups into batches whose listings together have about [`Self::TARGET_ITEM_COUNT`] files or extents.
+///
+/// Files are spread evenly over the groups, so each batch predicts the next one.
+pub(crate) struct ListingBatches<'a> {
+    remaining_groups: &'a [GroupIndex],
+    batch_size: usize,
+    max_batch_size: usize,
+}
+
+impl<'a> ListingBatches<'a> {
+    /// One server's part of a batch stays far below the 64 MiB of a message, and all parts take about 100 MB of memory.
+    const TARGET_ITEM_COUNT: usize = 1 << 18;
+    const MAX_GROWTH_FACTOR: usize = 4;
+
+    pub fn new(groups: &'a [GroupIndex], max_batch_size: usize) -> Self {
+        Self { remaining_groups: groups, batch_size: 1, max_batch_size }
+    }
+
+    pub fn take_batch(&mut self) -> Option<&'a [GroupIndex]> {
+        let batch = self.remaining_groups.split_off(..self.batch_size.min(self.remaining_groups.len()));
+        batch.filter(|batch| !batch.is_empty())
+    }
+
+    /// Records that one copy of each group of the last batch has listed `item_count` items in all.
+    pub fn record_items(&mut self, item_count: usize) {
+        let limit = self.max_batch_size.min(self.batch_size * Self::MAX_GROWTH_FACTOR);
+        self.batch_size = (self.batch_size * Self::TARGET_ITEM_COUNT / item_count.max(1)).clamp(1, limit);
+    }
+}
+
 pub(crate) fn is_stale_epoch(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Refusal::StaleEpoch { .. }))
 }
@@ -95,6 +125,25 @@ impl AdminClient {
             let is_up =
                 servers.iter().any(|status| status.server_id == server_id && status.server.down_since.is_none());
             ensure!(is_up, "it is down");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_cover_all_groups_and_stay_near_the_target() {
+        let groups = Vec::from_iter((0..16_384).map(GroupIndex));
+        for (files_per_group, expected_max_size) in [(0, 9600), (36_000, 7), (1_000_000, 1)] {
+            let (mut batches, mut listed_groups, mut max_size) = (ListingBatches::new(&groups, 9600), Vec::new(), 0);
+            while let Some(batch) = batches.take_batch() {
+                listed_groups.extend_from_slice(batch);
+                max_size = max_size.max(batch.len());
+                batches.record_items(batch.len() * files_per_group);
+            }
+            assert_eq!((listed_groups == groups, max_size), (true, expected_max_size));
         }
     }
 }

@@ -10,7 +10,7 @@ use epochfs_protocol::storage::{GroupSurvey, SurveyGroups};
 use epochfs_types::{DataId, GroupIndex, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::copies::{RETRY_DELAYS, get_batch_size};
+use crate::copies::{ListingBatches, RETRY_DELAYS, get_batch_size};
 use crate::files::count_stripes_by_group;
 use crate::{AdminClient, Service};
 
@@ -83,12 +83,17 @@ impl AdminClient {
             fence,
             groups: groups.into_iter().map(|group| (group, get_version(group))).collect(),
         };
-        for batch in Vec::from_iter(groups.map(|(group, _)| group)).chunks(get_batch_size(&map)) {
+        let groups = Vec::from_iter(groups.map(|(group, _)| group));
+        let mut batches = ListingBatches::new(&groups, get_batch_size(&map));
+        while let Some(batch) = batches.take_batch() {
+            let mut file_count = 0;
             let (mut pending_groups, mut retry_delays) = (batch.to_vec(), RETRY_DELAYS.into_iter());
             loop {
                 on_batch().await?;
                 let results = self.call_members(&mut map, &std::mem::take(&mut pending_groups), build_request).await?;
                 for (group, copies) in results {
+                    let file_counts = copies.iter().flat_map(|(_, survey)| survey).map(|survey| survey.files.len());
+                    file_count += file_counts.max().unwrap_or(0);
                     let copies = copies.into_iter().filter_map(|(_, survey)| survey.ok());
                     if lost_groups.contains(&group) {
                         match Vec::from_iter(copies) {
@@ -112,6 +117,7 @@ impl AdminClient {
                 tokio::time::sleep(delay).await;
                 map = self.get_map().await?;
             }
+            batches.record_items(file_count);
         }
         Ok(lost_groups)
     }

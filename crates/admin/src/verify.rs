@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use epochfs_protocol::storage::{FileDigest, GroupDigest, VerifyGroups};
+use epochfs_protocol::storage::{GroupDigest, VerifyGroups};
 use epochfs_runtime::{Safeguard, is_safeguard_enabled};
-use epochfs_types::{DataId, GroupIndex, REPLICA_COUNT};
+use epochfs_types::{GroupIndex, REPLICA_COUNT};
 use serde::Serialize;
 
 use crate::AdminClient;
 use crate::copies::{CopyResult, RETRY_DELAYS, get_batch_size};
+
+/// Groups whose files are listed together. A reply then has at most 32 MB.
+const LISTED_BATCH_SIZE: usize = 16;
 
 /// The result of [`AdminClient::verify_copies`].
 #[derive(Clone, Debug, Default, Serialize)]
@@ -42,16 +45,23 @@ impl AdminClient {
         let may_be_coded = map.coding.was_enabled && is_safeguard_enabled(Safeguard::FragmentVerification);
         let mut report = VerifyReport { group_count: map.groups.len(), ..Default::default() };
         let mut pending_groups: Vec<GroupIndex> = map.iter_groups().map(|(group, _)| group).collect();
-        let mut retry_delays = RETRY_DELAYS.into_iter();
+        let (mut retry_delays, mut differing_groups) = (RETRY_DELAYS.into_iter(), BTreeSet::new());
         loop {
             let mut read_count = report.group_count - pending_groups.len();
-            for batch in pending_groups.chunks(get_batch_size(&map)) {
+            // The files of a group matter only if its copies have differed: a deleted one is no difference.
+            let (listed_groups, summarized_groups): (Vec<_>, Vec<_>) =
+                pending_groups.iter().partition(|group| differing_groups.contains(*group));
+            let summarized_batches = summarized_groups.chunks(get_batch_size(&map)).map(|batch| (batch, true));
+            let listed_batches = listed_groups.chunks(LISTED_BATCH_SIZE).map(|batch| (batch, false));
+            for (batch, omits_files) in Vec::from_iter(summarized_batches.chain(listed_batches)) {
                 // The fragments go first, so that the copies include every extent that is converted meanwhile.
                 let coded_groups = if may_be_coded { batch } else { &[] };
                 let mut coded_results = BTreeMap::from_iter(self.verify_fragments(&map, coded_groups).await);
-                for (group, copies) in
-                    self.call_members(&mut map, batch, |fence, groups| VerifyGroups { fence, groups }).await?
+                for (group, copies) in self
+                    .call_members(&mut map, batch, |fence, groups| VerifyGroups { fence, groups, omits_files })
+                    .await?
                 {
+                    differing_groups.extend(find_differing_copy(&copies).map(|_| group));
                     report.add_group(group, &copies, coded_results.remove(&group).unwrap_or(Ok(0)));
                 }
                 read_count += batch.len();
@@ -84,7 +94,7 @@ fn compare_copies(copies: &[CopyResult<GroupDigest>]) -> Result<u64, String> {
     if copies.len() != REPLICA_COUNT {
         return Err(format!("the group has {} members; expected {REPLICA_COUNT}", copies.len()));
     }
-    let mut files_by_copy = Vec::new();
+    let mut digests = Vec::new();
     for (name, digest) in copies {
         let digest = digest.as_ref().map_err(|error| format!("cannot read the copy on {name}: {error}"))?;
         if digest.corrupt_extent_count > 0 {
@@ -93,22 +103,36 @@ fn compare_copies(copies: &[CopyResult<GroupDigest>]) -> Result<u64, String> {
         if !digest.is_complete {
             return Err(format!("the copy on {name} is not complete; run `epochfs migration wait`"));
         }
-        // A file of which a read returns no data equals a file that the copy does not have.
+        digests.push(digest);
+    }
+    let Some(index) = find_differing_copy(copies) else { return Ok(digests[0].get_summary().data_bytes) };
+    let [first_files, other_files] = [digests[0], digests[index]].map(|digest| {
         let files = digest.files.iter().filter(|file| file.data_bytes > 0);
-        files_by_copy.push(files.map(|file| (file.data_id, *file)).collect::<BTreeMap<DataId, FileDigest>>());
-    }
-    for data_id in files_by_copy.iter().flat_map(BTreeMap::keys).collect::<BTreeSet<_>>() {
-        let get_contents = |index: usize| files_by_copy[index].get(data_id).map(|file| (file.data_bytes, file.digest));
-        if let Some(index) = (1..REPLICA_COUNT).find(|index| get_contents(*index) != get_contents(0)) {
-            let (first_name, other_name) = (&copies[0].0, &copies[index].0);
-            return Err(format!("the copies of data_id {data_id} on {first_name} and {other_name} differ"));
-        }
-    }
-    Ok(files_by_copy[0].values().map(|file| file.data_bytes).sum())
+        BTreeSet::from_iter(files.map(|file| (file.data_id, file.data_bytes, file.digest)))
+    });
+    // Beyond the end of a full list, a file may only seem to be missing.
+    let full_lists = digests.iter().filter(|digest| digest.files.len() == GroupDigest::MAX_FILE_COUNT);
+    let last_id = full_lists.filter_map(|digest| digest.files.last()).map(|file| file.data_id).min();
+    let file = first_files.symmetric_difference(&other_files).next();
+    let file = file.filter(|(data_id, ..)| last_id.is_none_or(|last_id| *data_id <= last_id));
+    let subject = file.map_or_else(String::new, |(data_id, ..)| format!(" of data_id {data_id}"));
+    Err(format!("the copies{subject} on {} and {} differ", copies[0].0, copies[index].0))
+}
+
+/// Returns the index of a complete copy that differs from the first one, if that is complete too.
+fn find_differing_copy(copies: &[CopyResult<GroupDigest>]) -> Option<usize> {
+    let get_summary = |index: usize| {
+        copies.get(index)?.1.as_ref().ok().filter(|digest| digest.is_complete).map(GroupDigest::get_summary)
+    };
+    let first_summary = get_summary(0)?;
+    (1..copies.len()).find(|index| get_summary(*index).is_some_and(|summary| summary != first_summary))
 }
 
 #[cfg(test)]
 mod tests {
+    use epochfs_protocol::storage::{FileDigest, GroupSummary};
+    use epochfs_types::DataId;
+
     use super::*;
 
     fn create_copies() -> Vec<CopyResult<GroupDigest>> {
@@ -119,6 +143,7 @@ mod tests {
             files: vec![file],
             repaired_extent_count: 0,
             corrupt_extent_count: 0,
+            summary: None,
         };
         ["a", "b", "c"].map(|name| (name.to_owned(), Ok(digest.clone()))).to_vec()
     }
@@ -137,5 +162,14 @@ mod tests {
         assert!(compare_after_change(|digest| digest.files.clear()).unwrap_err().contains("a and c differ"));
         assert!(compare_after_change(|digest| digest.is_complete = false).unwrap_err().contains("c is not complete"));
         assert!(compare_after_change(|digest| digest.corrupt_extent_count = 1).unwrap_err().contains("1 corrupt"));
+    }
+
+    #[test]
+    fn summary_is_compared_with_the_files_of_the_previous_release() {
+        let replace_files =
+            |digest: &mut GroupDigest, summary| (digest.summary, digest.files) = (Some(summary), Vec::new());
+        assert_eq!(compare_after_change(|digest| replace_files(digest, digest.get_summary())), Ok(100));
+        let result = compare_after_change(|digest| replace_files(digest, GroupSummary { data_bytes: 100, digest: 1 }));
+        assert!(result.unwrap_err().contains("a and c differ"));
     }
 }

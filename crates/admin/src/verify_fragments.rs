@@ -1,10 +1,14 @@
 //! Reads every fragment of the coded extents of some groups, and recomputes their parity.
+//!
+//! The groups' primaries do that. Before feature version 4 they cannot, so this process reads the fragments.
+
+use std::collections::BTreeMap;
 
 use epochfs_codec::Geometry;
 use epochfs_map::ClusterMap;
-use epochfs_protocol::coding::{CodedExtent, ReadFragment};
+use epochfs_protocol::coding::{CodedExtent, ReadFragment, VerifyFragments};
 use epochfs_protocol::storage::Refusal;
-use epochfs_types::{Descriptor, GroupIndex};
+use epochfs_types::{Descriptor, FeatureVersion, GroupIndex, ServerId};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 
@@ -21,10 +25,38 @@ impl AdminClient {
         map: &ClusterMap,
         groups: &[GroupIndex],
     ) -> Vec<(GroupIndex, Result<u64, String>)> {
+        if map.feature_version >= FeatureVersion::V4 {
+            return self.verify_fragments_on_primaries(map, groups).await;
+        }
         let lists = self.list_coded_extents(map, groups, None).await;
         let results =
             stream::iter(lists).map(|(group, list)| async move { (group, self.verify_extents(map, list).await) });
         results.buffer_unordered(MAX_CONCURRENT_EXTENTS).collect().await
+    }
+
+    async fn verify_fragments_on_primaries(
+        &self,
+        map: &ClusterMap,
+        groups: &[GroupIndex],
+    ) -> Vec<(GroupIndex, Result<u64, String>)> {
+        let mut groups_by_primary = BTreeMap::<ServerId, Vec<GroupIndex>>::new();
+        for group in groups {
+            if let Some(configuration) = &map.groups[group.to_usize()].configuration {
+                groups_by_primary.entry(configuration.members[0].server_id).or_default().push(*group);
+            }
+        }
+        let calls = groups_by_primary.into_iter().map(|(server_id, groups)| async move {
+            let build_request = |fence| VerifyFragments { fence, groups: groups.clone() };
+            let results = match self.call_with_current_epoch(map, server_id, build_request).await {
+                Ok(reply) => reply.response,
+                Err(error) => {
+                    let name = get_server_name(map, server_id);
+                    vec![Err(format!("cannot list the coded extents on {name}: {error}")); groups.len()]
+                }
+            };
+            groups.into_iter().zip(results)
+        });
+        join_all(calls).await.into_iter().flatten().collect()
     }
 
     /// Continues after a problem, because each failed read makes its holder report the fragment for repair.
@@ -60,57 +92,7 @@ impl AdminClient {
             })
         });
         let fragments = join_all(reads).await.into_iter().collect::<Result<Vec<_>, _>>()?;
-        Ok(check_encoding(descriptor, geometry, &Vec::from_iter(fragments.iter().map(|fragment| &fragment[..])))?)
-    }
-}
-
-/// Succeeds if `fragments` are exactly the encoding of a payload with the checksums of `descriptor`.
-fn check_encoding(descriptor: &Descriptor, geometry: Geometry, fragments: &[&[u8]]) -> Result<(), &'static str> {
-    let data = fragments[..geometry.get_data_fragment_count()].concat();
-    let is_data_valid =
-        data.split_at_checked(descriptor.ranges.get_payload_bytes()).is_some_and(|(payload, padding)| {
-            descriptor.ranges.verify_payload(payload) && padding.iter().all(|byte| *byte == 0)
-        });
-    if !is_data_valid {
-        Err("has data fragments that do not match its checksums")
-    } else if !geometry.verify_parity(fragments) {
-        Err("has parity fragments that do not match its data")
-    } else {
-        Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::SystemTime;
-
-    use epochfs_codec::encode_payload;
-    use epochfs_types::PayloadRanges;
-
-    use super::*;
-
-    #[test]
-    fn one_wrong_byte_of_data_padding_or_parity_is_detected() {
-        let payload = Vec::from_iter((0..15_000u32).map(|index| (index % 251) as u8));
-        let (ranges, geometry) = (PayloadRanges::from_contiguous(77, &payload), Geometry::new(payload.len(), 6));
-        let encoded = encode_payload(&ranges, &[payload.into()], 6);
-        let descriptor = Descriptor {
-            group: GroupIndex(0),
-            data_id: Default::default(),
-            session_id: Default::default(),
-            request_id: Default::default(),
-            ranges,
-            receipts: Vec::new(),
-            commit_time: SystemTime::UNIX_EPOCH,
-        };
-        let check_after_change = |index: usize, mask: u8| {
-            let mut fragments = Vec::from_iter(encoded.iter().map(|fragment| fragment.chunks.concat()));
-            *fragments[index].last_mut().unwrap() ^= mask;
-            check_encoding(&descriptor, geometry, &Vec::from_iter(fragments.iter().map(Vec::as_slice)))
-        };
-        assert_eq!(check_after_change(0, 0), Ok(()));
-        for (index, expected_text) in [(0, "has data"), (3, "has data"), (4, "has parity"), (5, "has parity")] {
-            assert!(check_after_change(index, 1).unwrap_err().starts_with(expected_text), "fragment {index}");
-        }
+        Ok(geometry
+            .verify_encoding(&descriptor.ranges, &Vec::from_iter(fragments.iter().map(|fragment| &fragment[..])))?)
     }
 }

@@ -17,7 +17,7 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 pub use encoding::{EncodedFragment, encode_payload};
 use epochfs_runtime::Buffer;
-use epochfs_types::{Descriptor, MAX_WIDTH, MIN_WIDTH, PARITY_COUNT};
+use epochfs_types::{Descriptor, MAX_WIDTH, MIN_WIDTH, PARITY_COUNT, PayloadRanges};
 pub use kernels::{KernelError, verify_processor_kernels};
 use rusty_erasure::Coder;
 
@@ -81,6 +81,22 @@ impl Geometry {
     pub fn verify_parity(self, parts: &[&[u8]]) -> bool {
         let Some((data, parity)) = parts.split_at_checked(self.data_fragment_count) else { return false };
         self.get_coder().verify(data, parity).unwrap_or(false)
+    }
+
+    /// Succeeds if `fragments` are exactly the encoding of a payload with the checksums of `ranges`. The error completes
+    /// a sentence about the extent.
+    pub fn verify_encoding(self, ranges: &PayloadRanges, fragments: &[&[u8]]) -> Result<(), &'static str> {
+        let data = fragments[..self.data_fragment_count].concat();
+        let is_data_valid = data
+            .split_at_checked(ranges.get_payload_bytes())
+            .is_some_and(|(payload, padding)| ranges.verify_payload(payload) && padding.iter().all(|byte| *byte == 0));
+        if !is_data_valid {
+            Err("has data fragments that do not match its checksums")
+        } else if !self.verify_parity(fragments) {
+            Err("has parity fragments that do not match its data")
+        } else {
+            Ok(())
+        }
     }
 
     fn get_coder(self) -> &'static Coder {

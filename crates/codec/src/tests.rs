@@ -115,3 +115,19 @@ fn payload_indexes_are_split_at_fragment_boundaries() {
     let parts = Vec::from_iter(Geometry::new(16_000, 6).split_into_fragments(4000..12_288));
     assert_eq!(parts, [(0, 4000..4096), (1, 0..4096), (2, 0..4096)]);
 }
+
+#[test]
+fn one_wrong_byte_of_data_padding_or_parity_is_detected() {
+    let payload = Vec::from_iter((0..15_000u32).map(|index| (index % 251) as u8));
+    let (ranges, geometry) = (PayloadRanges::from_contiguous(77, &payload), Geometry::new(payload.len(), 6));
+    let encoded = encode_payload(&ranges, &[payload.into()], 6);
+    let check_after_change = |index: usize, mask: u8| {
+        let mut fragments = Vec::from_iter(encoded.iter().map(|fragment| fragment.chunks.concat()));
+        *fragments[index].last_mut().unwrap() ^= mask;
+        geometry.verify_encoding(&ranges, &Vec::from_iter(fragments.iter().map(Vec::as_slice)))
+    };
+    assert_eq!(check_after_change(0, 0), Ok(()));
+    for (index, expected_text) in [(0, "has data"), (3, "has data"), (4, "has parity"), (5, "has parity")] {
+        assert!(check_after_change(index, 1).unwrap_err().starts_with(expected_text), "fragment {index}");
+    }
+}

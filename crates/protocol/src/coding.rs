@@ -21,6 +21,7 @@ crate::define_methods! {
     181, Client: ReadFragment => Result<Checksums, Refusal>;
     182, Client: ListDescriptors => Result<Vec<CodedExtent>, Refusal>;
     183, Client: CheckFragments => Result<Vec<FragmentState>, Refusal>;
+    184, Administrator: VerifyFragments => Result<Vec<Result<u64, String>>, Refusal>;
     280, Server: SubmitInventory => Result<InventoryResponse, PeerRefusal>;
     281, Server: RequestInventory => Result<(), PeerRefusal>;
     282, Server: FetchFragment => Result<FetchedFragment, PeerRefusal>;
@@ -106,6 +107,17 @@ impl ListDescriptors {
     pub fn is_reply_full(extent_count: usize, range_count: usize) -> bool {
         extent_count >= Self::MAX_EXTENT_COUNT || range_count >= Self::MAX_RANGE_COUNT
     }
+}
+
+/// Makes the primary of `groups` read all fragments of their live coded extents. It needs feature version 4.
+///
+/// Returns each group's bytes of coded file data if all its fragments are valid, and otherwise the first problem.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifyFragments {
+    /// The sender's map.
+    pub fence: Fence,
+    /// The groups.
+    pub groups: Vec<GroupIndex>,
 }
 
 /// Returns the state of each of `keys` on the receiver, in their order.

@@ -386,6 +386,9 @@ pub struct VerifyGroups {
     pub fence: Fence,
     /// Groups of which the receiver is a member.
     pub groups: Vec<GroupIndex>,
+    /// Whether the reply has only the summaries. The receiver then does not ask which of its files are deleted either.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub omits_files: bool,
 }
 
 /// A summary of one copy of a group.
@@ -395,12 +398,44 @@ pub struct GroupDigest {
     pub group: GroupIndex,
     /// Whether the copy covers every version.
     pub is_complete: bool,
-    /// The files, ordered by `data_id`.
+    /// The first files by `data_id`: with a `summary`, at most [`Self::MAX_FILE_COUNT`].
     pub files: Vec<FileDigest>,
     /// Number of extents that failed their checksums and were repaired.
     pub repaired_extent_count: u64,
     /// Number of extents that failed their checksums and are still corrupt.
     pub corrupt_extent_count: u64,
+    /// Covers all files. The previous release sends none.
+    #[serde(with = "epochfs_types::since_v4")]
+    pub summary: Option<GroupSummary>,
+}
+
+impl GroupDigest {
+    /// Upper limit of `files`, which then take about 2 MB.
+    pub const MAX_FILE_COUNT: usize = 1 << 16;
+
+    /// Returns the summary of all files.
+    pub fn get_summary(&self) -> GroupSummary {
+        self.summary.unwrap_or_else(|| self.files.iter().fold(GroupSummary::default(), GroupSummary::add_file))
+    }
+}
+
+/// The files of one copy of a group. Equal copies have equal summaries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupSummary {
+    /// Bytes of data that reads would return.
+    pub data_bytes: u64,
+    /// Hash of the files' digests.
+    pub digest: u64,
+}
+
+impl GroupSummary {
+    /// Adds the file with the next `data_id`. One of which a read returns no data equals one that the copy does not have.
+    pub fn add_file(self, file: &FileDigest) -> Self {
+        // Each step is a bijection, so one differing value always changes the result.
+        let add_value = |hash: u64, value: u64| (hash.rotate_left(23) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let values = [file.data_id.0, file.data_bytes, file.digest].into_iter().filter(|_| file.data_bytes > 0);
+        Self { data_bytes: self.data_bytes + file.data_bytes, digest: values.fold(self.digest, add_value) }
+    }
 }
 
 /// A summary of one file in one copy of a group. Equal copies have equal summaries.

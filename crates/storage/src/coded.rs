@@ -13,6 +13,7 @@ mod reconstruction;
 pub mod release;
 pub mod reports;
 pub mod tracker;
+pub mod verification;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

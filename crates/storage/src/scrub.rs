@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crc_fast::{CrcAlgorithm, Digest};
-use epochfs_protocol::storage::{FileDigest, GroupDigest, Refusal, VerifyGroups};
+use epochfs_protocol::storage::{FileDigest, GroupDigest, GroupSummary, Refusal, VerifyGroups};
 use epochfs_runtime::{get_random_u64, record_coverage, spawn_owned};
 use epochfs_store::{FragmentError, PayloadLocation};
 use epochfs_types::{DataId, Extent, GroupIndex, MAX_FILE_SIZE_BYTES, Version};
@@ -25,7 +25,9 @@ const FRAGMENT_STEP_COUNT: u32 = 64;
 /// How a group is verified.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum VerifyMode {
-    Foreground,
+    Foreground {
+        omits_files: bool,
+    },
     /// Yields to client writes.
     Background,
 }
@@ -80,10 +82,14 @@ impl Scrubber {
             .map_err(|refusal| self.node.attach_delta(&request.fence, refusal))?;
         // A copy can restore a deleted file on one member, which must not count as a difference. Without the metadata
         // service, the verification continues and may report one.
-        let data_ids = request.groups.iter().flat_map(|group| self.node.groups.lock(*group).extents.list_data_ids());
-        let _ = timeout(HOLD_TIMEOUT, self.deleter.reconcile_files(data_ids.collect())).await;
+        let omits_files = request.omits_files;
+        if !omits_files {
+            let data_ids =
+                request.groups.iter().flat_map(|group| self.node.groups.lock(*group).extents.list_data_ids());
+            let _ = timeout(HOLD_TIMEOUT, self.deleter.reconcile_files(data_ids.collect())).await;
+        }
         let tasks = stream::iter(request.groups)
-            .map(|group| spawn_owned(self.clone().verify_group(group, VerifyMode::Foreground)));
+            .map(|group| spawn_owned(self.clone().verify_group(group, VerifyMode::Foreground { omits_files })));
         let digests = tasks.buffered(MAX_CONCURRENT_GROUPS).collect().await;
         self.node.check_fence(&request.fence).map_err(|refusal| self.node.attach_delta(&request.fence, refusal))?;
         Ok(digests)
@@ -98,16 +104,33 @@ impl Scrubber {
             )
         };
         data_ids.sort_unstable();
-        let mut digest =
-            GroupDigest { group, is_complete, files: Vec::new(), repaired_extent_count: 0, corrupt_extent_count: 0 };
+        let mut digest = GroupDigest {
+            group,
+            is_complete,
+            files: Vec::new(),
+            repaired_extent_count: 0,
+            corrupt_extent_count: 0,
+            summary: None,
+        };
+        let (lists_files, mut summary) =
+            (mode == VerifyMode::Foreground { omits_files: false }, GroupSummary::default());
         for data_id in data_ids {
-            self.verify_file(data_id, mode, &mut digest).await;
+            let Some(file) = self.verify_file(data_id, mode, &mut digest).await else { continue };
+            summary = summary.add_file(&file);
+            if lists_files && digest.files.len() < GroupDigest::MAX_FILE_COUNT {
+                digest.files.push(file);
+            }
         }
-        digest
+        GroupDigest { summary: Some(summary), ..digest }
     }
 
-    /// Adds one file to `group_digest`. The result does not depend on how the store has split the extents.
-    async fn verify_file(&self, data_id: DataId, mode: VerifyMode, group_digest: &mut GroupDigest) {
+    /// Counts corrupt extents in `group_digest`. The result does not depend on how the store has split the extents.
+    async fn verify_file(
+        &self,
+        data_id: DataId,
+        mode: VerifyMode,
+        group_digest: &mut GroupDigest,
+    ) -> Option<FileDigest> {
         let group = group_digest.group;
         let pieces = {
             let locked = self.node.groups.lock(group);
@@ -154,9 +177,7 @@ impl Scrubber {
                 },
             }
         }
-        if file.last_version > Version::ZERO {
-            hasher.update(&previous_piece.1.to_le_bytes());
-            group_digest.files.push(FileDigest { digest: hasher.finalize(), ..file });
-        }
+        hasher.update(&previous_piece.1.to_le_bytes());
+        (file.last_version > Version::ZERO).then(|| FileDigest { digest: hasher.finalize(), ..file })
     }
 }

@@ -23,6 +23,7 @@ use crate::coded::inventory::InventorySender;
 use crate::coded::listing::DescriptorLister;
 use crate::coded::release::handle_submit_inventory;
 use crate::coded::tracker::Tracker;
+use crate::coded::verification::FragmentVerifier;
 use crate::confirmation::Confirmer;
 use crate::coordinator::Coordinator;
 use crate::deletion::Deleter;
@@ -65,6 +66,7 @@ pub struct Server {
     coordinator: Arc<Coordinator>,
     pub backfill: Arc<Backfill>,
     lister: Arc<DescriptorLister>,
+    fragment_verifier: Arc<FragmentVerifier>,
     pub inventories: Arc<InventorySender>,
     pub tracker: Tracker,
     pub scrubber: Arc<Scrubber>,
@@ -106,6 +108,7 @@ impl Server {
         let coordinator = Coordinator::new(&node, &repairer, &stager);
         let backfill = Backfill::new(&node, &space, &fetcher, &repairer);
         let lister = DescriptorLister::new(&node, &fetcher);
+        let fragment_verifier = FragmentVerifier::new(&node, &lister, &transfer_source);
         let converter = Converter::new(&node, &replicator, &deleter, &fetcher, &transfer_source, budget_bytes / 2);
         let tracker = Tracker::new(&node, &deleter, &fetcher, &converter, &inventories);
         let scrubber = Scrubber::new(&node, &deleter, &repairer);
@@ -130,6 +133,7 @@ impl Server {
             coordinator,
             backfill,
             lister,
+            fragment_verifier,
             inventories,
             tracker,
             scrubber,
@@ -164,6 +168,7 @@ impl Server {
         routes.add_method(&self.holder, Holder::handle_check_fragments);
         routes.add_handler(&self.transfer_source, TransferSource::handle_fetch_fragment);
         routes.add_method(&self.lister, DescriptorLister::handle_list_descriptors);
+        routes.add_method(&self.fragment_verifier, FragmentVerifier::handle_verify_fragments);
         routes.add_method(&self.inventories, InventorySender::handle_request_inventory);
         routes.add_method(&self.node, handle_submit_inventory);
         routes.add_method(&self.relay, Relay::handle_probe_server);

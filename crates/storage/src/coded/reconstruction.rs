@@ -76,7 +76,7 @@ impl HolderSource<'_> {
     }
 
     /// The error is `None` if the holder does not reply.
-    async fn call_holder(&self, request: FetchFragment) -> Result<(FetchedFragment, Bytes), Option<PeerRefusal>> {
+    pub async fn call_holder(&self, request: FetchFragment) -> Result<(FetchedFragment, Bytes), Option<PeerRefusal>> {
         let Some(peer) = self.node.peers.get_peer(request.server_id) else {
             let (reply, payload, _) = self.transfer_source.read_fragment(request).await?;
             return Ok((reply, payload));
