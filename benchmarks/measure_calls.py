@@ -80,7 +80,7 @@ def measure_mapped_loads(first: Path, second: Path) -> float:
 def measure_mapped_stores(first: Path, second: Path) -> float:
     (first / "file").write_bytes(bytes(len(data := os.urandom(8 * MIB))))
     with open(first / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-        seconds = time_call(lambda: (mapping.write(data), mapping.flush()))
+        seconds = time_call(lambda: mapping.write(data)) + time_call(mapping.flush)
     check_contents(second / "file", data)
     return 8 / seconds
 
