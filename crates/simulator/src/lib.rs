@@ -11,6 +11,7 @@ mod copies;
 mod disk_survey;
 mod faults;
 mod history;
+mod kernel;
 mod node;
 mod observer;
 mod operator;
