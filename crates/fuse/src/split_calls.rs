@@ -12,7 +12,8 @@ use std::ops::Range;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use epochfs_client::{LeaseHold, RangeLock};
+use epochfs_client::LeaseGuard;
+use epochfs_client::metadata::Lease;
 use epochfs_runtime::{Task, spawn_owned};
 use epochfs_types::{BLOCK_SIZE_BYTES, MAX_FILE_SIZE_BYTES};
 use fuser::{Errno, FileHandle};
@@ -53,56 +54,54 @@ pub struct WritePosition {
     pub offset: u64,
 }
 
-/// What keeps other mounts out.
-enum RemoteHold {
-    Lease(#[allow(dead_code)] LeaseHold),
-    StoredRange(RangeLock),
-    None,
-}
-
 /// Excludes all other calls from a block, or from the end of the file.
 pub struct Protection {
-    remote_hold: RemoteHold,
+    lease_guard: LeaseGuard,
     local_guard: BlockGuard,
 }
 
 impl Protection {
     /// Protects the bytes from `offset` to the end of its block.
-    pub async fn protect_block(file: &OpenFile, offset: u64) -> Result<Self, Errno> {
+    pub async fn protect_block(file: &OpenFile, offset: u64, may_claim: bool) -> Result<Self, Errno> {
         let range = offset..(offset + 1).next_multiple_of(BLOCK_SIZE_BYTES).min(MAX_FILE_SIZE_BYTES);
-        // A running read can wait for the remote hold, so the local guard comes first.
+        // A running read can wait for the lease guard, so the local guard comes first.
         let local_guard = file.get_inode().split_calls.locks.lock_range(range.clone(), false).await;
-        let remote_hold = match file.get_file().hold_exclusive_lease() {
-            Some(hold) => RemoteHold::Lease(hold),
-            None if !file.get_file().has_range_locks() => RemoteHold::None,
-            None => RemoteHold::StoredRange(file.get_file().lock_stored_range(range).await.map_err(convert_error)?),
-        };
-        Ok(Self { remote_hold, local_guard })
+        Ok(Self {
+            lease_guard: file.get_file().hold_range(range, may_claim).await.map_err(convert_error)?,
+            local_guard,
+        })
     }
 
     /// Protects the end of the file, so that consecutive appends are contiguous.
     pub async fn protect_end(file: &OpenFile) -> Result<Self, Errno> {
         let range = file.get_file().get_known_size()..MAX_FILE_SIZE_BYTES;
         let local_guard = file.get_inode().split_calls.locks.lock_range(range, false).await;
-        let remote_hold = file.get_file().hold_exclusive_lease().map_or(RemoteHold::None, RemoteHold::Lease);
-        Ok(Self { remote_hold, local_guard })
+        Ok(Self { lease_guard: file.get_file().hold_end_of_file().await.map_err(convert_error)?, local_guard })
     }
 
+    /// Returns whether it is a claim. A conditional write, or the trim after a lost write, would wait for its end.
+    pub fn is_claim(&self) -> bool {
+        self.lease_guard.get_lease() == Lease::Range
+    }
+
+    /// A lease ends only with its session, after which the next write fails by itself.
     fn is_valid(&self) -> bool {
-        !matches!(&self.remote_hold, RemoteHold::StoredRange(lock) if !lock.is_valid())
+        !self.hides_conflicts() || self.lease_guard.is_valid()
     }
 
-    /// Returns whether others can wait for it unnoticed.
+    /// Returns whether it includes a lock, for which other mounts wait unnoticed.
     fn hides_conflicts(&self) -> bool {
-        matches!(self.remote_hold, RemoteHold::StoredRange(_))
+        !self.lease_guard.reports_recalls()
     }
 
-    /// Completes when another call may be waiting.
+    /// Completes when another call may be waiting. The future keeps the lease.
     fn wait_for_conflict(&self) -> impl Future<Output = ()> + use<> {
-        let (local_conflict, hides_conflicts) = (self.local_guard.wait_for_conflict(), self.hides_conflicts());
+        let (local_conflict, lease_guard) = (self.local_guard.wait_for_conflict(), self.lease_guard.clone());
         async move {
-            if !hides_conflicts {
-                tokio::time::timeout(Duration::from_millis(10), local_conflict).await.ok();
+            tokio::select! {
+                () = std::future::ready(()), if !lease_guard.reports_recalls() => {}
+                () = lease_guard.wait_for_recall() => {}
+                () = local_conflict => {}
             }
         }
     }

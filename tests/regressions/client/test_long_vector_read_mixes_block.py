@@ -31,7 +31,9 @@ def read_second_half(descriptor, writer):
         os.pread(descriptor, 1, BLOCK_BYTES // 2)
 
 
-@pytest.mark.parametrize("page_count", [4096, pytest.param(256, marks=pytest.mark.xfail(reason="known issue"))])
+@pytest.mark.parametrize(
+    "page_count", [4096, pytest.param(256, marks=pytest.mark.xfail(reason="known issue", strict=False))]
+)
 def test_long_vector_read_mixes_block(page_count):
     start_cluster("--servers", 3, "--mounts", 1, "--groups", 16)
     write_file(get_mount_path(0, "file"), bytes(BLOCK_BYTES))

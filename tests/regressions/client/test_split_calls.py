@@ -111,3 +111,40 @@ def test_killed_block_aligned_write_leaves_whole_blocks(page_count):
         os.kill(pid, signal.SIGKILL)
         os.waitpid(pid, 0)
         assert not list_mixed_blocks(read_file(f"{mount_points[1]}/file")), f"round {round_index}"
+
+
+@with_each_limit
+@with_each_caller
+def test_appends_of_several_requests_are_whole(page_count, is_inspected):
+    mount_points, request_bytes = start_mounts(page_count, is_inspected)
+    # The second length ends each call with a full request.
+    for index, length in enumerate([1000] if IS_CONTROL else [2 * request_bytes + 1000, 2 * request_bytes]):
+        open_flags = [os.O_WRONLY | os.O_CREAT | os.O_APPEND | flag for flag in (0, os.O_DSYNC)]
+        descriptors = [os.open(f"{path}/{index}", flags) for path in mount_points for flags in open_flags]
+
+        def append_records(value, descriptor, length=length):
+            return [os.write(descriptor, bytes([value]) * length) for _ in range(3)]
+
+        with ThreadPoolExecutor() as executor:
+            assert list(executor.map(append_records, range(4), descriptors)) == [[length] * 3] * 4
+        data = read_file(f"{mount_points[0]}/{index}")
+        records = [data[offset : offset + length] for offset in range(0, len(data), length)]
+        assert sorted(record[0] for record in records if record.count(record[:1]) == length) == sorted([*range(4)] * 3)
+
+
+@with_each_limit
+@with_each_caller
+def test_unaligned_records_of_two_writers_keep_their_bytes(page_count, is_inspected):
+    """Only writers have the file open, so claims can protect the blocks."""
+    mount_points, request_bytes = start_mounts(page_count, is_inspected)
+    length, record_count = 1000 if IS_CONTROL else request_bytes + 47_008, 12
+    descriptors = [os.open(f"{mount_point}/file", os.O_WRONLY | os.O_CREAT) for mount_point in mount_points]
+
+    def write_records(rank):
+        for index in range(rank, record_count, 2):
+            assert os.pwrite(descriptors[rank], bytes([index]) * length, index * length) == length
+        os.close(descriptors[rank])
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(write_records, range(2)))
+    assert read_file(f"{mount_points[0]}/file") == b"".join(bytes([index]) * length for index in range(record_count))

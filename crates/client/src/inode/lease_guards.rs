@@ -164,8 +164,8 @@ impl Inode {
     }
 
     /// Returns a guard during which no other client reads or writes `range`, which lies within one stripe.
-    pub async fn hold_range(self: &Arc<Self>, range: Range<u64>) -> Result<LeaseGuard, Error> {
-        let mut demand = LeaseDemand::Write;
+    pub async fn hold_range(self: &Arc<Self>, range: Range<u64>, may_claim: bool) -> Result<LeaseGuard, Error> {
+        let mut demand = if may_claim { LeaseDemand::Write } else { LeaseDemand::UnclaimedWrite };
         loop {
             let guard = self.hold_lease(demand).await?;
             match guard.get_lease() {

@@ -94,7 +94,7 @@ fn writes_within_a_held_range_take_effect_together() {
         let files = open_on_new_clients(cluster, 2).await;
         // The first round uses a claim, and the later ones a lock on the servers.
         for byte in 1..4 {
-            let guard = files[0].hold_range(0..2).await.unwrap();
+            let guard = files[0].hold_range(0..2, true).await.unwrap();
             files[0].write(0, vec![byte].into()).await.unwrap();
             let finish_write = async {
                 tokio::time::sleep(Duration::from_millis(50)).await;

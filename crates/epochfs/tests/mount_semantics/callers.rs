@@ -18,7 +18,7 @@ use crate::directory::{NOBODY_ID, read_range};
 use crate::support::{ChildGuard, EXECUTABLE, TestCluster, generate_random_bytes, wait_until};
 
 const MIB: usize = 1 << 20;
-/// A call of this length has two requests.
+/// A call of this length has two requests on a mount with `FEW_PAGES`.
 const LARGE_CALL_BYTES: usize = 18 * BLOCK_BYTES;
 /// A write of that length can be refused or short at each of its two requests, and again at their repetitions.
 const MAX_CALL_COUNT: usize = 10;
@@ -67,7 +67,10 @@ const I386_PWRITE: WriteCall = |file, data, offset| {
     result.into()
 };
 
-/// Each call with a length at which the kernel splits it.
+/// The mount options that give the limits of a kernel without `fs.fuse.max_pages_limit`.
+const FEW_PAGES: &[&str] = &["--max-pages", "256"];
+
+/// Each call with a length at which the kernel splits it on a mount with `FEW_PAGES`.
 const SPLIT_CALLS: &[(&str, WriteCall, usize)] = &[
     ("pwrite", PWRITE, LARGE_CALL_BYTES),
     ("pwritev", PWRITEV, BLOCK_BYTES),
@@ -90,6 +93,10 @@ pub struct WrappedMounts {
 
 impl WrappedMounts {
     pub fn start(wrapper: &[&str], cluster_options: &[&str]) -> Self {
+        Self::start_with_options(wrapper, cluster_options, &[])
+    }
+
+    fn start_with_options(wrapper: &[&str], cluster_options: &[&str], mount_options: &[&str]) -> Self {
         let cluster = TestCluster::start_with_options(3, 0, &[&["--groups", "16"], cluster_options].concat());
         let directory = cluster.get_directory();
         fs::set_permissions(directory, Permissions::from_mode(0o711)).unwrap();
@@ -98,7 +105,7 @@ impl WrappedMounts {
             fs::create_dir(mount_point).unwrap();
             let mut command = Command::new("env");
             command.args(wrapper).args([EXECUTABLE, "mount", "--foreground", "--config"]);
-            command.arg(directory.join("client.toml")).arg(mount_point);
+            command.arg(directory.join("client.toml")).arg(mount_point).args(mount_options);
             command.stderr(File::create(mount_point.with_extension("log")).unwrap());
             let process = ChildGuard(command.spawn().unwrap());
             let is_mounted = || rustix::fs::statfs(mount_point).unwrap().f_type == libc::FUSE_SUPER_MAGIC;
@@ -351,6 +358,23 @@ fn promises_hold_for_an_ordinary_user_on_a_mount_without_cap_sys_ptrace() {
 #[ignore = "needs root"]
 fn promises_hold_for_callers_outside_the_pid_namespace_of_the_mount() {
     WrappedMounts::start(IN_PID_NAMESPACE, &[]).check_all_calls();
+}
+
+#[test]
+fn promises_hold_with_256_pages() {
+    WrappedMounts::start_with_options(&[], &[], FEW_PAGES).check_all_calls();
+}
+
+#[test]
+#[ignore = "needs root"]
+fn promises_hold_with_256_pages_on_a_mount_without_cap_sys_ptrace() {
+    WrappedMounts::start_with_options(WITHOUT_PTRACE, &[], FEW_PAGES).check_all_calls_as_ordinary_user();
+}
+
+#[test]
+#[ignore = "needs root"]
+fn promises_hold_with_256_pages_for_callers_outside_the_pid_namespace_of_the_mount() {
+    WrappedMounts::start_with_options(IN_PID_NAMESPACE, &[], FEW_PAGES).check_all_calls();
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Decides what a write request means for its call. It inspects the caller only if the request itself is ambiguous.
 
-use epochfs_client::LeaseHold;
+use epochfs_client::LeaseGuard;
+use epochfs_client::metadata::Lease;
 use epochfs_types::BLOCK_SIZE_BYTES;
 
 use super::CallRequest;
@@ -22,7 +23,7 @@ pub(super) struct CallRole {
     /// The number of the thread's earlier write calls, if this one releases the inode lock between fillings of a pipe.
     pub call_index: Option<u64>,
     /// Keeps the end of the file at the request's offset, where an append and a plain write are the same.
-    _size_hold: Option<LeaseHold>,
+    _size_guard: Option<LeaseGuard>,
 }
 
 impl CallRole {
@@ -46,14 +47,14 @@ impl CallRequest {
             is_append: has_append_flag,
             may_continue: self.limit.may_continue(length),
             call_index: None,
-            _size_hold: None,
+            _size_guard: None,
         };
         if !(role.may_continue || may_have_predecessor || may_be_filling) {
             if !(self.is_at_kernel_size || has_append_flag) {
                 return role;
             }
-            if let Some(hold) = file.hold_exclusive_lease().filter(|_| file.get_known_size() == offset) {
-                return CallRole { _size_hold: Some(hold), ..role };
+            if let Some(guard) = file.try_hold_lease(Lease::Exclusive).filter(|_| file.get_known_size() == offset) {
+                return CallRole { _size_guard: Some(guard), ..role };
             }
         }
 
