@@ -54,6 +54,8 @@ struct ForcedReply {
 #[derive(Debug)]
 struct Lowering {
     size: u64,
+    /// The highest end of a write that has returned since, and so can have followed the adoption.
+    written_end_offset: u64,
     stamp: Stamp,
     is_adopted: bool,
 }
@@ -181,6 +183,8 @@ impl KernelSize {
 
     /// Records the kernel's `size`. A delayed write beyond `file_size` is ignored until its call has returned.
     fn record_size(&mut self, size: u64, file_size: u64) {
+        // The write may also have returned, and the next reply with `size` would then replace its end.
+        self.write.iter_mut().for_each(|write| write.may_be_replaced |= write.end_offset > file_size.max(size));
         let end_offset = self.write.as_ref().map(|write| write.end_offset).filter(|offset| *offset <= file_size);
         (self.min_size, self.max_size) = (size, size.max(end_offset.unwrap_or(0)));
     }
@@ -217,6 +221,9 @@ impl KernelSize {
         if let Some(UnappliedWrite { end_offset, may_be_replaced, .. }) = self.write.take() {
             self.min_size = self.min_size.max(if may_be_replaced { 0 } else { end_offset });
             self.max_size = self.max_size.max(end_offset);
+            if let Some(lowering) = &mut self.lowering {
+                lowering.written_end_offset = lowering.written_end_offset.max(end_offset);
+            }
             self.version += 1;
         }
     }
@@ -229,7 +236,8 @@ impl KernelSize {
 
     /// Records the reply to a write or an allocation.
     pub fn record_write(&mut self, caller: Option<CallerId>, end_offset: u64, is_delivered: bool) {
-        if end_offset > self.min_size {
+        // A write within the size also raises it, if it is lowered before the caller wakes.
+        if end_offset > 0 {
             self.max_size = self.max_size.max(end_offset);
             let write = self.write.get_or_insert(UnappliedWrite { caller, end_offset, may_be_replaced: false });
             write.may_be_replaced |= !is_delivered || self.lowering.is_some();
@@ -278,7 +286,7 @@ impl KernelSize {
         record_coverage("kernel cache: size lowered");
         let stamp = outbox.allocate_stamp();
         self.record_possible_size(file_size);
-        self.lowering = Some(Lowering { size: file_size, stamp, is_adopted: false });
+        self.lowering = Some(Lowering { size: file_size, written_end_offset: 0, stamp, is_adopted: false });
         ReplyPlan { size: file_size, stamp: Some(stamp), is_discarded: false }
     }
 
@@ -378,8 +386,9 @@ impl KernelSize {
     fn observe_stamp(&mut self, stamp: Stamp, file_size: u64) -> bool {
         if let Some(lowering) = self.lowering.as_mut().filter(|lowering| lowering.stamp == stamp) {
             if !std::mem::replace(&mut lowering.is_adopted, true) {
-                let size = lowering.size;
+                let Lowering { size, written_end_offset, .. } = *lowering;
                 self.record_adoption(size, file_size);
+                self.max_size = self.max_size.max(written_end_offset);
             }
             return true;
         }

@@ -89,6 +89,11 @@ impl InodeCache {
                     lease.data_end_offset = lease.data_end_offset.max(size_limit.min(read.range.end));
                     lease.has_outdated_pages |= is_outdated;
                     self.cached_pages.insert(read.range.clone());
+                    // The kernel can take the end of a short read for its size.
+                    let end_offset = size_limit.max(read.range.start);
+                    if end_offset < read.range.end.min(self.kernel_size.get_min_size()) {
+                        self.kernel_size.record_possible_size(end_offset);
+                    }
                     self.outbox.actions.push(Action::Admit(read.id, Permit::ReadPages { size_limit }));
                     (read.is_admitted, has_progress) = (true, true);
                 }
