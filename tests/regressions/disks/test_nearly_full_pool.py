@@ -8,8 +8,8 @@ import signal
 
 import pytest
 from harness.cluster import (
-    get_health,
     get_mount_path,
+    get_status,
     list_names,
     run_epochfs,
     show_epochfs,
@@ -52,9 +52,11 @@ def test_repair_stops_in_nearly_full_pool():
     write_file(get_mount_path(0, "file"), os.urandom(get_available_bytes() * (33 if IS_CONTROL else 72) // 100))
     stop_nodes(names[:1])
     wait_for_command("server", "remove", names[0], "--lost")
-    is_repaired = poll_until(lambda: get_health() == "ok", 40)
+    # The health cannot show it: a server with less than one extent of free space makes it `degraded`.
+    is_repaired = poll_until(lambda: get_status()["migration"]["is_complete"], 40)
     show_epochfs("status")
     assert is_repaired
+    run_epochfs("verify")
 
 
 @pytest.mark.xfail(reason="known issue")
