@@ -15,3 +15,5 @@ unchanged until the first replacement at 43 s, and then finishes. The deadlock r
 for a group; `full_servers_exchange_groups_although_no_other_server_can_hold_one` is its expected failure.
 
 **Cost:** Those groups are copied twice.
+
+[Reservations](design/backfill-reservations.md) have since replaced this fix and its tests.

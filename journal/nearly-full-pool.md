@@ -7,3 +7,5 @@ fit. `tests/regressions/disks/test_nearly_full_pool.py` has an expected failure 
 
 Each is one side of a trade. Without the wait, writes get `ENOSPC` while other servers have space, which `unequal_servers` forbids.
 Without the reserve, a failure makes repair fill the pool, and writes fail instead. A group with a single copy already ignores the reserve.
+
+A repair whose copies fit has since [been allowed to finish](design/backfill-reservations.md#repair-and-the-space-for-writes).
