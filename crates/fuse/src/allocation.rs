@@ -19,12 +19,19 @@ impl OpenFile {
         let (file, Range { start, end }) = (self.get_file(), range);
         // The change lasts until the reply, because the kernel ignores lower sizes until then.
         let change = async {
-            // Another mount's append must not start in the range after that has been cleared.
-            if clears_range && !keeps_size && !file.is_cacheable() {
+            // Another mount's append must not start in the range after that has been cleared, and a range that
+            // does not fit keeps its data.
+            if clears_range && !keeps_size {
                 file.allocate_unannounced(start, end - start).await?;
             }
             if clears_range {
                 file.punch_hole(start, end - start).await?;
+            }
+            if keeps_size && mode.contains(FallocateFlags::FALLOC_FL_ZERO_RANGE) {
+                match file.reserve_space(start, end - start).await {
+                    Err(Error::UpgradeUnfinished(_)) => {}
+                    result => result?,
+                }
             }
             if keeps_size {
                 return Ok::<_, Error>(0);

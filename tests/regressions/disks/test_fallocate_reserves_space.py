@@ -10,7 +10,7 @@ from harness.cluster import get_mount_path, get_mount_point, list_names, start_c
 from harness.environment import MIB
 from harness.processes import wait_until
 
-KEEP_SIZE, PUNCH_HOLE = 1, 2
+KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE = 1, 2, 16
 RESERVED_BYTES = 64 * MIB
 LIBC = ctypes.CDLL(None, use_errno=True)
 
@@ -59,7 +59,7 @@ def fill_pool():
 @pytest.mark.parametrize("has_restart", [False, True])
 def test_reserved_range_is_writable_in_a_full_pool(has_restart):
     start_small_pool()
-    early_writer, descriptor, data = open_file(2, "restart"), open_file(1, "restart"), os.urandom(RESERVED_BYTES)
+    early_writer, descriptor, data = open_file(0, "restart"), open_file(1, "restart"), os.urandom(RESERVED_BYTES)
     call_fallocate(descriptor, 0, RESERVED_BYTES)
     # Repeated writes must release their own range only once.
     for _ in range(70):
@@ -75,13 +75,13 @@ def test_reserved_range_is_writable_in_a_full_pool(has_restart):
     for offset in range(0, RESERVED_BYTES, MIB):
         os.pwrite(early_writer, data[offset : offset + MIB], offset)
     os.fsync(early_writer)
-    assert get_mount_path(0, "restart").read_bytes() == data
+    assert get_mount_path(2, "restart").read_bytes() == data
 
 
 def test_allocations_fail_once_they_exceed_the_pool():
     start_small_pool()
     free_bytes, descriptor = get_free_bytes(), open_file(0, "petabyte")
-    for mode in (0, KEEP_SIZE):
+    for mode in (0, KEEP_SIZE, ZERO_RANGE):
         with pytest.raises(OSError, match="No space"):
             call_fallocate(descriptor, 0, 1 << 50, mode)
     assert (os.fstat(descriptor).st_size, os.fstat(descriptor).st_blocks) == (0, 0)
@@ -122,6 +122,8 @@ def test_each_change_releases_the_reservation():
     check_file(96 * MIB, 96 * MIB)
     call_fallocate(descriptor, 64 * MIB, 32 * MIB, PUNCH_HOLE | KEEP_SIZE)
     check_file(96 * MIB, 64 * MIB)
+    call_fallocate(descriptor, 64 * MIB, 32 * MIB, ZERO_RANGE | KEEP_SIZE)
+    check_file(96 * MIB, 96 * MIB)
     call_fallocate(descriptor, 0, 128 * MIB)
     check_file(128 * MIB, 128 * MIB)
     os.ftruncate(descriptor, 80 * MIB)
