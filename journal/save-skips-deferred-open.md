@@ -16,5 +16,8 @@ Giving each of the mount's opens a handle would also work, at one commit for eac
 **Cost.** A mount that stops while it reads a directory's small files blocks their writers until it resumes or is evicted, instead of 0.5 s.
 A new leader reads up to 262,144 entries before it serves requests. Not measured.
 
-**What remains.** The leader finds the directory through the file's last leased name. It can miss a file that gets a name in another directory during the
-pause (`save_after_a_move_skips_deferred_open`, an expected failure), or that lies beyond that number of entries at a change of the leader.
+**A moved file.** The leader found the directory through the file's last leased name, and so missed a file that got a name in another directory during
+the pause. It now also checks the directories that retain the file, and a new leader recalls the holders at once. Making the move wait would be simpler, but
+a paused reader would then block renames beyond 0.5 s.
+
+**What remains.** A new leader misses a file that lies beyond that number of entries, if it is opened by its inode or another name.

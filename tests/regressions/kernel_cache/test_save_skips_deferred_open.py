@@ -24,7 +24,7 @@ def read_with_sendfile(descriptor):
         return os.pread(output.fileno(), os.sendfile(output.fileno(), descriptor, 0, 100), 0)
 
 
-def read_after_save(name, old_data, replaces_leader, new_name=None):
+def read_after_save(name, old_data, replaces_leader, move=None):
     leader_names = [find_leader("metadata")] if replaces_leader else []
     writer_path, reader_path, pid = get_mount_path(0, name), get_mount_path(1, name), get_pid("mount-1")
     write_file(writer_path, old_data)
@@ -41,8 +41,9 @@ def read_after_save(name, old_data, replaces_leader, new_name=None):
     stop_nodes(leader_names)
     timer = threading.Timer(PAUSE_SECONDS * (1 + replaces_leader), os.kill, (pid, signal.SIGCONT))
     timer.start()
-    if new_name:
-        writer_path = writer_path.rename(get_mount_path(0, new_name))
+    if move:
+        writer_path = get_mount_path(0, f"other/{name}")
+        getattr(os, move)(get_mount_path(0, name), writer_path)
     write_file(writer_path, NEW_DATA)
     data = read_with_sendfile(descriptor)
     timer.join()
@@ -59,9 +60,9 @@ def test_save_skips_deferred_open(old_text, replaces_leader):
     assert set(results) == {NEW_DATA}, f"after the save of {NEW_DATA}, sendfile has returned {results}"
 
 
-@pytest.mark.xfail(reason="known issue")
-def test_save_after_a_move_skips_deferred_open():
+@pytest.mark.parametrize(("move", "replaces_leader"), [("rename", False), ("link", False), ("rename", True)])
+def test_save_after_a_move_skips_deferred_open(move, replaces_leader):
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     get_mount_path(0, "other").mkdir()
-    results = [read_after_save(f"file-{index}", b"", False, f"other/{index}") for index in range(ROUND_COUNT)]
+    results = [read_after_save(f"file-{index}", b"", replaces_leader, move) for index in range(ROUND_COUNT)]
     assert set(results) == {NEW_DATA}, f"after the save of {NEW_DATA}, sendfile has returned {results}"

@@ -95,22 +95,27 @@ impl Leader {
             }
             _ => return None,
         };
-        let (directory_id, reader_ids) =
-            self.notifier.update_leases(|table, _| table.list_unconfirmed_readers(inode_id));
-        let may_be_open = |state: &State| {
-            let is_holder =
-                |id: &SessionId| *id != request.session_id && state.holds_retention_lease(directory_id, *id);
-            if !reader_ids.iter().any(is_holder) {
-                return Ok(false);
-            }
+        if !self.notifier.update_leases(|table, _| table.has_unconfirmed_recalls()) {
+            return None;
+        }
+        let find_directory = |state: &State| {
             let file =
                 name.map_or_else(|| state.get_committed_attributes(inode_id), |name| state.lookup(inode_id, name));
             // The first writer has already waited, and the repetition of its request must return its lease.
-            Ok(split_failure(file)?.is_ok_and(|file| file.size <= BLOCK_SIZE_BYTES && !file.has_writers))
+            let file = split_failure(file)?.ok().filter(|file| file.size <= BLOCK_SIZE_BYTES && !file.has_writers);
+            let Some(Attributes { inode_id: file_id, .. }) = file else { return Ok(None) };
+            Ok(self.notifier.update_leases(|table, _| {
+                let has_reader = |directory_id: &InodeId| {
+                    (table.list_unconfirmed_readers(*directory_id).into_iter())
+                        .any(|id| id != request.session_id && state.holds_retention_lease(*directory_id, id))
+                };
+                // The file can have been opened through a name that it has lost since.
+                let former_ids = state.iter_retaining_directories(file_id);
+                [inode_id, table.get_covering_id(file_id)].into_iter().chain(former_ids).find(has_reader)
+            }))
         };
         // After an error, the proposal fails too.
-        let has_conflict = !reader_ids.is_empty() && self.read_state(may_be_open).unwrap_or(false);
-        has_conflict.then_some(Conflict::DeferredOpens(directory_id))
+        self.read_state(find_directory).ok()?.map(Conflict::DeferredOpens)
     }
 
     /// Repeats `attempt` whenever its conflict may have ended, until it has none.
@@ -242,6 +247,8 @@ impl Leader {
                 self.notifier.update_leases(|table, now| {
                     table.restore_reader(holder_id, directory_id, now);
                     inode_ids.into_iter().for_each(|inode_id| _ = table.cover_file(directory_id, inode_id));
+                    // An open by a name in another directory recalls no lease on this one.
+                    table.recall_readers(directory_id, None, now);
                 });
             }
             Ok(())

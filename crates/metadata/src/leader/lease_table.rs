@@ -94,6 +94,8 @@ pub struct LeaseTable {
     /// The read leases of earlier leaders have expired at this time.
     grace_deadline: Instant,
     sessions: FxHashMap<SessionId, SessionLeases>,
+    /// The total length of their `unconfirmed_ids`.
+    unconfirmed_count: usize,
     directories: BTreeMap<InodeId, DirectoryLeases>,
     /// The directory through which each file was last leased.
     parent_ids: FxHashMap<InodeId, InodeId>,
@@ -105,7 +107,17 @@ pub struct LeaseTable {
 impl LeaseTable {
     pub fn new(leader_id: u64, grace_deadline: Instant) -> Self {
         let (sessions, directories, parent_ids, pin_counts, recent_changes, events) = Default::default();
-        Self { leader_id, grace_deadline, sessions, directories, parent_ids, pin_counts, recent_changes, events }
+        Self {
+            leader_id,
+            grace_deadline,
+            sessions,
+            unconfirmed_count: 0,
+            directories,
+            parent_ids,
+            pin_counts,
+            recent_changes,
+            events,
+        }
     }
 
     /// Returns the notifications and wake-ups since the last call.
@@ -178,7 +190,7 @@ impl LeaseTable {
     }
 
     /// Returns the directory whose leases cover `inode_id`, or else `inode_id`.
-    fn get_covering_id(&self, inode_id: InodeId) -> InodeId {
+    pub fn get_covering_id(&self, inode_id: InodeId) -> InodeId {
         self.parent_ids.get(&inode_id).copied().unwrap_or(inode_id)
     }
 
@@ -236,12 +248,13 @@ impl LeaseTable {
         *change = RecentChange { session_id, time, other_time };
     }
 
-    fn recall_readers(&mut self, inode_id: InodeId, exempt_id: Option<SessionId>, now: Instant) {
+    pub fn recall_readers(&mut self, inode_id: InodeId, exempt_id: Option<SessionId>, now: Instant) {
         let Some(directory) = self.directories.get_mut(&inode_id) else { return };
         for session_id in directory.reader_ids.extract_if(.., |session_id| Some(*session_id) != exempt_id) {
             let Some(session) = self.sessions.get_mut(&session_id) else { continue };
             session.recall_count += 1;
             session.unconfirmed_ids.push_back(inode_id);
+            self.unconfirmed_count += 1;
             directory.unconfirmed_readers.insert(session_id, session.recall_count);
             if now < session.expiry_time {
                 directory.recalls.insert(session_id, (session.recall_count, session.expiry_time));
@@ -258,6 +271,7 @@ impl LeaseTable {
         };
         let remaining_count = session.recall_count.saturating_sub(cursor.sequence) as usize;
         for inode_id in session.unconfirmed_ids.drain(..session.unconfirmed_ids.len().saturating_sub(remaining_count)) {
+            self.unconfirmed_count -= 1;
             let Some(DirectoryLeases { recalls, unconfirmed_readers, .. }) = self.directories.get_mut(&inode_id) else {
                 continue;
             };
@@ -287,11 +301,14 @@ impl LeaseTable {
         is_safeguard_enabled(Safeguard::DirectoryRecall).then_some(Conflict::Readers(inode_id, deadline))
     }
 
-    /// Returns the directory whose leases cover `file_id`, and the sessions that have not confirmed its recall.
-    pub fn list_unconfirmed_readers(&self, file_id: InodeId) -> (InodeId, Vec<SessionId>) {
-        let directory_id = self.get_covering_id(file_id);
+    pub fn has_unconfirmed_recalls(&self) -> bool {
+        self.unconfirmed_count > 0
+    }
+
+    /// Returns the sessions that have not confirmed the recall of `directory_id`.
+    pub fn list_unconfirmed_readers(&self, directory_id: InodeId) -> Vec<SessionId> {
         let directory = self.directories.get(&directory_id);
-        (directory_id, directory.iter().flat_map(|directory| directory.unconfirmed_readers.keys().copied()).collect())
+        directory.iter().flat_map(|directory| directory.unconfirmed_readers.keys().copied()).collect()
     }
 
     /// Records that a session can have files of `directory_id` open under an earlier leader's read lease.

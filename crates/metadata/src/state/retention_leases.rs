@@ -54,6 +54,11 @@ impl State {
         self.retention.files.range(get_pairs(inode_id)).next().is_some()
     }
 
+    /// Returns the directories that `file_id` has left during their present leases.
+    pub fn iter_retaining_directories(&self, file_id: InodeId) -> impl Iterator<Item = InodeId> {
+        self.retention.files.range(get_pairs(file_id)).map(|&(_, directory_id)| InodeId(directory_id))
+    }
+
     fn scan_retained_files(&self, directory_id: InodeId, limit: usize) -> Result<Vec<(Key, ())>, StateError> {
         self.rows.scan(RowKind::RetainedFile.get_keys_within(directory_id.0, 0), limit)
     }

@@ -62,8 +62,10 @@ fn idle_directory_is_recalled_and_forgotten() {
     (0..2).for_each(|_| table.sweep_directories(now + IDLE_TIMEOUT));
     let grant = table.renew_leases(READER, now + IDLE_TIMEOUT);
     assert_eq!(grant.recalled_ids, [DIRECTORY]);
-    assert_eq!(table.list_unconfirmed_readers(FILE), (DIRECTORY, vec![READER]));
+    assert_eq!(table.list_unconfirmed_readers(table.get_covering_id(FILE)), [READER]);
+    assert!(table.has_unconfirmed_recalls());
     table.confirm_recalls(READER, grant.cursor);
+    assert!(!table.has_unconfirmed_recalls());
     table.sweep_directories(now + IDLE_TIMEOUT);
     assert!(table.directories.is_empty() && table.parent_ids.is_empty());
 }
