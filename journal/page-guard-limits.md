@@ -19,10 +19,11 @@ with 8 GiB of clean pages and one processor, so no test with processes shows tha
 **Cost.** One write to a memory file for each read of pages, or two if it raises the end offset. A mount drops its pages when it has cached about 50 GiB.
 A stopped mount's guard can occupy a quarter of the allowed tasks, which count in the load average. Not measured.
 
-**Still open,** each with an expected failure:
-- More dirty pages than the guard may have threads (`stopped_mount_has_more_dirty_pages_than_the_guard_has_threads`). Only a reply releases such a
-  page, and the guard cannot take its write from the device without taking the mount's other requests. Failing those would lose the stores of a mount
-  that is only paused.
+**More dirty pages than the guard may have threads.** Only a reply releases such a page, and the guard cannot take its write from the device without taking
+the mount's other requests. It therefore aborts the connection if it has run out of threads within 2 s of the deadline. The first notification of each file
+then passes its dirty pages, whose writes fail. That costs the stores of a mount that might have resumed before its eviction, but they are reported as lost.
+
+**Still open,** with an expected failure:
 - A guard that is slower than its estimate. With 400 mappings of 1 GiB and one processor, it was late before and after this fix
   (`stopped_mount_drops_pages_with_many_mappings`). FUSE does not report mappings, and the service cannot wait for the confirmation of a machine
   that may be dead. The default session timeout leaves 40 s more.

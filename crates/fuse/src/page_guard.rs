@@ -24,7 +24,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::MemfdFlags;
 use rustix::param::page_size;
 
-use self::page_dropper::PageDropper;
+use self::page_dropper::{PageDropper, THREAD_TIMEOUT};
 use self::schedule::{CacheStatus, DropSchedule};
 
 /// Longest time between two reads, and between two updates, of the deadline.
@@ -112,7 +112,8 @@ impl GuardTable {
     }
 }
 
-/// Runs the process until its standard input ends. It then aborts the FUSE connection through its standard output.
+/// Runs the process until its standard input ends, or it cannot drop the pages by the deadline. It then aborts the FUSE
+/// connection through its standard output.
 ///
 /// # Safety
 ///
@@ -124,17 +125,26 @@ pub unsafe fn run_page_guard(device: RawFd, table: RawFd) -> io::Result<()> {
     let mut schedule = DropSchedule::default();
     loop {
         let (now, (status, files)) = (get_boot_time(), read_table(&table)?);
-        if schedule.is_drop_due(status, now) && dropper.drop_pages(&files) {
-            schedule.record_drop(status, now);
+        if schedule.is_drop_due(status, now) {
+            if dropper.drop_pages(&files) {
+                schedule.record_drop(status, now);
+            } else if read_table(&table)?.0.deadline < get_boot_time() + THREAD_TIMEOUT {
+                // No further attempt can end in time. The abort fails the writes at which the notifications wait.
+                return abort_connection();
+            }
         }
         let timeout =
             if now < status.deadline { status.deadline.saturating_sub(get_boot_time()) } else { Duration::MAX };
         if wait_for_input_end(timeout.min(DEADLINE_CHECK_INTERVAL))? {
             // The stalled notifications continue after the abort.
             dropper.drop_pages(&read_table(&table)?.1);
-            return io::stdout().write_all(b"1\n");
+            return abort_connection();
         }
     }
+}
+
+fn abort_connection() -> io::Result<()> {
+    io::stdout().write_all(b"1\n")
 }
 
 /// Returns whether the standard input has ended within `timeout`. Nothing is written to it.

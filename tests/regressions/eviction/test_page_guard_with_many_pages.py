@@ -75,7 +75,6 @@ def test_guard_passes_many_dirty_pages_before_a_short_timeout():
     check_read_after_save("10s")
 
 
-@pytest.mark.xfail(reason="known issue")
 def test_stopped_mount_has_more_dirty_pages_than_the_guard_has_threads():
     """The guard uses a quarter of this limit, which is half the number of dirty pages."""
     resource.setrlimit(resource.RLIMIT_NPROC, (8192, 8192))

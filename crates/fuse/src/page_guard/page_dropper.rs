@@ -24,7 +24,7 @@ use crate::thread_progress::BLOCKED_CHECK_INTERVAL;
 /// Time without progress after which the running notifications are assumed to wait for the mount.
 const STALL_TIME: Duration = Duration::from_millis(20);
 /// Time without progress after which a drop stops waiting for a thread.
-const THREAD_TIMEOUT: Duration = Duration::from_secs(2);
+pub const THREAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Without this limit, the pool would start threads faster than its existing ones finish.
 const MAX_UNSTARTED_COUNT: usize = 64;
 const FUSE_NOTIFY_INVAL_INODE: u32 = 2;
