@@ -2,6 +2,7 @@
 //!
 //! fuser can mount by itself, but then derives `max_pages` from `max_write`. See `journal/design/request-boundaries.md`.
 
+mod block_mount;
 mod handshake;
 
 use std::fs::File;
@@ -20,6 +21,8 @@ use rustix::mount::{MountFlags, UnmountFlags};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::process::{getgid, getuid};
 
+use self::block_mount::mount_loop_device;
+pub use self::block_mount::pin_mount_namespace;
 use crate::MountOptions;
 use crate::request_limit::RequestLimit;
 
@@ -30,6 +33,7 @@ pub struct Connection {
     mount_point: PathBuf,
     device: OwnedFd,
     is_detached: AtomicBool,
+    _namespace: Option<File>,
 }
 
 impl Connection {
@@ -38,13 +42,20 @@ impl Connection {
         let mut kernel_options = format!("default_permissions,max_read={}", limit.max_bytes);
         kernel_options.extend(options.allow_other.then_some(",allow_other"));
         kernel_options.extend(options.security_context.as_ref().map(|context| format!(",context={context}")));
-        let device = match mount_directly(mount_point, options, &kernel_options) {
+        let namespace = pin_mount_namespace().ok();
+        let may_use_loop = options.use_loop_device && namespace.is_some();
+        let device = match mount_directly(mount_point, options, &kernel_options, may_use_loop) {
             Err(error) if Errno::from_io_error(&error) == Some(Errno::PERM) => {
                 mount_through_helper(mount_point, options, &kernel_options)
             }
             result => result,
         }?;
-        Ok(Self { mount_point: mount_point.to_owned(), device, is_detached: AtomicBool::new(false) })
+        Ok(Self {
+            mount_point: mount_point.to_owned(),
+            device,
+            is_detached: AtomicBool::new(false),
+            _namespace: namespace,
+        })
     }
 
     /// Answers the kernel's `FUSE_INIT` with the settings of `file_system`, and with `limit`.
@@ -64,12 +75,21 @@ impl Connection {
 
     /// Detaches the file system, even if it is in use. After the connection's end, its path can have another mount.
     pub fn detach(&self) -> io::Result<()> {
+        self.unmount(UnmountFlags::DETACH)
+    }
+
+    /// Like [`Self::detach`], once no thread serves the connection. The kernel would otherwise wait for a last reply.
+    pub fn abort(&self) -> io::Result<()> {
+        self.unmount(UnmountFlags::DETACH | UnmountFlags::FORCE)
+    }
+
+    fn unmount(&self, flags: UnmountFlags) -> io::Result<()> {
         let mut descriptors = [PollFd::new(&self.device, PollFlags::empty())];
         rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))?;
         if descriptors[0].revents().contains(PollFlags::ERR) || self.is_detached.swap(true, Ordering::SeqCst) {
             return Ok(());
         }
-        match rustix::mount::unmount(&self.mount_point, UnmountFlags::DETACH) {
+        match rustix::mount::unmount(&self.mount_point, flags) {
             Err(Errno::PERM) => {
                 check_helper(Command::new(HELPER_PROGRAM).args(["-u", "-z", "--"]).arg(&self.mount_point).output())
             }
@@ -80,7 +100,7 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        if let Err(error) = self.detach() {
+        if let Err(error) = self.abort() {
             tracing::warn!(%error, mount_point = %self.mount_point.display(), "cannot detach the mount");
         }
     }
@@ -95,12 +115,24 @@ fn list_flags(options: &MountOptions) -> Vec<(MountFlags, &'static str)> {
     flags
 }
 
-fn mount_directly(mount_point: &Path, options: &MountOptions, kernel_options: &str) -> io::Result<OwnedFd> {
+fn mount_directly(
+    mount_point: &Path,
+    options: &MountOptions,
+    kernel_options: &str,
+    may_use_loop: bool,
+) -> io::Result<OwnedFd> {
     let device = File::options().read(true).write(true).open("/dev/fuse")?;
     let (descriptor, user_id, group_id) = (device.as_raw_fd(), getuid().as_raw(), getgid().as_raw());
     let data = format!("fd={descriptor},rootmode=40000,user_id={user_id},group_id={group_id},{kernel_options}");
     let flags = list_flags(options).into_iter().map(|(flag, _)| flag).collect();
-    rustix::mount::mount(&options.source_name, mount_point, "fuse.epochfs", flags, &*std::ffi::CString::new(data)?)?;
+    let data = std::ffi::CString::new(data)?;
+    if may_use_loop {
+        match mount_loop_device(&options.source_name, mount_point, flags, &data) {
+            Ok(()) => return Ok(device.into()),
+            Err(error) => tracing::info!(%error, "no loop device: up to Linux 7.3, syncfs and sync save no open file"),
+        }
+    }
+    rustix::mount::mount(&options.source_name, mount_point, "fuse.epochfs", flags, &*data)?;
     Ok(device.into())
 }
 

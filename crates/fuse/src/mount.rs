@@ -46,6 +46,8 @@ pub struct MountOptions {
     /// Upper limit of the pages of a caller's memory in one request. With fewer than the default of 4,096, the kernel
     /// splits more calls, which makes them slower.
     pub max_page_count: u16,
+    /// Whether to mount as `fuseblk` if a loop device is available. Up to Linux 7.3, `syncfs` and `sync` need that.
+    pub use_loop_device: bool,
     /// The source that `df` and `/proc/mounts` show.
     pub source_name: String,
     /// A program and its arguments. It must pass two more arguments to [`crate::run_page_guard`]. Without it, mappings
@@ -66,6 +68,7 @@ impl Default for MountOptions {
             thread_count,
             busy_poll: false,
             max_page_count: PREFERRED_PAGE_COUNT,
+            use_loop_device: true,
             source_name: "epochfs".to_owned(),
             page_guard_command: vec!["true".into()],
         }
@@ -148,7 +151,7 @@ impl Mount {
             .spawn(move || {
                 let _watchdog = watchdog;
                 let result = session.run();
-                result_sender.send(result.and(session_connection.detach())).ok();
+                result_sender.send(result.and(session_connection.abort())).ok();
             })
             .map_err(|error| MountError::Failed(mount_point.clone(), error))?;
         run_probe(state.clone());

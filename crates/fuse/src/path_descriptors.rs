@@ -28,7 +28,9 @@ impl PathDescriptors {
     /// Records the device of the mount, which must have just been attached, and returns the ID of its FUSE connection.
     pub fn identify_mount(&self) -> io::Result<u32> {
         let root = query_attributes(&open_path(&self.mount_point)?, AtFlags::STATX_DONT_SYNC)?;
-        Ok(self.device.get_or_init(|| (root.stx_dev_major, root.stx_dev_minor)).1)
+        let (major, minor) = *self.device.get_or_init(|| (root.stx_dev_major, root.stx_dev_minor));
+        // The kernel's own encoding of the device number.
+        Ok(major << 20 | minor)
     }
 
     pub fn get_device(&self) -> Option<(u32, u32)> {

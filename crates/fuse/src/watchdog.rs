@@ -18,6 +18,8 @@ use std::sync::mpsc;
 use rustix::fs::{Mode, OFlags};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags};
 
+use crate::connection::pin_mount_namespace;
+
 const CONTROL_DIRECTORY: &str = "/sys/fs/fuse/connections";
 
 /// A shell that waits for the end of its standard input. Dropping this value aborts the connection too.
@@ -64,7 +66,8 @@ fn start_shell(connection_id: u32, guard_command: Vec<OsString>, guard_descripto
     }
     // SAFETY: these are this thread's own copies.
     let inherited_descriptors = guard_descriptors.map(|descriptor| unsafe { OwnedFd::from_raw_fd(descriptor) });
-    for descriptor in &inherited_descriptors {
+    let namespace = pin_mount_namespace().map(OwnedFd::from);
+    for descriptor in inherited_descriptors.iter().chain(&namespace) {
         rustix::io::fcntl_setfd(descriptor, rustix::io::FdFlags::empty())?;
     }
     // A daemon's parent waits for the end of its output.

@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use procfs::process::Process;
 
-const FILE_SYSTEM_TYPE: &str = "fuse.epochfs";
+const FILE_SYSTEM_TYPES: [&str; 2] = ["fuse.epochfs", "fuseblk.epochfs"];
 
 /// An epochfs mount.
 #[derive(Clone, Debug)]
@@ -20,7 +20,8 @@ pub struct MountEntry {
 }
 
 fn list_mounts() -> Result<Vec<MountEntry>> {
-    let mounts = Process::myself()?.mountinfo()?.into_iter().filter(|mount| mount.fs_type == FILE_SYSTEM_TYPE);
+    let mounts =
+        Process::myself()?.mountinfo()?.into_iter().filter(|mount| FILE_SYSTEM_TYPES.contains(&&*mount.fs_type));
     let entries = mounts.map(|mount| MountEntry {
         mount_point: unescape_path(&mount.mount_point.to_string_lossy()),
         root: unescape_path(&mount.root),

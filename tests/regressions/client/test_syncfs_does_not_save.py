@@ -1,15 +1,73 @@
-"""`syncfs` succeeds without saving buffered writes. CONTROL=1 calls `fsync`."""
+"""`syncfs` saves buffered writes, for which the mount needs a loop device. CONTROL=1 calls `fsync`."""
+
+import os
+import signal
+from pathlib import Path
 
 import pytest
 from harness.cluster import get_mount_point, get_pid, list_names, start_cluster
-from harness.environment import IS_CONTROL, KIB, SetupError, log_message
+from harness.environment import BINARY, CLUSTER_DIRECTORY, IS_CONTROL, KIB, SetupError, log_message
 from harness.files import read_file, write_file
-from harness.processes import Worker, call_with_timeout
+from harness.processes import Worker, call_with_timeout, is_running, run_program, wait_until
 
 
-@pytest.mark.xfail(reason="known issue")
-def test_syncfs_does_not_save():
-    start_cluster("--servers", 3, "--mounts", 2, "--groups", 4)
+@pytest.fixture(autouse=True)
+def require_loop_devices():
+    if not os.access("/dev/loop-control", os.W_OK):
+        pytest.skip("the case needs loop devices")
+
+
+def build_mount_command(mount_point):
+    os.mkdir(mount_point)
+    return [BINARY, "--config", CLUSTER_DIRECTORY / "client.toml", "mount", mount_point]
+
+
+def read_loop_state(device_number):
+    """Returns a value that changes when the loop device is freed, also if another mount has taken it since."""
+    return Path(f"/sys/dev/block/{os.major(device_number)}:{os.minor(device_number)}/diskseq").read_text()
+
+
+def test_unmount_frees_the_loop_device():
+    start_cluster("--servers", 3, "--mounts", 0, "--groups", 4)
+    run_program(*build_mount_command("mount"))
+    source = run_program("findmnt", "--noheadings", "--output", "SOURCE,FSTYPE", "mount").stdout.split()
+    assert source == [str(CLUSTER_DIRECTORY / "client.toml"), "fuseblk.epochfs"]
+    device_number = os.stat("mount").st_dev
+    initial_state = read_loop_state(device_number)
+    run_program("umount", "mount")
+    wait_until(lambda: read_loop_state(device_number) != initial_state, 60, "the release of the loop device")
+
+
+@pytest.mark.parametrize("kills_helpers_first", [False, True])
+def test_killed_mount_ends_as_the_last_process_of_its_namespace(kills_helpers_first):
+    """A container's end kills the mount, its watchdog and its page guard in any order."""
+    start_cluster("--servers", 3, "--mounts", 0, "--groups", 4)
+    run_program("unshare", "--mount", *build_mount_command("mount"))
+
+    def list_processes():
+        paths = Path("/proc").glob("[0-9]*/ns/mnt")
+        return [int(path.parts[2]) for path in paths if path.exists() and not path.samefile("/proc/self/ns/mnt")]
+
+    wait_until(lambda: len(list_processes()) == 3, 60, "the watchdog and the page guard")
+    pid = min(list_processes())
+    device_number = os.stat(f"/proc/{pid}/root{os.getcwd()}/mount").st_dev
+    # Only the watchdog could end a call of the mount on itself.
+    command = f"cat /proc/{pid}/task/*/comm"
+    wait_until(lambda: "probe" not in run_program("sh", "-c", command, check=False).stdout, 60, "the end of the probe")
+    initial_state, process_ids = read_loop_state(device_number), sorted(list_processes(), reverse=kills_helpers_first)
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGKILL)
+        wait_until(lambda process_id=process_id: not is_running(process_id), 60, f"the exit of {process_id}")
+    wait_until(lambda: read_loop_state(device_number) != initial_state, 60, "the release of the loop device")
+
+
+@pytest.mark.parametrize("has_loop_device", [True, pytest.param(False, marks=pytest.mark.xfail(reason="known issue"))])
+def test_syncfs_does_not_save(has_loop_device):
+    if not has_loop_device:
+        run_program("mount", "--bind", "/dev/null", "/dev/loop-control")
+    start_cluster("--servers", 3, "--mounts", 2, "--groups", 4, "--session-timeout", "20s")
     paths = [f"{get_mount_point(index)}/file" for index in range(2)]
     old_data, new_data = b"a" * 64 * KIB, b"b" * 64 * KIB
     write_file(paths[0], old_data)

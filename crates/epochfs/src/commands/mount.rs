@@ -66,6 +66,9 @@ pub struct MountArguments {
     /// Limit on the pages of a caller's memory in one kernel request. Root raises fs.fuse.max_pages_limit to it
     #[arg(long, value_name = "COUNT", default_value_t = MountOptions::default().max_page_count)]
     max_pages: u16,
+    /// Mount without a loop device. Up to Linux 7.3, syncfs and sync then neither save open files nor wait for this mount
+    #[arg(long)]
+    no_loop_device: bool,
     /// Serve Prometheus metrics on this address [default: process.metrics_address of the configuration file]
     #[arg(long, value_name = "HOST:PORT")]
     metrics_address: Option<Address>,
@@ -94,6 +97,7 @@ pub fn run_mount(global: &GlobalArguments, arguments: MountArguments) -> Result<
         read_only: arguments.read_only,
         no_exec: arguments.noexec,
         no_atime: arguments.noatime,
+        use_loop_device: !arguments.no_loop_device,
         max_page_count: arguments.max_pages,
         page_guard_command: crate::page_guard::build_command()?,
         security_context: arguments.context.clone(),

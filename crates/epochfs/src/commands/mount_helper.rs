@@ -44,6 +44,7 @@ const FORWARDED_OPTIONS: &[&str] = &[
     "busy_poll",
     "no_busy_poll",
     "max_pages",
+    "no_loop_device",
     "metrics_address",
     "connect_timeout",
 ];
