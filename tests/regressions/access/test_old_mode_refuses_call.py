@@ -10,7 +10,7 @@ from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL
 
 
-@pytest.mark.xfail(reason="known issue")
+@pytest.mark.xfail(reason="known issue", raises=OSError)
 def test_old_mode_refuses_call():
     start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
     descriptor = os.open(get_mount_path(0, "file"), os.O_CREAT | os.O_RDWR)

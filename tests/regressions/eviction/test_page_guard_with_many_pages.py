@@ -70,7 +70,7 @@ def test_stopped_mount_drops_the_pages_between_many_dirty_ones():
     check_read_after_save("40s")
 
 
-@pytest.mark.xfail(reason="known issue on an overloaded machine")
+@pytest.mark.xfail(reason="known issue on an overloaded machine", strict=False)
 def test_guard_passes_many_dirty_pages_before_a_short_timeout():
     check_read_after_save("10s")
 
