@@ -183,6 +183,8 @@ fn save_waits_for_a_stopped_mount_whose_next_read_includes_it() {
     let [stopped_reader, reader] = [1, 2].map(|index| File::open(directory.get_path(index, "file")).unwrap());
     assert_eq!(read_with_sendfile(&stopped_reader, 0), b"ol");
     for data in [b"new".as_slice(), b"newest"] {
+        // This ends the lease of the mount's pages, for which the write would wait before its save.
+        writer.write_all_at(b"-", 0).unwrap();
         cluster.pause_node("mount-1");
         std::thread::scope(|scope| {
             let saving_thread = scope.spawn(|| save_data(data));
