@@ -20,7 +20,6 @@ use crate::attribute_change::AttributeRequest;
 use crate::caller::SystemCall;
 use crate::convert_error;
 use crate::mount_state::MountState;
-use crate::open_file::OpenFile;
 
 /// Reading the kernel's size takes the root directory's lock, whose holder may be waiting for the truncation.
 const SIZE_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -121,14 +120,5 @@ impl MountState {
         let query = || rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
         let result = tokio::time::timeout(SIZE_QUERY_TIMEOUT, epochfs_runtime::run_blocking(query)).await;
         Some(result.ok()?.ok()?.stx_size)
-    }
-}
-
-impl OpenFile {
-    /// Makes the kernel's size include all writes that have returned.
-    async fn refresh_kernel_size(&self) -> Result<(), Errno> {
-        self.get_file().get_size().await.map_err(convert_error)?;
-        self.get_inode().kernel_file.update_size().await;
-        Ok(())
     }
 }

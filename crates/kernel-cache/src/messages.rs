@@ -44,7 +44,8 @@ pub enum ChangeKind {
     Append,
     /// `fallocate` that keeps the data. Its range is empty, and lies at the new end.
     Allocation,
-    /// `fallocate` that clears its range. After the reply, the kernel clears that range in its pages.
+    /// `fallocate` that clears its range, or `copy_file_range`. After the reply, the kernel clears or discards that range
+    /// in its pages.
     HolePunch,
     /// A new modification time, which must follow the writes of the earlier stores. Its range is ignored.
     ModificationTime,

@@ -81,6 +81,24 @@ fn copied_program_runs_from_another_mount() {
 }
 
 #[test]
+fn copy_file_range_of_several_steps_replaces_only_its_range() {
+    let directory = SharedDirectory::create();
+    let (data, source) = (generate_random_bytes(20 << 20), directory.open_file(0, "source"));
+    source.write_all_at(&data, 0).unwrap();
+    for (start_offset, length) in [(0, data.len() - 7), (4096, 17 << 20), (8192, 100), (5, 9 << 20)] {
+        let name = format!("target-{start_offset}");
+        let (target, mut expected_data) = (directory.open_file(0, &name), vec![b'o'; 10 << 20]);
+        target.write_all_at(&expected_data, 0).unwrap();
+        let (mut offset, end_offset) = (start_offset as u64, start_offset + length);
+        assert_eq!(rustix::fs::copy_file_range(&source, Some(&mut 3), &target, Some(&mut offset), length), Ok(length));
+        expected_data.resize(expected_data.len().max(end_offset), 0);
+        expected_data[start_offset..end_offset].copy_from_slice(&data[3..][..length]);
+        assert!(map_file(&target)[..] == expected_data, "the mapping after a copy to {start_offset}");
+        assert!(std::fs::read(directory.get_path(1, &name)).unwrap() == expected_data, "a copy to {start_offset}");
+    }
+}
+
+#[test]
 fn copy_file_range_copies_up_to_the_end_of_the_source() {
     let directory = SharedDirectory::create();
     let data = generate_random_bytes(9_000_001);
