@@ -69,6 +69,21 @@ sizes until the reply, so two mounts in `fallocate` would each retry a lowering 
 **Pages are read while a truncation is announced.** The first version held all reads until the reply, so a paused mount that had the file open blocked
 `sendfile` of bytes far below the new end.
 
+**The `GETXATTR` before a truncation does not always wait for a recall.** I took it for a request without locks. The same request precedes `fallocate`,
+under the inode lock, which the recall needs after a hole punch. The test with hole punches on two mounts deadlocked in its first runs.
+
+## Results
+
+Release builds on an idle machine, medians of three runs of `benchmarks/measure_calls.py`:
+
+| | `5a3ec60` | `c28c17c` |
+|---|---|---|
+| Random loads from a writable mapping, per second | 5,800 | 3,000,000 |
+| Stores under `flock`, per second | 156 | 863 |
+
+The tests `page_leases` port the prototype's workloads, and add hole punches. They passed 60 of 60 runs on Linux 7.3, on an overloaded machine.
+They have not run on Linux 6.12, which needs the null read: the emulated machine could not start a cluster in time under that load.
+
 ## The size watch stays
 
 FUSE passes `RWF_APPEND` on as a plain write at the kernel's size. If the mount cannot inspect the caller, and the file has grown elsewhere, it cannot tell that
