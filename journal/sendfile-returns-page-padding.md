@@ -26,6 +26,12 @@ The page itself cannot be corrected: the kernel detaches it before the write req
 The first write past a page that was spliced waits for its readers: up to 20 ms of a busy reader's CPU time, and up to 10 s
 if one waits for a page of any file. A tester saw appends fall from 346 to 38 a second beside a busy reader, in one run.
 
+## Only where it is needed
+
+That cost was paid on kernels without the window too. At its start, the mount now splices its unlisted file of 2 bytes, and raises the size
+during the page read. If the call returns no more than 2 bytes, the kernel has limited it before, or has read no page, and no
+reader is recorded. After a failed probe the mount waits as before. I had no kernel on which the probe finds the window.
+
 ## What remains
 
 The mount does not know a thread that it cannot inspect, or that has so far found every last page in the cache.

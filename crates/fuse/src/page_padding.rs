@@ -3,9 +3,14 @@
 //! `filemap_splice_read` takes a reference to a page, and then reads the size without a lock. If its thread waits for a
 //! processor in between, a growth can drop the page and raise the size, which turns the padding into data. The size
 //! therefore passes a padding only after each thread that is known to make such calls has run.
+//!
+//! Other kernels limit the call to the size at its start, or read no pages for it. A probe finds that, and ends the waits.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use epochfs_runtime::run_blocking;
@@ -14,6 +19,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::caller::is_thread_alive;
+use crate::io_uring::probe::PROBE_INODE_ID;
 use crate::kernel_file::KernelFile;
 use crate::mount_state::MountState;
 use crate::thread_progress::wait_until_woken;
@@ -78,9 +84,25 @@ impl PagePadding {
 }
 
 impl MountState {
+    /// Finds out whether `splice` returns padding, with the unlisted `file` of `size` bytes, whose page is not cached.
+    pub fn probe_page_padding(&self, file: &OwnedFd, size: u64) -> io::Result<()> {
+        let (_reader, writer) = io::pipe()?;
+        let count = rustix::fs::sendfile(writer, file, Some(&mut 0), rustix::param::page_size())? as u64;
+        tracing::debug!(count, size, "tested whether sendfile returns the padding of a growing file");
+        self.kernel_files.may_splice_padding.store(count > size, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Extends the unlisted file during the read of its first page. The store must not wait for that page.
+    pub fn grow_probe_file(&self) {
+        self.notifier.raise_size(PROBE_INODE_ID, 2 * rustix::param::page_size() as u64);
+    }
+
     /// Call it before the reply to a short page read of `thread_id`, which ends at `end_offset`.
     pub async fn record_short_page_read(self: &Arc<Self>, file: &KernelFile, end_offset: u64, thread_id: u32) {
-        if !end_offset.is_multiple_of(rustix::param::page_size() as u64) {
+        if self.kernel_files.may_splice_padding.load(Ordering::Relaxed)
+            && !end_offset.is_multiple_of(rustix::param::page_size() as u64)
+        {
             let state = self.clone();
             let is_splicing = run_blocking(move || state.inspector.is_splicing(thread_id)).await;
             file.padding.record_read(end_offset, thread_id, is_splicing);
@@ -90,7 +112,7 @@ impl MountState {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+    use std::sync::atomic::{AtomicBool, AtomicU32};
 
     use futures::FutureExt;
     use rustix::time::{ClockId, clock_gettime};

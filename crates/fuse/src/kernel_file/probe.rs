@@ -14,6 +14,7 @@ use crate::mount_state::MountState;
 use crate::path_descriptors::query_attributes;
 
 const PROBE_STAMP: Stamp = Stamp(1);
+const RAISED_PROBE_SIZE: u64 = PROBE_CONTENTS.len() as u64 + 1;
 
 /// Returns the access time of the unlisted file.
 pub fn build_probe_time() -> SystemTime {
@@ -30,6 +31,8 @@ impl MountState {
                 if let Err(error) = self.check_kernel_calls(&file) {
                     tracing::error!(%error, "this kernel's pages cannot be kept coherent, so mmap, execve and sendfile fail");
                     self.kernel_files.refuses_page_reads.store(true, Ordering::SeqCst);
+                } else if let Err(error) = self.probe_page_padding(&file, RAISED_PROBE_SIZE) {
+                    tracing::info!(%error, "cannot test sendfile; assuming that it can return the padding of a page");
                 }
             }
         }
@@ -40,11 +43,12 @@ impl MountState {
             return Err(io::Error::other("statx does not show the nanoseconds of the access time in a reply"));
         }
         run_null_read(file, &(0..1))?;
-        let expected_size = PROBE_CONTENTS.len() as u64 + 1;
-        self.notifier.raise_size(PROBE_INODE_ID, expected_size);
+        self.notifier.raise_size(PROBE_INODE_ID, RAISED_PROBE_SIZE);
         match query_attributes(file, AtFlags::STATX_DONT_SYNC)?.stx_size {
-            size if size == expected_size => Ok(()),
-            size => Err(io::Error::other(format!("the size after a null store is {size}; expected {expected_size}"))),
+            RAISED_PROBE_SIZE => Ok(()),
+            size => {
+                Err(io::Error::other(format!("the size after a null store is {size}; expected {RAISED_PROBE_SIZE}")))
+            }
         }
     }
 }

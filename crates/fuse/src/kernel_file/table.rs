@@ -32,6 +32,8 @@ pub struct KernelFiles {
     pub(super) page_read_count: AtomicUsize,
     /// Whether no page may be cached, because the session is about to end, or the kernel has failed a check.
     pub(super) refuses_page_reads: AtomicBool,
+    /// False once a probe has shown that the kernel's `splice` cannot return the padding of a page.
+    pub may_splice_padding: AtomicBool,
 }
 
 impl KernelFiles {
@@ -43,6 +45,7 @@ impl KernelFiles {
             own_threads: OwnThreads::default(),
             page_read_count: AtomicUsize::new(0),
             refuses_page_reads: AtomicBool::new(false),
+            may_splice_padding: AtomicBool::new(true),
         }
     }
 
