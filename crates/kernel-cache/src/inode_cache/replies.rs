@@ -20,6 +20,8 @@ impl InodeCache {
     pub(super) fn add_waiter(&mut self, id: RequestId, request: Request, caller: Option<CallerId>) {
         match request {
             Request::Open { is_writable } => {
+                // A drop that has started without a writable descriptor has no null reads, so it starts again.
+                self.page_drop.take_if(|_| is_writable && self.writable_count == 0);
                 self.open_count += 1;
                 self.writable_count += usize::from(is_writable);
             }

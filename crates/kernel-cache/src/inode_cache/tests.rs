@@ -319,3 +319,13 @@ fn cut_of_the_file_drops_the_pages_and_a_refused_lease_fails_their_reads() {
     driver.send_event(Event::LeaseRefused);
     assert!(driver.take_action(Action::Refuse(id, Refusal::LeaseUnavailable)));
 }
+
+#[test]
+fn open_for_writing_restarts_a_drop_that_has_no_null_reads() {
+    let mut driver = Driver::cache_file(PAGE, true);
+    driver.send_request(Request::Close { is_writable: true });
+    driver.take_calls([KernelCall::Invalidate(0..PAGE)]);
+    driver.send_request(Request::Open { is_writable: true });
+    driver.finish_call(KernelCall::Invalidate(0..PAGE), CallResult::Done);
+    driver.take_calls([KernelCall::NullRead(0..PAGE)]);
+}

@@ -218,13 +218,15 @@ impl Driver {
         self.prepare_reply(self.send_request(Request::ForcedReply { holds_inode_lock: true }, caller).await.1)
     }
 
-    pub async fn announce_truncation(&self, caller: Option<CallerId>) {
+    pub async fn query_capabilities(&self, caller: Option<CallerId>) {
         self.send_request(Request::TruncationNotice, caller).await;
     }
 
     pub async fn truncate_file(&self, descriptor: &Descriptor, size: u64, caller: Option<CallerId>) -> ReplyPlan {
         let (id, _) = self.send_request(Request::Truncation, caller).await;
-        descriptor.file.set_size(size).await.expect(NO_ERRORS);
+        descriptor.file.set_size_unannounced(size).await.expect(NO_ERRORS);
+        self.send_event(Event::AnnouncementStarted(id));
+        descriptor.file.announce_changes().await.expect(NO_ERRORS);
         self.prepare_reply(self.wait_for_permit(id, Event::TruncationApplied(id)).await)
     }
 

@@ -114,12 +114,17 @@ impl Kernel {
         self.adopt_forced_reply(self.driver.change_mode(caller).await).await;
     }
 
-    /// `ftruncate`. The kernel omits its `GETXATTR` if an earlier one has found nothing.
-    pub async fn truncate_file(self: &Arc<Self>, descriptor: &Descriptor, size: u64, caller: Option<CallerId>) {
+    /// The `GETXATTR` of `security.capability`. The kernel omits it if an earlier one has found nothing.
+    async fn query_capabilities(&self, caller: Option<CallerId>) {
         if self.world.draw_bool(0.8) {
-            self.driver.announce_truncation(caller).await;
+            self.driver.query_capabilities(caller).await;
             self.pause_thread().await;
         }
+    }
+
+    /// `ftruncate`.
+    pub async fn truncate_file(self: &Arc<Self>, descriptor: &Descriptor, size: u64, caller: Option<CallerId>) {
+        self.query_capabilities(caller).await;
         let _inode_guard = self.inode_lock.lock().await;
         self.block_page_writes().await;
         self.update_state(|state| state.is_size_unstable = true);
@@ -130,6 +135,7 @@ impl Kernel {
     /// `fallocate` that extends the file to `size`.
     pub async fn allocate_file(&self, descriptor: &Descriptor, size: u64, caller: Option<CallerId>) {
         let _inode_guard = self.inode_lock.lock().await;
+        self.query_capabilities(caller).await;
         self.update_state(|state| state.is_size_unstable = true);
         self.pause_thread().await;
         self.driver.change_file(descriptor, (ChangeKind::Allocation, size..size), Vec::new(), caller).await;
@@ -144,6 +150,7 @@ impl Kernel {
         let _inode_guard = self.inode_lock.lock().await;
         self.write_dirty_pages(&(range.start..u64::MAX)).await;
         self.wait_for_all_page_writes().await;
+        self.query_capabilities(caller).await;
         self.pause_thread().await;
         self.driver.change_file(descriptor, (ChangeKind::HolePunch, range.clone()), Vec::new(), caller).await;
         self.truncate_pages(range).await;
