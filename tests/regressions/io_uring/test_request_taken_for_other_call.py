@@ -12,8 +12,10 @@ import os
 import struct
 import threading
 
+import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
+from harness.operations import mount_with_options
 
 libc = ctypes.CDLL(None, use_errno=True)
 TIMEOUT, READ, WRITE = 11, 22, 23
@@ -53,8 +55,11 @@ def create_saved_file(name):
     return descriptor
 
 
-def test_request_taken_for_other_call():
-    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
+@pytest.mark.parametrize("page_count", [256, 4096])
+def test_request_taken_for_other_call(page_count):
+    start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
+    for name in "mount-0", "mount-1":
+        mount_with_options(name, f"--max-pages={page_count}")
     descriptor, zeros = create_saved_file("first"), mmap.mmap(-1, MIB)
     results = run_linked_operations([(WRITE, descriptor, 0, get_address(zeros), MIB, 0)])
     os.close(descriptor)

@@ -9,13 +9,18 @@ import ctypes
 import mmap
 import os
 
+import pytest
 from harness.cluster import get_mount_path, start_cluster
 from harness.environment import IS_CONTROL, MIB
 from harness.io_uring import Ring
+from harness.operations import mount_with_options
 
 
-def test_sync_write_is_corrupt():
-    start_cluster("--servers", 3, "--mounts", 2, "--groups", 16)
+@pytest.mark.parametrize("page_count", [256, 4096])
+def test_sync_write_is_corrupt(page_count):
+    start_cluster("--servers", 3, "--mounts", 0, "--groups", 16)
+    for name in "mount-0", "mount-1":
+        mount_with_options(name, f"--max-pages={page_count}")
     ring, storage = Ring(), mmap.mmap(-1, 4 * MIB)
     storage[:] = os.urandom(4 * MIB)
     address, failure_count = ctypes.addressof(ctypes.c_char.from_buffer(storage)), 0

@@ -7,7 +7,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
 use io_uring::{IoUring, opcode, squeue, types};
 
-use crate::atomicity::{PAGE_BYTES, align_buffer, check_blocks_never_mix};
+use crate::atomicity::{PAGE_BYTES, REQUEST_BYTES, align_buffer, check_blocks_never_mix};
 use crate::directory::{SharedDirectory, read_range};
 
 /// Writes `length` bytes from `address` with AIO, and returns the count or the negated error number.
@@ -53,7 +53,7 @@ pub fn submit_to_ring(ring: &mut IoUring, entry: &squeue::Entry) -> i64 {
 
 #[test]
 fn asynchronous_write_that_ends_inside_a_block_is_visible_when_it_completes() {
-    const LENGTH: usize = 1 << 20;
+    const LENGTH: usize = REQUEST_BYTES;
     for write_call in [write_with_aio, write_with_io_uring] {
         let directory = SharedDirectory::create();
         let [writer, reader] = [0, 1].map(|mount_index| directory.open_file(mount_index, "file"));
@@ -66,21 +66,21 @@ fn asynchronous_write_that_ends_inside_a_block_is_visible_when_it_completes() {
 
 #[test]
 fn aio_writes_never_mix_within_a_block() {
-    check_blocks_never_mix(20, 0, |file, data| {
+    check_blocks_never_mix(70, 0, |file, data| {
         assert_eq!(write_with_aio(file, data.as_ptr(), data.len(), 0), data.len() as i64);
     });
 }
 
 #[test]
 fn io_uring_writes_never_mix_within_a_block() {
-    check_blocks_never_mix(40, 0, |file, data| {
+    check_blocks_never_mix(70, 0, |file, data| {
         assert_eq!(write_with_io_uring(file, data.as_ptr(), data.len(), 0), data.len() as i64);
     });
 }
 
 #[test]
 fn io_uring_write_does_not_repeat_the_bytes_of_the_previous_call() {
-    const LENGTH: usize = 1 << 20;
+    const LENGTH: usize = REQUEST_BYTES;
     let directory = SharedDirectory::create();
     let [writer, other_writer] = [0, 1].map(|mount_index| directory.open_file(mount_index, "file"));
     let (mut ring, mut storage) = (IoUring::new(1).unwrap(), vec![1; LENGTH + PAGE_BYTES]);

@@ -11,6 +11,8 @@ use crate::directory::{MOUNT_COUNT, SharedDirectory};
 
 pub const BLOCK_BYTES: usize = 64 * 1024;
 pub const PAGE_BYTES: usize = 4096;
+/// The maximum length of a request with 4,096 pages. With 256, the kernel splits such a call too.
+pub const REQUEST_BYTES: usize = 65 * BLOCK_BYTES;
 
 /// Returns `length` bytes of `storage` that start `page_offset` bytes after a page boundary.
 pub fn align_buffer(storage: &mut [u8], page_offset: usize, length: usize) -> &mut [u8] {
@@ -56,7 +58,7 @@ fn write_in_segments(file: &File, data: &[u8]) {
 
 #[test]
 fn large_writes_from_unaligned_buffers_never_mix_within_a_block() {
-    check_blocks_never_mix(40, 0, |file, data| file.write_all_at(data, 0).unwrap());
+    check_blocks_never_mix(70, 0, |file, data| file.write_all_at(data, 0).unwrap());
 }
 
 #[test]
@@ -87,7 +89,7 @@ fn read_and_close_on_the_writing_mount_do_not_expose_half_a_block() {
 
 #[test]
 fn appends_from_all_mounts_are_whole_and_ordered() {
-    const LENGTHS: [usize; 5] = [30, 700, 70_000, 9, 2_500_000];
+    const LENGTHS: [usize; 5] = [30, 700, 70_000, 9, 5_000_000];
     const RECORD_COUNT: usize = 15;
     let build_record = |mount_index: usize, index: usize| {
         let mut record = vec![index as u8; LENGTHS[index % LENGTHS.len()]];
