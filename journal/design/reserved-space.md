@@ -42,6 +42,10 @@ their own segments: either without reserving them, which breaks the promise, or 
 
 - Ranks that all allocate the same range would each count it. A request that overlaps a pending grant waits for it.
 - A server raises its amount only if the whole request fits. A refused petabyte therefore blocks no write.
+- A grant counts twice between its application and its reply. The simulator found a seed in which that refused 9 of 12
+  ranks in a pool with room for 7. A request that lacks only such bytes now waits for the next round.
+- While calls arrive, the servers withhold some space in advance. On a machine with a load above 200, that lowered the
+  median of 30 consecutive calls from 12 to 15 ms to 5 to 6 ms. Before reservations, the call took 0.2 ms and no request.
 - The log entry names the granted bytes. If a hole punch has enlarged the need meanwhile, the request is repeated.
 
 ## Trees

@@ -101,6 +101,9 @@ pub const SAFEGUARDS: &[Safeguard] = &[
     Safeguard::BlockedConversionReport,
     Safeguard::SharedSpaceDeadline,
     Safeguard::BackfillReservation,
+    Safeguard::AllocationCheck,
+    Safeguard::WithheldSpace,
+    Safeguard::ReservationRelease,
     Safeguard::RefusedGroupReturn,
 ];
 

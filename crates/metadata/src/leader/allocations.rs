@@ -22,6 +22,11 @@ use crate::state::{AllocationPlan, split_failure};
 
 /// Interval at which the servers learn of released space and of moved groups, unless an allocation starts a round.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+/// While allocations arrive, a server withholds this multiple of a round's largest share in advance, so that most of
+/// them need no request. The first round without an allocation releases that.
+const HEADROOM_FACTOR: u64 = 64;
+/// The headroom is at most this part of a server's free space.
+const HEADROOM_DIVISOR: u64 = 64;
 /// Ranges that are looked up under one lock of the state, so that a large request does not delay changes.
 const CHECKED_RANGE_COUNT: usize = 256;
 
@@ -124,6 +129,8 @@ struct Rounds {
     count: u64,
     /// What each server has confirmed last. It has no entry after a request without a reply.
     confirmed_bytes: BTreeMap<ServerId, Option<u64>>,
+    /// What each server could have added to the granted bytes at its last reply.
+    free_bytes: ServerBytes,
 }
 
 impl Leader {
@@ -147,7 +154,7 @@ impl Leader {
 
     /// Sends the changed amounts to the servers, and answers the waiting requests that it can decide.
     async fn run_round(&self, rounds: &mut Rounds, map: &RoutingMap) -> RequestResult<()> {
-        let granted_bytes = self.sum_granted_bytes(map)?;
+        let (granted_bytes, uncertain_bytes) = self.sum_granted_bytes(map)?;
         let candidates = self.take_candidates(map)?;
         let mut group_bytes = vec![0u64; if candidates.is_empty() { 0 } else { map.routes.len() }];
         for (group, bytes) in candidates.iter().flat_map(|(grant, ..)| grant.iter_group_bytes()) {
@@ -155,48 +162,68 @@ impl Leader {
         }
         let added_bytes = sum_by_server(map, group_bytes.into_iter().enumerate());
         let get_granted = |server_id: &ServerId| granted_bytes.as_ref().map(|sums| *sums.get(server_id).unwrap_or(&0));
-        let get_requested = |server_id: &ServerId| {
-            let added_bytes = *added_bytes.get(server_id).unwrap_or(&0);
-            (!candidates.is_empty()).then(|| get_granted(server_id).unwrap_or(0).saturating_add(added_bytes))
+        let get_needed = |server_id: &ServerId| {
+            get_granted(server_id).unwrap_or(0).saturating_add(*added_bytes.get(server_id).unwrap_or(&0))
         };
+        let max_headroom_bytes = added_bytes.values().max().map_or(0, |bytes| bytes.saturating_mul(HEADROOM_FACTOR));
+        // The bytes that each server can add to the granted ones, if that is known.
+        let (mut free_bytes, mut requests) = (ServerBytes::new(), Vec::new());
+        for (server_id, _) in map.servers.iter().filter(|(_, server)| server.is_up) {
+            let (confirmed_bytes, needed_bytes) = (rounds.confirmed_bytes.get(server_id), get_needed(server_id));
+            let last_free_bytes = *rounds.free_bytes.get(server_id).unwrap_or(&0);
+            let spare_bytes = last_free_bytes.saturating_sub(*added_bytes.get(server_id).unwrap_or(&0));
+            let sufficient_bytes = needed_bytes..=needed_bytes.saturating_add(last_free_bytes / HEADROOM_DIVISOR);
+            match confirmed_bytes {
+                _ if candidates.is_empty() && confirmed_bytes == Some(&get_granted(server_id)) => {}
+                _ if candidates.is_empty() => requests.push((*server_id, None)),
+                Some(Some(bytes)) if sufficient_bytes.contains(bytes) => {
+                    free_bytes.insert(*server_id, bytes - get_granted(server_id).unwrap_or(0));
+                }
+                _ => {
+                    let headroom_bytes = max_headroom_bytes.min(spare_bytes / HEADROOM_DIVISOR);
+                    requests.push((*server_id, Some(needed_bytes.saturating_add(headroom_bytes))));
+                }
+            }
+        }
         rounds.count += 1;
         let eviction_epoch = self.read_state(|state| Ok(state.get_eviction_epoch()))?;
         let position = WithholdPosition { eviction_epoch, term: self.term, round: rounds.count };
-        let server_ids = map.servers.iter().filter(|(_, server)| server.is_up).map(|(server_id, _)| *server_id);
-        let server_ids = Vec::from_iter(server_ids.filter(|server_id| {
-            added_bytes.contains_key(server_id)
-                || rounds.confirmed_bytes.get(server_id) != Some(&get_granted(server_id))
-        }));
-        let calls = server_ids.iter().map(|server_id| {
-            let amounts = (get_granted(server_id), get_requested(server_id));
-            self.service.storage.withhold_space(map, *server_id, position, amounts)
+        let calls = requests.iter().map(|(server_id, requested_bytes)| {
+            self.service.storage.withhold_space(map, *server_id, position, (get_granted(server_id), *requested_bytes))
         });
-        // The bytes that each server that has answered can add to the granted ones.
-        let mut free_bytes = ServerBytes::new();
-        for (server_id, limit_bytes) in server_ids.iter().zip(join_all(calls).await) {
+        for ((server_id, requested_bytes), limit_bytes) in requests.iter().zip(join_all(calls).await) {
             rounds.confirmed_bytes.remove(server_id);
             if let Some(limit_bytes) = limit_bytes {
-                let requested_bytes = get_requested(server_id).filter(|bytes| *bytes <= limit_bytes);
+                let requested_bytes = requested_bytes.filter(|bytes| *bytes <= limit_bytes);
                 rounds.confirmed_bytes.insert(*server_id, requested_bytes.or(get_granted(server_id)));
-                free_bytes.insert(*server_id, limit_bytes.saturating_sub(get_granted(server_id).unwrap_or(0)));
+                let bytes = limit_bytes.saturating_sub(get_granted(server_id).unwrap_or(0));
+                rounds.free_bytes.insert(*server_id, bytes);
+                free_bytes.insert(*server_id, bytes);
             }
         }
+        let is_confirmed =
+            |id: &ServerId| rounds.confirmed_bytes.get(id).is_some_and(|bytes| *bytes >= Some(get_needed(id)));
+        let confirmed_ids = Vec::from_iter(free_bytes.keys().copied().filter(is_confirmed));
         // A server that returns may have an empty disk.
         rounds.confirmed_bytes.retain(|server_id, _| map.servers.get(server_id).is_some_and(|server| server.is_up));
-        self.decide_candidates(map, candidates, &added_bytes, free_bytes);
+        rounds.free_bytes.retain(|server_id, _| map.servers.contains_key(server_id));
+        self.decide_candidates(map, candidates, &added_bytes, free_bytes, &uncertain_bytes, &confirmed_ids);
         Ok(())
     }
 
-    /// Returns what the state and the grants need, or `None` if there is no allocation.
-    fn sum_granted_bytes(&self, map: &RoutingMap) -> RequestResult<Option<ServerBytes>> {
+    /// Returns what the state and the grants need, or `None` if there is no allocation, and then the grants' part.
+    fn sum_granted_bytes(&self, map: &RoutingMap) -> RequestResult<(Option<ServerBytes>, ServerBytes)> {
         // A grant ends only after the state includes it, so this order can count it twice, but never omits it.
         let grants = self.allocations.grants.lock();
         let grant_bytes = (grants.count > 0).then(|| grants.group_bytes.clone());
         drop(grants);
         let state_bytes = self.read_state(|state| Ok(state.get_unwritten_group_bytes().map(<[u64]>::to_vec)))?;
+        let sum_lists = |lists: &[&Option<Vec<u64>>]| {
+            let lists = lists.iter().flat_map(|list| list.as_ref());
+            sum_by_server(map, lists.flat_map(|list| list.iter().copied().enumerate()))
+        };
         let has_allocations = grant_bytes.is_some() || state_bytes.is_some();
-        let lists = [grant_bytes, state_bytes].into_iter().flatten();
-        Ok(has_allocations.then(|| sum_by_server(map, lists.flat_map(|list| list.into_iter().enumerate()))))
+        Ok((has_allocations.then(|| sum_lists(&[&grant_bytes, &state_bytes])), sum_lists(&[&grant_bytes])))
     }
 
     /// Returns the requests for this round. The others overlap a grant, and wait for its end.
@@ -216,33 +243,37 @@ impl Leader {
     }
 
     /// Grants the candidates whose servers withhold all of `added_bytes`, and refuses those that do not fit after the
-    /// earlier ones. The rest joins the next round.
+    /// earlier ones. The rest joins the next round. `free_bytes` can be too low by `uncertain_bytes`, which may count twice.
     fn decide_candidates(
         &self,
         map: &RoutingMap,
         candidates: Vec<(Grant, Allocate, GrantSender)>,
         added_bytes: &ServerBytes,
         mut free_bytes: ServerBytes,
+        uncertain_bytes: &ServerBytes,
+        confirmed_ids: &[ServerId],
     ) {
-        let is_confirmed = |(server_id, bytes): (&ServerId, &u64)| free_bytes.get(server_id) >= Some(bytes);
+        let is_confirmed = |server_id: &ServerId| confirmed_ids.binary_search(server_id).is_ok();
         let is_routed = map.routes.iter().all(Option::is_some);
-        if is_routed && added_bytes.iter().all(is_confirmed) || !is_safeguard_enabled(Safeguard::AllocationCheck) {
+        if is_routed && added_bytes.keys().all(is_confirmed) || !is_safeguard_enabled(Safeguard::AllocationCheck) {
             return candidates.into_iter().for_each(|(grant, _, sender)| drop(sender.send(Ok(Some(grant)))));
         }
-        let confirmed_ids = Vec::from_iter(added_bytes.iter().filter(|entry| is_confirmed(*entry)).map(|(id, _)| *id));
         let has_all_replies = added_bytes.keys().all(|server_id| free_bytes.contains_key(server_id));
         for (grant, request, sender) in candidates {
             let needed_bytes = sum_by_server(map, grant.iter_group_bytes());
-            if needed_bytes.iter().any(|(server_id, bytes)| free_bytes.get(server_id).is_some_and(|free| free < bytes))
-            {
+            let lacks_space = |(server_id, bytes): (&ServerId, &u64)| {
+                let uncertain_bytes = *uncertain_bytes.get(server_id).unwrap_or(&0);
+                free_bytes.get(server_id).is_some_and(|free| free.saturating_add(uncertain_bytes) < *bytes)
+            };
+            if needed_bytes.iter().any(lacks_space) {
                 record_coverage("allocation: refused");
                 drop(sender.send(Ok(None)));
                 continue;
             }
             for (server_id, bytes) in &needed_bytes {
-                free_bytes.entry(*server_id).and_modify(|free| *free -= bytes);
+                free_bytes.entry(*server_id).and_modify(|free| *free = free.saturating_sub(*bytes));
             }
-            if is_routed && needed_bytes.keys().all(|server_id| confirmed_ids.binary_search(server_id).is_ok()) {
+            if is_routed && needed_bytes.keys().all(is_confirmed) {
                 drop(sender.send(Ok(Some(grant))));
             } else {
                 record_coverage("allocation: repeated");
