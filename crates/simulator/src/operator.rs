@@ -204,9 +204,9 @@ impl Operator {
         old_node.retire();
     }
 
-    /// Returns the node of `row` if its data, with what it has yet to copy and `added_bytes`, exceeds what must fit.
-    fn find_full_node(&self, row: &ServerStatus, added_bytes: u64) -> Option<Arc<Node>> {
-        let required_bytes = row.statistics.stored_bytes + row.statistics.backfill_remaining_bytes + added_bytes;
+    /// Returns the node of `row` if its data, with what it has yet to copy or else `group_bytes`, exceeds what must fit.
+    fn find_full_node(&self, row: &ServerStatus, group_bytes: u64) -> Option<Arc<Node>> {
+        let required_bytes = row.statistics.stored_bytes + row.statistics.backfill_remaining_bytes.max(group_bytes);
         let node = self.cluster.find_node(&row.server.name).filter(|node| !node.is_enlarged.load(Ordering::Relaxed));
         node.filter(|_| required_bytes > self.cluster.settings.get_guaranteed_bytes())
     }
@@ -217,11 +217,12 @@ impl Operator {
         loop {
             sleep(RECLAMATION_TIME).await;
             let status = self.cluster.fetch_status().await;
+            let nodes = self.cluster.list_nodes(&[NodeKind::Storage]);
+            let max_group_bytes = nodes.iter().filter_map(|node| node.find_max_group_bytes()).max().unwrap_or(0);
             for row in &status.servers {
                 // A server that is named for its lack of space has not been given the group, or has returned it.
                 let mut stalls = status.diagnoses.iter().filter(|item| item.kind == DiagnosisKind::MigrationStalled);
                 let is_blocking = stalls.any(|item| item.server_names.contains(&row.server.name));
-                let max_group_bytes = status.servers.iter().map(|row| row.statistics.stored_bytes).max().unwrap_or(0);
                 // A write's whole payload is stored until every byte of it is overwritten. Any other excess must be
                 // reclaimed before the phase times out.
                 if let Some(node) = self.find_full_node(row, if is_blocking { max_group_bytes } else { 0 })
