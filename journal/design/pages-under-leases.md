@@ -72,6 +72,9 @@ sizes until the reply, so two mounts in `fallocate` would each retry a lowering 
 **The `GETXATTR` before a truncation does not always wait for a recall.** I took it for a request without locks. The same request precedes `fallocate`,
 under the inode lock, which the recall needs after a hole punch. The test with hole punches on two mounts deadlocked in its first runs.
 
+**A change under the pages' lease never demands a lease.** The protection of a split write asked the client library for one. During a recall that
+waits for the next grant, and the recall waited for the write. An independent check found the hang; the protection now shares the pages' guard.
+
 ## Results
 
 Release builds on an idle machine, medians of three runs of `benchmarks/measure_calls.py`:

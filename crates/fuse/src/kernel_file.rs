@@ -10,6 +10,7 @@ mod table;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
+use epochfs_client::LeaseGuard;
 use epochfs_client::metadata::{InodeId, Lease};
 use epochfs_kernel_cache::{Action, CallerId, Event, InodeCache, PageLease, Permit, Refusal, Request, RequestId};
 use fuser::{Errno, FileAttr};
@@ -36,6 +37,7 @@ struct DriverState {
     /// The task that demands the lease and then holds it. Its events count only while `lease_index` is unchanged.
     lease_task: Option<AbortHandle>,
     lease_index: u64,
+    lease_guard: Option<LeaseGuard>,
     /// The attributes of the newest reply.
     attributes: FileAttr,
     /// The threads of the last request and the last open, through whose descriptors the mount can reach the inode.
@@ -107,6 +109,7 @@ impl KernelFile {
             waiters: FxHashMap::default(),
             lease_task: None,
             lease_index: 0,
+            lease_guard: None,
             attributes,
             thread_ids: [0; 2],
             unsent_reply_count: 0,
@@ -140,6 +143,13 @@ impl KernelFile {
 
     pub fn has_pages(&self) -> bool {
         self.state.lock().cache.has_pages()
+    }
+
+    /// Returns the guard of the pages' exclusive lease. A running change must use it instead of demanding a lease, because a
+    /// demand waits for a recall, and the recall for that change.
+    pub fn share_exclusive_lease(&self) -> Option<LeaseGuard> {
+        let state = self.state.lock();
+        state.lease_guard.clone().filter(|_| state.cache.get_lease() == Some(PageLease::Exclusive))
     }
 
     pub fn has_page_reads(&self) -> bool {
@@ -227,6 +237,7 @@ impl KernelFile {
             }
             Action::WithdrawDemand | Action::ReleaseLease => {
                 state.lease_index += 1;
+                state.lease_guard = None;
                 state.lease_task.take().inspect(|task| task.abort());
             }
             Action::StartTimer(id, duration) => {
@@ -241,19 +252,20 @@ impl KernelFile {
 
     /// Demands `lease` through `file`, and holds it until this task is aborted.
     async fn hold_lease(self: Arc<Self>, file: Option<Arc<OpenFile>>, lease: PageLease, lease_index: u64) {
-        let send_event = |event| {
+        let send_event = |event, guard: Option<&LeaseGuard>| {
             let state = &mut *self.state.lock();
             if state.lease_index == lease_index {
+                state.lease_guard = guard.cloned();
                 self.apply_event(state, event);
             }
         };
         let lease = if lease == PageLease::Read { Lease::Read } else { Lease::Exclusive };
         self.resizing_replies.wait_until_applied().await;
         let demand = async move { file?.get_file().demand_lease(lease).await.ok() };
-        let Some(guard) = demand.await else { return send_event(Event::LeaseRefused) };
-        send_event(Event::LeaseGranted);
+        let Some(guard) = demand.await else { return send_event(Event::LeaseRefused, None) };
+        send_event(Event::LeaseGranted, Some(&guard));
         guard.wait_for_recall().await;
-        send_event(Event::LeaseRecalled);
+        send_event(Event::LeaseRecalled, Some(&guard));
         std::future::pending().await
     }
 }

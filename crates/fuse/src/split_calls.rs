@@ -66,17 +66,22 @@ impl Protection {
         let range = offset..(offset + 1).next_multiple_of(BLOCK_SIZE_BYTES).min(MAX_FILE_SIZE_BYTES);
         // A running read can wait for the lease guard, so the local guard comes first.
         let local_guard = file.get_inode().split_calls.locks.lock_range(range.clone(), false).await;
-        Ok(Self {
-            lease_guard: file.get_file().hold_range(range, may_claim).await.map_err(convert_error)?,
-            local_guard,
-        })
+        let lease_guard = match file.get_inode().kernel_file.share_exclusive_lease() {
+            Some(guard) => guard,
+            None => file.get_file().hold_range(range, may_claim).await.map_err(convert_error)?,
+        };
+        Ok(Self { lease_guard, local_guard })
     }
 
     /// Protects the end of the file, so that consecutive appends are contiguous.
     pub async fn protect_end(file: &OpenFile) -> Result<Self, Errno> {
         let range = file.get_file().get_known_size()..MAX_FILE_SIZE_BYTES;
         let local_guard = file.get_inode().split_calls.locks.lock_range(range, false).await;
-        Ok(Self { lease_guard: file.get_file().hold_end_of_file().await.map_err(convert_error)?, local_guard })
+        let lease_guard = match file.get_inode().kernel_file.share_exclusive_lease() {
+            Some(guard) => guard,
+            None => file.get_file().hold_end_of_file().await.map_err(convert_error)?,
+        };
+        Ok(Self { lease_guard, local_guard })
     }
 
     /// Returns whether it is a claim. A conditional write, or the trim after a lost write, would wait for its end.

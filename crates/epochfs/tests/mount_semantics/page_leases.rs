@@ -2,6 +2,7 @@
 
 use std::fs::{File, Permissions};
 use std::hash::{BuildHasher, RandomState};
+use std::io::IoSlice;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::FallocateFlags;
+use rustix::io::ReadWriteFlags;
 
 use crate::directory::SharedDirectory;
 
@@ -17,6 +19,7 @@ const COUNTER_COUNT: u64 = 4;
 /// No call cuts the file below this size. Each of its blocks starts with a counter.
 const FIXED_BYTES: u64 = COUNTER_COUNT * BLOCK_BYTES;
 const WORD_BYTES: u64 = 8;
+const LONG_RECORD_BYTES: usize = 5_000_000;
 /// Number of times that the checking threads of a test repeat their calls.
 const ROUND_COUNT: u64 = 25;
 
@@ -117,6 +120,17 @@ impl MappedFile {
         assert_eq!([low_size, last_offset].map(|offset| self.read_word(offset)), [value; 2], "a store is lost");
     }
 
+    /// Makes a write and an append that the kernel splits inside a block.
+    fn write_long_records(&self, mount_index: usize) {
+        let (file, record) = (&self.files[mount_index], vec![1; LONG_RECORD_BYTES]);
+        self.increment_counters(mount_index);
+        file.write_all_at(&record, FIXED_BYTES + 1).unwrap();
+        self.increment_counters(mount_index);
+        let append_result = rustix::io::pwritev2(file, &[IoSlice::new(&record)], 0, ReadWriteFlags::APPEND);
+        assert_eq!(append_result, Ok(LONG_RECORD_BYTES));
+        file.set_len(FIXED_BYTES).unwrap();
+    }
+
     fn truncate_file(&self, mount_index: usize) {
         self.files[mount_index].set_len(FIXED_BYTES + choose_number(BLOCK_BYTES)).unwrap();
     }
@@ -166,4 +180,9 @@ fn stores_of_two_mounts_survive_hole_punches_in_their_pages() {
     let checks: [(Workload, usize); 3] =
         [(MappedFile::punch_word, 0), (MappedFile::punch_word, 1), (MappedFile::change_tail, 0)];
     check_counters_beside(&checks, &[]);
+}
+
+#[test]
+fn split_writes_end_beside_the_recalls_of_their_mount() {
+    check_counters_beside(&[(MappedFile::write_long_records, 0)], &[]);
 }
