@@ -37,6 +37,8 @@ impl CallRequest {
             }
         }
         if append_flag == Some(true) && file.get_size().await.map_err(convert_error)? > self.position.offset {
+            // The repetition takes its offset from the kernel's size.
+            self.file.get_inode().kernel_file.update_size().await;
             return Err(Errno::EINTR);
         }
         Ok(true)
