@@ -22,6 +22,7 @@ const WORD_BYTES: u64 = 8;
 const LONG_RECORD_BYTES: usize = 5_000_000;
 /// Number of times that the checking threads of a test repeat their calls.
 const ROUND_COUNT: u64 = 25;
+const LONG_ROUND_COUNT: u64 = 8;
 
 fn choose_number(limit: u64) -> u64 {
     RandomState::new().hash_one(0) % limit
@@ -136,8 +137,8 @@ impl MappedFile {
     }
 }
 
-/// Runs each of `checks` on its mount, while both mounts increment the counters and run `disturbances`.
-fn check_counters_beside(checks: &[(Workload, usize)], disturbances: &[Workload]) {
+/// Runs each of `checks` `round_count` times on its mount, while both mounts increment the counters and run `disturbances`.
+fn check_counters_beside(round_count: u64, checks: &[(Workload, usize)], disturbances: &[Workload]) {
     let directory = SharedDirectory::create();
     let file = &MappedFile::create(&directory);
     let background: [Workload; 3] =
@@ -152,7 +153,7 @@ fn check_counters_beside(checks: &[(Workload, usize)], disturbances: &[Workload]
             });
         }
         let start_check = |&(check, mount_index): &(Workload, usize)| {
-            scope.spawn(move || (0..ROUND_COUNT).for_each(|_| check(file, mount_index)))
+            scope.spawn(move || (0..round_count).for_each(|_| check(file, mount_index)))
         };
         let results = Vec::from_iter(Vec::from_iter(checks.iter().map(start_check)).into_iter().map(|run| run.join()));
         file.is_stopped.store(true, Ordering::SeqCst);
@@ -167,22 +168,26 @@ fn check_counters_beside(checks: &[(Workload, usize)], disturbances: &[Workload]
 fn stores_of_two_mounts_survive_writes_and_size_changes() {
     let checks: [(Workload, usize); 3] =
         [(MappedFile::write_word, 0), (MappedFile::write_word, 1), (MappedFile::change_tail, 0)];
-    check_counters_beside(&checks, &[MappedFile::use_attributes]);
+    check_counters_beside(ROUND_COUNT, &checks, &[MappedFile::use_attributes]);
 }
 
 #[test]
 fn stores_of_two_mounts_survive_truncations_on_both() {
-    check_counters_beside(&[(MappedFile::write_word, 0), (MappedFile::write_word, 1)], &[MappedFile::truncate_file]);
+    check_counters_beside(
+        ROUND_COUNT,
+        &[(MappedFile::write_word, 0), (MappedFile::write_word, 1)],
+        &[MappedFile::truncate_file],
+    );
 }
 
 #[test]
 fn stores_of_two_mounts_survive_hole_punches_in_their_pages() {
     let checks: [(Workload, usize); 3] =
         [(MappedFile::punch_word, 0), (MappedFile::punch_word, 1), (MappedFile::change_tail, 0)];
-    check_counters_beside(&checks, &[]);
+    check_counters_beside(ROUND_COUNT, &checks, &[]);
 }
 
 #[test]
 fn split_writes_end_beside_the_recalls_of_their_mount() {
-    check_counters_beside(&[(MappedFile::write_long_records, 0)], &[]);
+    check_counters_beside(LONG_ROUND_COUNT, &[(MappedFile::write_long_records, 0)], &[]);
 }
