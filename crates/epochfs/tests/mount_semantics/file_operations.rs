@@ -119,12 +119,13 @@ fn holes_read_as_zeros_and_are_found_by_seeking() {
     writer.write_all_at(&[1; 1000], DATA_OFFSET).unwrap();
     writer.set_len(2 * DATA_OFFSET).unwrap();
     rustix::fs::fallocate(&writer, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, DATA_OFFSET + 1, 2).unwrap();
-    assert_eq!(rustix::fs::fallocate(&writer, FallocateFlags::KEEP_SIZE, 0, 4096), Err(Errno::OPNOTSUPP));
+    rustix::fs::fallocate(&writer, FallocateFlags::KEEP_SIZE, 0, 4096).unwrap();
     drop(writer);
 
     let file = File::open(directory.get_path(1, "file")).unwrap();
     assert_eq!(read_range(&file, DATA_OFFSET - 1, 5), [0, 1, 0, 0, 1]);
-    assert_eq!(file.metadata().unwrap().blocks(), 2);
+    // The reserved range adds eight blocks, and stays a hole.
+    assert_eq!(file.metadata().unwrap().blocks(), 10);
     assert_eq!(rustix::fs::seek(&file, SeekFrom::Hole(0)), Ok(0));
     assert_eq!(rustix::fs::seek(&file, SeekFrom::Data(0)), Ok(DATA_OFFSET));
     let hole_offset = rustix::fs::seek(&file, SeekFrom::Hole(DATA_OFFSET + 10)).unwrap();
